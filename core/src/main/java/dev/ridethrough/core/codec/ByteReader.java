@@ -1,0 +1,103 @@
+package dev.ridethrough.core.codec;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Reads what {@link ByteWriter} wrote. Throws {@link FormatException} on malformed input. */
+public final class ByteReader {
+  private final byte[] buffer;
+  private int position;
+
+  public ByteReader(byte[] buffer) {
+    this.buffer = buffer;
+  }
+
+  public int getPosition() {
+    return position;
+  }
+
+  public int getRemainingBytes() {
+    return buffer.length - position;
+  }
+
+  /** Reads a format version byte and checks that it is {@code expectedVersion}. */
+  public void checkVersion(String formatName, int expectedVersion) {
+    int version = readByte();
+    if (version != expectedVersion) {
+      throw new FormatException(
+          "%s has version=%d, expected %d".formatted(formatName, version, expectedVersion));
+    }
+  }
+
+  /** Returns the next byte as an unsigned value. */
+  public int readByte() {
+    return buffer[skipBytes(1)] & 0xFF;
+  }
+
+  public boolean readBoolean() {
+    return readByte() != 0;
+  }
+
+  public long readLong() {
+    return (long) ByteWriter.LONG_VIEW.get(buffer, skipBytes(Long.BYTES));
+  }
+
+  public long readVarLong() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int nextByte = readByte();
+      value |= (long) (nextByte & 0x7F) << shift;
+      if (nextByte < 0x80) {
+        return value;
+      }
+    }
+    throw new FormatException("varint before position=%d exceeds 10 bytes".formatted(position));
+  }
+
+  public long readSignedVarLong() {
+    long encoded = readVarLong();
+    return encoded >>> 1 ^ -(encoded & 1);
+  }
+
+  /** Reads a varint that must be a non-negative {@code int}. */
+  public int readVarInt() {
+    long value = readVarLong();
+    if (value < 0 || value > Integer.MAX_VALUE) {
+      throw new FormatException(
+          "value=%d before position=%d is not a non-negative int".formatted(value, position));
+    }
+    return (int) value;
+  }
+
+  public byte[] readBytes() {
+    int start = skipBytes(readVarInt());
+    return Arrays.copyOfRange(buffer, start, position);
+  }
+
+  public String readString() {
+    return new String(readBytes(), StandardCharsets.UTF_8);
+  }
+
+  /** Reads a size, then that many elements. */
+  public <T> List<T> readList(Supplier<T> elementReader) {
+    List<T> elements = new ArrayList<>();
+    for (int remainingCount = readVarInt(); remainingCount > 0; remainingCount--) {
+      elements.add(elementReader.get());
+    }
+    return elements;
+  }
+
+  /** Advances by {@code byteCount} and returns the position of the first skipped byte. */
+  public int skipBytes(int byteCount) {
+    if (byteCount < 0 || byteCount > getRemainingBytes()) {
+      throw new FormatException(
+          "byteCount=%d at position=%d exceeds length=%d"
+              .formatted(byteCount, position, buffer.length));
+    }
+    position += byteCount;
+    return position - byteCount;
+  }
+}

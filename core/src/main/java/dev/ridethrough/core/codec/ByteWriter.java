@@ -1,0 +1,98 @@
+package dev.ridethrough.core.codec;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.Consumer;
+
+/** A growable little-endian output buffer. {@link ByteReader} is its inverse. */
+public final class ByteWriter {
+  static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private byte[] buffer;
+  private int length;
+
+  public ByteWriter() {
+    this(64);
+  }
+
+  public ByteWriter(int initialCapacity) {
+    buffer = new byte[initialCapacity];
+  }
+
+  public int getLength() {
+    return length;
+  }
+
+  public ByteWriter writeByte(int value) {
+    ensureRemaining(1);
+    buffer[length++] = (byte) value;
+    return this;
+  }
+
+  public ByteWriter writeBoolean(boolean value) {
+    return writeByte(value ? 1 : 0);
+  }
+
+  public ByteWriter writeLong(long value) {
+    ensureRemaining(Long.BYTES);
+    LONG_VIEW.set(buffer, length, value);
+    length += Long.BYTES;
+    return this;
+  }
+
+  /** Writes {@code value} as an unsigned LEB128 number. */
+  public ByteWriter writeVarLong(long value) {
+    ensureRemaining(10);
+    long remainder = value;
+    while ((remainder & ~0x7FL) != 0) {
+      buffer[length++] = (byte) (remainder | 0x80);
+      remainder >>>= 7;
+    }
+    buffer[length++] = (byte) remainder;
+    return this;
+  }
+
+  /** Writes {@code value} in zigzag encoding, which is short for small magnitudes. */
+  public ByteWriter writeSignedVarLong(long value) {
+    return writeVarLong(value << 1 ^ value >> 63);
+  }
+
+  /** Writes bytes without a length prefix. */
+  public ByteWriter writeRawBytes(byte[] source, int offset, int byteCount) {
+    ensureRemaining(byteCount);
+    System.arraycopy(source, offset, buffer, length, byteCount);
+    length += byteCount;
+    return this;
+  }
+
+  /** Writes bytes with a length prefix. */
+  public ByteWriter writeBytes(byte[] value) {
+    return writeVarLong(value.length).writeRawBytes(value, 0, value.length);
+  }
+
+  public ByteWriter writeString(String value) {
+    return writeBytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Writes the size of {@code elements}, then each element. */
+  public <T> ByteWriter writeList(Collection<T> elements, Consumer<T> elementWriter) {
+    writeVarLong(elements.size());
+    elements.forEach(elementWriter);
+    return this;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(buffer, length);
+  }
+
+  private void ensureRemaining(int byteCount) {
+    if (buffer.length - length < byteCount) {
+      buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(length, byteCount), 2 * buffer.length));
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package dev.ridethrough.core.codec;
+
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Encodes low-rate records as a format version byte followed by JSON. */
+public final class JsonCodec {
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
+
+  private JsonCodec() {}
+
+  public static byte[] encodeValue(int version, Object value) {
+    byte[] json = MAPPER.writeValueAsBytes(value);
+    return new ByteWriter().writeByte(version).writeRawBytes(json, 0, json.length).toByteArray();
+  }
+
+  public static <T> T decodeValue(int expectedVersion, byte[] bytes, Class<T> type) {
+    new ByteReader(bytes).checkVersion(type.getSimpleName(), expectedVersion);
+    try {
+      return MAPPER.readValue(bytes, 1, bytes.length - 1, type);
+    } catch (JacksonException cause) {
+      throw new FormatException(type.getSimpleName() + " is malformed: " + cause.getMessage());
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package dev.ridethrough.core.log;
+
+import dev.ridethrough.core.node.Callback;
+import java.util.List;
+
+/** The replicated log. No method blocks; every callback completes within a bounded time. */
+public interface Log {
+  /** The largest value that {@link #appendRecord} accepts. */
+  int MAX_RECORD_BYTES = 1 << 20;
+
+  /** How long an append may wait for others to share its disk sync. */
+  enum AppendMode {
+    IMMEDIATE,
+    BATCHED
+  }
+
+  /** Cursors of different classes do not wait for each other's fetches. */
+  enum ReadClass {
+    /** Small records that others wait for: control, ledger and results. */
+    CONTROL,
+    /** Input at or near the end of the log. */
+    LIVE,
+    /** Old input or old results. */
+    REPLAY
+  }
+
+  /** The first retained offset and the next offset. A deposed leader may report stale values. */
+  record OffsetRange(long startOffset, long endOffset) {}
+
+  /**
+   * Appends a record and reports its offset once it is durable. After a failure the record may
+   * still appear, at any later time. A record may be stored more than once, and appends that are in
+   * flight together may be reordered.
+   */
+  void appendRecord(
+      LogPartition partition,
+      long timestampMillis,
+      byte[] value,
+      AppendMode mode,
+      Callback<Long> callback);
+
+  /** Opens a cursor at {@code offset}. A partition may have several cursors. */
+  LogCursor openCursor(LogPartition partition, long offset, ReadClass readClass);
+
+  /**
+   * Reports an offset at or before the first record whose timestamp is at least {@code
+   * timestampMillis}: that record's offset if the broker finds it, and otherwise the log's start.
+   */
+  void findOffset(LogPartition partition, long timestampMillis, Callback<Long> callback);
+
+  void getOffsetRange(LogPartition partition, Callback<OffsetRange> callback);
+
+  /** Deletes the records before {@code offset}, and reports the new start offset. */
+  void trimBefore(LogPartition partition, long offset, Callback<Long> callback);
+
+  /** Reports the bytes that one replica of {@code topic} retains. */
+  void getTopicBytes(String topic, Callback<Long> callback);
+
+  void getBrokerCount(Callback<Integer> callback);
+
+  /** Creates the topics that do not exist, and reports their count once all accept appends. */
+  void createTopics(List<TopicSpec> topics, Callback<Integer> callback);
+
+  /** Deletes the topics that exist, and reports their count. */
+  void deleteTopics(List<String> topics, Callback<Integer> callback);
+}

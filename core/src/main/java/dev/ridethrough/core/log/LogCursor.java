@@ -1,0 +1,14 @@
+package dev.ridethrough.core.log;
+
+import org.jspecify.annotations.Nullable;
+
+/** Reads one partition in order, with bounded prefetch. It retries through every failure. */
+public interface LogCursor {
+  /**
+   * Returns the next record, or null if none has been fetched yet. If the next offset has been
+   * trimmed, reading continues at the log's start, which shows as a gap in the offsets.
+   */
+  @Nullable LogRecord pollRecord();
+
+  void close();
+}

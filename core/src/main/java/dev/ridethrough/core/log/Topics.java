@@ -1,0 +1,39 @@
+package dev.ridethrough.core.log;
+
+import java.util.List;
+import java.util.UUID;
+
+/** The names of the topics. A job's topics carry its ID, so a reused job name shares nothing. */
+public final class Topics {
+  public static final LogPartition CONTROL = new LogPartition("ridethrough.control", 0);
+
+  private Topics() {}
+
+  public static LogPartition getInput(UUID jobId, int logPartition) {
+    return new LogPartition(formatName(jobId, "input"), logPartition);
+  }
+
+  public static LogPartition getLedger(UUID jobId) {
+    return new LogPartition(formatName(jobId, "ledger"), 0);
+  }
+
+  public static LogPartition getResults(UUID jobId) {
+    return new LogPartition(formatName(jobId, "results"), 0);
+  }
+
+  public static LogPartition getRejected(UUID jobId) {
+    return new LogPartition(formatName(jobId, "rejected"), 0);
+  }
+
+  public static List<TopicSpec> listJobTopics(UUID jobId, int logPartitionCount) {
+    return List.of(
+        new TopicSpec(getInput(jobId, 0).topic(), logPartitionCount, false),
+        new TopicSpec(getLedger(jobId).topic(), 1, true),
+        new TopicSpec(getResults(jobId).topic(), 1, true),
+        new TopicSpec(getRejected(jobId).topic(), 1, true));
+  }
+
+  private static String formatName(UUID jobId, String suffix) {
+    return "ridethrough." + jobId + "." + suffix;
+  }
+}

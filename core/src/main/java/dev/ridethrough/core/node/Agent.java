@@ -1,0 +1,13 @@
+package dev.ridethrough.core.node;
+
+/** A state machine that one thread drives. All its callbacks run on that thread. */
+public interface Agent {
+  /** The longest interval between two calls of {@link #doWork} on an idle node. */
+  long IDLE_INTERVAL_MILLIS = 20;
+
+  /**
+   * Performs a bounded amount of work, checks timers, and never blocks. Returns 0 if there was
+   * nothing to do; the caller then waits for a callback, a log record or the idle interval.
+   */
+  int doWork();
+}

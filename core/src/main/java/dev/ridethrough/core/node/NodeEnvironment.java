@@ -1,0 +1,8 @@
+package dev.ridethrough.core.node;
+
+import dev.ridethrough.core.log.Log;
+import java.util.random.RandomGenerator;
+
+/** Everything through which a node's state machines reach the outside, real or simulated. */
+public record NodeEnvironment(
+    NodeIdentity identity, Clock clock, RandomGenerator random, Log log, Transport transport) {}

@@ -1,0 +1,28 @@
+package dev.ridethrough.core.node;
+
+/** Messages between nodes. A message may be lost, repeated or delayed, but is never altered. */
+public interface Transport {
+  /** A class of messages. A large message on one channel does not delay another channel. */
+  enum Channel {
+    HEARTBEAT,
+    BACKUP,
+    MERGE,
+    STATUS
+  }
+
+  /** Receives one channel's events on the agent's thread. */
+  interface Handler {
+    void handleMessage(String senderAddress, byte[] message);
+
+    /** Reports that a connection with {@code address} was closed by the peer or refused. */
+    default void handleDisconnect(String address) {}
+  }
+
+  void setHandler(Channel channel, Handler handler);
+
+  /**
+   * Queues {@code message} for {@code address}, which may be this node's own. Drops it if the peer
+   * is unreachable or its queue is full. The caller must not modify the array afterwards.
+   */
+  void sendMessage(String address, Channel channel, byte[] message);
+}

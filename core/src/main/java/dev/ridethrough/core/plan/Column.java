@@ -1,0 +1,4 @@
+package dev.ridethrough.core.plan;
+
+/** A named, typed column. */
+public record Column(String name, ColumnType type) {}

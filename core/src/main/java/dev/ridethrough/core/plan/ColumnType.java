@@ -1,0 +1,24 @@
+package dev.ridethrough.core.plan;
+
+/**
+ * The type of a column. Every type except VARCHAR is stored as a {@code long}: a DECIMAL unscaled,
+ * a BOOLEAN as 0 or 1, and a TIMESTAMP as epoch milliseconds.
+ *
+ * @param precision the digit count of a DECIMAL, and 0 for other kinds
+ * @param scale the fractional digit count of a DECIMAL, and 0 for other kinds
+ */
+public record ColumnType(Kind kind, int precision, int scale) {
+  /** The SQL type name. */
+  public enum Kind {
+    INT,
+    BIGINT,
+    DECIMAL,
+    VARCHAR,
+    BOOLEAN,
+    TIMESTAMP
+  }
+
+  public static ColumnType of(Kind kind) {
+    return new ColumnType(kind, 0, 0);
+  }
+}

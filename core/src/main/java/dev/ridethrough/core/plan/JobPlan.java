@@ -1,0 +1,34 @@
+package dev.ridethrough.core.plan;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A planned job. It is immutable, and is stored as JSON in the control topic.
+ *
+ * @param paneMillis the greatest common divisor of all window sizes and slides
+ */
+public record JobPlan(
+    String name,
+    SourcePlan source,
+    List<DerivedColumn> derivedColumns,
+    PartitionLayout layout,
+    long paneMillis,
+    List<AggregationPlan> aggregations,
+    List<QueryPlan> queries,
+    RecoveryPlan recovery,
+    long resultRetentionMillis,
+    @Nullable KafkaEndpoint resultSink) {
+  /** Returns the columns of a block: the source columns, then the derived columns. */
+  public List<Column> listLogColumns() {
+    return Stream.concat(
+            source.columns().stream(), derivedColumns.stream().map(DerivedColumn::column))
+        .toList();
+  }
+
+  /** Returns the start of the pane that contains {@code timeMillis}. */
+  public long getPaneStart(long timeMillis) {
+    return Math.floorDiv(timeMillis, paneMillis) * paneMillis;
+  }
+}

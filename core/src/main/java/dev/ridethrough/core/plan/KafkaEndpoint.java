@@ -1,0 +1,10 @@
+package dev.ridethrough.core.plan;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A user's Kafka topic, read as a source or written as a sink.
+ *
+ * @param bootstrapServers null selects the cluster that holds the log
+ */
+public record KafkaEndpoint(String topic, @Nullable String bootstrapServers) {}

@@ -1,0 +1,11 @@
+package dev.ridethrough.core.plan;
+
+import java.util.List;
+
+/** One query. Its reductions are joined on their key, and then {@code output} is applied. */
+public record QueryPlan(
+    String name,
+    WindowSpec window,
+    ErrorBudget errorBudget,
+    List<Reduction> reductions,
+    OutputPlan output) {}

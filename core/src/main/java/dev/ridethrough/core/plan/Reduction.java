@@ -1,0 +1,34 @@
+package dev.ridethrough.core.plan;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** What a partition sends up the merge tree for one window of one aggregation. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+  @JsonSubTypes.Type(value = Reduction.AllKeys.class, name = "all_keys"),
+  @JsonSubTypes.Type(value = Reduction.DistinctCount.class, name = "distinct_count"),
+  @JsonSubTypes.Type(value = Reduction.TopMembers.class, name = "top_members")
+})
+public sealed interface Reduction {
+  int aggregationIndex();
+
+  /** One row for each key, with every measure. The aggregation has no member columns. */
+  record AllKeys(int aggregationIndex) implements Reduction {}
+
+  /**
+   * One row for each group, with the count of non-NULL values of the single member column.
+   *
+   * @param partitionLocal whether the key includes the partition key, so that counts add;
+   *     otherwise partials carry the members and a merge takes their union
+   */
+  record DistinctCount(int aggregationIndex, boolean partitionLocal) implements Reduction {}
+
+  /**
+   * The first {@code limit} members of each group by one measure, with every measure. The key
+   * includes the partition key. NULL measures rank last. Ties go to the smaller member key: signed
+   * numbers, UTF-8 byte order, NULL first.
+   */
+  record TopMembers(int aggregationIndex, int measureIndex, boolean descending, int limit)
+      implements Reduction {}
+}

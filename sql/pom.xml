@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.ridethrough</groupId>
+    <artifactId>ridethrough</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>ridethrough-sql</artifactId>
+  <description>Translates a job file and its SQL to a plan.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.ridethrough</groupId>
+      <artifactId>ridethrough-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.calcite</groupId>
+      <artifactId>calcite-core</artifactId>
+      <version>1.42.0</version>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-yaml</artifactId>
+    </dependency>
+  </dependencies>
+</project>
