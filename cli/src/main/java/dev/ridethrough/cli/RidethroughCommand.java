@@ -1,0 +1,43 @@
+package dev.ridethrough.cli;
+
+import dev.ridethrough.runtime.config.ConfigurationException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The root of the command line. */
+@Command(
+    name = "ridethrough",
+    description = "A stream processor that serves bounded results through machine failures.",
+    version = "ridethrough 0.1.0",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class RidethroughCommand {
+  private RidethroughCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new RidethroughCommand())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(RidethroughCommand::reportException);
+  }
+
+  /** Prints a user's error as one line. Any other exception keeps its stack trace. */
+  private static int reportException(Exception exception, CommandLine command, ParseResult parsed)
+      throws Exception {
+    if (exception instanceof ConfigurationException) {
+      command.getErr().println("error: " + exception.getMessage());
+      return CommandLine.ExitCode.SOFTWARE;
+    }
+    throw exception;
+  }
+}

@@ -1,0 +1,120 @@
+package dev.ridethrough.runtime.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ridethrough.runtime.config.ConfigurationException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.MessageDigest;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster's TLS identity and bearer tokens, loaded from a credentials directory. */
+public final class Credentials {
+  public static final String CA_CERTIFICATE_FILE = "ca.pem";
+  static final String KEY_STORE_FILE = "node.p12";
+  static final String CA_ALIAS = "ca";
+  static final String NODE_ALIAS = "node";
+
+  /** PKCS #12 requires a password. It is not a secret: file permissions protect the key. */
+  static final String KEY_STORE_PASSWORD = "ridethrough";
+
+  private static final String BEARER_PREFIX = "Bearer ";
+  private static final int MIN_TOKEN_LENGTH = 32;
+
+  private final Path directory;
+  private final SSLContext sslContext;
+  private final Map<AccessRight, String> tokens = new EnumMap<>(AccessRight.class);
+
+  private Credentials(Path directory) throws IOException, GeneralSecurityException {
+    this.directory = directory;
+    this.sslContext = loadSslContext(directory.resolve(KEY_STORE_FILE));
+    for (AccessRight right : AccessRight.values()) {
+      tokens.put(right, readToken(directory.resolve(right.getTokenFileName())));
+    }
+  }
+
+  public static Credentials loadCredentials(Path directory) {
+    try {
+      return new Credentials(directory.toAbsolutePath());
+    } catch (IOException | GeneralSecurityException e) {
+      throw new ConfigurationException(
+          "credentials=%s is not a readable credentials directory: %s".formatted(directory, e), e);
+    }
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  /** Returns a context that presents the node certificate and trusts only the cluster's CA. */
+  public SSLContext getSslContext() {
+    return sslContext;
+  }
+
+  /** Returns the rights that an {@code Authorization} header grants: none for an unknown token. */
+  public Set<AccessRight> resolveRights(@Nullable String authorizationHeader) {
+    Set<AccessRight> rights = EnumSet.noneOf(AccessRight.class);
+    if (authorizationHeader == null
+        || !authorizationHeader.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+      return rights;
+    }
+    byte[] presented = authorizationHeader.substring(BEARER_PREFIX.length()).strip().getBytes(UTF_8);
+    tokens.forEach(
+        (right, token) -> {
+          if (MessageDigest.isEqual(presented, token.getBytes(UTF_8))) {
+            rights.add(right);
+          }
+        });
+    return rights.contains(AccessRight.ADMIN) ? EnumSet.allOf(AccessRight.class) : rights;
+  }
+
+  /**
+   * Returns the settings for mutual TLS, which Kafka brokers and clients name alike. Host names are
+   * not compared: the CA signs only this cluster's node certificate, and machines may be added.
+   */
+  public Map<String, String> getKafkaTlsProperties() {
+    return Map.of(
+        "ssl.keystore.type", "PKCS12",
+        "ssl.keystore.location", directory.resolve(KEY_STORE_FILE).toString(),
+        "ssl.keystore.password", KEY_STORE_PASSWORD,
+        "ssl.truststore.type", "PEM",
+        "ssl.truststore.location", directory.resolve(CA_CERTIFICATE_FILE).toString(),
+        "ssl.endpoint.identification.algorithm", "");
+  }
+
+  private static String readToken(Path file) throws IOException {
+    String token = Files.readString(file).strip();
+    if (token.length() < MIN_TOKEN_LENGTH) {
+      throw new ConfigurationException(
+          "the token in %s is shorter than %d characters".formatted(file, MIN_TOKEN_LENGTH));
+    }
+    return token;
+  }
+
+  private static SSLContext loadSslContext(Path keyStoreFile)
+      throws IOException, GeneralSecurityException {
+    KeyStore keyStore = KeyStore.getInstance("PKCS12");
+    try (var input = Files.newInputStream(keyStoreFile)) {
+      keyStore.load(input, KEY_STORE_PASSWORD.toCharArray());
+    }
+    KeyManagerFactory keyManagers =
+        KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+    keyManagers.init(keyStore, KEY_STORE_PASSWORD.toCharArray());
+    TrustManagerFactory trustManagers =
+        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trustManagers.init(keyStore);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
+    return context;
+  }
+}
