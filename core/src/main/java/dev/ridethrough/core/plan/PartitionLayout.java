@@ -11,7 +11,9 @@ public record PartitionLayout(int partitionCount, int logPartitionCount, int mer
     return (int) ((long) partition * logPartitionCount / partitionCount);
   }
 
-  /** Returns the first partition of {@code logPartition}, which may be {@code logPartitionCount}. */
+  /**
+   * Returns the first partition of {@code logPartition}, which may be {@code logPartitionCount}.
+   */
   public int getFirstPartition(int logPartition) {
     return (int) Math.ceilDiv((long) logPartition * partitionCount, logPartitionCount);
   }

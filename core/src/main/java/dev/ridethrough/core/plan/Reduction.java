@@ -19,8 +19,8 @@ public sealed interface Reduction {
   /**
    * One row for each group, with the count of non-NULL values of the single member column.
    *
-   * @param partitionLocal whether the key includes the partition key, so that counts add;
-   *     otherwise partials carry the members and a merge takes their union
+   * @param partitionLocal whether the key includes the partition key, so that counts add; otherwise
+   *     partials carry the members and a merge takes their union
    */
   record DistinctCount(int aggregationIndex, boolean partitionLocal) implements Reduction {}
 
