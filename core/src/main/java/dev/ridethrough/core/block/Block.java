@@ -1,0 +1,181 @@
+package dev.ridethrough.core.block;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.ColumnType;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable view of the rows that one batch has in one pane and one log partition. Rows are
+ * grouped by partition. A column is an index into {@code JobPlan.listLogColumns()}.
+ */
+public final class Block implements InputRecord {
+  private final byte[] bytes;
+  private final List<Column> schema;
+  private final int eventTimeIndex;
+  private final long blockId;
+  private final long paneStartMillis;
+  private final long admittedUntilMillis;
+  private final int firstPartition;
+
+  /** The first row of each partition from {@link #firstPartition} on, then the row count. */
+  private final int[] firstRows;
+
+  private final PackedColumn[] columns;
+
+  /** {@code reader} reads {@code bytes}, and is positioned after the record's tag. */
+  Block(ByteReader reader, byte[] bytes, List<Column> schema, int eventTimeIndex) {
+    this.bytes = bytes;
+    this.schema = schema;
+    this.eventTimeIndex = eventTimeIndex;
+    blockId = reader.readLong();
+    paneStartMillis = reader.readVarLong();
+    admittedUntilMillis = Long.MAX_VALUE - reader.readVarLong();
+    firstPartition = reader.readVarInt();
+    firstRows = readFirstRows(reader);
+    columns = new PackedColumn[schema.size()];
+    for (int column = 0; column < columns.length; column++) {
+      columns[column] = PackedColumn.readFrom(reader, bytes, isText(column), getRowCount());
+    }
+    if (reader.getRemainingBytes() != PackedLongs.PADDING_BYTES) {
+      throw new FormatException(
+          "block has remainingBytes=%d after its columns, expected %d"
+              .formatted(reader.getRemainingBytes(), PackedLongs.PADDING_BYTES));
+    }
+  }
+
+  /** Returns the ID that every copy of this block shares, and no other block of its partitions. */
+  public long getBlockId() {
+    return blockId;
+  }
+
+  public long getPaneStartMillis() {
+    return paneStartMillis;
+  }
+
+  /**
+   * Returns {@code Long.MAX_VALUE}, or the inclusive limit on event time if rows after it were left
+   * out as future. A later copy with a higher limit holds this copy's rows and more.
+   */
+  public long getAdmittedUntilMillis() {
+    return admittedUntilMillis;
+  }
+
+  public int getByteCount() {
+    return bytes.length;
+  }
+
+  /** Returns the row count of all partitions. */
+  public int getRowCount() {
+    return firstRows[firstRows.length - 1];
+  }
+
+  public int getFirstRow(int partition) {
+    return firstRows[Math.clamp((long) partition - firstPartition, 0, firstRows.length - 1)];
+  }
+
+  /** Returns 0 for a partition of another log partition. */
+  public int getRowCount(int partition) {
+    return getFirstRow(partition + 1) - getFirstRow(partition);
+  }
+
+  /** Copies values of a column that is not VARCHAR. The value of a NULL row is unspecified. */
+  public void readLongs(int column, int firstRow, int rowCount, long[] target, int targetOffset) {
+    columns[column].values().readValues(firstRow, rowCount, target, targetOffset);
+  }
+
+  public long getLong(int column, int row) {
+    return columns[column].values().getValue(row);
+  }
+
+  public boolean hasNulls(int column) {
+    return columns[column].nullFlags() != null;
+  }
+
+  public boolean isNull(int column, int row) {
+    PackedLongs nullFlags = columns[column].nullFlags();
+    return nullFlags != null && nullFlags.getValue(row) != 0;
+  }
+
+  /** Returns the array that holds the VARCHAR values of every column. It must not be modified. */
+  public byte[] getTextBytes() {
+    return bytes;
+  }
+
+  /** Returns the index in {@link #getTextBytes} of a VARCHAR value. */
+  public int getTextOffset(int column, int row) {
+    return columns[column].getTextOffset(row);
+  }
+
+  /** Returns the UTF-8 length of a VARCHAR value, which is 0 for NULL. */
+  public int getTextLength(int column, int row) {
+    return getTextOffset(column, row + 1) - getTextOffset(column, row);
+  }
+
+  /** Returns null, a String for VARCHAR, or the stored form as a Long. */
+  public @Nullable Object getValue(int column, int row) {
+    if (isNull(column, row)) {
+      return null;
+    }
+    return isText(column)
+        ? new String(bytes, getTextOffset(column, row), getTextLength(column, row), UTF_8)
+        : getLong(column, row);
+  }
+
+  /** Returns a copy, possibly empty, with the rows whose event time exceeds {@code timeMillis}. */
+  public Block selectRowsAfter(long timeMillis) {
+    int[] partitions = new int[getRowCount()];
+    for (int index = 0; index < firstRows.length - 1; index++) {
+      for (int row = firstRows[index]; row < firstRows[index + 1]; row++) {
+        partitions[row] = firstPartition + index;
+      }
+    }
+    int[] rows =
+        IntStream.range(0, getRowCount())
+            .filter(row -> getLong(eventTimeIndex, row) > timeMillis)
+            .toArray();
+    List<ColumnVector> vectors =
+        IntStream.range(0, columns.length).mapToObj(this::copyColumn).toList();
+    byte[] selection =
+        new BlockWriter(vectors, partitions)
+            .writeBlock(blockId, paneStartMillis, admittedUntilMillis, rows, rows.length);
+    ByteReader reader = new ByteReader(selection);
+    reader.skipBytes(InputRecordCodec.PREFIX_BYTES);
+    return new Block(reader, selection, schema, eventTimeIndex);
+  }
+
+  private ColumnVector copyColumn(int column) {
+    ColumnVector vector = new ColumnVector(schema.get(column).type(), getRowCount());
+    for (int row = 0; row < getRowCount(); row++) {
+      vector.appendValue(getValue(column, row));
+    }
+    return vector;
+  }
+
+  private boolean isText(int column) {
+    return schema.get(column).type().kind() == ColumnType.Kind.VARCHAR;
+  }
+
+  private static int[] readFirstRows(ByteReader reader) {
+    int partitionCount = reader.readVarInt();
+    if (partitionCount > reader.getRemainingBytes()) {
+      throw new FormatException("block is too short for partitionCount=" + partitionCount);
+    }
+    int[] firstRows = new int[partitionCount + 1];
+    for (int index = 0; index < partitionCount; index++) {
+      long endRow = (long) firstRows[index] + reader.readVarInt();
+      if (endRow > Log.MAX_RECORD_BYTES) {
+        throw new FormatException(
+            "block has rowCount=%d, above the limit of %d".formatted(endRow, Log.MAX_RECORD_BYTES));
+      }
+      firstRows[index + 1] = (int) endRow;
+    }
+    return firstRows;
+  }
+}

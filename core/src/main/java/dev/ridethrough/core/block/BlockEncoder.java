@@ -1,0 +1,154 @@
+package dev.ridethrough.core.block;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.PartitionLayout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Encodes a batch as one block for each pane and log partition, split into parts where it might
+ * exceed {@link Log#MAX_RECORD_BYTES}. The parts and their IDs depend only on the batch's valid
+ * rows and its ID, so every attempt at a batch produces the same ones. Thread-safe.
+ */
+public final class BlockEncoder {
+  private static final Hasher64 BLOCK_ID_HASHER = Hashing.xxh3_64();
+
+  /** A packed value or text offset, and a null flag. */
+  private static final int MAX_CELL_BYTES = Long.BYTES + 1;
+
+  private final JobPlan plan;
+  private final PartitionLayout layout;
+  private final int columnCount;
+  private final int maxPayloadBytes;
+
+  public BlockEncoder(JobPlan plan) {
+    this.plan = plan;
+    layout = plan.layout();
+    columnCount = plan.listLogColumns().size();
+    maxPayloadBytes =
+        Log.MAX_RECORD_BYTES
+            - BlockWriter.computeMaxHeaderBytes(columnCount, layout.partitionCount());
+  }
+
+  /** Encodes every pane. */
+  public List<EncodedBlock> encodeBlocks(RowBatch batch, long batchId, long admittedUntilMillis) {
+    return encodeBlocks(batch, batchId, admittedUntilMillis, _ -> true);
+  }
+
+  /**
+   * Returns the blocks in order of pane, then log partition. A row too large for any block is
+   * rejected in {@code batch}, so read its rejections after this call.
+   *
+   * @param admittedUntilMillis rows with a larger event time are left out
+   * @param includesPane is given a pane's start, and returns false to leave the pane out
+   */
+  public List<EncodedBlock> encodeBlocks(
+      RowBatch batch, long batchId, long admittedUntilMillis, LongPredicate includesPane) {
+    if (batch.getColumnCount() != columnCount) {
+      throw new IllegalArgumentException(
+          "batch has columnCount=%d, expected %d including derived columns"
+              .formatted(batch.getColumnCount(), columnCount));
+    }
+    return new Encoding(batch, batchId, admittedUntilMillis).encodePanes(includesPane);
+  }
+
+  /** The state of one call. */
+  private final class Encoding {
+    private final RowBatch batch;
+    private final long batchId;
+    private final long admittedUntilMillis;
+    private final ColumnVector[] textColumns;
+    private final RowOrder order;
+    private final BlockWriter writer;
+    private final int[] partRows;
+    private final List<EncodedBlock> blocks = new ArrayList<>();
+
+    Encoding(RowBatch batch, long batchId, long admittedUntilMillis) {
+      this.batch = batch;
+      this.batchId = batchId;
+      this.admittedUntilMillis = admittedUntilMillis;
+      List<ColumnVector> columns =
+          IntStream.range(0, columnCount).mapToObj(batch::getColumn).toList();
+      textColumns = columns.stream().filter(ColumnVector::isText).toArray(ColumnVector[]::new);
+      rejectOversizedRows();
+      order = RowOrder.sortRows(plan, batch);
+      writer = new BlockWriter(columns, order.partitions());
+      partRows = new int[order.rows().length];
+    }
+
+    List<EncodedBlock> encodePanes(LongPredicate includesPane) {
+      int[] rows = order.rows();
+      int index = 0;
+      for (int paneEnd : order.paneEnds()) {
+        long paneStartMillis = plan.getPaneStart(batch.getEventTimeMillis(rows[index]));
+        if (paneStartMillis <= admittedUntilMillis && includesPane.test(paneStartMillis)) {
+          while (index < paneEnd) {
+            index = encodeLogPartition(paneStartMillis, index, paneEnd);
+          }
+        }
+        index = paneEnd;
+      }
+      return blocks;
+    }
+
+    /** Encodes the log partition that starts at {@code startIndex}, and returns its end index. */
+    private int encodeLogPartition(long paneStartMillis, int startIndex, int paneEnd) {
+      int[] rows = order.rows();
+      int[] partitions = order.partitions();
+      int logPartition = layout.getLogPartition(partitions[rows[startIndex]]);
+      int endPartition = layout.getFirstPartition(logPartition + 1);
+      int index = startIndex;
+      for (int part = 0; index < paneEnd && partitions[rows[index]] < endPartition; part++) {
+        int partStart = index;
+        long payloadBytes = 0;
+        while (index < paneEnd && partitions[rows[index]] < endPartition) {
+          payloadBytes += computeMaxRowBytes(rows[index]);
+          if (payloadBytes > maxPayloadBytes) {
+            break;
+          }
+          index++;
+        }
+        long blockId = BLOCK_ID_HASHER.hashLongLongLongToLong(batchId, paneStartMillis, part);
+        encodePart(blockId, logPartition, paneStartMillis, partStart, index);
+      }
+      return index;
+    }
+
+    private void encodePart(
+        long blockId, int logPartition, long paneStartMillis, int startIndex, int endIndex) {
+      int[] rows = order.rows();
+      int rowCount = 0;
+      for (int index = startIndex; index < endIndex; index++) {
+        if (batch.getEventTimeMillis(rows[index]) <= admittedUntilMillis) {
+          partRows[rowCount++] = rows[index];
+        }
+      }
+      if (rowCount > 0) {
+        long limitMillis = rowCount == endIndex - startIndex ? Long.MAX_VALUE : admittedUntilMillis;
+        byte[] bytes = writer.writeBlock(blockId, paneStartMillis, limitMillis, partRows, rowCount);
+        blocks.add(new EncodedBlock(logPartition, paneStartMillis, bytes, rowCount));
+      }
+    }
+
+    private void rejectOversizedRows() {
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        if (computeMaxRowBytes(row) > maxPayloadBytes) {
+          batch.rejectRow(row, "the record's values exceed %d bytes".formatted(maxPayloadBytes));
+        }
+      }
+    }
+
+    private long computeMaxRowBytes(int row) {
+      long byteCount = (long) columnCount * MAX_CELL_BYTES;
+      for (ColumnVector column : textColumns) {
+        byteCount += column.getTextLength(row);
+      }
+      return byteCount;
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package dev.ridethrough.core.block;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ridethrough.core.plan.ColumnType;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** The values of one column, appended row by row. Not thread-safe. */
+public final class ColumnVector {
+  private final ColumnType type;
+  private final boolean text;
+  private final BitSet nulls = new BitSet();
+
+  /** The value of each row, or for VARCHAR the end of its bytes in {@link #textBytes}. */
+  private long[] values;
+
+  private byte[] textBytes = new byte[0];
+  private int rowCount;
+
+  public ColumnVector(ColumnType type, int initialCapacity) {
+    this.type = type;
+    this.text = type.kind() == ColumnType.Kind.VARCHAR;
+    this.values = new long[initialCapacity];
+  }
+
+  public ColumnType getType() {
+    return type;
+  }
+
+  public boolean isText() {
+    return text;
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /** Appends a value of any type except VARCHAR, as {@link ColumnType} stores it. */
+  public void appendLong(long value) {
+    if (rowCount == values.length) {
+      values = Arrays.copyOf(values, 2 * rowCount + 16);
+    }
+    values[rowCount++] = value;
+  }
+
+  /** Appends a VARCHAR value. The caller guarantees that the bytes are valid UTF-8. */
+  public void appendText(byte[] source, int offset, int byteCount) {
+    int start = getTextOffset(rowCount);
+    int end = Math.addExact(start, byteCount);
+    if (end > textBytes.length) {
+      long estimate = Math.min((long) values.length * byteCount, 1 << 20);
+      textBytes = Arrays.copyOf(textBytes, Math.max(end + end / 2, (int) estimate));
+    }
+    System.arraycopy(source, offset, textBytes, start, byteCount);
+    appendLong(end);
+  }
+
+  public void appendNull() {
+    nulls.set(rowCount);
+    appendLong(text ? getTextOffset(rowCount) : 0);
+  }
+
+  /** Appends null, a String, a Boolean, a BigDecimal, or a Long or Integer in stored form. */
+  public void appendValue(@Nullable Object value) {
+    switch (value) {
+      case null -> appendNull();
+      case String string when text -> {
+        byte[] bytes = string.getBytes(UTF_8);
+        appendText(bytes, 0, bytes.length);
+      }
+      case Boolean flag when !text -> appendLong(flag ? 1 : 0);
+      case BigDecimal decimal when !text ->
+          appendLong(decimal.movePointRight(type.scale()).longValueExact());
+      case Number number when !text -> appendLong(number.longValue());
+      default ->
+          throw new IllegalArgumentException("value=%s is not of type=%s".formatted(value, type));
+    }
+  }
+
+  /** Removes the rows at and after {@code newRowCount}, if there are any. */
+  public void truncateRows(int newRowCount) {
+    if (newRowCount < rowCount) {
+      nulls.clear(newRowCount, rowCount);
+      rowCount = newRowCount;
+    }
+  }
+
+  public boolean hasNulls() {
+    return !nulls.isEmpty();
+  }
+
+  public boolean isNull(int row) {
+    return nulls.get(row);
+  }
+
+  /** Returns the stored form of a value that is not VARCHAR, or 0 for NULL. */
+  public long getLong(int row) {
+    return values[row];
+  }
+
+  /** Returns the array that holds every VARCHAR value. It must not be modified. */
+  public byte[] getTextBytes() {
+    return textBytes;
+  }
+
+  public int getTextOffset(int row) {
+    return row == 0 ? 0 : (int) values[row - 1];
+  }
+
+  public int getTextLength(int row) {
+    return (int) values[row] - getTextOffset(row);
+  }
+
+  /** Returns null, a String for VARCHAR, or the stored form as a Long. */
+  public @Nullable Object getValue(int row) {
+    if (isNull(row)) {
+      return null;
+    }
+    return text ? new String(textBytes, getTextOffset(row), getTextLength(row), UTF_8) : values[row];
+  }
+}

@@ -1,0 +1,79 @@
+package dev.ridethrough.core.block;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.codec.FormatException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * A view of values stored as unsigned differences from {@code base}, {@code bitWidth} bits each.
+ * Every value is read with one unaligned 8-byte load, so a width above 57 is rounded up to 64, and
+ * {@code bytes} must extend {@link #PADDING_BYTES} past the last value.
+ */
+record PackedLongs(byte[] bytes, int offset, long base, int bitWidth) {
+  static final int PADDING_BYTES = Long.BYTES;
+  private static final int MAX_UNALIGNED_WIDTH = 57;
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** Writes the first {@code count} values; {@code values} must not be empty. */
+  static void writeValues(ByteWriter writer, long[] values, int count) {
+    long minimum = values[0];
+    long maximum = values[0];
+    for (int index = 1; index < count; index++) {
+      minimum = Math.min(minimum, values[index]);
+      maximum = Math.max(maximum, values[index]);
+    }
+    int neededWidth = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
+    int bitWidth = neededWidth > MAX_UNALIGNED_WIDTH ? Long.SIZE : neededWidth;
+    writer.writeSignedVarLong(minimum).writeByte(bitWidth);
+    long word = 0;
+    int usedBits = 0;
+    for (int index = 0; index < count; index++) {
+      long difference = values[index] - minimum;
+      word |= difference << usedBits;
+      usedBits += bitWidth;
+      if (usedBits >= Long.SIZE) {
+        writer.writeLong(word);
+        usedBits -= Long.SIZE;
+        word = usedBits == 0 ? 0 : difference >>> (bitWidth - usedBits);
+      }
+    }
+    for (int shift = 0; shift < usedBits; shift += Byte.SIZE) {
+      writer.writeByte((int) (word >>> shift));
+    }
+  }
+
+  static PackedLongs readFrom(ByteReader reader, byte[] bytes, int count) {
+    long base = reader.readSignedVarLong();
+    int bitWidth = reader.readByte();
+    if (bitWidth > MAX_UNALIGNED_WIDTH && bitWidth != Long.SIZE) {
+      throw new FormatException("bitWidth=%d is not 0 to 57 or 64".formatted(bitWidth));
+    }
+    int offset = reader.skipBytes(Math.ceilDiv(count * bitWidth, Byte.SIZE));
+    return new PackedLongs(bytes, offset, base, bitWidth);
+  }
+
+  long getValue(int index) {
+    return base + (loadBits(index * bitWidth) & getMask());
+  }
+
+  void readValues(int firstIndex, int count, long[] target, int targetOffset) {
+    long mask = getMask();
+    int bitPosition = firstIndex * bitWidth;
+    for (int index = 0; index < count; index++) {
+      target[targetOffset + index] = base + (loadBits(bitPosition) & mask);
+      bitPosition += bitWidth;
+    }
+  }
+
+  private long loadBits(int bitPosition) {
+    return (long) LONG_VIEW.get(bytes, offset + (bitPosition >>> 3)) >>> (bitPosition & 7);
+  }
+
+  private long getMask() {
+    return bitWidth == Long.SIZE ? -1L : (1L << bitWidth) - 1;
+  }
+}

@@ -1,0 +1,146 @@
+package dev.ridethrough.core.block;
+
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.SourcePlan;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records of one request, as columns. Row {@code i} is record {@code i}: an invalid record
+ * keeps its row, with unspecified values. Every other row has a partition key and an event time of
+ * at least 0. Whether a row is late or future depends on the attempt, so the batch does not record
+ * it. Not thread-safe.
+ */
+public final class RowBatch {
+  /** The most characters that {@link #getRowText} returns. */
+  public static final int MAX_ROW_TEXT_LENGTH = 1024;
+
+  private final List<ColumnVector> columns;
+  private final int rowCount;
+  private final ColumnVector eventTimes;
+  private final @Nullable IntFunction<String> originalText;
+  private final BitSet rejectedRows = new BitSet();
+  private String[] messages = new String[0];
+
+  /**
+   * Takes ownership of the source columns. The caller must call {@link #rejectUnroutableRows} after
+   * it has rejected the rows that it could not parse.
+   *
+   * @param originalText returns the input text of a row; null if the input was not text
+   */
+  public RowBatch(
+      SourcePlan source, List<ColumnVector> columns, @Nullable IntFunction<String> originalText) {
+    this.columns = new ArrayList<>();
+    this.eventTimes = columns.get(source.eventTimeIndex());
+    this.rowCount = eventTimes.getRowCount();
+    this.originalText = originalText;
+    columns.forEach(this::addColumn);
+  }
+
+  /** Builds the source columns from the values that {@link ColumnVector#appendValue} accepts. */
+  public static RowBatch fromRows(JobPlan plan, List<? extends List<?>> rows) {
+    List<ColumnVector> columns =
+        plan.source().columns().stream()
+            .map(column -> new ColumnVector(column.type(), rows.size()))
+            .toList();
+    for (List<?> row : rows) {
+      for (int index = 0; index < columns.size(); index++) {
+        columns.get(index).appendValue(row.get(index));
+      }
+    }
+    RowBatch batch = new RowBatch(plan.source(), columns, null);
+    batch.rejectUnroutableRows(plan.source());
+    return batch;
+  }
+
+  /** Returns the number of records, including the rejected ones. */
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  public int getColumnCount() {
+    return columns.size();
+  }
+
+  public ColumnVector getColumn(int index) {
+    return columns.get(index);
+  }
+
+  public long getEventTimeMillis(int row) {
+    return eventTimes.getLong(row);
+  }
+
+  /** Appends a derived column, which has a value or NULL for every row, rejected or not. */
+  public void addColumn(ColumnVector column) {
+    if (column.getRowCount() != rowCount) {
+      throw new IllegalArgumentException(
+          "column has rowCount=%d, expected %d".formatted(column.getRowCount(), rowCount));
+    }
+    columns.add(column);
+  }
+
+  /** Rejects a row as invalid. The first message of a row is kept. */
+  public void rejectRow(int row, String message) {
+    if (messages.length == 0) {
+      messages = new String[rowCount];
+    }
+    if (!rejectedRows.get(row)) {
+      rejectedRows.set(row);
+      messages[row] = message;
+    }
+  }
+
+  /** Rejects each row whose partition key is NULL, or whose event time is NULL or negative. */
+  public void rejectUnroutableRows(SourcePlan source) {
+    ColumnVector keys = columns.get(source.partitionKeyIndex());
+    String keyName = source.columns().get(source.partitionKeyIndex()).name();
+    String timeName = source.columns().get(source.eventTimeIndex()).name();
+    String nullKeyMessage = keyName + " is the partition key and must not be NULL or missing";
+    String nullTimeMessage = timeName + " is the event time and must not be NULL or missing";
+    String negativeTimeMessage = timeName + " is the event time and must not be before 1970";
+    boolean hasNulls = keys.hasNulls() || eventTimes.hasNulls();
+    for (int row = 0; row < rowCount; row++) {
+      if (hasNulls && keys.isNull(row)) {
+        rejectRow(row, nullKeyMessage);
+      } else if (hasNulls && eventTimes.isNull(row)) {
+        rejectRow(row, nullTimeMessage);
+      } else if (eventTimes.getLong(row) < 0) {
+        rejectRow(row, negativeTimeMessage);
+      }
+    }
+  }
+
+  public boolean isRejected(int row) {
+    return rejectedRows.get(row);
+  }
+
+  public int getRejectedCount() {
+    return rejectedRows.cardinality();
+  }
+
+  /** Returns the invalid rows in index order. */
+  public List<Rejection> listRejections() {
+    return rejectedRows.stream()
+        .mapToObj(row -> new Rejection(row, Rejection.Reason.INVALID, messages[row]))
+        .toList();
+  }
+
+  /** Returns a row as it was sent, or its values if the input was not text; truncated if long. */
+  public String getRowText(int row) {
+    String text =
+        originalText != null
+            ? originalText.apply(row)
+            : columns.stream()
+                .map(column -> String.valueOf(column.getValue(row)))
+                .collect(Collectors.joining(","));
+    if (text.length() <= MAX_ROW_TEXT_LENGTH) {
+      return text;
+    }
+    boolean splitsPair = Character.isLowSurrogate(text.charAt(MAX_ROW_TEXT_LENGTH));
+    return text.substring(0, splitsPair ? MAX_ROW_TEXT_LENGTH - 1 : MAX_ROW_TEXT_LENGTH);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.ridethrough.core.block;
+
+import dev.ridethrough.core.plan.JobPlan;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+
+/**
+ * The valid rows of a batch, sorted by pane, then partition, then row index.
+ *
+ * @param partitions the partition of each row of the batch, by row index
+ * @param paneEnds for each pane that has rows, the index in {@code rows} after its last row
+ */
+record RowOrder(int[] rows, int[] partitions, int[] paneEnds) {
+  /** Sorts in two stable counting passes, so the cost is linear in rows, partitions and panes. */
+  static RowOrder sortRows(JobPlan plan, RowBatch batch) {
+    int partitionCount = plan.layout().partitionCount();
+    ColumnVector keys = batch.getColumn(plan.source().partitionKeyIndex());
+    int[] validRows = listValidRows(batch);
+    int[] partitions = new int[batch.getRowCount()];
+    for (int row : validRows) {
+      partitions[row] = Partitioner.computePartition(keys, row, partitionCount);
+    }
+    int[] byPartition = sortByBucket(validRows, partitions, new int[partitionCount]);
+    int[] paneIndexes = new int[batch.getRowCount()];
+    int[] paneEnds = new int[indexPanes(plan, batch, validRows, paneIndexes)];
+    if (paneEnds.length == 1) {
+      return new RowOrder(byPartition, partitions, new int[] {validRows.length});
+    }
+    return new RowOrder(sortByBucket(byPartition, paneIndexes, paneEnds), partitions, paneEnds);
+  }
+
+  private static int[] listValidRows(RowBatch batch) {
+    int[] rows = new int[batch.getRowCount() - batch.getRejectedCount()];
+    for (int row = 0, index = 0; index < rows.length; row++) {
+      if (!batch.isRejected(row)) {
+        rows[index++] = row;
+      }
+    }
+    return rows;
+  }
+
+  /** Stores each row's pane as its rank among the batch's panes, and returns the pane count. */
+  private static int indexPanes(JobPlan plan, RowBatch batch, int[] rows, int[] paneIndexes) {
+    Long2IntOpenHashMap arrivalIndexes = new Long2IntOpenHashMap();
+    long paneMillis = plan.paneMillis();
+    long paneStartMillis = -paneMillis;
+    int arrivalIndex = 0;
+    for (int row : rows) {
+      long timeMillis = batch.getEventTimeMillis(row);
+      if (Long.compareUnsigned(timeMillis - paneStartMillis, paneMillis) >= 0) {
+        paneStartMillis = plan.getPaneStart(timeMillis);
+        arrivalIndexes.putIfAbsent(paneStartMillis, arrivalIndexes.size());
+        arrivalIndex = arrivalIndexes.get(paneStartMillis);
+      }
+      paneIndexes[row] = arrivalIndex;
+    }
+    long[] paneStarts = arrivalIndexes.keySet().toLongArray();
+    if (paneStarts.length > 1) {
+      Arrays.sort(paneStarts);
+      int[] ranks = new int[paneStarts.length];
+      for (int rank = 0; rank < ranks.length; rank++) {
+        ranks[arrivalIndexes.get(paneStarts[rank])] = rank;
+      }
+      for (int row : rows) {
+        paneIndexes[row] = ranks[paneIndexes[row]];
+      }
+    }
+    return paneStarts.length;
+  }
+
+  /** Sorts stably by {@code buckets[row]}, and fills {@code bucketEnds}, which starts as zeros. */
+  private static int[] sortByBucket(int[] rows, int[] buckets, int[] bucketEnds) {
+    for (int row : rows) {
+      bucketEnds[buckets[row]]++;
+    }
+    for (int bucket = 0, start = 0; bucket < bucketEnds.length; bucket++) {
+      int size = bucketEnds[bucket];
+      bucketEnds[bucket] = start;
+      start += size;
+    }
+    int[] sortedRows = new int[rows.length];
+    for (int row : rows) {
+      sortedRows[bucketEnds[buckets[row]]++] = row;
+    }
+    return sortedRows;
+  }
+}
