@@ -1,0 +1,8 @@
+package dev.ridethrough.verification.cluster;
+
+/** The role of a node. */
+public enum Role {
+  BROKER,
+  GATEWAY,
+  WORKER
+}
