@@ -1,0 +1,229 @@
+package dev.ridethrough.core.cluster;
+
+import dev.ridethrough.core.cluster.ClusterSnapshot.JobSnapshot;
+import dev.ridethrough.core.cluster.ControlRecord.Barrier;
+import dev.ridethrough.core.cluster.ControlRecord.JobClosed;
+import dev.ridethrough.core.cluster.ControlRecord.JobDeleted;
+import dev.ridethrough.core.cluster.ControlRecord.JobProgress;
+import dev.ridethrough.core.cluster.ControlRecord.JobSubmitted;
+import dev.ridethrough.core.cluster.ControlRecord.NodeDraining;
+import dev.ridethrough.core.cluster.ControlRecord.NodeJoined;
+import dev.ridethrough.core.cluster.ControlRecord.NodeLeft;
+import dev.ridethrough.core.cluster.ControlRecord.NodeSuspected;
+import dev.ridethrough.core.cluster.ControlRecord.PartitionsReady;
+import dev.ridethrough.core.cluster.ControlRecord.SnapshotChunk;
+import dev.ridethrough.core.cluster.ControlRecord.SuspicionRefuted;
+import dev.ridethrough.core.cluster.ControlRecord.Tick;
+import dev.ridethrough.core.cluster.NodeState.Status;
+import dev.ridethrough.core.node.NodeIdentity;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Membership, jobs and placement, as a deterministic fold of the control topic. Every node that has
+ * folded the same prefix has the same state, so the cluster needs no coordinator.
+ */
+public final class ClusterState {
+  private static final int MAX_RETIRED_JOB_COUNT = 4_096;
+
+  /** A process that joins again this soon after its eviction was suspected falsely. */
+  private static final long FALSE_SUSPICION_MILLIS = 2_000;
+
+  private final Map<UUID, JobState> jobs = new LinkedHashMap<>();
+  private final SequencedSet<UUID> retiredJobIds = new LinkedHashSet<>();
+  private final RebalanceSchedule schedule = new RebalanceSchedule();
+  private Membership membership = new Membership(List.of());
+  private List<JobState> jobList = List.of();
+  private long version;
+  private long lastTickOffset;
+  private long falseSuspicionCount;
+
+  /** Returns a number that grows with every change. */
+  public long getVersion() {
+    return version;
+  }
+
+  /** Returns the members and the recently departed nodes, ordered by ID. */
+  public List<NodeState> listNodes() {
+    return membership.listNodes();
+  }
+
+  public boolean isMember(NodeIdentity node) {
+    return membership.findMember(node) != null;
+  }
+
+  /** Returns the jobs in the order of their submission. */
+  public List<JobState> listJobs() {
+    return jobList;
+  }
+
+  public @Nullable JobState findJob(String name) {
+    return jobList.stream()
+        .filter(job -> job.getPlan().name().equals(name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  public @Nullable JobState findJob(UUID jobId) {
+    return jobs.get(jobId);
+  }
+
+  /** Returns how often a running process was evicted and joined again within 2 seconds. */
+  public long getFalseSuspicionCount() {
+    return falseSuspicionCount;
+  }
+
+  /** Applies the record at {@code offset}, whose append time is {@code timeMillis}. */
+  public void applyRecord(ControlRecord record, long offset, long timeMillis) {
+    schedule.advanceClock(timeMillis);
+    Placement placement = new Placement(membership, jobList, schedule, offset, timeMillis);
+    boolean changed = true;
+    switch (record) {
+      case JobSubmitted submission -> addJob(submission, offset, placement);
+      case JobDeleted deletion -> retireJob(deletion.jobId());
+      case JobClosed close -> updateJob(close.jobId(), job -> job.applyClose(close));
+      case JobProgress progress -> updateJob(progress.jobId(), job -> job.applyProgress(progress));
+      case PartitionsReady ready ->
+          updateJob(ready.jobId(), job -> placement.markReady(job, ready));
+      case NodeJoined join -> addMember(join, offset, timeMillis, placement);
+      case NodeDraining drain -> drainMember(drain.node());
+      case NodeLeft leave -> placement.removeMember(leave.node(), Status.LEFT);
+      case NodeSuspected report -> applyReport(report, placement);
+      case SuspicionRefuted refutation -> membership.applyRefutation(refutation, offset);
+      case Tick tick -> changed = applyTick(tick, offset, placement);
+      case Barrier _, SnapshotChunk _ -> changed = false;
+    }
+    if (changed) {
+      version++;
+    }
+  }
+
+  Membership getMembership() {
+    return membership;
+  }
+
+  long getLastTickOffset() {
+    return lastTickOffset;
+  }
+
+  boolean isRebalancePending() {
+    return schedule.isPending();
+  }
+
+  ClusterSnapshot createSnapshot() {
+    return new ClusterSnapshot(
+        version,
+        lastTickOffset,
+        falseSuspicionCount,
+        listNodes(),
+        jobList.stream().map(JobState::createSnapshot).toList(),
+        List.copyOf(retiredJobIds),
+        schedule.createSnapshot());
+  }
+
+  /** Replaces the state. The {@link JobState} of a job that still exists keeps its identity. */
+  void restoreSnapshot(ClusterSnapshot snapshot) {
+    version = snapshot.version();
+    lastTickOffset = snapshot.lastTickOffset();
+    falseSuspicionCount = snapshot.falseSuspicionCount();
+    membership = new Membership(snapshot.nodes());
+    schedule.restoreSnapshot(snapshot.schedule());
+    retiredJobIds.clear();
+    retiredJobIds.addAll(snapshot.retiredJobIds());
+    jobList = snapshot.jobs().stream().map(this::restoreJob).toList();
+    jobs.clear();
+    jobList.forEach(job -> jobs.put(job.getId(), job));
+  }
+
+  private JobState restoreJob(JobSnapshot snapshot) {
+    JobState job =
+        jobs.computeIfAbsent(
+            snapshot.submission().jobId(),
+            _ -> new JobState(snapshot.submission(), snapshot.submittedOffset()));
+    job.restoreSnapshot(snapshot, membership);
+    return job;
+  }
+
+  private void addJob(JobSubmitted submission, long offset, Placement placement) {
+    UUID jobId = submission.jobId();
+    if (jobs.containsKey(jobId) || retiredJobIds.contains(jobId)) {
+      return;
+    }
+    if (findJob(submission.plan().name()) != null) {
+      retireJob(jobId);
+      return;
+    }
+    JobState job = new JobState(submission, offset);
+    placement.rebalanceJob(job);
+    jobs.put(jobId, job);
+    jobList = List.copyOf(jobs.values());
+  }
+
+  private void retireJob(UUID jobId) {
+    jobs.remove(jobId);
+    jobList = List.copyOf(jobs.values());
+    retiredJobIds.add(jobId);
+    if (retiredJobIds.size() > MAX_RETIRED_JOB_COUNT) {
+      retiredJobIds.removeFirst();
+    }
+  }
+
+  private void updateJob(UUID jobId, Consumer<JobState> update) {
+    JobState job = jobs.get(jobId);
+    if (job != null) {
+      update.accept(job);
+    }
+  }
+
+  private void addMember(NodeJoined join, long offset, long timeMillis, Placement placement) {
+    NodeState previous = membership.findNode(join.node().id());
+    if (previous != null) {
+      if (previous.sinceOffset() >= join.observedOffset() || isMember(join.node())) {
+        return;
+      }
+      if (previous.identity().equals(join.node())
+          && timeMillis - previous.sinceMillis() < FALSE_SUSPICION_MILLIS) {
+        falseSuspicionCount++;
+      }
+      placement.removeMember(previous.identity(), Status.FAILED);
+    }
+    membership.changeMembership(join.node(), Status.ACTIVE, offset, timeMillis);
+    if (join.node().role() == NodeIdentity.Role.WORKER) {
+      schedule.recordMembershipChange();
+    }
+  }
+
+  private void drainMember(NodeIdentity node) {
+    NodeState member = membership.findMember(node);
+    if (member != null) {
+      membership.markDraining(member);
+      schedule.requestRebalance();
+    }
+  }
+
+  private void applyReport(NodeSuspected report, Placement placement) {
+    NodeIdentity evictedNode = membership.applyReport(report);
+    if (evictedNode != null) {
+      placement.removeMember(evictedNode, Status.FAILED);
+    }
+  }
+
+  /** Returns whether the tick rebalanced. Of concurrent ticks only the first one counts. */
+  private boolean applyTick(Tick tick, long offset, Placement placement) {
+    if (tick.observedOffset() <= lastTickOffset) {
+      return false;
+    }
+    lastTickOffset = offset;
+    boolean due = schedule.pollRebalance();
+    if (due) {
+      jobList.forEach(placement::rebalanceJob);
+    }
+    return due;
+  }
+}

@@ -1,0 +1,120 @@
+package dev.ridethrough.core.cluster;
+
+import dev.ridethrough.core.cluster.ControlRecord.NodeSuspected;
+import dev.ridethrough.core.cluster.ControlRecord.SuspicionRefuted;
+import dev.ridethrough.core.node.NodeIdentity;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One watcher's view of one tenure of a member. All times are the watcher's running time, which
+ * excludes its own pauses.
+ */
+final class Watch {
+  /** Allows for a new connection and its handshake. */
+  private static final long FIRST_RESPONSE_TIMEOUT_MILLIS = 2_000;
+
+  /** Exceeds a broker failover, during which some nodes resume reading before others. */
+  private static final long MAX_FOLD_LAG_MILLIS = 4_500;
+
+  /** How long the other watchers have to refute a single report. */
+  private static final long REFUTATION_PERIOD_MILLIS = 250;
+
+  private static final long MIN_REPORT_DELAY_MILLIS = 100;
+  private static final long MAX_REPORT_DELAY_MILLIS = 5_000;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final NodeIdentity watcher;
+  private NodeState target;
+  private long timeoutMillis = FIRST_RESPONSE_TIMEOUT_MILLIS;
+  private long lastResponseMillis;
+  private boolean responded;
+  private boolean disconnected;
+
+  /** The offset that the watcher had reached at {@link #expectedSinceMillis}. */
+  private long expectedOffset;
+
+  private long expectedSinceMillis;
+  private long suspectedSinceMillis = NEVER;
+  private long reportedSinceMillis = NEVER;
+  private long nextReportMillis;
+  private long reportDelayMillis = MIN_REPORT_DELAY_MILLIS;
+
+  Watch(NodeIdentity watcher, NodeState target, long nowMillis) {
+    this.watcher = watcher;
+    this.target = target;
+    lastResponseMillis = nowMillis;
+    expectedSinceMillis = nowMillis;
+  }
+
+  NodeState getTarget() {
+    return target;
+  }
+
+  boolean hasResponse() {
+    return responded;
+  }
+
+  void updateTarget(NodeState newTarget, long nowMillis) {
+    if (newTarget.refutedOffset() != target.refutedOffset()) {
+      suspectedSinceMillis = NEVER;
+      reportedSinceMillis = NEVER;
+    }
+    target = newTarget;
+    if (!target.reporters().isEmpty()) {
+      suspectedSinceMillis = Math.min(suspectedSinceMillis, nowMillis);
+    }
+    if (target.reporters().contains(watcher)) {
+      reportedSinceMillis = Math.min(reportedSinceMillis, nowMillis);
+    }
+  }
+
+  void handleResponse(Heartbeat response, long foldOffset, long nowMillis) {
+    if (response.incarnation() != target.identity().incarnation()) {
+      disconnected = true;
+      return;
+    }
+    responded = true;
+    disconnected = false;
+    lastResponseMillis = nowMillis;
+    timeoutMillis = response.timeoutMillis();
+    if (response.foldOffset() >= expectedOffset) {
+      expectedOffset = foldOffset;
+      expectedSinceMillis = nowMillis;
+      reportDelayMillis = MIN_REPORT_DELAY_MILLIS;
+    }
+  }
+
+  void handleDisconnect() {
+    disconnected = true;
+  }
+
+  /** Returns the report or refutation that is due, which the caller must append. */
+  @Nullable ControlRecord pollRecord(long foldOffset, long nowMillis) {
+    String targetId = target.identity().id();
+    if (!isFailing(nowMillis)) {
+      // Only a response after the report refutes it: watchers notice a failure at different times.
+      boolean refuted = Math.min(lastResponseMillis, expectedSinceMillis) > suspectedSinceMillis;
+      return refuted ? new SuspicionRefuted(targetId, foldOffset) : null;
+    }
+    if (reportedSinceMillis != NEVER) {
+      boolean persistent = nowMillis - reportedSinceMillis >= getRefutationPeriodMillis();
+      return persistent ? new NodeSuspected(targetId, watcher, foldOffset, true) : null;
+    }
+    if (nowMillis < nextReportMillis) {
+      return null;
+    }
+    nextReportMillis = nowMillis + reportDelayMillis;
+    reportDelayMillis = Math.min(MAX_REPORT_DELAY_MILLIS, 2 * reportDelayMillis);
+    return new NodeSuspected(targetId, watcher, foldOffset, false);
+  }
+
+  private long getRefutationPeriodMillis() {
+    return Math.max(REFUTATION_PERIOD_MILLIS, Math.min(timeoutMillis, 2_000) / 2);
+  }
+
+  private boolean isFailing(long nowMillis) {
+    return disconnected
+        || nowMillis - lastResponseMillis > timeoutMillis
+        || nowMillis - expectedSinceMillis > timeoutMillis + MAX_FOLD_LAG_MILLIS;
+  }
+}
