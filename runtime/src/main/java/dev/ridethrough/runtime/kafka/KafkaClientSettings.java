@@ -1,0 +1,116 @@
+package dev.ridethrough.runtime.kafka;
+
+import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.security.Credentials;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds Kafka client properties with timeouts that detect a silent broker within a second. The
+ * connection properties override those timeouts, but not the settings that durability depends on.
+ * See {@code journal/kafka-log.md}.
+ */
+public final class KafkaClientSettings {
+  private static final Map<String, Object> FAILOVER_PROPERTIES =
+      Map.of(
+          "request.timeout.ms", 1000,
+          "socket.connection.setup.timeout.ms", 500,
+          "socket.connection.setup.timeout.max.ms", 1000,
+          "retry.backoff.ms", 50,
+          "retry.backoff.max.ms", 200,
+          "reconnect.backoff.ms", 50,
+          "reconnect.backoff.max.ms", 500,
+          "metadata.max.age.ms", 3000);
+
+  /** A size of -1 leaves socket buffers to the kernel's autotuning. */
+  private static final Map<String, Object> RESOURCE_PROPERTIES =
+      Map.of(
+          "send.buffer.bytes", -1,
+          "receive.buffer.bytes", -1,
+          "enable.metrics.push", false,
+          "metric.reporters", "");
+
+  private final Map<String, ?> connectionProperties;
+
+  /** Takes {@code bootstrap.servers} and any security properties. */
+  public KafkaClientSettings(Map<String, ?> connectionProperties) {
+    this.connectionProperties = Map.copyOf(connectionProperties);
+  }
+
+  public static KafkaClientSettings fromNodeConfig(NodeConfig config) {
+    return fromConnection(
+        config.bootstrapServers(), config.credentials(), config.kafkaConfigFile());
+  }
+
+  /** Uses {@code kafkaConfigFile} for an external cluster, and otherwise {@code credentials}. */
+  public static KafkaClientSettings fromConnection(
+      String bootstrapServers, @Nullable Credentials credentials, @Nullable Path kafkaConfigFile) {
+    Map<String, Object> properties = new HashMap<>();
+    if (kafkaConfigFile != null) {
+      properties.putAll(readProperties(kafkaConfigFile));
+    } else if (credentials != null) {
+      properties.put("security.protocol", "SSL");
+      properties.putAll(credentials.getKafkaTlsProperties());
+    }
+    properties.put("bootstrap.servers", bootstrapServers);
+    return new KafkaClientSettings(properties);
+  }
+
+  public Map<String, Object> createAdminProperties() {
+    return mergeProperties(Map.of());
+  }
+
+  public Map<String, Object> createProducerProperties() {
+    return createProducerProperties(Map.of());
+  }
+
+  Map<String, Object> createProducerProperties(Map<String, Object> tuningProperties) {
+    Map<String, Object> properties = mergeProperties(tuningProperties);
+    properties.put("acks", "all");
+    properties.put("enable.idempotence", true);
+    // A broker accepts any first sequence number, so a second request could overtake the first.
+    properties.put("max.in.flight.requests.per.connection", 1);
+    properties.put("key.serializer", ByteArraySerializer.class);
+    properties.put("value.serializer", ByteArraySerializer.class);
+    return properties;
+  }
+
+  /** Returns the properties of a consumer that assigns partitions itself and commits nothing. */
+  public Map<String, Object> createConsumerProperties() {
+    return createConsumerProperties(Map.of("fetch.max.wait.ms", 100));
+  }
+
+  Map<String, Object> createConsumerProperties(Map<String, Object> tuningProperties) {
+    Map<String, Object> properties = mergeProperties(tuningProperties);
+    properties.remove("group.id");
+    properties.put("enable.auto.commit", false);
+    properties.put("allow.auto.create.topics", false);
+    properties.put("auto.offset.reset", "earliest");
+    properties.put("key.deserializer", ByteArrayDeserializer.class);
+    properties.put("value.deserializer", ByteArrayDeserializer.class);
+    return properties;
+  }
+
+  private Map<String, Object> mergeProperties(Map<String, Object> tuningProperties) {
+    Map<String, Object> properties = new HashMap<>(FAILOVER_PROPERTIES);
+    properties.putAll(RESOURCE_PROPERTIES);
+    properties.putAll(tuningProperties);
+    properties.putAll(connectionProperties);
+    return properties;
+  }
+
+  private static Map<String, Object> readProperties(Path file) {
+    try {
+      return Utils.propsToMap(Utils.loadProps(file.toString()));
+    } catch (IOException e) {
+      throw new ConfigurationException("kafka-config=%s cannot be read: %s".formatted(file, e), e);
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package dev.ridethrough.runtime.kafka;
+
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.log.LogCursor;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.TopicSpec;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.runtime.config.ConfigurationException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link Log} on Apache Kafka. Call it from the agent's thread only. */
+public final class KafkaLog implements Log, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KafkaLog.class);
+
+  private final KafkaClientSettings settings;
+  private final Executor agentExecutor;
+  private final Runnable recordListener;
+  private final LogAppender appender;
+  private final RetryingAdmin retryingAdmin;
+  private final Map<ReadClass, List<LogFetcher>> fetchers = new EnumMap<>(ReadClass.class);
+
+  /**
+   * @param agentExecutor runs callbacks on the agent's thread
+   * @param recordListener is called, on any thread, when a cursor has new records
+   */
+  public KafkaLog(KafkaClientSettings settings, Executor agentExecutor, Runnable recordListener) {
+    this.settings = settings;
+    this.agentExecutor = agentExecutor;
+    this.recordListener = recordListener;
+    appender = new LogAppender(settings);
+    retryingAdmin = new RetryingAdmin(settings);
+  }
+
+  @Override
+  public void appendRecord(
+      LogPartition partition,
+      long timestampMillis,
+      byte[] value,
+      AppendMode mode,
+      Callback<Long> callback) {
+    deliverOutcome(appender.appendRecord(partition, timestampMillis, value, mode), callback);
+  }
+
+  @Override
+  public LogCursor openCursor(LogPartition partition, long offset, ReadClass readClass) {
+    TopicPartition topicPartition = toTopicPartition(partition);
+    List<LogFetcher> classFetchers = fetchers.computeIfAbsent(readClass, _ -> new ArrayList<>());
+    for (LogFetcher fetcher : classFetchers) {
+      if (!fetcher.hasCursor(topicPartition)) {
+        return fetcher.openCursor(topicPartition, offset);
+      }
+    }
+    classFetchers.add(new LogFetcher(settings, readClass, recordListener));
+    return classFetchers.getLast().openCursor(topicPartition, offset);
+  }
+
+  @Override
+  public void findOffset(LogPartition partition, long timestampMillis, Callback<Long> callback) {
+    callAdmin(
+        admin -> {
+          // Kafka reads a negative timestamp as a special request, such as "latest".
+          OffsetSpec timestamp = OffsetSpec.forTimestamp(Math.max(0, timestampMillis));
+          long offset = listOffset(admin, partition, timestamp);
+          return offset >= 0 ? offset : listOffset(admin, partition, OffsetSpec.earliest());
+        },
+        callback);
+  }
+
+  @Override
+  public void getOffsetRange(LogPartition partition, Callback<OffsetRange> callback) {
+    callAdmin(
+        admin ->
+            new OffsetRange(
+                listOffset(admin, partition, OffsetSpec.earliest()),
+                listOffset(admin, partition, OffsetSpec.latest())),
+        callback);
+  }
+
+  @Override
+  public void trimBefore(LogPartition partition, long offset, Callback<Long> callback) {
+    // Kafka reads the offset -1 as "delete everything".
+    RecordsToDelete records = RecordsToDelete.beforeOffset(Math.max(0, offset));
+    callAdmin(
+        admin -> {
+          admin.deleteRecords(Map.of(toTopicPartition(partition), records)).all().get();
+          return listOffset(admin, partition, OffsetSpec.earliest());
+        },
+        callback);
+  }
+
+  @Override
+  public void getTopicBytes(String topic, Callback<Long> callback) {
+    callAdmin(admin -> new TopicOperations(admin).measureTopic(topic), callback);
+  }
+
+  @Override
+  public void getUsableBytes(Callback<Long> callback) {
+    callAdmin(admin -> new TopicOperations(admin).measureUsableBytes(), callback);
+  }
+
+  @Override
+  public void getBrokerCount(Callback<Integer> callback) {
+    callAdmin(admin -> new TopicOperations(admin).countBrokers(), callback);
+  }
+
+  /** Every node creates the control topic first, so a misconfigured cluster stops it at start. */
+  @Override
+  public void createTopics(List<TopicSpec> topics, Callback<Integer> callback) {
+    List<String> names = topics.stream().map(TopicSpec::name).toList();
+    callAdmin(
+        admin -> new TopicOperations(admin).createTopics(topics),
+        Callback.of(
+            callback::handleSuccess,
+            failure -> {
+              if (names.contains(Topics.CONTROL.topic()) && isMisconfiguration(failure)) {
+                throw new ConfigurationException("Kafka is unusable: " + failure.getMessage());
+              }
+              LOGGER.warn("Creating the topics {} failed: {}", names, failure.toString());
+              callback.handleFailure(failure);
+            }));
+  }
+
+  @Override
+  public void deleteTopics(List<String> topics, Callback<Integer> callback) {
+    callAdmin(admin -> new TopicOperations(admin).deleteTopics(topics), callback);
+  }
+
+  @Override
+  public void close() {
+    fetchers.values().forEach(classFetchers -> classFetchers.forEach(LogFetcher::close));
+    appender.close();
+    retryingAdmin.close();
+  }
+
+  private static boolean isMisconfiguration(Exception failure) {
+    return failure instanceof ConfigurationException
+        || failure instanceof AuthenticationException
+        || failure instanceof AuthorizationException;
+  }
+
+  private <T> void callAdmin(RetryingAdmin.AdminCall<T> call, Callback<T> callback) {
+    deliverOutcome(retryingAdmin.submitCall(call), callback);
+  }
+
+  private <T> void deliverOutcome(CompletableFuture<T> outcome, Callback<T> callback) {
+    outcome.whenComplete(
+        (value, failure) ->
+            agentExecutor.execute(
+                () -> {
+                  switch (failure) {
+                    case null -> callback.handleSuccess(value);
+                    case Exception exception -> callback.handleFailure(exception);
+                    default -> throw new IllegalStateException("a Kafka client failed", failure);
+                  }
+                }));
+  }
+
+  private static long listOffset(Admin admin, LogPartition partition, OffsetSpec position)
+      throws ExecutionException, InterruptedException {
+    TopicPartition topicPartition = toTopicPartition(partition);
+    return admin
+        .listOffsets(Map.of(topicPartition, position))
+        .partitionResult(topicPartition)
+        .get()
+        .offset();
+  }
+
+  private static TopicPartition toTopicPartition(LogPartition partition) {
+    return new TopicPartition(partition.topic(), partition.index());
+  }
+}

@@ -1,0 +1,131 @@
+package dev.ridethrough.runtime.kafka;
+
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.log.Log.AppendMode;
+import dev.ridethrough.core.log.LogPartition;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RetriableException;
+
+/**
+ * Appends through one producer per {@link AppendMode}, each created at its first use. A send never
+ * waits for metadata or buffer space, so one missing topic cannot delay the others; it is retried.
+ */
+final class LogAppender implements AutoCloseable {
+  /** Also the limit of {@code max.message.bytes} on our topics, less a margin. */
+  static final int MAX_BATCH_BYTES = 2 * Log.MAX_RECORD_BYTES;
+
+  private static final int DELIVERY_TIMEOUT_MILLIS = 10_000;
+  private static final long RETRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long RETRY_INTERVAL_MILLIS = 10;
+  private static final int BATCHED_LINGER_MILLIS = 50;
+
+  private record Append(
+      ProducerRecord<byte[], byte[]> record,
+      AppendMode mode,
+      long retryDeadlineNanos,
+      CompletableFuture<Long> offset) {}
+
+  private final KafkaClientSettings settings;
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("log-appender").daemon().factory());
+
+  /** Confined to the executor's thread. */
+  private final Map<AppendMode, Producer<byte[], byte[]>> producers =
+      new EnumMap<>(AppendMode.class);
+
+  LogAppender(KafkaClientSettings settings) {
+    this.settings = settings;
+  }
+
+  CompletableFuture<Long> appendRecord(
+      LogPartition partition, long timestampMillis, byte[] value, AppendMode mode) {
+    if (value.length > Log.MAX_RECORD_BYTES) {
+      throw new IllegalArgumentException(
+          "record of %d bytes exceeds MAX_RECORD_BYTES=%d"
+              .formatted(value.length, Log.MAX_RECORD_BYTES));
+    }
+    Append append =
+        new Append(
+            new ProducerRecord<>(
+                partition.topic(), partition.index(), timestampMillis, null, value),
+            mode,
+            System.nanoTime() + RETRY_TIMEOUT_NANOS,
+            new CompletableFuture<>());
+    executor.execute(() -> sendRecord(append));
+    return append.offset();
+  }
+
+  private void sendRecord(Append append) {
+    try {
+      producers
+          .computeIfAbsent(append.mode(), this::createProducer)
+          .send(
+              append.record(),
+              (metadata, failure) -> {
+                if (failure == null) {
+                  append.offset().complete(metadata.offset());
+                } else {
+                  retryOrFail(append, failure);
+                }
+              });
+    } catch (KafkaException | IllegalStateException e) {
+      // An exception that send() throws, instead of reporting it, leaves the producer unusable.
+      closeProducer(append.mode());
+      append.offset().completeExceptionally(e);
+    }
+  }
+
+  private void retryOrFail(Append append, Exception failure) {
+    if (failure instanceof RetriableException
+        && System.nanoTime() - append.retryDeadlineNanos() < 0
+        && !executor.isShutdown()) {
+      executor.schedule(() -> sendRecord(append), RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    } else {
+      append.offset().completeExceptionally(failure);
+    }
+  }
+
+  private Producer<byte[], byte[]> createProducer(AppendMode mode) {
+    boolean batched = mode == AppendMode.BATCHED;
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    return new KafkaProducer<>(
+        settings.createProducerProperties(
+            Map.of(
+                "max.block.ms", 0,
+                "delivery.timeout.ms", DELIVERY_TIMEOUT_MILLIS,
+                "request.timeout.ms", batched ? 2000 : 1000,
+                "linger.ms", batched ? BATCHED_LINGER_MILLIS : 0,
+                "batch.size", batched ? MAX_BATCH_BYTES - 1024 : 128 * 1024,
+                "max.request.size", 8 * MAX_BATCH_BYTES,
+                "buffer.memory", Math.min(heapBytes / (batched ? 4 : 8), 512L << 20))));
+  }
+
+  private void closeProducer(AppendMode mode) {
+    Producer<byte[], byte[]> producer = producers.remove(mode);
+    if (producer != null) {
+      producer.close(Duration.ZERO);
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.execute(
+        () -> {
+          executor.shutdownNow();
+          for (AppendMode mode : AppendMode.values()) {
+            closeProducer(mode);
+          }
+        });
+  }
+}

@@ -1,0 +1,173 @@
+package dev.ridethrough.runtime.kafka;
+
+import dev.ridethrough.core.log.TopicSpec;
+import dev.ridethrough.runtime.config.ConfigurationException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.LogDirDescription;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.ReplicaInfo;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+
+/** Blocking, repeatable operations on whole topics. */
+final class TopicOperations {
+  private static final int TARGET_REPLICATION_FACTOR = 3;
+
+  /** A name that is only ever validated, to learn the brokers' default replication factor. */
+  private static final String PROBE_TOPIC = "ridethrough.probe";
+
+  private final Admin admin;
+
+  TopicOperations(Admin admin) {
+    this.admin = admin;
+  }
+
+  /** Counts the registered brokers, so that a failure does not shrink a new job or its topics. */
+  int countBrokers() throws ExecutionException, InterruptedException {
+    try {
+      var options = new DescribeClusterOptions().includeFencedBrokers(true);
+      return admin.describeCluster(options).nodes().get().size();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof UnsupportedVersionException) {
+        // Before Kafka 4.0, only live brokers are listed.
+        return admin.describeCluster().nodes().get().size();
+      }
+      throw e;
+    }
+  }
+
+  int createTopics(List<TopicSpec> topics) throws ExecutionException, InterruptedException {
+    Set<String> existingNames = admin.listTopics().names().get();
+    List<TopicSpec> missingTopics =
+        topics.stream().filter(topic -> !existingNames.contains(topic.name())).toList();
+    int createdCount = 0;
+    if (!missingTopics.isEmpty()) {
+      int replicationFactor = chooseReplicationFactor();
+      List<NewTopic> newTopics =
+          missingTopics.stream()
+              .map(topic -> TopicSettings.createNewTopic(topic, replicationFactor))
+              .toList();
+      createdCount =
+          countSuccesses(
+              admin.createTopics(newTopics).values().values(), TopicExistsException.class);
+    }
+    Map<TopicPartition, OffsetSpec> partitions = new HashMap<>();
+    for (TopicSpec topic : topics) {
+      checkTopic(topic);
+      for (int index = 0; index < topic.partitionCount(); index++) {
+        partitions.put(new TopicPartition(topic.name(), index), OffsetSpec.latest());
+      }
+    }
+    // A leader answers this only once it has opened its log.
+    admin.listOffsets(partitions).all().get();
+    return createdCount;
+  }
+
+  int deleteTopics(List<String> names) throws ExecutionException, InterruptedException {
+    return countSuccesses(
+        admin.deleteTopics(names).topicNameValues().values(),
+        UnknownTopicOrPartitionException.class);
+  }
+
+  /** Sums the sizes of the leaders' replicas, so that no request goes to a failed broker. */
+  long measureTopic(String name) throws ExecutionException, InterruptedException {
+    Map<TopicPartition, Integer> leaderIds = new HashMap<>();
+    for (TopicPartitionInfo partition : describeTopic(name).partitions()) {
+      TopicPartition topicPartition = new TopicPartition(name, partition.partition());
+      if (partition.leader() == null || partition.leader().isEmpty()) {
+        throw new ExecutionException(
+            new LeaderNotAvailableException(topicPartition + " has no leader"));
+      }
+      leaderIds.put(topicPartition, partition.leader().id());
+    }
+    Set<Integer> brokerIds = leaderIds.values().stream().collect(Collectors.toSet());
+    long totalBytes = 0;
+    for (var broker : admin.describeLogDirs(brokerIds).allDescriptions().get().entrySet()) {
+      for (LogDirDescription directory : broker.getValue().values()) {
+        for (Map.Entry<TopicPartition, ReplicaInfo> replica : directory.replicaInfos().entrySet()) {
+          if (broker.getKey().equals(leaderIds.get(replica.getKey()))) {
+            totalBytes += replica.getValue().size();
+          }
+        }
+      }
+    }
+    return totalBytes;
+  }
+
+  long measureUsableBytes() throws ExecutionException, InterruptedException {
+    List<Integer> brokerIds = admin.describeCluster().nodes().get().stream().map(Node::id).toList();
+    return admin.describeLogDirs(brokerIds).allDescriptions().get().values().stream()
+        .flatMap(directories -> directories.values().stream())
+        .flatMapToLong(directory -> directory.usableBytes().stream())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Our brokers' default is the final replication factor, so the probe fails until enough of them
+   * have registered. An external cluster's default may be 1, which its broker count then raises.
+   */
+  private int chooseReplicationFactor() throws ExecutionException, InterruptedException {
+    NewTopic probe = new NewTopic(PROBE_TOPIC, Optional.of(1), Optional.empty());
+    int defaultFactor =
+        admin
+            .createTopics(List.of(probe), new CreateTopicsOptions().validateOnly(true))
+            .replicationFactor(PROBE_TOPIC)
+            .get();
+    return Math.max(defaultFactor, Math.min(TARGET_REPLICATION_FACTOR, countBrokers()));
+  }
+
+  private void checkTopic(TopicSpec topic) throws ExecutionException, InterruptedException {
+    List<TopicPartitionInfo> partitions = describeTopic(topic.name()).partitions();
+    if (partitions.size() < topic.partitionCount()) {
+      throw new ConfigurationException(
+          "topic %s has %d partitions, but requires %d"
+              .formatted(topic.name(), partitions.size(), topic.partitionCount()));
+    }
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic.name());
+    for (var config : admin.describeConfigs(List.of(resource)).all().get().values()) {
+      TopicSettings.checkSettings(topic, partitions.getFirst().replicas().size(), config);
+    }
+  }
+
+  private TopicDescription describeTopic(String name)
+      throws ExecutionException, InterruptedException {
+    return admin.describeTopics(List.of(name)).allTopicNames().get().values().iterator().next();
+  }
+
+  private static int countSuccesses(
+      Collection<KafkaFuture<Void>> outcomes, Class<? extends Exception> ignoredFailure)
+      throws ExecutionException, InterruptedException {
+    int successCount = 0;
+    for (KafkaFuture<Void> outcome : outcomes) {
+      try {
+        outcome.get();
+        successCount++;
+      } catch (ExecutionException e) {
+        if (!ignoredFailure.isInstance(e.getCause())) {
+          throw e;
+        }
+      }
+    }
+    return successCount;
+  }
+}

@@ -1,0 +1,73 @@
+package dev.ridethrough.runtime.node;
+
+import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.kafka.KafkaClientSettings;
+import dev.ridethrough.runtime.kafka.KafkaLog;
+import dev.ridethrough.runtime.transport.NettyTransport;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Connects one agent to Kafka, TCP and the system clock, and runs it on an event loop. */
+public final class NodeRuntime implements AutoCloseable {
+  private final EventLoop eventLoop = new EventLoop();
+  private final NettyTransport transport;
+  private final KafkaLog log;
+  private final NodeEnvironment environment;
+
+  /** Binds the transport's port. Kafka need not be reachable yet. */
+  public NodeRuntime(NodeConfig config, NodeIdentity.Role role) {
+    SecureRandom seeds = new SecureRandom();
+    NodeIdentity identity =
+        new NodeIdentity(
+            config.id(),
+            seeds.nextLong(),
+            role,
+            config.rack(),
+            config.advertise().getNextEndpoint().toString(),
+            config.getUrl());
+    transport =
+        new NettyTransport(
+            config.listen().getNextEndpoint(), identity.address(), config.credentials(), eventLoop);
+    log = new KafkaLog(KafkaClientSettings.fromNodeConfig(config), eventLoop, eventLoop::wakeUp);
+    environment =
+        new NodeEnvironment(
+            identity, new SystemClock(), new SplittableRandom(seeds.nextLong()), log, transport);
+  }
+
+  /** Returns the environment, for one thread: the caller's until the agent starts. */
+  public NodeEnvironment getEnvironment() {
+    return environment;
+  }
+
+  /** Runs {@code agent} on the event loop. An uncaught exception there halts the process. */
+  public void startAgent(Agent agent) {
+    eventLoop.startAgent(agent);
+  }
+
+  /** Runs {@code call} on the event loop. The future completes on that thread. */
+  public <T> CompletableFuture<T> callAsync(Consumer<Callback<T>> call) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    eventLoop.execute(
+        () -> call.accept(Callback.of(future::complete, future::completeExceptionally)));
+    return future;
+  }
+
+  /** Evaluates {@code supplier} on the event loop. */
+  public <T> CompletableFuture<T> supplyAsync(Supplier<T> supplier) {
+    return callAsync(callback -> callback.handleSuccess(supplier.get()));
+  }
+
+  @Override
+  public void close() {
+    eventLoop.stopAgent();
+    transport.close();
+    log.close();
+  }
+}
