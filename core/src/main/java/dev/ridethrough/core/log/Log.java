@@ -56,6 +56,9 @@ public interface Log {
   /** Reports the bytes that one replica of {@code topic} retains. */
   void getTopicBytes(String topic, Callback<Long> callback);
 
+  /** Reports the least free disk space of any live broker, or Long.MAX_VALUE if none tells. */
+  void getUsableBytes(Callback<Long> callback);
+
   void getBrokerCount(Callback<Integer> callback);
 
   /** Creates the topics that do not exist, and reports their count once all accept appends. */

@@ -32,10 +32,14 @@ public final class KafkaClientSettings {
   /** A size of -1 leaves socket buffers to the kernel's autotuning. */
   private static final Map<String, Object> RESOURCE_PROPERTIES =
       Map.of(
-          "send.buffer.bytes", -1,
-          "receive.buffer.bytes", -1,
-          "enable.metrics.push", false,
-          "metric.reporters", "");
+          "send.buffer.bytes",
+          -1,
+          "receive.buffer.bytes",
+          -1,
+          "enable.metrics.push",
+          false,
+          "metric.reporters",
+          "");
 
   private final Map<String, ?> connectionProperties;
 

@@ -10,7 +10,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** The prefetched records of one cursor. Its fetcher's thread adds, and the agent's thread polls. */
+/**
+ * The prefetched records of one cursor. Its fetcher's thread adds, and the agent's thread polls.
+ */
 final class KafkaCursor implements LogCursor {
   /** The approximate heap size of a queued record apart from its value. */
   private static final int RECORD_OVERHEAD_BYTES = 80;

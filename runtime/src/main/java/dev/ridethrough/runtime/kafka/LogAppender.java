@@ -102,13 +102,20 @@ final class LogAppender implements AutoCloseable {
     return new KafkaProducer<>(
         settings.createProducerProperties(
             Map.of(
-                "max.block.ms", 0,
-                "delivery.timeout.ms", DELIVERY_TIMEOUT_MILLIS,
-                "request.timeout.ms", batched ? 2000 : 1000,
-                "linger.ms", batched ? BATCHED_LINGER_MILLIS : 0,
-                "batch.size", batched ? MAX_BATCH_BYTES - 1024 : 128 * 1024,
-                "max.request.size", 8 * MAX_BATCH_BYTES,
-                "buffer.memory", Math.min(heapBytes / (batched ? 4 : 8), 512L << 20))));
+                "max.block.ms",
+                0,
+                "delivery.timeout.ms",
+                DELIVERY_TIMEOUT_MILLIS,
+                "request.timeout.ms",
+                batched ? 2000 : 1000,
+                "linger.ms",
+                batched ? BATCHED_LINGER_MILLIS : 0,
+                "batch.size",
+                batched ? MAX_BATCH_BYTES - 1024 : 128 * 1024,
+                "max.request.size",
+                8 * MAX_BATCH_BYTES,
+                "buffer.memory",
+                Math.min(heapBytes / (batched ? 4 : 8), 512L << 20))));
   }
 
   private void closeProducer(AppendMode mode) {

@@ -45,10 +45,14 @@ final class LogFetcher implements AutoCloseable {
     consumerProperties =
         settings.createConsumerProperties(
             Map.of(
-                "fetch.max.wait.ms", getFetchWaitMillis(readClass),
-                "max.partition.fetch.bytes", PREFETCH_LIMIT_BYTES,
-                "fetch.max.bytes", 4 * PREFETCH_LIMIT_BYTES,
-                "max.poll.records", Integer.MAX_VALUE));
+                "fetch.max.wait.ms",
+                getFetchWaitMillis(readClass),
+                "max.partition.fetch.bytes",
+                PREFETCH_LIMIT_BYTES,
+                "fetch.max.bytes",
+                4 * PREFETCH_LIMIT_BYTES,
+                "max.poll.records",
+                Integer.MAX_VALUE));
     thread =
         Thread.ofPlatform()
             .name("log-fetcher-" + readClass.name().toLowerCase(Locale.ROOT))
@@ -98,7 +102,8 @@ final class LogFetcher implements AutoCloseable {
       try {
         runConsumer(new KafkaConsumer<>(consumerProperties));
       } catch (KafkaException e) {
-        LOGGER.warn("Fetching {} failed; recreating the consumer: {}", cursors.keySet(), e.toString());
+        LOGGER.warn(
+            "Fetching {} failed; recreating the consumer: {}", cursors.keySet(), e.toString());
         LockSupport.parkNanos(FAILURE_BACKOFF_NANOS);
       }
     }

@@ -31,7 +31,8 @@ public final class RetryingAdmin implements AutoCloseable {
 
   public RetryingAdmin(KafkaClientSettings settings) {
     properties = settings.createAdminProperties();
-    long requestTimeoutMillis = Long.parseLong(String.valueOf(properties.get("request.timeout.ms")));
+    long requestTimeoutMillis =
+        Long.parseLong(String.valueOf(properties.get("request.timeout.ms")));
     properties.putIfAbsent(
         "default.api.timeout.ms", (int) Math.max(ATTEMPT_TIMEOUT.toMillis(), requestTimeoutMillis));
   }
