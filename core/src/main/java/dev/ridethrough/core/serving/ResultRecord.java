@@ -32,6 +32,9 @@ sealed interface ResultRecord {
   /** One fragment of the fold's state after every record before {@code nextOffset}. */
   record Snapshot(long nextOffset, Fragment state) implements ResultRecord {}
 
-  /** Changes nothing. Its offset tells the writer how far it must read to be current. */
-  record Barrier() implements ResultRecord {}
+  /**
+   * Its offset tells the writer how far it must read to be current. It also expires the results
+   * that are past their retention by both the writer's clock and the broker's.
+   */
+  record Barrier(long writerTimeMillis) implements ResultRecord {}
 }

@@ -85,8 +85,8 @@ public final class ResultRecordCodec {
     return records;
   }
 
-  byte[] encodeBarrier() {
-    return startRecord(BARRIER).toByteArray();
+  byte[] encodeBarrier(long writerTimeMillis) {
+    return startRecord(BARRIER).writeSignedVarLong(writerTimeMillis).toByteArray();
   }
 
   ResultRecord decodeRecord(byte[] bytes) {
@@ -97,7 +97,7 @@ public final class ResultRecordCodec {
       case CANDIDATE -> readCandidate(reader);
       case PROGRESS -> readProgress(reader);
       case SNAPSHOT -> new ResultRecord.Snapshot(reader.readVarLong(), readFragment(reader));
-      case BARRIER -> new ResultRecord.Barrier();
+      case BARRIER -> new ResultRecord.Barrier(reader.readSignedVarLong());
       default -> throw new FormatException("result record has unknown kind=" + kind);
     };
   }
