@@ -1,5 +1,6 @@
 package dev.ridethrough.cli;
 
+import dev.ridethrough.generator.GenerateCommand;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -15,6 +16,7 @@ import picocli.CommandLine.ScopeType;
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      GenerateCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class RidethroughCommand {

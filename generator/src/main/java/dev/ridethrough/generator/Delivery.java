@@ -1,0 +1,33 @@
+package dev.ridethrough.generator;
+
+import java.net.URI;
+import java.util.List;
+
+/**
+ * Where and how a workload is sent. None of it changes the readings.
+ *
+ * @param formats producers take these in turn
+ * @param speed event time per unit of wall time while behind the clock; infinity means unpaced
+ * @param shardIndex this process runs the producers whose index modulo {@code shardCount} equals it
+ */
+public record Delivery(
+    List<URI> gatewayUrls,
+    Credentials credentials,
+    String job,
+    List<BatchFormat> formats,
+    double speed,
+    int shardIndex,
+    int shardCount) {
+
+  public Delivery {
+    if (!(speed > 0) || shardIndex < 0 || shardIndex >= shardCount) {
+      throw new IllegalArgumentException(
+          "speed=%s must be positive, and shardIndex=%d from 0 to shardCount=%d minus 1"
+              .formatted(speed, shardIndex, shardCount));
+    }
+  }
+
+  public boolean includesProducer(int producerIndex) {
+    return producerIndex % shardCount == shardIndex;
+  }
+}

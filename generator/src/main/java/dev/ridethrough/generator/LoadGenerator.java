@@ -1,0 +1,130 @@
+package dev.ridethrough.generator;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Runs the producers of a workload, one thread each, and paces their batches. */
+public final class LoadGenerator implements AutoCloseable {
+  private interface Task {
+    void runTask() throws InterruptedException;
+  }
+
+  /** Per producer. Covers a stall of 1.6 s at the default batch interval without falling behind. */
+  private static final int MAX_IN_FLIGHT_COUNT = 16;
+
+  /** In a backfill, how many batches a producer may be ahead of the slowest one. */
+  private static final int MAX_LEAD_COUNT = 32;
+
+  private static final long BACKFILL_AGE_MILLIS = 60_000;
+
+  private final ReadingSource source;
+  private final Workload workload;
+  private final double speed;
+  private final Consumer<BatchOutcome> listener;
+  private final List<Producer> producers;
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("producer-", 0).factory());
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+  private volatile long batchCount = Long.MAX_VALUE;
+
+  /** {@code listener} is called from many threads. */
+  public LoadGenerator(ReadingSource source, Delivery delivery, Consumer<BatchOutcome> listener) {
+    this.source = source;
+    this.listener = listener;
+    workload = source.getWorkload();
+    speed = delivery.speed();
+    producers =
+        IntStream.range(0, workload.producerCount())
+            .filter(delivery::includesProducer)
+            .mapToObj(index -> new Producer(workload, delivery, index))
+            .toList();
+  }
+
+  /**
+   * Ends the load with the batch whose interval reaches {@code endMillis}, which must be unsent.
+   */
+  public void setEndTime(long endMillis) {
+    batchCount = workload.countBatchesBefore(endMillis);
+  }
+
+  /** Starts sending. The future completes after the last answer, or with the first failure. */
+  public CompletableFuture<Void> startProducers() {
+    AtomicInteger runningCount = new AtomicInteger(producers.size());
+    submitTask(
+        () -> {
+          // All producers hold the first window before any of them can close it.
+          for (Producer producer : producers) {
+            producer.sendHeartbeat(workload.startMillis());
+          }
+          long originMillis = Math.max(System.currentTimeMillis(), workload.startMillis());
+          for (Producer producer : producers) {
+            submitTask(
+                () -> {
+                  runProducer(producer, originMillis);
+                  if (runningCount.decrementAndGet() == 0) {
+                    completion.complete(null);
+                  }
+                });
+          }
+        });
+    return producers.isEmpty() ? CompletableFuture.completedFuture(null) : completion;
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    producers.forEach(Producer::close);
+  }
+
+  private void runProducer(Producer producer, long originMillis) throws InterruptedException {
+    Semaphore inFlightPermits = new Semaphore(MAX_IN_FLIGHT_COUNT);
+    ReadingBatch batch = new ReadingBatch();
+    while (producer.getNextSequence() < batchCount) {
+      long sequence = producer.getNextSequence();
+      source.fillBatch(producer.getIndex(), sequence, batch);
+      byte[] body = producer.encodeBatch(batch);
+      int rowCount = batch.rowCount;
+      waitUntilDue(sequence, originMillis);
+      inFlightPermits.acquire();
+      producer.openNextSequence();
+      submitTask(
+          () -> {
+            producer.sendBatch(sequence, body, rowCount, listener);
+            inFlightPermits.release();
+          });
+    }
+    inFlightPermits.acquire(MAX_IN_FLIGHT_COUNT);
+    producer.sendHeartbeat(workload.getIntervalStartMillis(batchCount));
+    producer.unregisterProducer();
+  }
+
+  private void waitUntilDue(long sequence, long originMillis) throws InterruptedException {
+    long endMillis = workload.getIntervalStartMillis(sequence + 1);
+    long dueMillis = endMillis;
+    if (endMillis < System.currentTimeMillis() - BACKFILL_AGE_MILLIS) {
+      dueMillis = originMillis + (long) ((endMillis - workload.startMillis()) / speed);
+      while (producers.stream()
+          .anyMatch(other -> other.getNextSequence() < sequence - MAX_LEAD_COUNT)) {
+        Thread.sleep(5);
+      }
+    }
+    Thread.sleep(Math.max(0, dueMillis - System.currentTimeMillis()));
+  }
+
+  private void submitTask(Task task) {
+    executor.execute(
+        () -> {
+          try {
+            task.runTask();
+          } catch (InterruptedException | RuntimeException | OutOfMemoryError failure) {
+            completion.completeExceptionally(failure);
+          }
+        });
+  }
+}

@@ -1,0 +1,68 @@
+package dev.ridethrough.generator;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+
+/** The command-line options that determine the readings and their formats. */
+public final class WorkloadOptions {
+  @Option(names = "--seed", description = "Seed of all readings (default: ${DEFAULT-VALUE}).")
+  public long seed = 1;
+
+  @Option(names = "--meters", description = "Number of meters (default: ${DEFAULT-VALUE}).")
+  public int meterCount = 9_000_000;
+
+  @Option(names = "--feeders", description = "Number of feeders (default: ${DEFAULT-VALUE}).")
+  public int feederCount = 6_000;
+
+  @Option(names = "--districts", description = "Number of districts (default: ${DEFAULT-VALUE}).")
+  public int districtCount = 200;
+
+  @Option(names = "--string-ids", description = "Send meter_id as VARCHAR instead of BIGINT.")
+  public boolean stringIds;
+
+  @Option(
+      names = "--solar-percent",
+      description = "Share of meters that can export (default: ${DEFAULT-VALUE}).")
+  public int solarPercent = 15;
+
+  @Option(names = "--rate", description = "Readings per second (default: ${DEFAULT-VALUE}).")
+  public long rate = 2_000_000;
+
+  @Option(
+      names = "--producers",
+      description = "Number of named producers (default: ${DEFAULT-VALUE}).")
+  public int producerCount = 8;
+
+  @Option(
+      names = "--batch-interval",
+      defaultValue = "100ms",
+      converter = DurationConverter.class,
+      description = "Event time covered by one request (default: ${DEFAULT-VALUE}).")
+  public Duration batchInterval = Duration.ofMillis(100);
+
+  @Option(
+      names = "--format",
+      split = ",",
+      converter = FormatConverter.class,
+      description = "arrow (default), csv, ndjson or json; producers take a list in turn.")
+  public List<BatchFormat> formats = List.of(BatchFormat.ARROW);
+
+  static final class FormatConverter implements ITypeConverter<BatchFormat> {
+    @Override
+    public BatchFormat convert(String text) {
+      return BatchFormat.valueOf(text.toUpperCase(Locale.ROOT));
+    }
+  }
+
+  public Workload createWorkload(long startMillis, RateProfile rateProfile) {
+    return new Workload(
+        new Population(seed, meterCount, feederCount, districtCount, stringIds, solarPercent),
+        rateProfile,
+        producerCount,
+        startMillis,
+        Math.toIntExact(batchInterval.toMillis()));
+  }
+}
