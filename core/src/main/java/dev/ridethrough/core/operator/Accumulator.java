@@ -1,0 +1,251 @@
+package dev.ridethrough.core.operator;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.plan.Measure;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.math.BigInteger;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One aggregate for each slot. A slot is NULL until it receives a value. Its value is {@code low +
+ * carry * 2^64} with both parts signed; the carries are allocated at the first overflow, so sums
+ * have 128 bits at the cost of 64. A COUNT is a sum of zeros and ones.
+ */
+final class Accumulator {
+  /** Exceeds the carry of any sum of fewer than 2^47 rows. */
+  private static final long MAX_DECODED_CARRY = 1L << 47;
+
+  private final Measure.Kind kind;
+  private final boolean additive;
+  private final BitVector nonNullSlots = new BitVector();
+  private long[] lows = LongArrays.EMPTY_ARRAY;
+  private long @Nullable [] carries;
+
+  Accumulator(Measure.Kind kind) {
+    this.kind = kind;
+    additive = isAdditive(kind);
+  }
+
+  static boolean isAdditive(Measure.Kind kind) {
+    return switch (kind) {
+      case SUM, COUNT -> true;
+      case MIN, MAX -> false;
+    };
+  }
+
+  /** Slots must be below {@code slotCount} in every later call. */
+  void ensureCapacity(int slotCount) {
+    if (lows.length < slotCount) {
+      lows = Capacity.ensureLength(lows, slotCount);
+      carries = carries == null ? null : Arrays.copyOf(carries, lows.length);
+    }
+  }
+
+  /** Returns the backing array, whose elements are the values unless {@link #hasCarries}. */
+  long[] getLows() {
+    return lows;
+  }
+
+  BitVector getNonNullSlots() {
+    return nonNullSlots;
+  }
+
+  boolean hasCarries() {
+    return carries != null;
+  }
+
+  boolean isNull(int slot) {
+    return !nonNullSlots.isSet(slot);
+  }
+
+  BigInteger getValue(int slot) {
+    BigInteger low = BigInteger.valueOf(lows[slot]);
+    return getCarry(slot) == 0
+        ? low
+        : BigInteger.valueOf(getCarry(slot)).shiftLeft(Long.SIZE).add(low);
+  }
+
+  /** Returns the nearest double, or 0 for NULL. */
+  double estimateValue(int slot) {
+    return lows[slot] + getCarry(slot) * 0x1p64;
+  }
+
+  /** Neither slot may be NULL. */
+  int compareSlots(int slot, Accumulator other, int otherSlot) {
+    return compareValue(slot, other.lows[otherSlot], other.getCarry(otherSlot));
+  }
+
+  void addValue(int slot, long value) {
+    addValue(slot, value, 0);
+  }
+
+  void addSlot(int slot, Accumulator source, int sourceSlot) {
+    if (!source.isNull(sourceSlot)) {
+      addValue(slot, source.lows[sourceSlot], source.getCarry(sourceSlot));
+    }
+  }
+
+  /** Adds each row of {@code input} in {@code [fromRow, toRow)} to {@code slots[row]}. */
+  void addRows(int[] slots, LongVector input, int fromRow, int toRow) {
+    long[] inputValues = input.getValues();
+    if (!additive || input.hasNulls()) {
+      for (int row = fromRow; row < toRow; row++) {
+        if (!input.isNull(row)) {
+          addValue(slots[row], inputValues[row]);
+        }
+      }
+      return;
+    }
+    long[] sums = lows;
+    long[] words = nonNullSlots.getWords(sums.length);
+    for (int row = fromRow; row < toRow; row++) {
+      int slot = slots[row];
+      addLow(sums, slot, inputValues[row]);
+      words[slot >>> 6] |= 1L << slot;
+    }
+  }
+
+  /** Adds slot {@code sourceSlots[i]} of {@code source} to {@code targetSlots[i]}, for each i. */
+  void addSlots(int[] targetSlots, Accumulator source, int[] sourceSlots) {
+    for (int index = 0; index < sourceSlots.length; index++) {
+      addSlot(targetSlots[index], source, sourceSlots[index]);
+    }
+  }
+
+  /** Adds each slot of {@code source} to the same slot; all of them are below {@code slotCount}. */
+  void addAllSlots(Accumulator source, int slotCount) {
+    if (!additive || source.hasCarries()) {
+      int[] slots = source.nonNullSlots.listIndexes();
+      addSlots(slots, source, slots);
+      return;
+    }
+    long[] sums = lows;
+    long[] addends = source.lows;
+    for (int slot = 0, count = Math.min(slotCount, addends.length); slot < count; slot++) {
+      addLow(sums, slot, addends[slot]);
+    }
+    nonNullSlots.addAll(source.nonNullSlots);
+  }
+
+  /** Returns an accumulator whose slot {@code i} is a copy of {@code slots[i]}. */
+  Accumulator selectSlots(int[] slots) {
+    Accumulator selection = new Accumulator(kind);
+    selection.lows = new long[slots.length];
+    long[] words = selection.nonNullSlots.getWords(slots.length);
+    for (int index = 0; index < slots.length; index++) {
+      selection.lows[index] = lows[slots[index]];
+      words[index >>> 6] |= (isNull(slots[index]) ? 0L : 1L) << index;
+    }
+    for (int index = 0; carries != null && index < slots.length; index++) {
+      selection.setCarry(index, carries[slots[index]]);
+    }
+    return selection;
+  }
+
+  Accumulator copySlots() {
+    Accumulator copy = new Accumulator(kind);
+    copy.lows = lows.clone();
+    copy.carries = carries == null ? null : carries.clone();
+    copy.nonNullSlots.addAll(nonNullSlots);
+    return copy;
+  }
+
+  /** Every slot at or above {@code slotCount} must be NULL. */
+  void writeSlots(ByteWriter writer, int slotCount) {
+    boolean hasNulls = nonNullSlots.countBits() < slotCount;
+    writer.writeBoolean(hasNulls);
+    if (hasNulls) {
+      int[] slots = nonNullSlots.listIndexes();
+      IntegerCodec.writeIndexes(writer, slots);
+      selectSlots(slots).writeValues(writer, slots.length);
+    } else {
+      writeValues(writer, slotCount);
+    }
+  }
+
+  static Accumulator readSlots(ByteReader reader, Measure.Kind kind, int slotCount) {
+    if (!reader.readBoolean()) {
+      return readValues(reader, kind, slotCount);
+    }
+    int[] slots = IntegerCodec.readIndexes(reader, slotCount);
+    Accumulator accumulator = new Accumulator(kind);
+    accumulator.ensureCapacity(slotCount);
+    accumulator.addSlots(
+        slots, readValues(reader, kind, slots.length), IntMapping.createIdentity(slots.length));
+    return accumulator;
+  }
+
+  long getRetainedBytes() {
+    return (long) Long.BYTES * lows.length * (hasCarries() ? 2 : 1)
+        + nonNullSlots.getRetainedBytes();
+  }
+
+  private void writeValues(ByteWriter writer, int count) {
+    IntegerCodec.writeLongs(writer, lows, count);
+    writer.writeBoolean(carries != null);
+    if (carries != null) {
+      IntegerCodec.writeLongs(writer, carries, count);
+    }
+  }
+
+  private static Accumulator readValues(ByteReader reader, Measure.Kind kind, int count) {
+    Accumulator accumulator = new Accumulator(kind);
+    accumulator.nonNullSlots.setRange(0, count);
+    accumulator.lows = IntegerCodec.readLongs(reader, count);
+    if (reader.readBoolean()) {
+      accumulator.carries = IntegerCodec.readLongs(reader, count);
+      for (long carry : accumulator.carries) {
+        if (carry > MAX_DECODED_CARRY || carry < -MAX_DECODED_CARRY) {
+          throw new FormatException(
+              "carry=%d exceeds limit=%d".formatted(carry, MAX_DECODED_CARRY));
+        }
+      }
+    }
+    return accumulator;
+  }
+
+  private void addValue(int slot, long low, long carry) {
+    if (additive) {
+      addLow(lows, slot, low);
+      if (carry != 0) {
+        setCarry(slot, getCarry(slot) + carry);
+      }
+    } else if (isNull(slot) || compareValue(slot, low, carry) < 0 == (kind == Measure.Kind.MAX)) {
+      lows[slot] = low;
+      setCarry(slot, carry);
+    }
+    nonNullSlots.setBit(slot);
+  }
+
+  /** {@code sums} is {@link #lows}, passed in so that loops keep it in a register. */
+  private void addLow(long[] sums, int slot, long addend) {
+    long previous = sums[slot];
+    long sum = previous + addend;
+    sums[slot] = sum;
+    if (((previous ^ sum) & (addend ^ sum)) < 0) {
+      setCarry(slot, getCarry(slot) + Long.signum(addend));
+    }
+  }
+
+  private int compareValue(int slot, long low, long carry) {
+    int carryOrder = Long.compare(getCarry(slot), carry);
+    return carryOrder != 0 ? carryOrder : Long.compare(lows[slot], low);
+  }
+
+  private long getCarry(int slot) {
+    return carries == null ? 0 : carries[slot];
+  }
+
+  private void setCarry(int slot, long carry) {
+    if (carries == null) {
+      if (carry == 0) {
+        return;
+      }
+      carries = new long[lows.length];
+    }
+    carries[slot] = carry;
+  }
+}

@@ -1,0 +1,31 @@
+package dev.ridethrough.core.operator;
+
+import java.util.Arrays;
+
+/** The growth policy of this package's arrays. It bounds unused capacity to about a quarter. */
+final class Capacity {
+  private Capacity() {}
+
+  static int computeGrowth(int currentLength, int requiredLength) {
+    long grownLength = currentLength + (currentLength >> 2) + 8L;
+    return Math.max(requiredLength, (int) Math.min(grownLength, Integer.MAX_VALUE - 8));
+  }
+
+  static int[] ensureLength(int[] array, int length) {
+    return array.length >= length
+        ? array
+        : Arrays.copyOf(array, computeGrowth(array.length, length));
+  }
+
+  static long[] ensureLength(long[] array, int length) {
+    return array.length >= length
+        ? array
+        : Arrays.copyOf(array, computeGrowth(array.length, length));
+  }
+
+  static byte[] ensureLength(byte[] array, int length) {
+    return array.length >= length
+        ? array
+        : Arrays.copyOf(array, computeGrowth(array.length, length));
+  }
+}

@@ -1,0 +1,93 @@
+package dev.ridethrough.core.operator;
+
+import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A column of any type except VARCHAR. */
+final class LongVector extends ValueVector {
+  private long[] values = LongArrays.EMPTY_ARRAY;
+
+  long[] getValues() {
+    return values;
+  }
+
+  @Override
+  void appendBlockRows(Block block, int column, int firstRow, int count, int targetRow) {
+    values = Capacity.ensureLength(values, targetRow + count);
+    block.readLongs(column, firstRow, count, values, targetRow);
+    if (block.hasNulls(column)) {
+      for (int index = 0; index < count; index++) {
+        if (block.isNull(column, firstRow + index)) {
+          values[targetRow + index] = 0;
+          setNull(targetRow + index);
+        }
+      }
+    }
+  }
+
+  /** Appends the input of a COUNT: 0 for a row that is NULL in {@code column}, otherwise 1. */
+  void appendCounts(Block block, @Nullable Integer column, int firstRow, int count, int targetRow) {
+    values = Capacity.ensureLength(values, targetRow + count);
+    Arrays.fill(values, targetRow, targetRow + count, 1);
+    if (column != null && block.hasNulls(column)) {
+      for (int index = 0; index < count; index++) {
+        values[targetRow + index] = block.isNull(column, firstRow + index) ? 0 : 1;
+      }
+    }
+  }
+
+  @Override
+  void mixHashes(int firstRow, int count, int[] hashes) {
+    for (int index = 0; index < count; index++) {
+      hashes[index] = KeyTable.mixHash(hashes[index], values[firstRow + index]);
+    }
+  }
+
+  @Override
+  void rejectDifferentValues(ValueVector probes, int count, int[] ids) {
+    long[] probeValues = ((LongVector) probes).values;
+    for (int row = 0; row < count; row++) {
+      int id = ids[row];
+      if (id != KeyTable.ABSENT && values[id] != probeValues[row]) {
+        ids[row] = KeyTable.ABSENT;
+      }
+    }
+  }
+
+  @Override
+  void appendValue(ValueVector source, int sourceRow, int targetRow) {
+    if (targetRow >= values.length) {
+      values = Capacity.ensureLength(values, targetRow + 1);
+    }
+    values[targetRow] = ((LongVector) source).values[sourceRow];
+  }
+
+  @Override
+  int compareValues(int row, ValueVector other, int otherRow) {
+    return Long.compare(values[row], ((LongVector) other).values[otherRow]);
+  }
+
+  @Override
+  Object getStoredValue(int row) {
+    return values[row];
+  }
+
+  @Override
+  void writeValues(ByteWriter writer, int count) {
+    IntegerCodec.writeLongs(writer, values, count);
+  }
+
+  @Override
+  void readValues(ByteReader reader, int count) {
+    values = IntegerCodec.readLongs(reader, count);
+  }
+
+  @Override
+  long getValueBytes() {
+    return (long) Long.BYTES * values.length;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.ridethrough.core.operator;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read-only view of keys and their intervals, by slot. Groups are numbered from 0.
+ *
+ * @param slotCount exceeds every present slot
+ * @param keyIds the row of {@code memberKeys} for each slot, or null if that is the slot itself
+ */
+record MemberTable(
+    BitVector presentSlots,
+    int slotCount,
+    int[] groupOfSlot,
+    int groupCount,
+    MeasureColumn[] measures,
+    RowSet memberKeys,
+    int @Nullable [] keyIds) {
+
+  int getKeyId(int slot) {
+    return keyIds == null ? slot : keyIds[slot];
+  }
+
+  int[] listKeyIds(int[] slots) {
+    return keyIds == null ? slots : IntMapping.selectValues(keyIds, slots);
+  }
+
+  /** Returns the number of present slots of each group. */
+  int[] countSlots() {
+    int[] counts = new int[groupCount];
+    long[] words = presentSlots.getWords(slotCount);
+    for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+      for (long word = words[wordIndex]; word != 0; word &= word - 1) {
+        counts[groupOfSlot[wordIndex << 6 | Long.numberOfTrailingZeros(word)]]++;
+      }
+    }
+    return counts;
+  }
+
+  boolean isNullMember(int slot) {
+    return memberKeys.getColumn(0).isNull(getKeyId(slot));
+  }
+
+  /** Returns the number of present members of each group whose first column is not NULL. */
+  int[] countNonNullMembers() {
+    int[] counts = countSlots();
+    if (memberKeys.getColumn(0).hasNulls()) {
+      for (int slot : presentSlots.listIndexes()) {
+        counts[groupOfSlot[slot]] -= isNullMember(slot) ? 1 : 0;
+      }
+    }
+    return counts;
+  }
+}

@@ -1,0 +1,185 @@
+package dev.ridethrough.core.operator;
+
+import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.ColumnType;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keys stored by column. The rows of a <em>grouped</em> set are member keys, and each also has the
+ * ID of its group, which is a row of another set.
+ */
+final class RowSet {
+  private final List<ColumnType> types;
+  private final ValueVector[] columns;
+  private final boolean grouped;
+  private int[] groupIds = IntArrays.EMPTY_ARRAY;
+  private int rowCount;
+
+  RowSet(List<ColumnType> types, boolean grouped) {
+    this.types = types;
+    this.grouped = grouped;
+    columns = new ValueVector[types.size()];
+    Arrays.setAll(columns, index -> ValueVector.createVector(types.get(index)));
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  ValueVector getColumn(int index) {
+    return columns[index];
+  }
+
+  /** Returns the backing array, which the caller may modify. */
+  int[] getGroupIds() {
+    return groupIds;
+  }
+
+  /** Replaces each group ID {@code id} with {@code newIds[id]}. */
+  void translateGroupIds(int[] newIds) {
+    for (int row = 0; row < rowCount; row++) {
+      groupIds[row] = newIds[groupIds[row]];
+    }
+  }
+
+  void clearRows() {
+    rowCount = 0;
+    for (ValueVector column : columns) {
+      column.clearNulls();
+    }
+  }
+
+  /** Appends rows of a block. Their group IDs are unspecified. */
+  void appendBlockRows(Block block, int[] columnIndexes, int firstRow, int count) {
+    for (int index = 0; index < columns.length; index++) {
+      columns[index].appendBlockRows(block, columnIndexes[index], firstRow, count, rowCount);
+    }
+    addRowCount(count);
+  }
+
+  void appendRow(RowSet source, int sourceRow) {
+    for (int index = 0; index < columns.length; index++) {
+      columns[index].appendRow(source.columns[index], sourceRow, rowCount);
+    }
+    addRowCount(1);
+    if (grouped) {
+      groupIds[rowCount - 1] = source.groupIds[sourceRow];
+    }
+  }
+
+  void appendRows(RowSet source) {
+    for (int row = 0; row < source.rowCount; row++) {
+      appendRow(source, row);
+    }
+  }
+
+  /** Returns a copy of the given rows. */
+  RowSet selectRows(int[] rows) {
+    RowSet selection = new RowSet(types, grouped);
+    for (int row : rows) {
+      selection.appendRow(this, row);
+    }
+    return selection;
+  }
+
+  /** Stores the hash of each row from {@code firstRow} on in {@code hashes[0..count)}. */
+  void computeHashes(int firstRow, int count, int[] hashes) {
+    if (grouped) {
+      System.arraycopy(groupIds, firstRow, hashes, 0, count);
+    } else {
+      Arrays.fill(hashes, 0, count, 0);
+    }
+    for (ValueVector column : columns) {
+      column.mixHashes(firstRow, count, hashes);
+    }
+  }
+
+  /** Sets {@code ids[row]} to {@link KeyTable#ABSENT} unless that row equals the probe's row. */
+  void rejectDifferentRows(RowSet probes, int[] ids) {
+    for (int index = 0; index < columns.length; index++) {
+      columns[index].rejectDifferentRows(probes.columns[index], probes.rowCount, ids);
+    }
+    if (grouped) {
+      for (int row = 0; row < probes.rowCount; row++) {
+        int id = ids[row];
+        if (id != KeyTable.ABSENT && groupIds[id] != probes.groupIds[row]) {
+          ids[row] = KeyTable.ABSENT;
+        }
+      }
+    }
+  }
+
+  boolean equalsRow(int row, RowSet other, int otherRow) {
+    return (!grouped || groupIds[row] == other.groupIds[otherRow])
+        && compareRows(row, other, otherRow) == 0;
+  }
+
+  /** Compares the columns in order, and ignores the group ID. */
+  int compareRows(int row, RowSet other, int otherRow) {
+    int order = 0;
+    for (int index = 0; order == 0 && index < columns.length; index++) {
+      order = columns[index].compareRows(row, other.columns[index], otherRow);
+    }
+    return order;
+  }
+
+  List<@Nullable Object> listValues(int row) {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (ValueVector column : columns) {
+      values.add(column.getValue(row));
+    }
+    return values;
+  }
+
+  /** The rows must be distinct. */
+  void writeRows(ByteWriter writer) {
+    writer.writeVarLong(rowCount);
+    for (ValueVector column : columns) {
+      column.writeRows(writer, rowCount);
+    }
+    if (grouped) {
+      IntegerCodec.writeInts(writer, groupIds, rowCount);
+    }
+  }
+
+  /** Fills this empty set and returns it. Group IDs must be below {@code groupCount}. */
+  RowSet readRows(ByteReader reader, int groupCount) {
+    // Distinct rows take at least one bit each, which bounds the allocation for malformed input.
+    long maxRowCount = Math.min((long) Byte.SIZE * reader.getRemainingBytes(), 1 << 30);
+    rowCount = IntegerCodec.checkRange(reader.readVarLong(), (int) maxRowCount + 1);
+    for (ValueVector column : columns) {
+      column.readRows(reader, rowCount);
+    }
+    if (grouped) {
+      groupIds = IntegerCodec.readInts(reader, rowCount, groupCount);
+    }
+    return this;
+  }
+
+  /** Returns the total length of the VARCHAR values. */
+  long countTextBytes() {
+    long byteCount = 0;
+    for (ValueVector column : columns) {
+      byteCount += column instanceof TextVector text ? text.getByteCount(rowCount) : 0;
+    }
+    return byteCount;
+  }
+
+  long getRetainedBytes() {
+    return (long) Integer.BYTES * groupIds.length
+        + Arrays.stream(columns).mapToLong(ValueVector::getRetainedBytes).sum();
+  }
+
+  private void addRowCount(int count) {
+    rowCount += count;
+    if (grouped && groupIds.length < rowCount) {
+      groupIds = Capacity.ensureLength(groupIds, rowCount);
+    }
+  }
+}
