@@ -21,4 +21,14 @@ public record ColumnType(Kind kind, int precision, int scale) {
   public static ColumnType of(Kind kind) {
     return new ColumnType(kind, 0, 0);
   }
+
+  public boolean holdsNumbers() {
+    return kind == Kind.INT || kind == Kind.BIGINT || kind == Kind.DECIMAL;
+  }
+
+  /** Returns the type as SQL writes it. */
+  @Override
+  public String toString() {
+    return kind == Kind.DECIMAL ? "DECIMAL(%d,%d)".formatted(precision, scale) : kind.name();
+  }
 }

@@ -1,7 +1,70 @@
 package dev.ridethrough.core.plan;
 
-/** A scalar expression over the columns of one row. */
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A type-checked scalar expression over the columns of one row. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "node")
+@JsonSubTypes({
+  @JsonSubTypes.Type(value = Expression.ColumnReference.class, name = "column"),
+  @JsonSubTypes.Type(value = Expression.Literal.class, name = "literal"),
+  @JsonSubTypes.Type(value = Expression.Call.class, name = "call")
+})
 public sealed interface Expression {
+  ColumnType type();
+
   /** The value of the input column at {@code index}. */
-  record ColumnReference(int index) implements Expression {}
+  record ColumnReference(int index, ColumnType type) implements Expression {}
+
+  /**
+   * A constant.
+   *
+   * @param text a decimal number, epoch milliseconds, {@code true}, {@code false} or the string
+   *     itself, depending on {@code type}; null for SQL NULL
+   */
+  record Literal(@Nullable String text, ColumnType type) implements Expression {}
+
+  /** An operator applied to operands. A numeric result is rounded to the scale of {@code type}. */
+  record Call(Operator operator, List<Expression> operands, ColumnType type)
+      implements Expression {}
+
+  /** Unless stated otherwise, an operator returns NULL if any operand is NULL. */
+  enum Operator {
+    ADD,
+    SUBTRACT,
+    MULTIPLY,
+    /** Truncates an integer result, and rounds a DECIMAL result half away from zero. */
+    DIVIDE,
+    /** The result has the sign of the dividend. */
+    MODULO,
+    ABS,
+    FLOOR,
+    CEIL,
+    /** Rounds half away from zero. */
+    ROUND,
+    /** Rounds like DIVIDE, and fails if the result is outside the range of the type. */
+    CAST,
+    EQUAL,
+    NOT_EQUAL,
+    LESS_THAN,
+    LESS_OR_EQUAL,
+    GREATER_THAN,
+    GREATER_OR_EQUAL,
+    NOT,
+    LIKE,
+    UPPER,
+    LOWER,
+    CONCAT,
+    /** Three-valued. Operands after the first false one are not evaluated. */
+    AND,
+    /** Three-valued. Operands after the first true one are not evaluated. */
+    OR,
+    IS_NULL,
+    /** The operands are pairs of a condition and a result, followed by the ELSE result. */
+    CASE,
+    /** The first operand that is not NULL. */
+    COALESCE
+  }
 }

@@ -1,0 +1,115 @@
+package dev.ridethrough.core.expression;
+
+import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.core.plan.Expression.Call;
+import dev.ridethrough.core.plan.Expression.Operator;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Locale;
+
+/**
+ * Operators on exact, non-NULL operands. A division by zero or a failed CAST throws
+ * ArithmeticException.
+ */
+final class ExactOperations {
+  private ExactOperations() {}
+
+  static Object applyUnary(Call call, Object operand) {
+    int scale = call.type().scale();
+    return switch (call.operator()) {
+      case ABS -> ((BigDecimal) operand).abs();
+      case FLOOR -> ((BigDecimal) operand).setScale(scale, RoundingMode.FLOOR);
+      case CEIL -> ((BigDecimal) operand).setScale(scale, RoundingMode.CEILING);
+      case ROUND -> ((BigDecimal) operand).setScale(scale, RoundingMode.HALF_UP);
+      case CAST -> castNumber((BigDecimal) operand, call.type());
+      case NOT -> !(Boolean) operand;
+      case UPPER -> ((String) operand).toUpperCase(Locale.ROOT);
+      case LOWER -> ((String) operand).toLowerCase(Locale.ROOT);
+      default -> throw new IllegalArgumentException("operator=" + call.operator() + " not unary");
+    };
+  }
+
+  static Object applyBinary(Call call, Object left, Object right) {
+    return switch (call.operator()) {
+      case ADD -> ((BigDecimal) left).add((BigDecimal) right);
+      case SUBTRACT -> ((BigDecimal) left).subtract((BigDecimal) right);
+      case MULTIPLY -> ((BigDecimal) left).multiply((BigDecimal) right);
+      case DIVIDE ->
+          ((BigDecimal) left)
+              .divide(checkDivisor(right), call.type().scale(), getRoundingMode(call.type()));
+      case MODULO -> ((BigDecimal) left).remainder(checkDivisor(right));
+      case LIKE -> matchesPattern((String) left, (String) right);
+      case CONCAT -> left + (String) right;
+      default -> testComparison(call.operator(), Values.compareValues(left, right));
+    };
+  }
+
+  /** Applies a comparison operator to the result of a three-way comparison. */
+  static boolean testComparison(Operator operator, int order) {
+    return switch (operator) {
+      case EQUAL -> order == 0;
+      case NOT_EQUAL -> order != 0;
+      case LESS_THAN -> order < 0;
+      case LESS_OR_EQUAL -> order <= 0;
+      case GREATER_THAN -> order > 0;
+      case GREATER_OR_EQUAL -> order >= 0;
+      default -> throw new IllegalArgumentException("operator=" + operator + " is no comparison");
+    };
+  }
+
+  private static BigDecimal checkDivisor(Object divisor) {
+    if (((BigDecimal) divisor).signum() == 0) {
+      throw new ArithmeticException("division by zero");
+    }
+    return (BigDecimal) divisor;
+  }
+
+  private static RoundingMode getRoundingMode(ColumnType type) {
+    return type.kind() == ColumnType.Kind.DECIMAL ? RoundingMode.HALF_UP : RoundingMode.DOWN;
+  }
+
+  private static BigDecimal castNumber(BigDecimal number, ColumnType type) {
+    BigDecimal rounded = number.setScale(type.scale(), getRoundingMode(type));
+    boolean fits =
+        switch (type.kind()) {
+          case INT -> rounded.unscaledValue().bitLength() < Integer.SIZE;
+          case DECIMAL -> rounded.precision() <= type.precision();
+          default -> rounded.unscaledValue().bitLength() < Long.SIZE;
+        };
+    if (!fits) {
+      throw new ArithmeticException(number.toPlainString() + " is outside the range of " + type);
+    }
+    return rounded;
+  }
+
+  /** Matches a LIKE pattern in O(text length x pattern length), which a regex does not promise. */
+  private static boolean matchesPattern(String text, String pattern) {
+    int textIndex = 0;
+    int patternIndex = 0;
+    int retryTextIndex = 0;
+    int retryPatternIndex = 0;
+    while (textIndex < text.length()) {
+      boolean hasPattern = patternIndex < pattern.length();
+      if (hasPattern && pattern.charAt(patternIndex) == '%') {
+        retryPatternIndex = ++patternIndex;
+        retryTextIndex = textIndex;
+      } else if (hasPattern && pattern.charAt(patternIndex) == '_') {
+        patternIndex++;
+        textIndex = text.offsetByCodePoints(textIndex, 1);
+      } else if (hasPattern && pattern.charAt(patternIndex) == text.charAt(textIndex)) {
+        patternIndex++;
+        textIndex++;
+      } else if (retryPatternIndex > 0) {
+        retryTextIndex = text.offsetByCodePoints(retryTextIndex, 1);
+        textIndex = retryTextIndex;
+        patternIndex = retryPatternIndex;
+      } else {
+        return false;
+      }
+    }
+    while (patternIndex < pattern.length() && pattern.charAt(patternIndex) == '%') {
+      patternIndex++;
+    }
+    return patternIndex == pattern.length();
+  }
+}

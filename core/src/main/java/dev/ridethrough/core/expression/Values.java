@@ -1,0 +1,64 @@
+package dev.ridethrough.core.expression;
+
+import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.core.plan.Expression;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values that expressions work on: BigDecimal for numbers and for timestamps (epoch
+ * milliseconds), Boolean, String, null for SQL NULL, and {@link Uncertain}.
+ */
+public final class Values {
+  private Values() {}
+
+  /** Returns the value of a stored {@code long}; see {@link ColumnType}. */
+  public static Object decodeLong(long stored, ColumnType type) {
+    return type.kind() == ColumnType.Kind.BOOLEAN
+        ? Boolean.valueOf(stored != 0)
+        : BigDecimal.valueOf(stored, type.scale());
+  }
+
+  /** Returns the stored form of a value. Throws ArithmeticException if it exceeds 64 bits. */
+  static long encodeLong(Object value, ColumnType type) {
+    if (value instanceof Boolean condition) {
+      return condition ? 1 : 0;
+    }
+    return ((BigDecimal) value).scaleByPowerOfTen(type.scale()).longValueExact();
+  }
+
+  static @Nullable Object parseLiteral(Expression.Literal literal) {
+    String text = literal.text();
+    if (text == null) {
+      return null;
+    }
+    return switch (literal.type().kind()) {
+      case VARCHAR -> text;
+      case BOOLEAN -> Boolean.valueOf(text);
+      case INT, BIGINT, DECIMAL, TIMESTAMP -> new BigDecimal(text);
+    };
+  }
+
+  /** Compares two exact values of one type. NULL is smallest; strings are in UTF-8 byte order. */
+  public static int compareValues(@Nullable Object left, @Nullable Object right) {
+    if (left == null || right == null) {
+      return Boolean.compare(left != null, right != null);
+    }
+    return switch (left) {
+      case BigDecimal number -> number.compareTo((BigDecimal) right);
+      case String text -> compareCodePoints(text, (String) right);
+      default -> ((Boolean) left).compareTo((Boolean) right);
+    };
+  }
+
+  /** String.compareTo uses UTF-16 order, which differs from UTF-8 order above U+FFFF. */
+  private static int compareCodePoints(String left, String right) {
+    int commonLength = Math.min(left.length(), right.length());
+    for (int index = 0; index < commonLength; index++) {
+      if (left.charAt(index) != right.charAt(index)) {
+        return Integer.compare(left.codePointAt(index), right.codePointAt(index));
+      }
+    }
+    return Integer.compare(left.length(), right.length());
+  }
+}
