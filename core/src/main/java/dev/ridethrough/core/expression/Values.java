@@ -19,14 +19,6 @@ public final class Values {
         : BigDecimal.valueOf(stored, type.scale());
   }
 
-  /** Returns the stored form of a value. Throws ArithmeticException if it exceeds 64 bits. */
-  static long encodeLong(Object value, ColumnType type) {
-    if (value instanceof Boolean condition) {
-      return condition ? 1 : 0;
-    }
-    return ((BigDecimal) value).scaleByPowerOfTen(type.scale()).longValueExact();
-  }
-
   static @Nullable Object parseLiteral(Expression.Literal literal) {
     String text = literal.text();
     if (text == null) {

@@ -1,5 +1,7 @@
 package dev.ridethrough.core.result;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.ridethrough.core.expression.CompiledExpression;
 import dev.ridethrough.core.expression.ExpressionCompiler;
 import dev.ridethrough.core.expression.Uncertain;
@@ -32,17 +34,12 @@ final class RowProjector {
     this.output = query.output();
     this.budget = query.errorBudget();
     this.expressions = compiler.compileExpressions(output.rowExpressions());
-    this.boundedColumns =
-        output.rowExpressions().stream()
-            .map(expression -> expression.type().holdsNumbers() && dependsOnAggregate(expression))
-            .toList();
+    this.boundedColumns = output.rowExpressions().stream().map(this::allowsApproximation).toList();
   }
 
   /** Returns null if a value, or the value that the row is ranked by, is outside the budget. */
   WindowResult.@Nullable Row projectRow(InputRow row, boolean exact) {
-    OutputPlan.Ranking ranking = output.ranking();
-    if (ranking != null
-        && !fitsBudget(row.rankedValue(), ranking.sortKeys().getFirst().expression().type())) {
+    if (row.rankedValue() instanceof Range range && !fitsRankingBudget(range)) {
       return null;
     }
     @Nullable Object[] values = new Object[expressions.size()];
@@ -50,7 +47,8 @@ final class RowProjector {
     for (int index = 0; index < values.length; index++) {
       Object value = expressions.get(index).evaluateRow(row);
       ColumnType type = output.rowColumns().get(index).type();
-      if ((exact && value instanceof Uncertain) || !fitsBudget(value, type)) {
+      if (value instanceof Uncertain
+          && (exact || !boundedColumns.get(index) || !fitsBudget(value, type))) {
         return null;
       }
       values[index] =
@@ -71,10 +69,19 @@ final class RowProjector {
     return Arrays.asList(values);
   }
 
-  /** Only numbers are served approximately: a relative error of a timestamp has no meaning. */
-  private boolean fitsBudget(@Nullable Object value, ColumnType type) {
-    if (!(value instanceof Range range) || !type.holdsNumbers()) {
-      return !(value instanceof Uncertain);
+  /** A relative error has no meaning for a timestamp or a key. */
+  private boolean allowsApproximation(Expression expression) {
+    return expression.type().holdsNumbers() && dependsOnAggregate(expression);
+  }
+
+  private boolean fitsRankingBudget(Range rankedValue) {
+    Expression expression = requireNonNull(output.ranking()).sortKeys().getFirst().expression();
+    return allowsApproximation(expression) && fitsBudget(rankedValue, expression.type());
+  }
+
+  private boolean fitsBudget(Object value, ColumnType type) {
+    if (!(value instanceof Range range)) {
+      return false;
     }
     BigDecimal error = range.upper().subtract(computeMidpoint(range, type));
     BigDecimal relativeLimit = budget.relative().multiply(range.getSmallestMagnitude());

@@ -1,0 +1,75 @@
+package dev.ridethrough.core.expression;
+
+import dev.ridethrough.core.block.ColumnVector;
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.DerivedColumn;
+import dev.ridethrough.core.plan.Expression.ColumnReference;
+import dev.ridethrough.core.plan.JobPlan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Computes a job's derived columns. An instance may be shared between threads. */
+public final class DerivedColumnEvaluator {
+  private static final class RowCursor {
+    final RowBatch batch;
+    int row;
+
+    RowCursor(RowBatch batch) {
+      this.batch = batch;
+    }
+  }
+
+  private final List<DerivedColumn> derivedColumns;
+  private final List<CompiledExpression<RowCursor>> expressions;
+
+  public DerivedColumnEvaluator(JobPlan plan) {
+    this.derivedColumns = plan.derivedColumns();
+    this.expressions =
+        new ExpressionCompiler<RowCursor>(
+                column -> cursor -> readColumn(cursor, column),
+                ExpressionCompiler.ErrorMode.THROW_ARITHMETIC_EXCEPTION)
+            .compileExpressions(derivedColumns.stream().map(DerivedColumn::expression).toList());
+  }
+
+  /**
+   * Appends the derived columns to a batch that has only the source columns. A row on which an
+   * expression overflows or divides by zero is rejected.
+   */
+  public void addDerivedColumns(RowBatch batch) {
+    for (int index = 0; index < expressions.size(); index++) {
+      batch.addColumn(
+          computeColumn(batch, derivedColumns.get(index).column(), expressions.get(index)));
+    }
+  }
+
+  private static ColumnVector computeColumn(
+      RowBatch batch, Column column, CompiledExpression<RowCursor> expression) {
+    ColumnVector vector = new ColumnVector(column.type(), batch.getRowCount());
+    for (RowCursor cursor = new RowCursor(batch); cursor.row < batch.getRowCount(); cursor.row++) {
+      try {
+        appendValue(vector, batch.isRejected(cursor.row) ? null : expression.evaluateRow(cursor));
+      } catch (ArithmeticException error) {
+        batch.rejectRow(cursor.row, "cannot compute " + column.name() + ": " + error.getMessage());
+        vector.appendNull();
+      }
+    }
+    return vector;
+  }
+
+  private static void appendValue(ColumnVector vector, @Nullable Object value) {
+    try {
+      vector.appendValue(value);
+    } catch (ArithmeticException overflow) {
+      throw new ArithmeticException(
+          "%s with scale=%d does not fit in 64 bits".formatted(value, vector.getType().scale()));
+    }
+  }
+
+  private static @Nullable Object readColumn(RowCursor cursor, ColumnReference column) {
+    ColumnVector vector = cursor.batch.getColumn(column.index());
+    return vector.isText() || vector.isNull(cursor.row)
+        ? vector.getValue(cursor.row)
+        : Values.decodeLong(vector.getLong(cursor.row), column.type());
+  }
+}

@@ -1,0 +1,4 @@
+package dev.ridethrough.sql;
+
+/** The size of the cluster at submission, from which the default partition counts follow. */
+public record ClusterSize(int brokerCount, int workerCount) {}

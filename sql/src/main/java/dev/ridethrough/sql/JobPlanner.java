@@ -1,0 +1,180 @@
+package dev.ridethrough.sql;
+
+import dev.ridethrough.core.codec.JsonCodec;
+import dev.ridethrough.core.plan.ErrorBudget;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.plan.PartitionLayout;
+import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.plan.RecoveryPlan;
+import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
+import dev.ridethrough.core.plan.RecoveryPlan.ControllerInput;
+import dev.ridethrough.core.plan.SourcePlan;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Translates a job file to a plan. docs/job-file.md and docs/sql.md describe the input. */
+public final class JobPlanner {
+  private static final int MIN_DEFAULT_PARTITION_COUNT = 48;
+  private static final int DEFAULT_MERGE_FAN_IN = 64;
+  private static final long DEFAULT_BACKUP_INTERVAL_MILLIS = 3000;
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+
+  private JobPlanner() {}
+
+  /** Throws {@link JobFileException} if the file is invalid or uses unsupported SQL. */
+  public static JobPlan planJob(String yaml, ClusterSize size) {
+    if (yaml.length() > Limits.MAX_FILE_LENGTH) {
+      throw new JobFileException(
+          1,
+          "the job file has %d characters, above the limit of %d"
+              .formatted(yaml.length(), Limits.MAX_FILE_LENGTH));
+    }
+    YamlValue root =
+        YamlValue.parseDocument(yaml)
+            .checkKeys(
+                "name",
+                "source",
+                "error_budget",
+                "backup",
+                "replay",
+                "merge",
+                "results",
+                "queries");
+    String name = Settings.checkName(root.getChild("name").readText(), root.getChild("name"));
+    SourcePlan source = SourceSection.readSource(root.getChild("source"));
+    Optional<YamlValue> results = findSection(root, "results", "retention", "kafka");
+    AggregationCatalog catalog = new AggregationCatalog(source);
+    List<QueryPlan> queries = planQueries(root, source, catalog);
+    JobPlan plan =
+        new JobPlan(
+            name,
+            source,
+            catalog.listDerivedColumns(),
+            readLayout(root, size),
+            computePaneMillis(queries),
+            catalog.listAggregations(),
+            queries,
+            readRecovery(root),
+            findSetting(results, "retention")
+                .map(value -> Settings.readMillis(value, 1000, 3650 * DAY_MILLIS))
+                .orElse(DAY_MILLIS),
+            findSetting(results, "kafka").map(value -> readSink(value, source)).orElse(null));
+    int planByteCount = JsonCodec.encodeValue(0, plan).length;
+    if (planByteCount > Limits.MAX_PLAN_BYTES) {
+      throw root.getChild("queries")
+          .createError(
+              "the plan takes %d bytes, above the limit of %d; split the job"
+                  .formatted(planByteCount, Limits.MAX_PLAN_BYTES));
+    }
+    return plan;
+  }
+
+  private static List<QueryPlan> planQueries(
+      YamlValue root, SourcePlan source, AggregationCatalog catalog) {
+    Map<String, YamlValue> entries = root.getChild("queries").readEntries();
+    if (entries.isEmpty() || entries.size() > Limits.MAX_QUERY_COUNT) {
+      throw root.getChild("queries")
+          .createError(
+              "a job has 1 to %d queries, not %d"
+                  .formatted(Limits.MAX_QUERY_COUNT, entries.size()));
+    }
+    ErrorBudget jobBudget = readErrorBudget(root, ErrorBudget.ZERO);
+    List<QueryPlan> queries = new ArrayList<>();
+    entries.forEach(
+        (name, query) -> {
+          Settings.checkName(name, query);
+          YamlValue sql = query.checkKeys("sql", "error_budget").getChild("sql");
+          YamlValue.LocatedText text = sql.readUnfoldedText();
+          try {
+            LogicalQuery logicalQuery = QueryBinder.bindQuery(text.text(), source);
+            queries.add(
+                new QueryPlanner(logicalQuery, catalog)
+                    .planQuery(name, readErrorBudget(query, jobBudget)));
+          } catch (QueryException error) {
+            throw new JobFileException(
+                text.firstLineNumber() + error.getLineIndex(),
+                "query " + name + ": " + error.getMessage());
+          }
+        });
+    return List.copyOf(queries);
+  }
+
+  private static ErrorBudget readErrorBudget(YamlValue parent, ErrorBudget defaultBudget) {
+    return parent.findChild("error_budget").map(Settings::readErrorBudget).orElse(defaultBudget);
+  }
+
+  /** Every window size is a multiple of its slide, so the slides decide. */
+  private static long computePaneMillis(List<QueryPlan> queries) {
+    return queries.stream()
+        .map(query -> BigInteger.valueOf(query.window().slideMillis()))
+        .reduce(BigInteger.ZERO, BigInteger::gcd)
+        .longValueExact();
+  }
+
+  private static PartitionLayout readLayout(YamlValue root, ClusterSize size) {
+    YamlValue source = root.getChild("source");
+    int partitionCount =
+        readCount(source.findChild("partitions"), 1, Limits.MAX_PARTITION_COUNT)
+            .orElse(
+                Math.clamp(
+                    2L * size.workerCount(),
+                    MIN_DEFAULT_PARTITION_COUNT,
+                    Limits.MAX_PARTITION_COUNT));
+    int defaultLogPartitionCount = Math.max(2 * size.brokerCount(), size.workerCount() / 5);
+    return new PartitionLayout(
+        partitionCount,
+        readCount(source.findChild("log_partitions"), 1, partitionCount)
+            .orElse(Math.clamp(defaultLogPartitionCount, 1, partitionCount)),
+        readCount(
+                findSetting(findSection(root, "merge", "fan_in"), "fan_in"),
+                2,
+                Limits.MAX_PARTITION_COUNT)
+            .orElse(DEFAULT_MERGE_FAN_IN));
+  }
+
+  private static RecoveryPlan readRecovery(YamlValue root) {
+    Optional<YamlValue> backup = findSection(root, "backup", "mode", "interval", "ignored_inputs");
+    return new RecoveryPlan(
+        findSetting(backup, "mode")
+            .map(value -> Settings.readChoice(value, BackupMode.values()))
+            .orElse(BackupMode.ADAPTIVE),
+        findSetting(backup, "interval")
+            .map(value -> Settings.readMillis(value, 10, DAY_MILLIS))
+            .orElse(DEFAULT_BACKUP_INTERVAL_MILLIS),
+        findSetting(findSection(root, "replay", "max_records_per_second"), "max_records_per_second")
+            .map(value -> Settings.readInteger(value, 1, Integer.MAX_VALUE))
+            .orElse(null),
+        findSetting(backup, "ignored_inputs")
+            .map(YamlValue::readElements)
+            .orElse(List.of())
+            .stream()
+            .map(value -> Settings.readChoice(value, ControllerInput.values()))
+            .toList());
+  }
+
+  private static KafkaEndpoint readSink(YamlValue value, SourcePlan source) {
+    KafkaEndpoint sink = Settings.readKafkaEndpoint(value);
+    if (sink.equals(source.kafka())) {
+      throw value.createError("the topic '%s' is also the source".formatted(sink.topic()));
+    }
+    return sink;
+  }
+
+  private static Optional<Integer> readCount(Optional<YamlValue> value, int minimum, int maximum) {
+    return value.map(count -> (int) Settings.readInteger(count, minimum, maximum));
+  }
+
+  private static Optional<YamlValue> findSection(
+      YamlValue root, String name, String... allowedKeys) {
+    return root.findChild(name).map(section -> section.checkKeys(allowedKeys));
+  }
+
+  private static Optional<YamlValue> findSetting(Optional<YamlValue> section, String key) {
+    return section.flatMap(value -> value.findChild(key));
+  }
+}

@@ -1,0 +1,70 @@
+package dev.ridethrough.sql;
+
+import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.core.plan.Expression;
+import dev.ridethrough.core.plan.Expression.Literal;
+import java.math.BigDecimal;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeParseException;
+import org.apache.calcite.sql.SqlCharStringLiteral;
+import org.apache.calcite.sql.SqlIntervalLiteral;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlUnknownLiteral;
+import org.apache.calcite.sql.type.SqlTypeName;
+
+/** Translates SQL literals. */
+final class Literals {
+  private Literals() {}
+
+  static Expression bindLiteral(SqlLiteral node) {
+    if (node.getValue() == null) {
+      return Expressions.NULL;
+    }
+    return switch (node) {
+      case SqlNumericLiteral number -> bindNumber(number);
+      case SqlCharStringLiteral text ->
+          new Literal(text.getValueAs(String.class), Expressions.VARCHAR);
+      case SqlUnknownLiteral typed when typed.tag.equals("TIMESTAMP") -> bindTimestamp(typed);
+      case SqlUnknownLiteral typed ->
+          throw QueryException.refuseConstruct(node, "a " + typed.tag + " literal");
+      case SqlIntervalLiteral _ ->
+          throw QueryException.refuseConstruct(node, "INTERVAL outside TUMBLE and HOP");
+      default -> {
+        if (node.getTypeName() != SqlTypeName.BOOLEAN) {
+          throw QueryException.refuseConstruct(node, "the literal " + node);
+        }
+        yield node.booleanValue() ? Expressions.TRUE : Expressions.FALSE;
+      }
+    };
+  }
+
+  /** A literal with an exponent is read as an exact DECIMAL. */
+  private static Expression bindNumber(SqlNumericLiteral node) {
+    BigDecimal number = node.getValueAs(BigDecimal.class);
+    if (number.scale() > Limits.MAX_STORED_PRECISION
+        || (long) number.precision() - number.scale() > Limits.MAX_COMPUTED_PRECISION) {
+      throw new QueryException(
+          node,
+          "a number has at most %d digits before the point and %d after it"
+              .formatted(Limits.MAX_COMPUTED_PRECISION, Limits.MAX_STORED_PRECISION));
+    }
+    ColumnType decimalType =
+        new ColumnType(
+            ColumnType.Kind.DECIMAL, Limits.MAX_COMPUTED_PRECISION, Math.max(0, number.scale()));
+    boolean integer = node.isExact() && number.scale() == 0;
+    return new Literal(number.toPlainString(), integer ? Expressions.BIGINT : decimalType);
+  }
+
+  private static Expression bindTimestamp(SqlUnknownLiteral node) {
+    try {
+      LocalDateTime time = LocalDateTime.parse(node.getValue().replace(' ', 'T'));
+      return new Literal(
+          Long.toString(time.toInstant(ZoneOffset.UTC).toEpochMilli()), Expressions.TIMESTAMP);
+    } catch (DateTimeParseException | ArithmeticException error) {
+      throw new QueryException(
+          node, "'%s' is not of the form 'yyyy-MM-dd HH:mm:ss'".formatted(node.getValue()));
+    }
+  }
+}

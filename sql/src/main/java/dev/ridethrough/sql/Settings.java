@@ -1,0 +1,172 @@
+package dev.ridethrough.sql;
+
+import dev.ridethrough.core.plan.ErrorBudget;
+import dev.ridethrough.core.plan.KafkaEndpoint;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads and checks the kinds of value that the job file has. */
+final class Settings {
+  /** A unit of a quantity, as a multiple of the base unit. */
+  private record Unit(String suffix, long factor) {}
+
+  private static final String NUMBER = "\\d{1,30}(?:\\.\\d{1,18})?";
+  private static final Pattern QUANTITY = Pattern.compile("(" + NUMBER + ") ?([A-Za-z%]*)");
+  private static final List<Unit> TIME_UNITS =
+      List.of(
+          new Unit("ms", 1),
+          new Unit("s", 1000),
+          new Unit("m", 60_000),
+          new Unit("h", 3_600_000),
+          new Unit("d", 86_400_000));
+  private static final List<Unit> SIZE_UNITS =
+      List.of(
+          new Unit("B", 1),
+          new Unit("KiB", 1L << 10),
+          new Unit("MiB", 1L << 20),
+          new Unit("GiB", 1L << 30),
+          new Unit("TiB", 1L << 40));
+
+  private Settings() {}
+
+  /** Checks a job's or a query's name, which appears in URLs and metrics. */
+  static String checkName(String name, YamlValue location) {
+    if (!name.matches("\\w[\\w.-]*") || name.length() > Limits.MAX_NAME_LENGTH) {
+      throw location.createError(
+          "a name has 1 to %d ASCII letters, digits, '_', '-' or '.', and does not start with '-' or '.'"
+              .formatted(Limits.MAX_NAME_LENGTH));
+    }
+    return name;
+  }
+
+  static long readInteger(YamlValue value, long minimum, long maximum) {
+    String text = value.readText();
+    if (!text.matches("\\d{1,18}")
+        || Long.parseLong(text) < minimum
+        || Long.parseLong(text) > maximum) {
+      throw value.createError(
+          "'%s' is not an integer from %d to %d".formatted(text, minimum, maximum));
+    }
+    return Long.parseLong(text);
+  }
+
+  static long readMillis(YamlValue value, long minimumMillis, long maximumMillis) {
+    return readQuantity(value, TIME_UNITS, minimumMillis, maximumMillis);
+  }
+
+  static long readBytes(YamlValue value, long minimumBytes, long maximumBytes) {
+    return readQuantity(value, SIZE_UNITS, minimumBytes, maximumBytes);
+  }
+
+  static String formatMillis(long millis) {
+    return formatQuantity(millis, TIME_UNITS);
+  }
+
+  static <E extends Enum<E>> E readChoice(YamlValue value, E[] choices) {
+    String text = value.readText();
+    List<String> names = Arrays.stream(choices).map(Settings::formatChoice).toList();
+    if (!names.contains(text)) {
+      throw value.createError("'%s' is not one of %s".formatted(text, String.join(", ", names)));
+    }
+    return choices[names.indexOf(text)];
+  }
+
+  static String formatChoice(Enum<?> choice) {
+    return choice.name().toLowerCase(Locale.ROOT);
+  }
+
+  static ErrorBudget readErrorBudget(YamlValue value) {
+    if (!value.isMapping()) {
+      return new ErrorBudget(readFraction(value), BigDecimal.ZERO);
+    }
+    value.checkKeys("relative", "absolute");
+    return new ErrorBudget(
+        value.findChild("relative").map(Settings::readFraction).orElse(BigDecimal.ZERO),
+        value.findChild("absolute").map(Settings::readNumber).orElse(BigDecimal.ZERO));
+  }
+
+  static KafkaEndpoint readKafkaEndpoint(YamlValue value) {
+    YamlValue topic = value.checkKeys("topic", "bootstrap_servers").getChild("topic");
+    String name = topic.readText();
+    if (!name.matches("(?!\\.{1,2}$)[\\w.-]{1,249}")) {
+      throw topic.createError("'%s' is not a valid Kafka topic name".formatted(name));
+    }
+    if (name.startsWith("ridethrough.") || name.startsWith("__")) {
+      throw topic.createError("topics that start with 'ridethrough.' or '__' are internal");
+    }
+    return new KafkaEndpoint(
+        name, value.findChild("bootstrap_servers").map(Settings::readServers).orElse(null));
+  }
+
+  private static String readServers(YamlValue value) {
+    List<String> servers =
+        Arrays.stream(value.readText().split(",", -1)).map(String::strip).toList();
+    for (String server : servers) {
+      if (!server.matches("[\\w.:\\[\\]-]+:\\d{1,5}")) {
+        throw value.createError("'%s' is not of the form host:port".formatted(server));
+      }
+    }
+    return String.join(",", servers);
+  }
+
+  private static BigDecimal readNumber(YamlValue value) {
+    if (!value.readText().matches(NUMBER)) {
+      throw value.createError("'%s' is not a number of at least 0".formatted(value.readText()));
+    }
+    return new BigDecimal(value.readText());
+  }
+
+  /** A number without a percent sign could be a fraction, a percentage or an absolute error. */
+  private static BigDecimal readFraction(YamlValue value) {
+    Matcher matcher = QUANTITY.matcher(value.readText());
+    if (matcher.matches()) {
+      BigDecimal fraction = new BigDecimal(matcher.group(1)).movePointLeft(2);
+      if (fraction.signum() == 0 && matcher.group(2).matches("%?")) {
+        return BigDecimal.ZERO;
+      }
+      if (matcher.group(2).equals("%") && fraction.compareTo(BigDecimal.ONE) <= 0) {
+        return fraction;
+      }
+    }
+    throw value.createError(
+        "'%s' is not a percentage from 0%% to 100%%; write 0.5%%, 0, or {relative: 0.5%%, absolute: 100}"
+            .formatted(value.readText()));
+  }
+
+  private static long readQuantity(YamlValue value, List<Unit> units, long minimum, long maximum) {
+    String text = value.readText();
+    Matcher matcher = QUANTITY.matcher(text.equals("0") ? "0" + units.getFirst().suffix : text);
+    Optional<Unit> unit =
+        matcher.matches()
+            ? units.stream().filter(known -> known.suffix.equals(matcher.group(2))).findFirst()
+            : Optional.empty();
+    if (unit.isEmpty()) {
+      throw value.createError(
+          "'%s' is not a number followed by one of the units %s"
+              .formatted(text, String.join(", ", units.stream().map(Unit::suffix).toList())));
+    }
+    BigDecimal quantity =
+        new BigDecimal(matcher.group(1)).multiply(BigDecimal.valueOf(unit.get().factor));
+    if (quantity.compareTo(BigDecimal.valueOf(minimum)) < 0
+        || quantity.compareTo(BigDecimal.valueOf(maximum)) > 0) {
+      throw value.createError(
+          "'%s' is outside the range %s to %s"
+              .formatted(text, formatQuantity(minimum, units), formatQuantity(maximum, units)));
+    }
+    return quantity.longValue();
+  }
+
+  private static String formatQuantity(long quantity, List<Unit> units) {
+    Unit unit =
+        units.reversed().stream()
+            .filter(known -> quantity >= known.factor && quantity % known.factor == 0)
+            .findFirst()
+            .orElse(units.getFirst());
+    return quantity / unit.factor + unit.suffix;
+  }
+}

@@ -1,0 +1,172 @@
+package dev.ridethrough.sql;
+
+import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.core.plan.ColumnType.Kind;
+import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.core.plan.TextFormat;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Reads the {@code source} section of the job file. */
+final class SourceSection {
+  private static final long DEFAULT_WATERMARK_DELAY_MILLIS = 500;
+  private static final long DEFAULT_PRODUCER_TIMEOUT_MILLIS = 10_000;
+  private static final long DEFAULT_MAX_LOG_BYTES = 64L << 30;
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+  private static final Pattern DECIMAL_TYPE =
+      Pattern.compile("DECIMAL *\\( *(\\d{1,3}) *(?:, *(\\d{1,3}) *)?\\)");
+
+  private SourceSection() {}
+
+  static SourcePlan readSource(YamlValue source) {
+    source.checkKeys(
+        "name",
+        "columns",
+        "partition_key",
+        "event_time",
+        "watermark_delay",
+        "producer_timeout",
+        "partitions",
+        "log_partitions",
+        "max_log_size",
+        "csv_separator",
+        "timestamp_format",
+        "time_zone",
+        "kafka");
+    List<Column> columns = readColumns(source.getChild("columns"));
+    YamlValue eventTime = source.getChild("event_time");
+    int eventTimeIndex = readColumnIndex(eventTime, columns);
+    if (columns.get(eventTimeIndex).type().kind() != Kind.TIMESTAMP) {
+      throw eventTime.createError(
+          "the column is %s, and must be TIMESTAMP".formatted(columns.get(eventTimeIndex).type()));
+    }
+    return new SourcePlan(
+        Settings.checkName(source.getChild("name").readText(), source.getChild("name")),
+        columns,
+        readColumnIndex(source.getChild("partition_key"), columns),
+        eventTimeIndex,
+        source
+            .findChild("watermark_delay")
+            .map(value -> Settings.readMillis(value, 0, Limits.MAX_WINDOW_MILLIS))
+            .orElse(DEFAULT_WATERMARK_DELAY_MILLIS),
+        source
+            .findChild("producer_timeout")
+            .map(value -> Settings.readMillis(value, 100, DAY_MILLIS))
+            .orElse(DEFAULT_PRODUCER_TIMEOUT_MILLIS),
+        source
+            .findChild("max_log_size")
+            .map(value -> Settings.readBytes(value, 1 << 20, 1L << 50))
+            .orElse(DEFAULT_MAX_LOG_BYTES),
+        new TextFormat(
+            source
+                .findChild("csv_separator")
+                .map(SourceSection::readSeparator)
+                .orElse(TextFormat.DEFAULT.separator()),
+            source.findChild("timestamp_format").map(SourceSection::readPattern).orElse(null),
+            source.findChild("time_zone").map(SourceSection::readTimeZone).orElse(null)),
+        source.findChild("kafka").map(Settings::readKafkaEndpoint).orElse(null));
+  }
+
+  private static List<Column> readColumns(YamlValue section) {
+    Map<String, YamlValue> entries = section.readEntries();
+    if (entries.size() > Limits.MAX_COLUMN_COUNT) {
+      throw section.createError(
+          "%d columns exceed the limit of %d".formatted(entries.size(), Limits.MAX_COLUMN_COUNT));
+    }
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    List<Column> columns = new ArrayList<>();
+    entries.forEach(
+        (name, value) -> {
+          if (name.length() > Limits.MAX_NAME_LENGTH || !name.equals(name.strip())) {
+            throw value.createError(
+                "a column name has at most %d characters, and no space at either end"
+                    .formatted(Limits.MAX_NAME_LENGTH));
+          }
+          if (WindowFunction.COLUMN_NAMES.contains(name.toLowerCase(Locale.ROOT))) {
+            throw value.createError("the name is reserved for a column that TUMBLE and HOP add");
+          }
+          if (!names.add(name)) {
+            throw value.createError("the name differs from another only in letter case");
+          }
+          columns.add(new Column(name, readType(value)));
+        });
+    return List.copyOf(columns);
+  }
+
+  private static ColumnType readType(YamlValue value) {
+    String text = value.readText().toUpperCase(Locale.ROOT);
+    Matcher decimal = DECIMAL_TYPE.matcher(text);
+    if (decimal.matches()) {
+      int precision = Integer.parseInt(decimal.group(1));
+      int scale = decimal.group(2) == null ? 0 : Integer.parseInt(decimal.group(2));
+      if (precision < 1 || precision > Limits.MAX_STORED_PRECISION || scale > precision) {
+        throw value.createError(
+            "%s needs a precision from 1 to %d, and a scale of at most the precision"
+                .formatted(text, Limits.MAX_STORED_PRECISION));
+      }
+      return new ColumnType(Kind.DECIMAL, precision, scale);
+    }
+    return switch (text) {
+      case "INT", "INTEGER" -> ColumnType.of(Kind.INT);
+      case "VARCHAR", "STRING" -> ColumnType.of(Kind.VARCHAR);
+      case "TIMESTAMP", "TIMESTAMP(3)" -> ColumnType.of(Kind.TIMESTAMP);
+      case "BIGINT", "BOOLEAN" -> ColumnType.of(Kind.valueOf(text));
+      default ->
+          throw value.createError(
+              "the type '%s' is not one of INT, BIGINT, DECIMAL(p,s), VARCHAR, BOOLEAN, TIMESTAMP"
+                  .formatted(value.readText()));
+    };
+  }
+
+  private static int readColumnIndex(YamlValue value, List<Column> columns) {
+    String name = value.readText();
+    return IntStream.range(0, columns.size())
+        .filter(index -> columns.get(index).name().equalsIgnoreCase(name))
+        .findFirst()
+        .orElseThrow(() -> value.createError("'%s' is not in source.columns".formatted(name)));
+  }
+
+  private static char readSeparator(YamlValue value) {
+    String text = value.readText();
+    if (!text.matches("[\\t \\p{Punct}&&[^\"]]")) {
+      throw value.createError(
+          "'%s' is not one ASCII punctuation character, a space or \"\\t\"".formatted(text));
+    }
+    return text.charAt(0);
+  }
+
+  private static String readPattern(YamlValue value) {
+    String text = value.readText();
+    try {
+      if (!text.equals("epoch_seconds") && !text.equals("epoch_millis")) {
+        DateTimeFormatter unused = DateTimeFormatter.ofPattern(text, Locale.ROOT);
+      }
+      return text;
+    } catch (IllegalArgumentException error) {
+      throw value.createError(
+          "'%s' is not epoch_seconds, epoch_millis or a date-time pattern (%s)"
+              .formatted(text, error.getMessage()));
+    }
+  }
+
+  private static String readTimeZone(YamlValue value) {
+    try {
+      return ZoneId.of(value.readText()).getId();
+    } catch (DateTimeException error) {
+      throw value.createError(
+          "'%s' is not a time zone such as UTC or Europe/London".formatted(value.readText()));
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package dev.ridethrough.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.codec.JsonCodec;
+import dev.ridethrough.core.plan.AggregationPlan;
+import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.Measure;
+import dev.ridethrough.core.plan.OutputPlan;
+import dev.ridethrough.core.plan.PartitionLayout;
+import dev.ridethrough.core.plan.Reduction;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ExamplesTest {
+  private static JobPlan planExample(String name) throws IOException {
+    return JobPlanner.planJob(
+        Files.readString(Path.of("../examples", name + ".yaml")), new ClusterSize(3, 3));
+  }
+
+  @Test
+  void plansGridwellToTwoSharedAggregations() throws IOException {
+    JobPlan plan = planExample("gridwell");
+
+    List<Measure> energySum = List.of(new Measure(Measure.Kind.SUM, 4));
+    assertThat(plan.aggregations())
+        .containsExactly(
+            new AggregationPlan(null, List.of(1), List.of(), energySum),
+            new AggregationPlan(null, List.of(2), List.of(0), energySum));
+    List<Reduction> reductions =
+        List.of(
+            new Reduction.AllKeys(0),
+            new Reduction.TopMembers(1, 0, true, 20),
+            new Reduction.DistinctCount(1, true));
+    for (int index = 0; index < 6; index++) {
+      assertThat(plan.queries().get(index).reductions()).containsExactly(reductions.get(index % 3));
+    }
+    assertThat(plan.derivedColumns()).isEmpty();
+    assertThat(plan.paneMillis()).isEqualTo(10_000);
+    assertThat(plan.layout()).isEqualTo(new PartitionLayout(48, 6, 64));
+  }
+
+  @Test
+  void keysGridwellRankingByDistrict() throws IOException {
+    OutputPlan output = planExample("gridwell").queries().get(1).output();
+
+    assertThat(output.keyColumns()).map(Column::name).containsExactly("district_id");
+    assertThat(output.rowColumns()).map(Column::name).containsExactly("meter_id", "energy_wh");
+  }
+
+  @Test
+  void roundTripsPlanThroughJson() throws IOException {
+    JobPlan plan = planExample("gridwell");
+
+    assertThat(JsonCodec.decodeValue(1, JsonCodec.encodeValue(1, plan), JobPlan.class))
+        .isEqualTo(plan);
+  }
+}
