@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link ByteWriter} wrote. Throws {@link FormatException} on malformed input. */
 public final class ByteReader {
@@ -79,6 +80,11 @@ public final class ByteReader {
 
   public String readString() {
     return new String(readBytes(), StandardCharsets.UTF_8);
+  }
+
+  /** Reads a presence flag, then the value if it is present. */
+  public <T> @Nullable T readOptional(Supplier<T> valueReader) {
+    return readBoolean() ? valueReader.get() : null;
   }
 
   /** Reads a size, then that many elements. */

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A growable little-endian output buffer. {@link ByteReader} is its inverse. */
 public final class ByteWriter {
@@ -77,6 +78,15 @@ public final class ByteWriter {
 
   public ByteWriter writeString(String value) {
     return writeBytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Writes a presence flag, then {@code value} if it is not null. */
+  public <T> ByteWriter writeOptional(@Nullable T value, Consumer<T> valueWriter) {
+    writeBoolean(value != null);
+    if (value != null) {
+      valueWriter.accept(value);
+    }
+    return this;
   }
 
   /** Writes the size of {@code elements}, then each element. */

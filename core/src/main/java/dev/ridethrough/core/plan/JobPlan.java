@@ -27,6 +27,16 @@ public record JobPlan(
         .toList();
   }
 
+  /** Returns the latest end of any query's window at or before {@code timeMillis}, or 0. */
+  public long getLastWindowEnd(long timeMillis) {
+    long endMillis = 0;
+    for (QueryPlan query : queries) {
+      long slideMillis = query.window().slideMillis();
+      endMillis = Math.max(endMillis, timeMillis / slideMillis * slideMillis);
+    }
+    return endMillis;
+  }
+
   /** Returns the start of the pane that contains {@code timeMillis}. */
   public long getPaneStart(long timeMillis) {
     return Math.floorDiv(timeMillis, paneMillis) * paneMillis;

@@ -7,4 +7,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bootstrapServers null selects the cluster that holds the log
  */
-public record KafkaEndpoint(String topic, @Nullable String bootstrapServers) {}
+public record KafkaEndpoint(String topic, @Nullable String bootstrapServers) {
+  /** Returns the name under which a source appears in the status and the rejected list. */
+  public String formatProducerId() {
+    return "kafka:" + topic;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.ridethrough.core.ingest;
+
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a batch shows event time to have got, in a form that one wrong clock cannot distort.
+ *
+ * @param corroboratedMillis a time that two rows have reached; 0 for a single row
+ * @param leadingMillis the largest time that is not an outlier within the batch
+ * @param fingerprint a hash of the content, so that a retry does not corroborate itself
+ */
+public record EventTimeSummary(long corroboratedMillis, long leadingMillis, int fingerprint) {
+  /** The distance between two clocks that is not treated as an error. */
+  static final long CLOCK_TOLERANCE_MILLIS = 60_000;
+
+  private static final int SAMPLE_SIZE = 64;
+
+  /**
+   * Summarizes the valid rows up to {@code untilMillis}, or returns null if there is none. Rows far
+   * ahead of the bulk of the batch count only if the batch ends with two of them, as in-order input
+   * does after a gap.
+   */
+  public static @Nullable EventTimeSummary fromRows(
+      RowBatch rows, int fromRow, int toRow, long untilMillis, long contentHash) {
+    long outlierLimitMillis = computeOutlierLimit(rows, fromRow, toRow, untilMillis);
+    long largestMillis = 0;
+    long secondLargestMillis = 0;
+    long lastMillis = 0;
+    long secondLastMillis = 0;
+    boolean hasRows = false;
+    for (int row = fromRow; row < toRow; row++) {
+      if (isCounted(rows, row, untilMillis)) {
+        hasRows = true;
+        secondLastMillis = lastMillis;
+        lastMillis = rows.getEventTimeMillis(row);
+        if (lastMillis > secondLargestMillis && lastMillis <= outlierLimitMillis) {
+          secondLargestMillis = Math.min(largestMillis, lastMillis);
+          largestMillis = Math.max(largestMillis, lastMillis);
+        }
+      }
+    }
+    long tailMillis = Math.min(lastMillis, secondLastMillis);
+    return hasRows
+        ? new EventTimeSummary(
+            Math.max(secondLargestMillis, tailMillis),
+            Math.max(largestMillis, tailMillis),
+            Long.hashCode(contentHash))
+        : null;
+  }
+
+  /** Returns the 90th percentile of a sample, plus the sample's spread or the clock tolerance. */
+  private static long computeOutlierLimit(RowBatch rows, int fromRow, int toRow, long untilMillis) {
+    int stride = Math.max(1, Math.ceilDiv(toRow - fromRow, SAMPLE_SIZE));
+    long[] sample = new long[SAMPLE_SIZE];
+    int count = 0;
+    for (int row = fromRow; row < toRow; row++) {
+      if (isCounted(rows, row, untilMillis)) {
+        sample[count++] = rows.getEventTimeMillis(row);
+        row += stride - 1;
+      }
+    }
+    Arrays.sort(sample, 0, count);
+    long highMillis = sample[Math.max(0, count - 1) * 9 / 10];
+    long lowMillis = sample[Math.min(Math.ceilDiv(count, 10), Math.max(0, count - 2))];
+    return highMillis + Math.max(CLOCK_TOLERANCE_MILLIS, (highMillis - lowMillis) / 2);
+  }
+
+  private static boolean isCounted(RowBatch rows, int row, long untilMillis) {
+    return !rows.isRejected(row) && rows.getEventTimeMillis(row) <= untilMillis;
+  }
+
+  /** Returns the summary of two consecutive batches; null stands for a batch without rows. */
+  static @Nullable EventTimeSummary concatenateSummaries(
+      @Nullable EventTimeSummary first, @Nullable EventTimeSummary second) {
+    if (first == null || second == null) {
+      return first == null ? second : first;
+    }
+    long corroboratedMillis =
+        Math.max(
+            Math.max(first.corroboratedMillis, second.corroboratedMillis),
+            Math.min(first.leadingMillis, second.leadingMillis));
+    return new EventTimeSummary(corroboratedMillis, second.leadingMillis, second.fingerprint);
+  }
+
+  static EventTimeSummary readFrom(ByteReader reader) {
+    long leadingMillis = reader.readVarLong();
+    return new EventTimeSummary(
+        leadingMillis - reader.readSignedVarLong(),
+        leadingMillis,
+        (int) reader.readSignedVarLong());
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarLong(leadingMillis).writeSignedVarLong(leadingMillis - corroboratedMillis);
+    writer.writeSignedVarLong(fingerprint);
+  }
+}

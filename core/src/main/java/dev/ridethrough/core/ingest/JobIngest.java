@@ -1,0 +1,280 @@
+package dev.ridethrough.core.ingest;
+
+import dev.ridethrough.core.cluster.ControlClient;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.ingest.LedgerCommand.Commit;
+import dev.ridethrough.core.ingest.LedgerWriter.Submission;
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import java.util.Objects;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One job's ingest on one gateway: admission, append, commit, answer; and closing and sealing. */
+final class JobIngest implements LedgerReader.Listener {
+  /** After a longer pause of this process, the other gateways may have closed panes without it. */
+  private static final long PAUSE_MILLIS = 500;
+
+  private static final long SLOW_CHECK_INTERVAL_MILLIS = 100;
+
+  private final NodeEnvironment environment;
+  private final LedgerReader reader;
+  private final LedgerWriter writer;
+  private final ConditionQueue conditions;
+  private final AdmissionTable admissions;
+  private final EntrySchedule schedule;
+  private final Sealer sealer;
+  private final CapacityGuard capacity;
+  private final RejectedLog rejectedLog;
+  private long workTimeMillis;
+  private long slowCheckTimeMillis;
+
+  JobIngest(NodeEnvironment environment, ControlClient controlClient, JobState job) {
+    this.environment = environment;
+    reader = new LedgerReader(environment.log(), job.getId(), job.getPlan());
+    writer = new LedgerWriter(environment, job.getId());
+    conditions = new ConditionQueue(environment.clock());
+    admissions = new AdmissionTable(environment, job, reader, writer, conditions);
+    schedule = new EntrySchedule(environment, writer, admissions);
+    sealer = new Sealer(environment, controlClient, job);
+    capacity = new CapacityGuard(environment, job.getId(), job.getPlan());
+    rejectedLog = new RejectedLog(environment, conditions, job.getId());
+    workTimeMillis = environment.clock().getMonotonicMillis();
+    slowCheckTimeMillis = workTimeMillis;
+  }
+
+  int doWork() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (nowMillis - workTimeMillis > PAUSE_MILLIS) {
+      admissions.requireBarrier();
+    }
+    workTimeMillis = nowMillis;
+    int workCount = reader.foldRecords(this);
+    workCount += conditions.runContinuations();
+    if (nowMillis >= slowCheckTimeMillis) {
+      slowCheckTimeMillis = nowMillis + SLOW_CHECK_INTERVAL_MILLIS;
+      admissions.checkSlowAttempts();
+      rejectedLog.trimIfDue();
+    }
+    if (isCaughtUp()) {
+      sealer.sealIfDue(getState());
+    }
+    writer.retryIfDue();
+    if (schedule.isEntryDue(getState())) {
+      writer.sendEntry(admissions.isAdmitting(), admissions.computeDrainedMillis());
+      workCount++;
+    }
+    return workCount;
+  }
+
+  @Override
+  public void handleEntry(
+      LedgerRecord.Entry entry, long appendTimeMillis, long previousClosedMillis) {
+    writer.handleEntry(entry, appendTimeMillis, previousClosedMillis);
+    schedule.handleEntry(entry);
+    conditions.markChanged();
+    if (entry.writerId() == writer.getWriterId()) {
+      if (getState().getClosedMillis() > previousClosedMillis) {
+        sealer.takeOwnership(getState().getClosedMillis());
+      }
+      reader.writeSnapshotIfDue();
+    }
+  }
+
+  @Override
+  public void handleGap() {
+    writer.abandonEntry();
+  }
+
+  LedgerState getState() {
+    return reader.getState();
+  }
+
+  /** Returns whether the fold includes everything that was durable when this gateway started. */
+  boolean isCaughtUp() {
+    return writer.getFoldedSequence() > 0;
+  }
+
+  long estimateClockMillis() {
+    return isCaughtUp() ? writer.estimateClockMillis() : getState().getTime().getAppendTimeMillis();
+  }
+
+  /** Returns why a request must be refused, or null; a refusal renews the producer. */
+  @Nullable String findRefusal(@Nullable String producerId, boolean hasRecords) {
+    ProducerTable producers = getState().getProducers();
+    if (producerId != null
+        && producers.getActiveCount() >= ProducerTable.MAX_PRODUCER_COUNT
+        && producers.findProducer(producerId) == null) {
+      return "the job has %d active producers, which is the limit"
+          .formatted(ProducerTable.MAX_PRODUCER_COUNT);
+    }
+    String refusal =
+        hasRecords ? capacity.findRefusal(getState(), producerId, estimateClockMillis()) : null;
+    if (refusal != null && producerId != null) {
+      renewProducer(producerId);
+    }
+    return refusal;
+  }
+
+  void renewProducer(String producerId) {
+    writer.renewProducer(producerId);
+  }
+
+  void admitBatch(BatchRequest request, BatchExtent extent, Callback<Admission> callback) {
+    admissions.admitBatch(request, extent, renewOnFailure(request, callback));
+  }
+
+  void commitBatch(PreparedBatch batch, Callback<AcceptedRange> requestCallback) {
+    Admission admission = batch.admission();
+    Callback<AcceptedRange> callback = renewOnFailure(admission.request(), requestCallback);
+    batch.blocks().forEach(block -> capacity.addAppendedBytes(block.bytes().length));
+    if (!batch.rejectedRecords().isEmpty()) {
+      rejectedLog.markGrown();
+    }
+    Log.AppendMode mode =
+        admissions.getAttemptCount() > 1 ? Log.AppendMode.BATCHED : Log.AppendMode.IMMEDIATE;
+    Runnable successHandler =
+        () -> {
+          admissions.removeAttempt(admission.attemptId());
+          Commit commit = createCommit(batch);
+          submitCommand(
+              commit,
+              closedMillis -> answerCommit(admission, commit, closedMillis, callback),
+              callback::handleFailure);
+        };
+    Consumer<Exception> failureHandler =
+        cause -> {
+          admissions.removeAttempt(admission.attemptId());
+          callback.handleFailure(cause);
+        };
+    new BatchAppender(environment.log(), batch, mode, successHandler, failureHandler)
+        .continueAppends();
+  }
+
+  /** Applies {@code command}, waits until the panes then closing have closed, and reports. */
+  void applyCommand(LedgerCommand command, Callback<IngestStatus> callback) {
+    submitCommand(
+        command,
+        _ -> {
+          long closingMillis = getState().getClosingMillis();
+          conditions.awaitCondition(
+              "the requests in flight",
+              () -> getState().getClosedMillis() >= closingMillis,
+              () -> callback.handleSuccess(getStatus()),
+              callback::handleFailure);
+        },
+        callback::handleFailure);
+  }
+
+  void updateSource(SourceCheckpoint checkpoint, Callback<SourceProgress> callback) {
+    submitCommand(
+        new LedgerCommand.UpdateSource(checkpoint),
+        _ -> callback.handleSuccess(getSourceProgress()),
+        callback::handleFailure);
+  }
+
+  SourceProgress getSourceProgress() {
+    JobWatermark watermark = getState().getWatermark();
+    return new SourceProgress(watermark.getSource(), watermark.isLive(), estimateClockMillis());
+  }
+
+  IngestStatus getStatus() {
+    return IngestStatus.fromState(getState(), estimateClockMillis());
+  }
+
+  void readRejectedPage(long startOffset, Callback<RejectedPage> callback) {
+    rejectedLog.readPage(startOffset, callback);
+  }
+
+  void handleDeletion(IngestRefusedException cause) {
+    reader.closeCursor();
+    conditions.failPermanently(cause);
+  }
+
+  private <T> Callback<T> renewOnFailure(BatchRequest request, Callback<T> callback) {
+    return Callback.of(
+        callback::handleSuccess,
+        cause -> {
+          if (request.producer() != null) {
+            renewProducer(request.producer().id());
+          }
+          callback.handleFailure(cause);
+        });
+  }
+
+  /** {@code continuation} receives the closed time at the point where the command applied. */
+  private void submitCommand(
+      LedgerCommand command, LongConsumer continuation, Consumer<Exception> failureHandler) {
+    Submission submission = writer.submitCommand(command);
+    conditions.awaitCondition(
+        "the ledger",
+        submission::isApplied,
+        () -> continuation.accept(submission.getClosedMillis()),
+        cause -> {
+          writer.cancelSubmission(submission);
+          failureHandler.accept(cause);
+        });
+  }
+
+  private Commit createCommit(PreparedBatch batch) {
+    BatchRequest request = batch.admission().request();
+    return new Commit(
+        request.batchId(),
+        batch.admission().range(),
+        batch.computeStoredPanes(),
+        batch.summary(),
+        request.producer(),
+        reusesSequence(request));
+  }
+
+  /** The fold cannot decide this, because gateways retain different parts of the batch table. */
+  private boolean reusesSequence(BatchRequest request) {
+    ProducerHeaders headers = request.producer();
+    if (headers == null || headers.sequence() == null || request.batchId() == null) {
+      return false;
+    }
+    ProducerState producer = getState().getProducers().findProducer(headers.id());
+    return producer != null
+        && headers.sequence() < producer.getNextSequence()
+        && getState().getBatches().findAnswer(request.batchId()) == null;
+  }
+
+  private void answerCommit(
+      Admission admission, Commit commit, long closedMillis, Callback<AcceptedRange> callback) {
+    AcceptedRange range = commit.computeAcceptedRange(closedMillis);
+    Long batchId = commit.batchId();
+    if (batchId == null) {
+      answerRange(commit, range, callback);
+      return;
+    }
+    // Until the late rows' panes are sealed, another attempt at the batch could still store them.
+    Supplier<AcceptedRange> answer =
+        () -> Objects.requireNonNullElse(getState().getBatches().findAnswer(batchId), range);
+    BatchExtent extent = admission.extent();
+    conditions.awaitCondition(
+        "the seal of the late records' windows",
+        () -> {
+          long fromMillis = answer.get().fromMillis();
+          return extent.minTimeMillis() >= fromMillis
+              || sealer.getSealedMillis() > Math.min(fromMillis - 1, extent.maxTimeMillis());
+        },
+        () -> answerRange(commit, answer.get(), callback),
+        callback::handleFailure);
+  }
+
+  /** A row that was stored but is not acknowledged may precede a seal, so it is never "late". */
+  private static void answerRange(
+      Commit commit, AcceptedRange range, Callback<AcceptedRange> callback) {
+    if (commit.storedBefore(range.fromMillis())
+        || commit.range().untilMillis() > range.untilMillis()) {
+      callback.handleFailure(
+          new TimeoutException("a window closed while the batch was being stored"));
+    } else {
+      callback.handleSuccess(range);
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package dev.ridethrough.core.ingest;
+
+import dev.ridethrough.core.block.Seal;
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.ingest.LedgerCommand.Commit;
+import dev.ridethrough.core.ingest.LedgerCommand.DeleteProducer;
+import dev.ridethrough.core.ingest.LedgerCommand.ForceClose;
+import dev.ridethrough.core.ingest.LedgerCommand.RenewProducer;
+import dev.ridethrough.core.ingest.LedgerCommand.UpdateSource;
+import dev.ridethrough.core.plan.JobPlan;
+
+/**
+ * The deterministic fold of a job's ledger, which every gateway computes.
+ *
+ * <p>A pane is open, then closing, then closed. It is <em>closing</em> once the watermark has
+ * passed it: gateways admit no more rows for it, but still commit those in flight. It is
+ * <em>closed</em> once they have, or have timed out: later commits do not acknowledge its rows, and
+ * it may be sealed. Both times are window ends, so a row is late exactly if it is earlier.
+ */
+final class LedgerState {
+  /** After a longer interval without entries, producers need time to find a gateway again. */
+  private static final long OUTAGE_MILLIS = 5_000;
+
+  private final JobPlan plan;
+  private final LedgerTime time = new LedgerTime();
+  private final BatchTable batches = new BatchTable();
+  private final WriterTable writers = new WriterTable(time);
+  private final ProducerTable producers;
+  private final JobWatermark watermark;
+  private ClosedInput closedInput = ClosedInput.INITIAL;
+  private long closingMillis;
+
+  LedgerState(JobPlan plan) {
+    this.plan = plan;
+    producers = new ProducerTable(plan.source(), time);
+    watermark = new JobWatermark(plan, time, producers);
+  }
+
+  static LedgerState decodeState(JobPlan plan, byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    LedgerState state = new LedgerState(plan);
+    state.time.readFrom(reader);
+    state.writers.readFrom(reader);
+    state.producers.readFrom(reader);
+    state.watermark.readFrom(reader);
+    state.closedInput = ClosedInput.readFrom(reader);
+    state.closingMillis = reader.readVarLong();
+    state.producers.updateHolder(state.closingMillis);
+    return state;
+  }
+
+  byte[] encodeState() {
+    ByteWriter writer = new ByteWriter();
+    time.writeTo(writer);
+    writers.writeTo(writer);
+    producers.writeTo(writer);
+    watermark.writeTo(writer);
+    closedInput.writeTo(writer);
+    return writer.writeVarLong(closingMillis).toByteArray();
+  }
+
+  /** Applies the entry's commands, then closes what may close. Returns false for a duplicate. */
+  boolean applyEntry(LedgerRecord.Entry entry, long appendTimeMillis) {
+    if (writers.isDuplicate(entry)) {
+      return false;
+    }
+    if (time.advanceTime(appendTimeMillis) > OUTAGE_MILLIS) {
+      producers.restartTimeouts();
+    }
+    // Two clocks must agree, so neither one gateway nor one broker closes a window early.
+    long clockMillis = Math.min(appendTimeMillis, entry.writerClockMillis());
+    long previousClosingMillis = closingMillis;
+    entry.commands().forEach(command -> applyCommand(command, clockMillis));
+    batches.removeExpired(time.getActiveMillis());
+    producers.checkTimeouts();
+    producers.updateHolder(closingMillis);
+    watermark.updateMode(clockMillis);
+    closingMillis = computeClosingMillis(clockMillis);
+
+    long drainedMillis = writers.applyEntry(entry, previousClosingMillis, closingMillis);
+    long closableMillis = plan.getLastWindowEnd(drainedMillis);
+    if (closableMillis > getClosedMillis()) {
+      closedInput = closedInput.addClose(new Seal(closableMillis, appendTimeMillis));
+    }
+    return true;
+  }
+
+  /** Returns the closing time that an empty entry would set at {@code clockMillis}. */
+  long computeClosingMillis(long clockMillis) {
+    return Math.max(closingMillis, plan.getLastWindowEnd(watermark.computeWatermark(clockMillis)));
+  }
+
+  /** Returns whether a timeout is running, so that the active time must keep advancing. */
+  boolean hasRunningTimeout() {
+    return producers.getActiveCount() > 0 || watermark.isAwaitingCorroboration();
+  }
+
+  long getClosingMillis() {
+    return closingMillis;
+  }
+
+  long getClosedMillis() {
+    return closedInput.closedTimeMillis();
+  }
+
+  ClosedInput getClosedInput() {
+    return closedInput;
+  }
+
+  LedgerTime getTime() {
+    return time;
+  }
+
+  BatchTable getBatches() {
+    return batches;
+  }
+
+  WriterTable getWriters() {
+    return writers;
+  }
+
+  ProducerTable getProducers() {
+    return producers;
+  }
+
+  JobWatermark getWatermark() {
+    return watermark;
+  }
+
+  private void applyCommand(LedgerCommand command, long clockMillis) {
+    switch (command) {
+      case Commit commit -> applyCommit(commit);
+      case RenewProducer(String id) -> {
+        ProducerState producer = producers.registerProducer(id, closingMillis);
+        if (producer != null) {
+          producer.restartTimeout(time.getActiveMillis());
+        }
+      }
+      case DeleteProducer(String id) -> producers.deleteProducer(id);
+      case ForceClose(long timeMillis) -> {
+        long forcedMillis = Math.clamp(timeMillis, 0, Math.max(0, clockMillis));
+        watermark.forceWatermark(forcedMillis);
+        closingMillis = Math.max(closingMillis, plan.getLastWindowEnd(forcedMillis));
+      }
+      case UpdateSource(SourceCheckpoint checkpoint) -> watermark.updateSource(checkpoint);
+    }
+  }
+
+  private void applyCommit(Commit commit) {
+    if (commit.batchId() != null) {
+      AcceptedRange range = commit.computeAcceptedRange(getClosedMillis());
+      batches.addAttempt(commit.batchId(), range, time.getActiveMillis());
+    }
+    closedInput = closedInput.addPanes(commit.storedPanes());
+    if (commit.summary() != null) {
+      watermark.addSummary(commit.summary());
+    }
+    ProducerHeaders headers = commit.producer();
+    if (headers != null) {
+      ProducerState producer = producers.registerProducer(headers.id(), closingMillis);
+      if (producer != null) {
+        producer.applyCommit(headers, commit, plan.source(), time);
+      }
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package dev.ridethrough.core.ingest;
+
+import dev.ridethrough.core.block.BlockEncoder;
+import dev.ridethrough.core.block.EncodedBlock;
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log records of an admitted attempt. Building them is the expensive part of ingest, and may
+ * happen on any thread.
+ *
+ * @param reply the answer if the ledger acknowledges the admitted range
+ */
+public record PreparedBatch(
+    Admission admission,
+    List<EncodedBlock> blocks,
+    List<byte[]> rejectedRecords,
+    @Nullable EventTimeSummary summary,
+    IngestReply reply) {
+  /** With more ranges, a commit names only the span of its panes. */
+  private static final int MAX_PANE_RANGE_COUNT = 16;
+
+  /** {@code rowOrigins} names each row in the rejected list, or is null if its index does. */
+  public static PreparedBatch encodeBatch(
+      Admission admission, RowBatch rows, @Nullable IntFunction<String> rowOrigins) {
+    AcceptedRange range = admission.range();
+    BatchRequest request = admission.request();
+    List<EncodedBlock> blocks =
+        new BlockEncoder(admission.plan())
+            .encodeBlocks(
+                rows,
+                admission.batchId(),
+                range.untilMillis(),
+                paneStartMillis -> !admission.isRepeat() && paneStartMillis >= range.fromMillis());
+    IngestReply reply = IngestReply.fromRange(rows, admission.extent(), range);
+    List<byte[]> rejectedRecords =
+        admission.isRepeat()
+            ? List.of()
+            : RejectedCodec.encodeRecords(request.producer(), rows, reply.rejections(), rowOrigins);
+    EventTimeSummary summary =
+        EventTimeSummary.fromRows(
+            rows, 0, rows.getRowCount(), range.untilMillis(), request.contentHash());
+    return new PreparedBatch(admission, blocks, rejectedRecords, summary, reply);
+  }
+
+  /** Returns the answer for the range that the ledger acknowledged. */
+  public IngestReply buildReply(RowBatch rows, AcceptedRange acceptedRange) {
+    return acceptedRange.equals(admission.range())
+        ? reply
+        : IngestReply.fromRange(rows, admission.extent(), acceptedRange);
+  }
+
+  TimeRanges computeStoredPanes() {
+    List<TimeRange> ranges = new ArrayList<>();
+    for (EncodedBlock block : blocks) {
+      long startMillis = block.paneStartMillis();
+      if (!ranges.isEmpty()
+          && (ranges.getLast().endMillis() >= startMillis
+              || ranges.size() == MAX_PANE_RANGE_COUNT)) {
+        startMillis = ranges.removeLast().startMillis();
+      }
+      ranges.add(
+          new TimeRange(startMillis, block.paneStartMillis() + admission.plan().paneMillis()));
+    }
+    return new TimeRanges(ranges);
+  }
+}

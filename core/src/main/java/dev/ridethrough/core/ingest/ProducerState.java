@@ -1,0 +1,130 @@
+package dev.ridethrough.core.ingest;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.SourcePlan;
+
+/** One named producer in the ledger's fold. */
+final class ProducerState {
+  /** Where the watermark comes from. A provisional watermark may be replaced by a lower one. */
+  private enum Origin {
+    PROVISIONAL,
+    DERIVED,
+    DECLARED
+  }
+
+  private final String id;
+  private final SequenceRun run;
+  private Origin origin = Origin.PROVISIONAL;
+  private long watermarkMillis;
+  private long renewalActiveMillis;
+  private boolean isTimedOut;
+
+  ProducerState(String id, long watermarkMillis, long activeMillis) {
+    this(id, new SequenceRun());
+    this.watermarkMillis = watermarkMillis;
+    this.renewalActiveMillis = activeMillis;
+  }
+
+  private ProducerState(String id, SequenceRun run) {
+    this.id = id;
+    this.run = run;
+  }
+
+  static ProducerState readFrom(ByteReader reader) {
+    ProducerState producer = new ProducerState(reader.readString(), SequenceRun.readFrom(reader));
+    producer.origin = Origin.values()[reader.readByte()];
+    producer.watermarkMillis = reader.readVarLong();
+    producer.renewalActiveMillis = reader.readVarLong();
+    producer.isTimedOut = reader.readBoolean();
+    return producer;
+  }
+
+  void writeTo(ByteWriter writer) {
+    run.writeTo(writer.writeString(id));
+    writer.writeByte(origin.ordinal()).writeVarLong(watermarkMillis);
+    writer.writeVarLong(renewalActiveMillis).writeBoolean(isTimedOut);
+  }
+
+  String getId() {
+    return id;
+  }
+
+  long getWatermarkMillis() {
+    return watermarkMillis;
+  }
+
+  /** Returns the watermark if the producer declared it, and otherwise 0. */
+  long getDeclaredWatermarkMillis() {
+    return origin == Origin.DECLARED ? watermarkMillis : 0;
+  }
+
+  long getNextSequence() {
+    return run.getNextSequence();
+  }
+
+  long getRenewalActiveMillis() {
+    return renewalActiveMillis;
+  }
+
+  boolean isTimedOut() {
+    return isTimedOut;
+  }
+
+  void restartTimeout(long activeMillis) {
+    renewalActiveMillis = activeMillis;
+    isTimedOut = false;
+  }
+
+  void applyCommit(
+      ProducerHeaders headers, LedgerCommand.Commit commit, SourcePlan source, LedgerTime time) {
+    if (headers.sequence() == null) {
+      run.getTracker().addSummary(commit.summary(), time.getAppendTimeMillis());
+    } else if (run.addSequence(headers.sequence(), commit, time.getAppendTimeMillis())) {
+      origin = Origin.PROVISIONAL;
+      restartTimeout(time.getActiveMillis());
+    }
+    if (headers.watermarkMillis() != null) {
+      updateWatermark(headers.watermarkMillis(), Origin.DECLARED, time);
+    } else if (commit.summary() != null || headers.sequence() != null) {
+      deriveWatermark(source, time);
+    }
+  }
+
+  /** Times the producer out, unless skipping the sequences that never came moves its watermark. */
+  void checkTimeout(SourcePlan source, LedgerTime time) {
+    if (time.getActiveMillis() - renewalActiveMillis >= source.producerTimeoutMillis()) {
+      isTimedOut = true;
+      if (run.skipGaps(time.getAppendTimeMillis()) && origin != Origin.DECLARED) {
+        deriveWatermark(source, time);
+      }
+    }
+  }
+
+  private void deriveWatermark(SourcePlan source, LedgerTime time) {
+    EventTimeTracker tracker = run.getTracker();
+    long delayMillis = source.watermarkDelayMillis();
+    if (tracker.getReachedMillis() > 0) {
+      long derivedMillis = tracker.getReachedMillis() - delayMillis;
+      if (origin == Origin.PROVISIONAL || derivedMillis > watermarkMillis) {
+        updateWatermark(derivedMillis, Origin.DERIVED, time);
+      }
+    } else if (origin == Origin.PROVISIONAL && tracker.getLeadingMillis() > 0) {
+      updateWatermark(tracker.getLeadingMillis() - delayMillis, Origin.PROVISIONAL, time);
+    }
+  }
+
+  /** Requests in flight may be reordered, so an active producer's watermark only increases. */
+  private void updateWatermark(long candidateMillis, Origin candidateOrigin, LedgerTime time) {
+    long newMillis = Math.max(0, candidateMillis);
+    boolean mayDecrease = origin == Origin.PROVISIONAL || isTimedOut;
+    if (newMillis < watermarkMillis && !mayDecrease) {
+      return;
+    }
+    if (newMillis != watermarkMillis) {
+      restartTimeout(time.getActiveMillis());
+    }
+    watermarkMillis = newMillis;
+    origin = candidateOrigin;
+  }
+}

@@ -1,0 +1,113 @@
+package dev.ridethrough.core.ingest;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A producer's unbroken run of answered sequences, and the event time that it has reached. */
+final class SequenceRun {
+  private static final int MAX_PENDING_RANGE_COUNT = 1024;
+
+  /** Consecutive answered sequences that are not yet connected to the run. */
+  private record PendingRange(long endSequence, @Nullable EventTimeSummary summary) {}
+
+  private final NavigableMap<Long, PendingRange> pendingByStart = new TreeMap<>();
+  private EventTimeTracker tracker = new EventTimeTracker();
+  private long nextSequence;
+  private long firstBatchId;
+
+  static SequenceRun readFrom(ByteReader reader) {
+    SequenceRun run = new SequenceRun();
+    run.tracker = EventTimeTracker.readFrom(reader);
+    run.nextSequence = reader.readVarLong();
+    run.firstBatchId = reader.readLong();
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      run.pendingByStart.put(
+          reader.readVarLong(),
+          new PendingRange(
+              reader.readVarLong(), reader.readOptional(() -> EventTimeSummary.readFrom(reader))));
+    }
+    return run;
+  }
+
+  void writeTo(ByteWriter writer) {
+    tracker.writeTo(writer);
+    writer.writeVarLong(nextSequence).writeLong(firstBatchId).writeVarLong(pendingByStart.size());
+    pendingByStart.forEach(
+        (startSequence, range) -> {
+          writer.writeVarLong(startSequence).writeVarLong(range.endSequence);
+          writer.writeOptional(range.summary, summary -> summary.writeTo(writer));
+        });
+  }
+
+  long getNextSequence() {
+    return nextSequence;
+  }
+
+  EventTimeTracker getTracker() {
+    return tracker;
+  }
+
+  /** Adds an answered sequence, and returns whether it shows that the producer restarted at 0. */
+  boolean addSequence(long sequence, LedgerCommand.Commit commit, long clockMillis) {
+    long batchId = Objects.requireNonNullElse(commit.batchId(), 0L);
+    boolean isRestart = sequence == 0 && commit.reusesSequence() && batchId != firstBatchId;
+    if (isRestart) {
+      pendingByStart.tailMap(nextSequence, true).clear();
+      tracker = new EventTimeTracker();
+      nextSequence = 0;
+    }
+    if (sequence == nextSequence) {
+      firstBatchId = sequence == 0 ? batchId : firstBatchId;
+      pendingByStart.headMap(nextSequence, true).clear();
+      appendRange(new PendingRange(sequence + 1, commit.summary()), clockMillis);
+      PendingRange connected = pendingByStart.remove(nextSequence);
+      if (connected != null) {
+        appendRange(connected, clockMillis);
+      }
+    } else if (sequence > nextSequence || commit.reusesSequence()) {
+      // A reused sequence may belong to a restart whose sequence 0 is still in flight.
+      addPending(sequence, commit.summary());
+    }
+    return isRestart;
+  }
+
+  /** Gives up on the missing sequences, and returns whether there were any. */
+  boolean skipGaps(long clockMillis) {
+    boolean hasGaps = !pendingByStart.isEmpty();
+    pendingByStart.values().forEach(range -> appendRange(range, clockMillis));
+    pendingByStart.clear();
+    return hasGaps;
+  }
+
+  private void appendRange(PendingRange range, long clockMillis) {
+    tracker.addSummary(range.summary, clockMillis);
+    nextSequence = range.endSequence;
+  }
+
+  private void addPending(long sequence, @Nullable EventTimeSummary summary) {
+    Map.Entry<Long, PendingRange> before = pendingByStart.floorEntry(sequence);
+    if (before != null && before.getValue().endSequence > sequence) {
+      return;
+    }
+    PendingRange range = new PendingRange(sequence + 1, summary);
+    PendingRange after = pendingByStart.remove(sequence + 1);
+    if (after != null) {
+      range = concatenateRanges(range, after);
+    }
+    if (before != null && before.getValue().endSequence == sequence) {
+      pendingByStart.put(before.getKey(), concatenateRanges(before.getValue(), range));
+    } else if (pendingByStart.size() < MAX_PENDING_RANGE_COUNT) {
+      pendingByStart.put(sequence, range);
+    }
+  }
+
+  private static PendingRange concatenateRanges(PendingRange first, PendingRange second) {
+    return new PendingRange(
+        second.endSequence, EventTimeSummary.concatenateSummaries(first.summary, second.summary));
+  }
+}

@@ -1,0 +1,34 @@
+package dev.ridethrough.core.ingest;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import java.util.List;
+
+/**
+ * The position of a job's Kafka source. Every message before a range's start has been answered. The
+ * ranges are the one batch that may be in progress: fixing them in the ledger before the batch is
+ * stored makes every gateway's attempt at it identical.
+ *
+ * @param version the ledger accepts a checkpoint only if this is one above the current version
+ * @param watermarkMillis no unanswered message is expected to be earlier; holds the job's windows
+ * @param ranges by source partition
+ */
+public record SourceCheckpoint(long version, long watermarkMillis, List<OffsetRange> ranges) {
+  static final SourceCheckpoint INITIAL = new SourceCheckpoint(0, 0, List.of());
+
+  /** The offsets {@code [startOffset, endOffset)} of one source partition. */
+  public record OffsetRange(long startOffset, long endOffset) {}
+
+  static SourceCheckpoint readFrom(ByteReader reader) {
+    return new SourceCheckpoint(
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readList(() -> new OffsetRange(reader.readVarLong(), reader.readVarLong())));
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarLong(version).writeVarLong(watermarkMillis);
+    writer.writeList(
+        ranges, range -> writer.writeVarLong(range.startOffset).writeVarLong(range.endOffset));
+  }
+}
