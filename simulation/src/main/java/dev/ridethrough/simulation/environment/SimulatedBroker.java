@@ -1,0 +1,109 @@
+package dev.ridethrough.simulation.environment;
+
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.log.TopicSpec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated log as a whole: its topics, its clock, and the faults that all clients share. */
+public final class SimulatedBroker {
+  private final Scheduler scheduler;
+  private final SimulatedClock clock;
+  private final Map<String, List<StoredPartition>> topics = new HashMap<>();
+  private final List<Predicate<LogPartition>> outages = new ArrayList<>();
+  private final List<BiConsumer<LogPartition, LogRecord>> appendListeners = new ArrayList<>();
+  private LinkConditions conditions = LinkConditions.HEALTHY;
+  private double staleReadProbability;
+
+  SimulatedBroker(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    clock = new SimulatedClock(scheduler);
+  }
+
+  /** Returns the clock that gives append times. */
+  public SimulatedClock getClock() {
+    return clock;
+  }
+
+  /** Sets the faults of requests and responses. A request that fails may still take effect. */
+  public void setConditions(LinkConditions newConditions) {
+    conditions = newConditions;
+  }
+
+  /** Sets how often a read goes to a deposed leader, which lacks the latest records. */
+  public void setStaleReadProbability(double probability) {
+    staleReadProbability = probability;
+  }
+
+  /** Stalls the matching partitions, as a leader election does, until the result is run. */
+  public Runnable addOutage(Predicate<LogPartition> affectsPartition) {
+    outages.add(affectsPartition);
+    return () -> outages.remove(affectsPartition);
+  }
+
+  /** Calls {@code listener} with each record at the moment it becomes durable. */
+  public void addAppendListener(BiConsumer<LogPartition, LogRecord> listener) {
+    appendListeners.add(listener);
+  }
+
+  public @Nullable StoredPartition findPartition(LogPartition partition) {
+    List<StoredPartition> partitions = topics.get(partition.topic());
+    return partitions == null ? null : partitions.get(partition.index());
+  }
+
+  /** Stores a record at once, and returns its offset, or null if the topic does not exist. */
+  public @Nullable Long appendRecord(LogPartition partition, long timestampMillis, byte[] value) {
+    StoredPartition stored = findPartition(partition);
+    if (stored == null) {
+      return null;
+    }
+    scheduler.addToTrace(Arrays.hashCode(value));
+    LogRecord record = stored.appendRecord(timestampMillis, clock.getEpochMillis(), value);
+    appendListeners.forEach(listener -> listener.accept(partition, record));
+    return record.offset();
+  }
+
+  LinkConditions getConditions() {
+    return conditions;
+  }
+
+  boolean drawStaleRead() {
+    return scheduler.drawBoolean(staleReadProbability);
+  }
+
+  boolean isAvailable(LogPartition partition) {
+    for (Predicate<LogPartition> outage : outages) {
+      if (outage.test(partition)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean createTopic(TopicSpec topic) {
+    List<StoredPartition> partitions =
+        Stream.generate(() -> new StoredPartition(topic.usesAppendTime()))
+            .limit(topic.partitionCount())
+            .toList();
+    return topics.putIfAbsent(topic.name(), partitions) == null;
+  }
+
+  boolean deleteTopic(String topic) {
+    return topics.remove(topic) != null;
+  }
+
+  @Nullable Long findTopicBytes(String topic) {
+    List<StoredPartition> partitions = topics.get(topic);
+    return partitions == null
+        ? null
+        : partitions.stream().mapToLong(StoredPartition::getRetainedBytes).sum();
+  }
+}

@@ -1,0 +1,159 @@
+package dev.ridethrough.simulation.environment;
+
+import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.node.Transport;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a node: an agent, its event loop and its environment. */
+public final class SimulatedProcess<A extends Agent> implements Transport {
+  private static final long IDLE_INTERVAL_MICROS = Agent.IDLE_INTERVAL_MILLIS * 1_000;
+  private static final long BUSY_INTERVAL_MICROS = 200;
+
+  private final Scheduler scheduler;
+  private final SimulatedNetwork network;
+  private final NodeIdentity identity;
+  private final SimulatedClock clock;
+  private final SimulatedLog log;
+  private final Map<Channel, Handler> handlers = new EnumMap<>(Channel.class);
+  private final Queue<Runnable> inbox = new ArrayDeque<>();
+  private final A agent;
+  private boolean alive = true;
+  private boolean stepScheduled;
+  private long resumeMicros;
+
+  SimulatedProcess(
+      SimulatedCluster cluster, NodeIdentity identity, Function<NodeEnvironment, A> agentFactory) {
+    this.scheduler = cluster.getScheduler();
+    this.network = cluster.getNetwork();
+    this.identity = identity;
+    clock = new SimulatedClock(scheduler);
+    log = new SimulatedLog(scheduler, cluster.getBroker(), this);
+    agent =
+        agentFactory.apply(
+            new NodeEnvironment(identity, clock, scheduler.getRandom().split(), log, this));
+    scheduler.scheduleMicros(
+        scheduler.getRandom().nextLong(IDLE_INTERVAL_MICROS), this::runIdleStep);
+  }
+
+  public A getAgent() {
+    return agent;
+  }
+
+  public NodeIdentity getIdentity() {
+    return identity;
+  }
+
+  public SimulatedClock getClock() {
+    return clock;
+  }
+
+  public SimulatedLog getLog() {
+    return log;
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  /** Ends the process like SIGKILL, so that its peers see their connections close. */
+  public void killProcess() {
+    cutPower();
+    network.closeConnections(this);
+  }
+
+  /** Ends the process without any sign to its peers. Its appends in flight may still be stored. */
+  public void cutPower() {
+    alive = false;
+    inbox.clear();
+  }
+
+  /** Suspends the event loop like SIGSTOP. Messages and callbacks wait. */
+  public void pauseProcess(long durationMillis) {
+    resumeMicros = Math.max(resumeMicros, scheduler.getNowMicros() + durationMillis * 1_000);
+  }
+
+  public void resumeProcess() {
+    resumeMicros = 0;
+  }
+
+  /** Runs {@code task} on the event loop, unless the process ends first. */
+  public void submitTask(Runnable task) {
+    if (alive) {
+      inbox.add(task);
+      requestStep(0);
+    }
+  }
+
+  @Override
+  public void setHandler(Channel channel, Handler handler) {
+    handlers.put(channel, handler);
+  }
+
+  @Override
+  public void sendMessage(String address, Channel channel, byte[] message) {
+    network.sendMessage(this, address, channel, message);
+  }
+
+  void receiveMessage(String senderAddress, Channel channel, byte[] message) {
+    @Nullable Handler handler = handlers.get(channel);
+    if (handler == null) {
+      return;
+    }
+    // Most messages are heartbeats, and a step after each would triple the cost of a simulation.
+    if (channel == Channel.HEARTBEAT && isRunning()) {
+      handler.handleMessage(senderAddress, message);
+    } else {
+      submitTask(() -> handler.handleMessage(senderAddress, message));
+    }
+  }
+
+  void receiveDisconnect(String address) {
+    submitTask(() -> handlers.values().forEach(handler -> handler.handleDisconnect(address)));
+  }
+
+  void requestStep(long delayMicros) {
+    if (!stepScheduled && isRunning()) {
+      stepScheduled = true;
+      scheduler.scheduleMicros(
+          delayMicros,
+          () -> {
+            stepScheduled = false;
+            runStep();
+          });
+    }
+  }
+
+  private boolean isRunning() {
+    return alive && scheduler.getNowMicros() >= resumeMicros;
+  }
+
+  private void runIdleStep() {
+    if (alive) {
+      runStep();
+      scheduler.scheduleMicros(IDLE_INTERVAL_MICROS, this::runIdleStep);
+    }
+  }
+
+  private void runStep() {
+    // A pause can begin anywhere in the loop, so a resumed process may step before it receives.
+    if (resumeMicros != 0 && isRunning()) {
+      resumeMicros = 0;
+      if (scheduler.drawBoolean(0.5)) {
+        agent.doWork();
+      }
+    }
+    while (isRunning() && !inbox.isEmpty()) {
+      inbox.remove().run();
+    }
+    if (isRunning() && agent.doWork() > 0) {
+      requestStep(BUSY_INTERVAL_MICROS);
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package dev.ridethrough.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.cluster.ClusterMember;
+import dev.ridethrough.core.cluster.NodeState;
+import dev.ridethrough.core.log.Log.ReadClass;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.node.Transport.Channel;
+import dev.ridethrough.simulation.environment.LinkConditions;
+import dev.ridethrough.simulation.environment.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All durations are simulated, so the limits hold on any machine. */
+class FailureDetectionTest {
+  @ParameterizedTest
+  @CsvSource({"2,2,900", "4,2,600", "3,3,600", "12,3,600", "40,2,600", "100,5,600"})
+  void evictsFrozenRackWithinLimit(int memberCount, int rackCount, long limitMillis) {
+    MemberFleet fleet = new MemberFleet(memberCount, memberCount, rackCount);
+    long startMillis = fleet.scheduler.getEpochMillis();
+    List<SimulatedProcess<ClusterMember>> rack = fleet.listRack("rack-0");
+    rack.forEach(member -> member.pauseProcess(10_000));
+
+    fleet.waitUntil(() -> fleet.countMembers(rack) == 0, limitMillis);
+
+    fleet.waitUntil(() -> fleet.countMembers(rack) == rack.size(), 11_000);
+    fleet.scheduler.runFor(2_000);
+    assertThat(fleet.countChangedNodes(startMillis)).isEqualTo(rack.size());
+  }
+
+  @Test
+  void keepsBaseTimeoutAfterOneLongFreeze() {
+    MemberFleet fleet = new MemberFleet(1, 9, 3);
+    List<SimulatedProcess<ClusterMember>> rack = fleet.listRack("rack-0");
+    for (int round = 0; round < 3; round++) {
+      rack.forEach(member -> member.pauseProcess(8_000));
+      fleet.waitUntil(() -> fleet.countMembers(rack) == 0, 600);
+      fleet.scheduler.runFor(25_000);
+    }
+  }
+
+  @Test
+  void evictsTwoFrozenRacksOfThreeWithinOneSecond() {
+    MemberFleet fleet = new MemberFleet(2, 30, 3);
+    List<SimulatedProcess<ClusterMember>> victims = new ArrayList<>(fleet.listRack("rack-0"));
+    victims.addAll(fleet.listRack("rack-1"));
+    victims.forEach(SimulatedProcess::cutPower);
+
+    fleet.waitUntil(() -> fleet.countMembers(victims) == 0, 900);
+  }
+
+  @Test
+  void evictsKilledRackWithoutWaitingForTimeout() {
+    MemberFleet fleet = new MemberFleet(3, 12, 3);
+    fleet.listRack("rack-1").forEach(SimulatedProcess::killProcess);
+
+    fleet.waitUntil(() -> fleet.countMembers(fleet.listRack("rack-1")) == 0, 50);
+  }
+
+  @Test
+  void evictsNobodyWhenAllMembersPauseTogether() {
+    MemberFleet fleet = new MemberFleet(4, 9, 3);
+    long startMillis = fleet.scheduler.getEpochMillis();
+    fleet.members.forEach(member -> member.pauseProcess(5_000));
+
+    fleet.scheduler.runFor(10_000);
+
+    assertThat(fleet.countChangedNodes(startMillis)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void evictsOnlyIsolatedMembersUntilPartitionHeals(int isolatedCount) {
+    MemberFleet fleet = new MemberFleet(5, 12, 3);
+    long startMillis = fleet.scheduler.getEpochMillis();
+    var isolated = fleet.listRack("rack-2").subList(0, isolatedCount);
+    List<NodeIdentity> identities = isolated.stream().map(SimulatedProcess::getIdentity).toList();
+    Runnable heal =
+        fleet
+            .cluster
+            .getNetwork()
+            .addPartition((from, to) -> !identities.contains(from) && identities.contains(to));
+
+    fleet.waitUntil(() -> fleet.countMembers(isolated) == 0, 700);
+    assertThat(fleet.scheduler.runUntil(() -> fleet.countMembers(isolated) > 0, 20_000)).isFalse();
+    heal.run();
+
+    fleet.waitUntil(() -> fleet.countMembers(isolated) == isolatedCount, 500);
+    assertThat(fleet.countChangedNodes(startMillis)).isEqualTo(isolatedCount);
+  }
+
+  @Test
+  void evictsEachMemberThatCannotReadTheLog() {
+    for (int index = 0; index < 3; index++) {
+      MemberFleet fleet = new MemberFleet(index, 3, 3);
+      SimulatedProcess<ClusterMember> victim = fleet.members.get(index);
+      victim.getLog().setRequestsBlocked(true);
+      victim.getLog().setBlockedReads(EnumSet.allOf(ReadClass.class));
+
+      fleet.waitUntil(() -> !fleet.state.isMember(victim.getIdentity()), 6_500);
+
+      assertThat(fleet.countMembers(fleet.members)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void evictsNobodyDuringBrokerFailover() {
+    MemberFleet fleet = new MemberFleet(6, 12, 3);
+    long startMillis = fleet.scheduler.getEpochMillis();
+    var slowReaders = fleet.listRack("rack-1");
+    slowReaders.forEach(member -> member.getLog().setBlockedReads(EnumSet.allOf(ReadClass.class)));
+    fleet.appendBarriers(1);
+    fleet.scheduler.runFor(10);
+    Runnable endOutage = fleet.cluster.getBroker().addOutage(_ -> true);
+    fleet.scheduler.runFor(4_000);
+    endOutage.run();
+    fleet.scheduler.runFor(500);
+    slowReaders.forEach(member -> member.getLog().setBlockedReads(EnumSet.noneOf(ReadClass.class)));
+
+    fleet.scheduler.runFor(10_000);
+
+    assertThat(fleet.countChangedNodes(startMillis)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {800, 3_000, 10_000})
+  void stopsEvictingMemberWhoseStepsAreSlow(long stepMillis) {
+    MemberFleet fleet = new MemberFleet(7, 6, 3);
+    SimulatedProcess<ClusterMember> slowMember = fleet.members.getFirst();
+    long startMillis = 0;
+    for (int step = 0; step < 30; step++) {
+      if (step == 3) {
+        startMillis = fleet.scheduler.getEpochMillis();
+      }
+      slowMember.pauseProcess(stepMillis);
+      fleet.scheduler.runFor(stepMillis + 300);
+    }
+
+    assertThat(fleet.countChangedNodes(startMillis)).isZero();
+    assertThat(fleet.countMembers(fleet.members)).isEqualTo(6);
+  }
+
+  @Test
+  void lengthensAllTimeoutsAfterFalseSuspicionAndRestoresThem() {
+    MemberFleet fleet = new MemberFleet(8, 6, 3);
+    fleet.members.get(0).pauseProcess(800);
+    fleet.scheduler.runFor(2_000);
+    assertThat(fleet.state.getFalseSuspicionCount()).isEqualTo(1);
+
+    fleet.members.get(1).pauseProcess(800);
+    fleet.scheduler.runFor(35_000);
+    assertThat(fleet.state.getFalseSuspicionCount()).isEqualTo(1);
+
+    fleet.members.get(2).cutPower();
+    fleet.waitUntil(() -> fleet.countMembers(fleet.members) == 5, 600);
+  }
+
+  @Test
+  void keepsNewerProcessWhenOlderOneWithSameIdResumes() {
+    MemberFleet fleet = new MemberFleet(9, 3, 3);
+    fleet.members.getFirst().pauseProcess(3_000);
+    fleet.scheduler.runFor(1_000);
+    SimulatedProcess<ClusterMember> newer = fleet.startMember("worker-0", "rack-0");
+    fleet.waitUntil(() -> newer.getAgent().isReady(), 500);
+
+    assertThat(fleet.scheduler.runUntil(() -> !newer.getAgent().isReady(), 20_000)).isFalse();
+  }
+
+  @Test
+  void leavesAfterDrain() {
+    MemberFleet fleet = new MemberFleet(10, 3, 3);
+    ClusterMember member = fleet.members.getFirst().getAgent();
+    member.startDrain();
+
+    fleet.waitUntil(member::isDrained, 500);
+
+    assertThat(fleet.state.listNodes().getFirst().status()).isEqualTo(NodeState.Status.LEFT);
+  }
+
+  @Test
+  void restoresSnapshotWhenBehindTrimPoint() {
+    MemberFleet fleet = new MemberFleet(11, 4, 2);
+    fleet.cluster.getBroker().setConditions(new LinkConditions(0, 0.3, 0.1, 100));
+    fleet.members.getFirst().getLog().setBlockedReads(EnumSet.allOf(ReadClass.class));
+    fleet.members.getLast().killProcess();
+    fleet.appendBarriers(9_000);
+    var topic = fleet.cluster.getBroker().findPartition(Topics.CONTROL);
+    fleet.waitUntil(() -> topic.getOffsetRange().startOffset() > 0, 10_000);
+
+    fleet.members.getFirst().getLog().setBlockedReads(EnumSet.noneOf(ReadClass.class));
+    fleet.members.set(3, fleet.startMember("worker-3", "rack-1"));
+    fleet.scheduler.runFor(10_000);
+
+    assertThat(fleet.countMembers(fleet.members)).isEqualTo(4);
+    for (SimulatedProcess<ClusterMember> member : fleet.members) {
+      assertThat(member.getAgent().getControlClient().getState().listNodes())
+          .isEqualTo(fleet.state.listNodes());
+    }
+  }
+
+  @Test
+  void sendsConstantHeartbeatTrafficPerMember() {
+    assertThat(measureHeartbeatBytes(120)).isLessThan(measureHeartbeatBytes(12) * 11 / 10);
+  }
+
+  private static long measureHeartbeatBytes(int memberCount) {
+    MemberFleet fleet = new MemberFleet(12, memberCount, 6);
+    return fleet.cluster.getNetwork().getSentBytes(Channel.HEARTBEAT) / memberCount;
+  }
+}
