@@ -128,12 +128,11 @@ public final class ClusterMember implements Agent {
    * It also yields to a newer process with its ID, for as long as that one is a member.
    */
   private boolean mayRejoin(long nowMillis) {
-    if (nowMillis - lastTickMillis > TICK_TIMEOUT_MILLIS) {
-      return true;
-    }
     NodeState current = client.getState().getMembership().findNode(identity.id());
     return (current == null || !current.hasMembership())
-        && (detector.hasReachedWatcher() || !hasActiveWorker());
+        && (detector.hasReachedWatcher()
+            || nowMillis - lastTickMillis > TICK_TIMEOUT_MILLIS
+            || !hasActiveWorker());
   }
 
   private boolean hasActiveWorker() {

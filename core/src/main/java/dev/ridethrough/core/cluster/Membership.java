@@ -93,10 +93,14 @@ final class Membership {
         : null;
   }
 
-  /** Requires two racks if the watchers span two, so that an isolated rack evicts nobody. */
+  /** Requires two racks if two other racks watch, so that an isolated rack evicts nobody. */
   private boolean hasQuorum(NodeIdentity target, List<NodeIdentity> reporters) {
+    List<NodeIdentity> remoteWatchers =
+        ring.listWatchers(target).stream()
+            .filter(watcher -> !watcher.rack().equals(target.rack()))
+            .toList();
     return reporters.size() >= 2
-        && countRacks(reporters) >= Math.min(2, countRacks(ring.listWatchers(target)));
+        && countRacks(reporters) >= Math.min(2, countRacks(remoteWatchers));
   }
 
   private static long countRacks(List<NodeIdentity> identities) {

@@ -70,7 +70,6 @@ final class Watch {
 
   void handleResponse(Heartbeat response, long foldOffset, long nowMillis) {
     if (response.incarnation() != target.identity().incarnation()) {
-      disconnected = true;
       return;
     }
     responded = true;

@@ -55,7 +55,9 @@ public final class Scheduler {
     return eventCount;
   }
 
-  /** Returns a hash of every event time, message and record so far. Equal seeds give equal hashes. */
+  /**
+   * Returns a hash of every event time, message and record so far. Equal seeds give equal hashes.
+   */
   public long getTraceHash() {
     return traceHash;
   }

@@ -34,7 +34,8 @@ public final class SimulatedCluster {
       String id, NodeIdentity.Role role, String rack, Function<NodeEnvironment, A> agentFactory) {
     long incarnation = scheduler.getRandom().nextLong();
     NodeIdentity identity =
-        new NodeIdentity(id, incarnation, role, rack, id + ".invalid:1", "http://" + id + ".invalid");
+        new NodeIdentity(
+            id, incarnation, role, rack, id + ".invalid:1", "http://" + id + ".invalid");
     SimulatedProcess<A> process = new SimulatedProcess<>(this, identity, agentFactory);
     network.addListener(process);
     return process;

@@ -67,7 +67,12 @@ public final class SimulatedLog implements Log {
   @Override
   public LogCursor openCursor(LogPartition partition, long offset, ReadClass readClass) {
     return new SimulatedCursor(
-        scheduler, broker, process, partition, offset, () -> blockedReadClasses.contains(readClass));
+        scheduler,
+        broker,
+        process,
+        partition,
+        offset,
+        () -> blockedReadClasses.contains(readClass));
   }
 
   @Override
@@ -171,7 +176,8 @@ public final class SimulatedLog implements Log {
             broker.getConditions().drawLatencyMicros(scheduler),
             result == null ? this::reportFailure : () -> reportSuccess(result));
       } else if (process.isAlive() && scheduler.getNowMicros() < deadlineMicros) {
-        long delayMillis = scheduler.getRandom().nextLong(RETRY_DELAY_MILLIS, 3 * RETRY_DELAY_MILLIS);
+        long delayMillis =
+            scheduler.getRandom().nextLong(RETRY_DELAY_MILLIS, 3 * RETRY_DELAY_MILLIS);
         scheduler.scheduleMillis(delayMillis, this::runRequest);
       } else {
         reportFailure();
