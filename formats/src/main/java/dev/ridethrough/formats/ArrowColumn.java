@@ -1,0 +1,135 @@
+package dev.ridethrough.formats;
+
+import dev.ridethrough.core.block.ColumnVector;
+import dev.ridethrough.formats.ArrowBatchCursor.ArrowArray;
+import dev.ridethrough.formats.ArrowValueDecoder.ValueReader;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
+import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Int;
+import org.apache.arrow.flatbuf.Type;
+
+/** Fills one source column from the arrays of its Arrow field, and holds the field's dictionary. */
+final class ArrowColumn {
+  private static final int MAX_DETAILED_ENTRIES = 1000;
+
+  private final Field field;
+  private final BatchBuilder builder;
+  private final ColumnVector vector;
+  private final ValueParser parser;
+  private final ArrowValueDecoder decoder;
+  private final LongConsumer textByteCounter;
+  private final ColumnVector dictionary;
+  private final BitSet invalidEntries = new BitSet();
+  private final Int2ObjectMap<String> entryErrors = new Int2ObjectOpenHashMap<>();
+
+  ArrowColumn(Field field, BatchBuilder builder, int column, LongConsumer textByteCounter) {
+    this.field = field;
+    this.builder = builder;
+    this.textByteCounter = textByteCounter;
+    vector = builder.getVector(column);
+    parser = builder.getParser(column);
+    decoder = new ArrowValueDecoder(field, parser, textByteCounter);
+    dictionary = new ColumnVector(vector.getType(), 0);
+  }
+
+  boolean usesDictionary(long dictionaryId) {
+    return field.dictionary() != null && field.dictionary().id() == dictionaryId;
+  }
+
+  /** Replaces or extends the dictionary. An invalid entry rejects only the rows that use it. */
+  void loadDictionary(ArrowBatchCursor cursor, boolean delta) {
+    if (!delta) {
+      dictionary.truncateRows(0);
+      invalidEntries.clear();
+      entryErrors.clear();
+    }
+    ArrowArray array = cursor.readDictionary(field);
+    appendValues(
+        array,
+        decoder.createReader(array, dictionary),
+        dictionary,
+        (message, entry) -> {
+          invalidEntries.set(entry);
+          if (entryErrors.size() < MAX_DETAILED_ENTRIES) {
+            entryErrors.put(entry, message);
+          }
+        });
+  }
+
+  void appendArray(ArrowArray array) {
+    if (field.dictionary() == null && field.typeType() == Type.Int && tryAppendIntegers(array)) {
+      return;
+    }
+    ValueReader reader =
+        field.dictionary() == null
+            ? decoder.createReader(array, vector)
+            : createDictionaryReader(array.buffers().get(1));
+    appendValues(array, reader, vector, (message, row) -> builder.rejectRow(row, message));
+  }
+
+  /** The fast path: signed integers without NULL that are all valid as they stand. */
+  private boolean tryAppendIntegers(ArrowArray array) {
+    Int type = (Int) field.type(new Int());
+    if (array.hasNulls() || !type.isSigned()) {
+      return false;
+    }
+    ByteBuffer values = array.buffers().get(1);
+    int bitWidth = type.bitWidth();
+    int firstRow = vector.getRowCount();
+    for (int index = 0; index < array.length(); index++) {
+      long value = ArrowValueDecoder.readInteger(values, index, bitWidth, true);
+      if (!parser.tryAppendNumber(vector, value, 0)) {
+        vector.truncateRows(firstRow);
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private ValueReader createDictionaryReader(ByteBuffer indexes) {
+    Int type = field.dictionary().indexType();
+    int bitWidth = type == null ? Integer.SIZE : type.bitWidth();
+    boolean signed = type == null || type.isSigned();
+    return index -> {
+      long entry = ArrowValueDecoder.readInteger(indexes, index, bitWidth, signed);
+      appendEntry((int) Objects.checkIndex(entry, dictionary.getRowCount()));
+    };
+  }
+
+  private void appendEntry(int entry) throws InvalidRecordException {
+    if (invalidEntries.get(entry)) {
+      throw new InvalidRecordException(
+          entryErrors.getOrDefault(entry, parser.getColumn().name() + " has an invalid value"));
+    } else if (dictionary.isNull(entry)) {
+      vector.appendNull();
+    } else if (vector.isText()) {
+      int length = dictionary.getTextLength(entry);
+      textByteCounter.accept(length);
+      vector.appendText(dictionary.getTextBytes(), dictionary.getTextOffset(entry), length);
+    } else {
+      vector.appendLong(dictionary.getLong(entry));
+    }
+  }
+
+  private static void appendValues(
+      ArrowArray array, ValueReader reader, ColumnVector target, ObjIntConsumer<String> errors) {
+    for (int index = 0; index < array.length(); index++) {
+      try {
+        if (array.isNull(index)) {
+          target.appendNull();
+        } else {
+          reader.appendValue(index);
+        }
+      } catch (InvalidRecordException cause) {
+        errors.accept(cause.getMessage(), target.getRowCount());
+        target.appendNull();
+      }
+    }
+  }
+}

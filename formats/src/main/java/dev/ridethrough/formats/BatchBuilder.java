@@ -1,0 +1,130 @@
+package dev.ridethrough.formats;
+
+import dev.ridethrough.core.block.ColumnVector;
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.SourcePlan;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the columns and rejections of one body, within limits that bound its memory. */
+final class BatchBuilder {
+  private static final int MAX_ROW_COUNT = 8_000_000;
+  private static final int MAX_VALUE_COUNT = 40_000_000;
+  private static final int MAX_DETAILED_REJECTIONS = 10_000;
+  private static final String SUMMARY_MESSAGE =
+      "the record is invalid; only the first %d invalid records of a request have a detailed cause"
+          .formatted(MAX_DETAILED_REJECTIONS);
+
+  private final SourcePlan source;
+  private final ColumnVector[] vectors;
+  private final ValueParser[] parsers;
+  private final int maxRowCount;
+  private final BitSet rejectedRows = new BitSet();
+  private final IntList detailedRows = new IntArrayList();
+  private final List<String> messages = new ArrayList<>();
+  private int rowCount;
+
+  BatchBuilder(SourcePlan source, int expectedRowCount) {
+    this.source = source;
+    List<Column> columns = source.columns();
+    maxRowCount = Math.min(MAX_ROW_COUNT, MAX_VALUE_COUNT / columns.size());
+    vectors = new ColumnVector[columns.size()];
+    parsers = new ValueParser[columns.size()];
+    for (int index = 0; index < vectors.length; index++) {
+      Column column = columns.get(index);
+      vectors[index] = new ColumnVector(column.type(), Math.min(expectedRowCount, maxRowCount));
+      parsers[index] = new ValueParser(column, source.textFormat());
+    }
+  }
+
+  SourcePlan getSource() {
+    return source;
+  }
+
+  int getColumnCount() {
+    return vectors.length;
+  }
+
+  /** Returns the count of finished rows, which is the index of the current row. */
+  int getRowCount() {
+    return rowCount;
+  }
+
+  ColumnVector getVector(int column) {
+    return vectors[column];
+  }
+
+  ValueParser getParser(int column) {
+    return parsers[column];
+  }
+
+  boolean tryAppendNumber(int column, NumberScanner number) {
+    return parsers[column].tryAppendNumber(
+        vectors[column], number.getUnscaledValue(), number.getScale());
+  }
+
+  void appendText(int column, byte[] bytes, int start, int end) throws InvalidRecordException {
+    parsers[column].appendText(vectors[column], bytes, start, end);
+  }
+
+  /** Returns whether the current row has a value, possibly NULL, in {@code column}. */
+  boolean hasValue(int column) {
+    return vectors[column].getRowCount() > rowCount;
+  }
+
+  /** Counts rows whose values the caller has appended, or is about to append, to every column. */
+  void addRows(long addedCount) {
+    if (addedCount > maxRowCount - rowCount) {
+      throw new MalformedBatchException(
+          "the request has more than %d records; split it".formatted(maxRowCount));
+    }
+    rowCount += (int) addedCount;
+  }
+
+  /** Finishes the current row, with NULL in the columns that have no value. */
+  void finishSparseRow() {
+    for (ColumnVector vector : vectors) {
+      if (vector.getRowCount() == rowCount) {
+        vector.appendNull();
+      }
+    }
+    addRows(1);
+  }
+
+  /** Removes the values of the current row. */
+  void clearRow() {
+    for (ColumnVector vector : vectors) {
+      vector.truncateRows(rowCount);
+    }
+  }
+
+  /** Finishes the current row as invalid. */
+  void finishInvalidRow(String message) {
+    rejectRow(rowCount, message);
+    finishSparseRow();
+  }
+
+  void rejectRow(int row, String message) {
+    if (!rejectedRows.get(row) && messages.size() < MAX_DETAILED_REJECTIONS) {
+      detailedRows.add(row);
+      messages.add(message);
+    }
+    rejectedRows.set(row);
+  }
+
+  RowBatch buildBatch(@Nullable IntFunction<String> originalText) {
+    RowBatch batch = new RowBatch(source, List.of(vectors), originalText);
+    for (int index = 0; index < messages.size(); index++) {
+      batch.rejectRow(detailedRows.getInt(index), messages.get(index));
+    }
+    rejectedRows.stream().forEach(row -> batch.rejectRow(row, SUMMARY_MESSAGE));
+    batch.rejectUnroutableRows(source);
+    return batch;
+  }
+}

@@ -1,0 +1,53 @@
+package dev.ridethrough.formats;
+
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.SourcePlan;
+import java.util.List;
+
+/**
+ * Parses request bodies to the source columns of a job. A bad record is rejected in the returned
+ * batch; an error that concerns the whole body is a {@link MalformedBatchException}. Thread-safe.
+ */
+public final class BatchParser {
+  private BatchParser() {}
+
+  public static boolean supportsContentType(String contentType) {
+    return InputFormat.findFormat(contentType).isPresent();
+  }
+
+  /** An empty body is a batch with no rows. The batch keeps a reference to {@code body}. */
+  public static RowBatch parseBatch(String contentType, byte[] body, JobPlan plan) {
+    InputFormat format =
+        InputFormat.findFormat(contentType)
+            .orElseThrow(() -> new MalformedBatchException("unsupported type " + contentType));
+    return parseBatch(format, body, plan.source());
+  }
+
+  public static RowBatch parseBatch(InputFormat format, byte[] body, SourcePlan source) {
+    return format == InputFormat.ARROW
+        ? ArrowStreamParser.parseStream(body, source)
+        : parseText(format, body, source).batch();
+  }
+
+  /** Parses a text format, and also returns where each record is in {@code body}. */
+  public static ParsedText parseText(InputFormat format, byte[] body, SourcePlan source) {
+    return switch (format) {
+      case CSV -> new CsvParser(body, source).parseRecords();
+      case NDJSON -> new JsonBatchParser(body, source).parseLines();
+      case JSON -> new JsonBatchParser(body, source).parseArray();
+      case ARROW -> throw new IllegalArgumentException("format=ARROW is not text");
+    };
+  }
+
+  /** Parses one JSON object from each message. Row {@code i} is message {@code i}. */
+  public static RowBatch parseJsonMessages(List<byte[]> messages, JobPlan plan) {
+    BatchBuilder builder = new BatchBuilder(plan.source(), messages.size());
+    JsonRecordParser parser = new JsonRecordParser(builder);
+    for (byte[] message : messages) {
+      parser.parseRecord(message, Utf8.skipByteOrderMark(message), message.length);
+    }
+    return builder.buildBatch(
+        row -> Utf8.decodeRecord(messages.get(row), 0, messages.get(row).length));
+  }
+}

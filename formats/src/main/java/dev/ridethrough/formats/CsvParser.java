@@ -1,0 +1,157 @@
+package dev.ridethrough.formats;
+
+import dev.ridethrough.core.plan.SourcePlan;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Parses one CSV body with a header. See journal/text-parsers.md for why it uses no library. */
+final class CsvParser {
+  private static final int ESTIMATED_FIELD_BYTES = 8;
+  private static final int MAX_HEADER_FIELDS = 16_384;
+  private static final List<String> COMMON_SEPARATORS = List.of(",", ";", "\t", "|");
+  private static final String QUOTE_ERROR =
+      "a quoted field is not closed within %d bytes, or has text after its closing quote;"
+              .formatted(CsvFieldScanner.MAX_QUOTED_BYTES)
+          + " write a quote inside a field as two quotes";
+
+  private final byte[] body;
+  private final SourcePlan source;
+  private final BatchBuilder builder;
+  private final CsvFieldScanner fields;
+  private final NumberScanner number = new NumberScanner();
+  private final IntArrayList recordStarts;
+  private final IntArrayList recordEnds;
+  private int[] fieldColumns = new int[0];
+
+  /** The first error of the current record. */
+  private @Nullable String error;
+
+  CsvParser(byte[] body, SourcePlan source) {
+    this.body = body;
+    this.source = source;
+    int expectedRowCount = body.length / (ESTIMATED_FIELD_BYTES * source.columns().size());
+    builder = new BatchBuilder(source, expectedRowCount);
+    recordStarts = new IntArrayList(expectedRowCount);
+    recordEnds = new IntArrayList(expectedRowCount);
+    fields = new CsvFieldScanner(body, (byte) source.textFormat().separator());
+  }
+
+  ParsedText parseRecords() {
+    int headerStart = fields.skipBlankLines(Utf8.skipByteOrderMark(body));
+    int headerEnd = headerStart == body.length ? headerStart : parseHeader(headerStart);
+    int position = fields.skipBlankLines(headerEnd);
+    while (position < body.length) {
+      int end = parseRecord(position);
+      recordStarts.add(position);
+      recordEnds.add(end);
+      position = fields.skipBlankLines(end);
+    }
+    return ParsedText.buildText(builder, body, headerEnd, recordStarts, recordEnds);
+  }
+
+  private int parseHeader(int start) {
+    List<String> fieldNames = new ArrayList<>();
+    int end = start - 1;
+    do {
+      if (fieldNames.size() == MAX_HEADER_FIELDS) {
+        throw new MalformedBatchException(
+            "the CSV header has more than %d fields".formatted(MAX_HEADER_FIELDS));
+      }
+      end = fields.scanField(end + 1);
+      fieldNames.add(
+          Utf8.decodeRecord(fields.getValueBytes(), fields.getValueStart(), fields.getValueEnd()));
+    } while (fields.isSeparator(end));
+    ColumnNames names = new ColumnNames(source);
+    boolean hasAllColumns =
+        fieldNames.stream().filter(name -> names.findColumn(name) != ColumnNames.UNDECLARED).count()
+            >= source.columns().size();
+    String correction = hasAllColumns ? "add it" : suggestCorrection(names, start, end);
+    fieldColumns = names.mapFields(fieldNames, "the CSV header", correction);
+    return end;
+  }
+
+  private String suggestCorrection(ColumnNames names, int headerStart, int headerEnd) {
+    if (!Utf8.isValid(body, headerStart, headerEnd)) {
+      return "the header is not valid UTF-8; save the input as UTF-8";
+    }
+    String header = Utf8.decodeRecord(body, headerStart, headerEnd).replace("\"", "");
+    String declared = String.valueOf(source.textFormat().separator());
+    for (String separator : COMMON_SEPARATORS) {
+      if (!separator.equals(declared)
+          && header.contains(separator)
+          && Arrays.stream(header.split(Pattern.quote(separator)))
+              .anyMatch(name -> names.findColumn(name) != ColumnNames.UNDECLARED)) {
+        return "its separator appears to be \"%1$s\", not \"%2$s\": set source.separator to \"%1$s\""
+            .formatted(separator, declared)
+            .replace("\t", "\\t");
+      }
+    }
+    return "the first line must name every column of the job, so remove any title above it";
+  }
+
+  /** Parses the record at {@code start}, and returns its end. */
+  private int parseRecord(int start) {
+    error = null;
+    int fieldCount = 0;
+    int end = start - 1;
+    do {
+      int column =
+          fieldCount < fieldColumns.length ? fieldColumns[fieldCount] : ColumnNames.UNDECLARED;
+      end = parseField(column, end + 1);
+      fieldCount++;
+    } while (fields.isSeparator(end));
+    if (fieldCount != fieldColumns.length && !QUOTE_ERROR.equals(error)) {
+      error = describeFieldCount(fieldCount);
+    }
+    if (error == null) {
+      builder.addRows(1);
+    } else {
+      builder.finishInvalidRow(error);
+    }
+    return end;
+  }
+
+  private int parseField(int column, int start) {
+    if (column != ColumnNames.UNDECLARED
+        && !builder.getVector(column).isText()
+        && number.scanNumber(body, start, body.length)
+        && fields.isFieldEnd(number.getEnd())
+        && builder.tryAppendNumber(column, number)) {
+      return number.getEnd();
+    }
+    int end = fields.scanField(start);
+    if (fields.isMalformed()) {
+      error = QUOTE_ERROR;
+    } else if (column != ColumnNames.UNDECLARED && error == null) {
+      appendScannedField(column);
+    }
+    return end;
+  }
+
+  private void appendScannedField(int column) {
+    if (fields.getValueStart() == fields.getValueEnd()) {
+      builder.getVector(column).appendNull();
+      return;
+    }
+    try {
+      builder.appendText(
+          column, fields.getValueBytes(), fields.getValueStart(), fields.getValueEnd());
+    } catch (InvalidRecordException cause) {
+      error = cause.getMessage();
+    }
+  }
+
+  private String describeFieldCount(int fieldCount) {
+    return "the record has "
+        + fieldCount
+        + " fields, but the header has "
+        + fieldColumns.length
+        + (fieldCount > fieldColumns.length
+            ? "; quote each value that contains the separator"
+            : "; write an empty field for NULL");
+  }
+}

@@ -1,0 +1,97 @@
+package dev.ridethrough.formats;
+
+import dev.ridethrough.core.plan.SourcePlan;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import tools.jackson.core.JacksonException;
+
+/** Divides one NDJSON body or JSON array into records. */
+final class JsonBatchParser {
+  private static final int ESTIMATED_FIELD_BYTES = 18;
+
+  private final byte[] body;
+  private final BatchBuilder builder;
+  private final JsonRecordParser records;
+  private final IntArrayList recordStarts;
+  private final IntArrayList recordEnds;
+
+  JsonBatchParser(byte[] body, SourcePlan source) {
+    this.body = body;
+    int expectedRowCount = body.length / (ESTIMATED_FIELD_BYTES * source.columns().size());
+    builder = new BatchBuilder(source, expectedRowCount);
+    records = new JsonRecordParser(builder);
+    recordStarts = new IntArrayList(expectedRowCount);
+    recordEnds = new IntArrayList(expectedRowCount);
+  }
+
+  /** Parses one record from each line that is not blank. */
+  ParsedText parseLines() {
+    int position = skipWhitespace(Utf8.skipByteOrderMark(body));
+    while (position < body.length) {
+      position = addRecord(position, records.parseLine(body, position));
+    }
+    return buildText();
+  }
+
+  /** Parses an array. A syntax error fails the body, since later records cannot be located. */
+  ParsedText parseArray() {
+    int position = skipWhitespace(Utf8.skipByteOrderMark(body));
+    if (position == body.length) {
+      return buildText();
+    }
+    if (!isByte(position, '[')) {
+      throw new MalformedBatchException(
+          "an application/json body must be a UTF-8 array of objects; enclose the records in [ ],"
+              + " or send one object on each line as application/x-ndjson");
+    }
+    position = skipWhitespace(position + 1);
+    if (!isByte(position, ']')) {
+      position = parseElement(position);
+      while (isByte(position, ',')) {
+        position = parseElement(skipWhitespace(position + 1));
+      }
+    }
+    if (!isByte(position, ']')) {
+      throw describeSyntaxError(position, "expected ',' or ']'");
+    }
+    if (skipWhitespace(position + 1) != body.length) {
+      throw describeSyntaxError(position, "text follows the closing ']'");
+    }
+    return buildText();
+  }
+
+  private int parseElement(int start) {
+    if (start == body.length || isByte(start, ']')) {
+      throw describeSyntaxError(start, "expected a record; remove a trailing comma");
+    }
+    try {
+      return addRecord(start, records.parseElement(body, start));
+    } catch (JacksonException cause) {
+      throw describeSyntaxError(start, JsonRecordParser.describeSyntaxError(cause));
+    }
+  }
+
+  /** Returns the index of the first byte after the record that is not whitespace. */
+  private int addRecord(int start, int end) {
+    recordStarts.add(start);
+    recordEnds.add(end);
+    return skipWhitespace(end);
+  }
+
+  private ParsedText buildText() {
+    return ParsedText.buildText(builder, body, 0, recordStarts, recordEnds);
+  }
+
+  private MalformedBatchException describeSyntaxError(int position, String problem) {
+    return new MalformedBatchException(
+        "the JSON array is not valid at record index=%d, byte offset=%d: %s"
+            .formatted(recordStarts.size(), position, problem));
+  }
+
+  private boolean isByte(int position, char expected) {
+    return position < body.length && body[position] == expected;
+  }
+
+  private int skipWhitespace(int start) {
+    return Utf8.skipWhitespace(body, start, body.length);
+  }
+}

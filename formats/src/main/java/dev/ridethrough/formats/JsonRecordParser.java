@@ -1,0 +1,176 @@
+package dev.ridethrough.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.json.JsonFactory;
+
+/** Appends one JSON value to a batch as a record. Jackson parses what the fast path declines. */
+final class JsonRecordParser {
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder().disable(TokenStreamFactory.Feature.CHARSET_DETECTION).build();
+  private static final int MAX_COMPARED_KEYS = 64;
+  private static final int MAX_SYNTAX_MESSAGE_LENGTH = 200;
+
+  private final BatchBuilder builder;
+  private final ColumnNames names;
+  private final FlatJsonScanner scanner;
+  private final List<String> undeclaredKeys = new ArrayList<>();
+
+  /** The first error of the current record. */
+  private @Nullable String error;
+
+  JsonRecordParser(BatchBuilder builder) {
+    this.builder = builder;
+    names = new ColumnNames(builder.getSource());
+    scanner = new FlatJsonScanner(builder, names);
+  }
+
+  /** Parses the line at {@code start} as one record, and returns the end of the line. */
+  int parseLine(byte[] bytes, int start) {
+    if (scanner.scanObject(bytes, start, bytes.length)
+        && (scanner.getEnd() == bytes.length || Utf8.isLineEnd(bytes[scanner.getEnd()]))) {
+      builder.finishSparseRow();
+      return scanner.getEnd();
+    }
+    builder.clearRow();
+    int end = Utf8.findLineEnd(bytes, start, bytes.length);
+    parseRecord(bytes, start, end);
+    return end;
+  }
+
+  /** Parses a range as one record. A syntax error rejects it. */
+  void parseRecord(byte[] bytes, int start, int end) {
+    error = null;
+    try {
+      int valueEnd = readValue(bytes, start, end);
+      if (error == null && Utf8.skipWhitespace(bytes, valueEnd, end) != end) {
+        error = "text follows the JSON value; send one object on each line, without commas";
+      }
+    } catch (JacksonException cause) {
+      error = "the record is not valid JSON: " + describeSyntaxError(cause);
+    }
+    finishRow();
+  }
+
+  /** Parses an array element and returns its end. Throws JacksonException on a syntax error. */
+  int parseElement(byte[] bytes, int start) {
+    error = null;
+    int end = readValue(bytes, start, bytes.length);
+    finishRow();
+    return end;
+  }
+
+  static String describeSyntaxError(JacksonException cause) {
+    String message = cause.getOriginalMessage().split(" \\(start marker|: enable|\n", 2)[0];
+    return message.substring(0, Math.min(message.length(), MAX_SYNTAX_MESSAGE_LENGTH));
+  }
+
+  private void finishRow() {
+    if (error == null) {
+      builder.finishSparseRow();
+    } else {
+      builder.finishInvalidRow(error);
+    }
+  }
+
+  private int readValue(byte[] bytes, int start, int limit) {
+    if (scanner.scanObject(bytes, start, limit)) {
+      return scanner.getEnd();
+    }
+    builder.clearRow();
+    int bareValueEnd = skipBareValue(bytes, start, limit);
+    if (bareValueEnd > start) {
+      error = "the record is not a JSON object";
+      return bareValueEnd;
+    }
+    try (JsonParser parser =
+        FACTORY.createParser(ObjectReadContext.empty(), bytes, start, limit - start)) {
+      if (parser.nextToken() == JsonToken.START_OBJECT) {
+        readFields(parser);
+      } else {
+        error = "the record is not a JSON object; send an array as application/json";
+        parser.skipChildren();
+        parser.finishToken();
+      }
+      int end = start + (int) parser.currentLocation().getByteOffset();
+      if (!Utf8.isValid(bytes, start, end)) {
+        error = "the record is not valid UTF-8; save the input as UTF-8";
+      }
+      return end;
+    }
+  }
+
+  /** Skips a number or literal, which Jackson accepts at the top level only before whitespace. */
+  private static int skipBareValue(byte[] bytes, int start, int limit) {
+    int end = start;
+    while (end < limit
+        && (Character.isLetterOrDigit(bytes[end]) || "+-.".indexOf(bytes[end]) >= 0)) {
+      end++;
+    }
+    return end;
+  }
+
+  private void readFields(JsonParser parser) {
+    undeclaredKeys.clear();
+    for (String key = parser.nextName(); key != null; key = parser.nextName()) {
+      int column = names.findColumn(key);
+      parser.nextToken();
+      if (column == ColumnNames.UNDECLARED && undeclaredKeys.size() < MAX_COMPARED_KEYS) {
+        undeclaredKeys.add(key);
+      } else if (column != ColumnNames.UNDECLARED && error == null) {
+        try {
+          appendValue(parser, column);
+        } catch (InvalidRecordException cause) {
+          error = cause.getMessage();
+        }
+      }
+      parser.skipChildren();
+    }
+    for (int column = 0; error == null && column < builder.getColumnCount(); column++) {
+      if (!builder.hasValue(column)) {
+        checkMisspelling(column);
+      }
+    }
+  }
+
+  private void appendValue(JsonParser parser, int column) throws InvalidRecordException {
+    if (builder.hasValue(column)) {
+      throw new InvalidRecordException("the record has the key " + getName(column) + " twice");
+    }
+    if (parser.currentToken().isStructStart()) {
+      throw new InvalidRecordException(getName(column) + " is an object or array, not a value");
+    }
+    if (parser.currentToken() == JsonToken.VALUE_NULL) {
+      builder.getVector(column).appendNull();
+      return;
+    }
+    String text = parser.getString();
+    if (text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+      throw new InvalidRecordException(getName(column) + " has an unpaired surrogate escape");
+    }
+    byte[] bytes = text.getBytes(UTF_8);
+    builder.appendText(column, bytes, 0, bytes.length);
+  }
+
+  private void checkMisspelling(int column) {
+    for (String key : undeclaredKeys) {
+      if (names.resemblesColumn(key, column)) {
+        error =
+            "the record is missing the key %s but has %s; rename that key, or add \"%1$s\": null"
+                .formatted(getName(column), Utf8.quoteText(key));
+      }
+    }
+  }
+
+  private String getName(int column) {
+    return builder.getParser(column).getColumn().name();
+  }
+}

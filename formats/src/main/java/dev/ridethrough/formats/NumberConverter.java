@@ -1,0 +1,135 @@
+package dev.ridethrough.formats;
+
+import dev.ridethrough.core.plan.ColumnType;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+
+/** Converts numbers to the stored form of one column type, and never drops a significant digit. */
+final class NumberConverter {
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> power * 10).limit(19).toArray();
+  private static final Pattern NUMBER =
+      Pattern.compile("[+-]?(\\d{1,60}(\\.\\d{0,60})?|\\.\\d{1,60})([eE][+-]?\\d{1,3})?");
+  private static final Pattern GROUPED_THOUSAND = Pattern.compile("[+-]?[1-9]\\d{0,2}\\.\\d{3}");
+
+  /** Above this, a double does not hold every integer. */
+  private static final BigDecimal MAX_EXACT_DOUBLE = BigDecimal.valueOf(1L << 53);
+
+  /** From this on, spreadsheets save integers as a rounded mantissa and an exponent. */
+  private static final BigDecimal MIN_ABBREVIATED_INTEGER = BigDecimal.valueOf(100_000_000_000L);
+
+  private final String typeName;
+  private final int scale;
+  private final long minimum;
+  private final long maximum;
+
+  NumberConverter(String typeName, int scale, long minimum, long maximum) {
+    this.typeName = typeName;
+    this.scale = scale;
+    this.minimum = minimum;
+    this.maximum = maximum;
+  }
+
+  static NumberConverter forType(ColumnType type) {
+    return switch (type.kind()) {
+      case INT -> new NumberConverter("INT", 0, Integer.MIN_VALUE, Integer.MAX_VALUE);
+      case BOOLEAN -> new NumberConverter("BOOLEAN", 0, 0, 1);
+      case DECIMAL -> {
+        long maximum =
+            type.precision() < POWERS_OF_TEN.length
+                ? POWERS_OF_TEN[type.precision()] - 1
+                : Long.MAX_VALUE;
+        String name = "DECIMAL(" + type.precision() + "," + type.scale() + ")";
+        yield new NumberConverter(name, type.scale(), -maximum, maximum);
+      }
+      default -> new NumberConverter(type.kind().name(), 0, Long.MIN_VALUE, Long.MAX_VALUE);
+    };
+  }
+
+  static long getPowerOfTen(int exponent) {
+    return POWERS_OF_TEN[exponent];
+  }
+
+  static boolean isNumber(String text) {
+    return NUMBER.matcher(text).matches();
+  }
+
+  /** Returns whether {@link #rescaleValue} is exact and in range for these arguments. */
+  boolean fitsValue(long unscaledValue, int valueScale) {
+    if (valueScale == scale) {
+      return unscaledValue >= minimum && unscaledValue <= maximum;
+    }
+    if (valueScale > scale || scale - valueScale >= POWERS_OF_TEN.length) {
+      return false;
+    }
+    long factor = POWERS_OF_TEN[scale - valueScale];
+    long product = unscaledValue * factor;
+    return Math.multiplyHigh(unscaledValue, factor) == product >> 63 && fitsValue(product, scale);
+  }
+
+  long rescaleValue(long unscaledValue, int valueScale) {
+    return unscaledValue * POWERS_OF_TEN[scale - valueScale];
+  }
+
+  long parseNumber(String text) throws InvalidRecordException {
+    if (!isNumber(text)) {
+      throw new InvalidRecordException(
+          "is not a valid "
+              + typeName
+              + "; write digits with '.' as the decimal point, without grouping or units,"
+              + " and an empty field or JSON null for NULL");
+    }
+    if (scale == 0 && GROUPED_THOUSAND.matcher(text).matches()) {
+      throw new InvalidRecordException(
+          "is ambiguous for "
+              + typeName
+              + ": '.' may be a decimal point or group thousands; write the integer without it,"
+              + " or declare the column as DECIMAL(p,3)");
+    }
+    BigDecimal value = new BigDecimal(text);
+    if (scale == 0 && !text.chars().skip(1).allMatch(Character::isDigit)) {
+      checkFloatingInteger(value);
+    }
+    return convertDecimal(value);
+  }
+
+  /** Rejects an integer that came from floating point and is too large to have survived it. */
+  static void checkFloatingInteger(BigDecimal value) throws InvalidRecordException {
+    BigDecimal limit = value.scale() < 0 ? MIN_ABBREVIATED_INTEGER : MAX_EXACT_DOUBLE;
+    if (value.abs().compareTo(limit) >= 0) {
+      throw new InvalidRecordException(
+          "is in floating-point form and may have lost digits; write the whole integer");
+    }
+  }
+
+  long convertDecimal(BigDecimal value) throws InvalidRecordException {
+    BigDecimal rounded = value.setScale(scale, RoundingMode.HALF_EVEN);
+    if (rounded.compareTo(value) != 0 && !isFloatingPointResidue(value, rounded)) {
+      throw new InvalidRecordException(
+          "has more fractional digits than %s holds; round it, or declare DECIMAL(p,%d)"
+              .formatted(typeName, value.stripTrailingZeros().scale()));
+    }
+    if (rounded.unscaledValue().bitLength() >= Long.SIZE
+        || !fitsValue(rounded.unscaledValue().longValue(), scale)) {
+      throw new InvalidRecordException(
+          "is outside the range of %s, %s to %s; declare a wider type, or VARCHAR for an ID"
+              .formatted(
+                  typeName,
+                  BigDecimal.valueOf(minimum, scale).toPlainString(),
+                  BigDecimal.valueOf(maximum, scale).toPlainString()));
+    }
+    return rounded.unscaledValue().longValue();
+  }
+
+  /**
+   * Recognizes a printed double such as 0.30000000000000004: the difference is beyond both the 14th
+   * significant digit and 6 digits past the column's scale.
+   */
+  private boolean isFloatingPointResidue(BigDecimal value, BigDecimal rounded) {
+    BigDecimal difference = value.subtract(rounded).abs();
+    return difference.compareTo(rounded.abs().movePointLeft(14)) <= 0
+        && difference.compareTo(BigDecimal.valueOf(1, scale + 6)) < 0;
+  }
+}
