@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +77,10 @@ public final class ByteReader {
   public byte[] readBytes() {
     int start = skipBytes(readVarInt());
     return Arrays.copyOfRange(buffer, start, position);
+  }
+
+  public UUID readUuid() {
+    return new UUID(readLong(), readLong());
   }
 
   public String readString() {

@@ -6,6 +6,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,10 @@ public final class ByteWriter {
   /** Writes bytes with a length prefix. */
   public ByteWriter writeBytes(byte[] value) {
     return writeVarLong(value.length).writeRawBytes(value, 0, value.length);
+  }
+
+  public ByteWriter writeUuid(UUID value) {
+    return writeLong(value.getMostSignificantBits()).writeLong(value.getLeastSignificantBits());
   }
 
   public ByteWriter writeString(String value) {

@@ -45,6 +45,11 @@ public final class AggregationState {
     return new Segment(this);
   }
 
+  /** Returns the key count without the keys that only buffered rows have. Takes constant time. */
+  public int getFoldedKeyCount() {
+    return dictionary.getKeyCount();
+  }
+
   /** Folds the buffered rows first, so it should not be called for each block. */
   public int getKeyCount() {
     buffer.foldRows();

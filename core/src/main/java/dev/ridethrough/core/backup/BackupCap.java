@@ -1,0 +1,84 @@
+package dev.ridethrough.core.backup;
+
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.time.TokenBucket;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Limits one worker's backup traffic and CPU time for one job. The traffic cap follows the lower
+ * quartile of the last ten minutes of input, so a surge does not lift it.
+ */
+final class BackupCap {
+  private static final double INPUT_FRACTION = 0.065;
+  private static final double MIN_JOB_BYTES_PER_SECOND = 1.8e6;
+  private static final double BYTE_BURST_SECONDS = 3;
+  private static final double CPU_FRACTION = 0.025;
+  private static final double CPU_BURST_SECONDS = 20;
+
+  /** Exact backups cannot trade precision for size, so they get a higher cap. */
+  private static final double EXACT_FACTOR = 4;
+
+  private static final long SAMPLE_MILLIS = 5_000;
+  private static final int MAX_SAMPLE_COUNT = 120;
+
+  private final Clock clock;
+  private final double factor;
+  private final TokenBucket bytes;
+  private final TokenBucket cpuSeconds;
+  private final Deque<Double> samples = new ArrayDeque<>();
+  private double jobBytesPerSecond = MIN_JOB_BYTES_PER_SECOND;
+  private long sampleStartMillis;
+  private long sampleStartBytes;
+
+  BackupCap(Clock clock, boolean exactOnly) {
+    this.clock = clock;
+    factor = exactOnly ? EXACT_FACTOR : 1;
+    bytes = new TokenBucket(clock, getJobBytesPerSecond(), BYTE_BURST_SECONDS);
+    cpuSeconds = new TokenBucket(clock, factor * CPU_FRACTION, CPU_BURST_SECONDS);
+    sampleStartMillis = clock.getMonotonicMillis();
+  }
+
+  double getJobBytesPerSecond() {
+    return factor * jobBytesPerSecond;
+  }
+
+  /**
+   * Takes new measurements.
+   *
+   * @param inputBytes the log bytes of this worker's partitions that it has read so far
+   * @param jobShare this worker's fraction of the job's partitions
+   */
+  void updateCap(long inputBytes, double jobShare) {
+    long elapsedMillis = clock.getMonotonicMillis() - sampleStartMillis;
+    if (elapsedMillis >= SAMPLE_MILLIS) {
+      if (inputBytes > sampleStartBytes && jobShare > 0) {
+        addSample(1e3 * (inputBytes - sampleStartBytes) / elapsedMillis / jobShare);
+      }
+      sampleStartMillis += elapsedMillis;
+      sampleStartBytes = inputBytes;
+    }
+    bytes.setRate(getJobBytesPerSecond() * jobShare);
+  }
+
+  /** Work for spare capacity is admitted only while the burst stays available for due backups. */
+  boolean admitsTask(BackupTask task) {
+    return task.risk() > 0
+        ? bytes.exceedsFraction(0) && cpuSeconds.exceedsFraction(0)
+        : bytes.exceedsFraction(0.9) && cpuSeconds.exceedsFraction(0.5);
+  }
+
+  void recordCost(long byteCount, long nanos) {
+    bytes.takeTokens(byteCount);
+    cpuSeconds.takeTokens(nanos / 1e9);
+  }
+
+  private void addSample(double jobInputBytesPerSecond) {
+    samples.addLast(jobInputBytesPerSecond);
+    if (samples.size() > MAX_SAMPLE_COUNT) {
+      samples.removeFirst();
+    }
+    double quartile = samples.stream().sorted().skip(samples.size() / 4).findFirst().orElseThrow();
+    jobBytesPerSecond = Math.max(MIN_JOB_BYTES_PER_SECOND, INPUT_FRACTION * quartile);
+  }
+}

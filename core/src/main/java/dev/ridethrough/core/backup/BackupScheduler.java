@@ -1,0 +1,119 @@
+package dev.ridethrough.core.backup;
+
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.merge.MergeService;
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.partition.PartitionState;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.RecoveryPlan;
+import dev.ridethrough.core.status.OperatorStatus;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** Sends one worker's backups of one job, the most endangered state first, within the cap. */
+public final class BackupScheduler {
+  private static final long PLANNING_INTERVAL_MILLIS = 100;
+
+  private final NodeEnvironment environment;
+  private final MergeService mergeService;
+  private final RecoveryEstimator estimator;
+  private final BackupCap cap;
+  private final boolean capped;
+  private final Map<Integer, PartitionBackups> partitions = new TreeMap<>();
+  private final Deque<BackupTask> tasks = new ArrayDeque<>();
+  private InputTotals input = new InputTotals(0, 0);
+  private long nextPlanningMillis = Long.MIN_VALUE;
+  private boolean positionsPending;
+  private long sentBytes;
+
+  public BackupScheduler(
+      NodeEnvironment environment, JobPlan plan, MergeService mergeService, WorkerSpeed speed) {
+    this.environment = environment;
+    this.mergeService = mergeService;
+    estimator = new RecoveryEstimator(environment, speed);
+    cap =
+        new BackupCap(
+            environment.clock(),
+            plan.queries().stream().noneMatch(q -> q.errorBudget().allowsError()));
+    capped = plan.recovery().backupMode() == RecoveryPlan.BackupMode.ADAPTIVE;
+  }
+
+  public void addPartition(JobState job, PartitionState state) {
+    partitions.put(
+        state.getPartition(),
+        new PartitionBackups(
+            environment, job.getPlan(), state, mergeService, estimateConditions(job)));
+  }
+
+  public void removePartition(int partition) {
+    partitions.remove(partition);
+    tasks.clear();
+  }
+
+  public void handleJobChange(JobState job) {
+    estimator.handleJobChange(job);
+  }
+
+  public void handleResetRequest(BackupMessage request) {
+    PartitionBackups partition = partitions.get(request.partition());
+    if (partition != null) {
+      partition.handleResetRequest(request.session());
+    }
+  }
+
+  public List<OperatorStatus> describeOperators(int partition) {
+    return Objects.requireNonNull(partitions.get(partition)).describeOperators();
+  }
+
+  /** Returns the bytes sent since the previous call. */
+  public long takeSentBytes() {
+    long byteCount = sentBytes + mergeService.takeHintBytes();
+    sentBytes = 0;
+    return byteCount;
+  }
+
+  /** Sends at most one backup. */
+  public int doWork(JobState job, Supplier<InputTotals> inputTotals) {
+    Clock clock = environment.clock();
+    if (clock.getMonotonicMillis() >= nextPlanningMillis) {
+      nextPlanningMillis = clock.getMonotonicMillis() + PLANNING_INTERVAL_MILLIS;
+      input = inputTotals.get();
+      planTasks(job);
+    }
+    if (!tasks.isEmpty() && (!capped || cap.admitsTask(tasks.getFirst()))) {
+      long startNanos = clock.getNanos();
+      int byteCount = tasks.removeFirst().sender().getAsInt();
+      cap.recordCost(byteCount, clock.getNanos() - startNanos);
+      sentBytes += byteCount;
+      return 1;
+    }
+    if (positionsPending) {
+      positionsPending = false;
+      partitions.values().forEach(partition -> sentBytes += partition.sendPosition());
+    }
+    return 0;
+  }
+
+  private void planTasks(JobState job) {
+    cap.updateCap(
+        input.byteCount(), (double) partitions.size() / job.getPlan().layout().partitionCount());
+    RecoveryConditions conditions = estimateConditions(job);
+    tasks.clear();
+    partitions.values().stream()
+        .flatMap(partition -> partition.planTasks(job, conditions).stream())
+        .sorted(Comparator.comparingDouble(BackupTask::risk).reversed())
+        .forEachOrdered(tasks::add);
+    positionsPending = true;
+  }
+
+  private RecoveryConditions estimateConditions(JobState job) {
+    return estimator.estimateConditions(job, partitions.size(), input, cap.getJobBytesPerSecond());
+  }
+}

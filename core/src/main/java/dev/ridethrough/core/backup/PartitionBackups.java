@@ -1,0 +1,304 @@
+package dev.ridethrough.core.backup;
+
+import dev.ridethrough.core.cluster.Assignment;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.merge.MergeService;
+import dev.ridethrough.core.merge.WindowEnds;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.operator.Completeness;
+import dev.ridethrough.core.partition.Pane;
+import dev.ridethrough.core.partition.PaneAssembler;
+import dev.ridethrough.core.partition.PartitionState;
+import dev.ridethrough.core.partition.WindowContent;
+import dev.ridethrough.core.partition.WindowOperator;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
+import dev.ridethrough.core.status.OperatorStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the backup mode and the controllers' decisions for one partition into backup tasks. */
+final class PartitionBackups {
+  private static final long POSITION_INTERVAL_MILLIS = 2_000;
+  private static final int MAX_CHECKPOINT_PANES = 8;
+
+  /** A backup waits for the key dictionary while the standby lacks more keys than this. */
+  private static final int MAX_UNHELD_KEYS = 1_024;
+
+  /** How long the checkpoint of a sealed pane is kept while that pane's results are pending. */
+  private static final long CHECKPOINT_GRACE_MILLIS = 1_000;
+
+  private final NodeEnvironment environment;
+  private final JobPlan plan;
+  private final BackupMode mode;
+  private final PartitionState state;
+  private final List<OperatorBackups> operators = new ArrayList<>();
+  private @Nullable BackupStream stream;
+  private int sessionCount;
+  private long sealedTimeMillis;
+  private long sealedAtMillis;
+  private long eventTimeMillis;
+  private long nextPositionMillis = Long.MIN_VALUE;
+  private long nextFixedBackupMillis;
+  private long rowCountAtFixedBackup;
+  private double divergenceLimitRows;
+
+  PartitionBackups(
+      NodeEnvironment environment,
+      JobPlan plan,
+      PartitionState state,
+      MergeService mergeService,
+      RecoveryConditions conditions) {
+    this.environment = environment;
+    this.plan = plan;
+    this.state = state;
+    mode = plan.recovery().backupMode();
+    // The jitter spreads the partitions' backups over neighboring panes.
+    double safetyFactor = 2 + environment.random().nextDouble();
+    for (WindowOperator operator : state.listOperators()) {
+      BackupController controller =
+          new BackupController(
+              operator.getPlan(), plan.paneMillis(), plan.recovery().ignoredInputs(), safetyFactor);
+      operators.add(new OperatorBackups(operator, state, controller, mergeService, conditions));
+    }
+    sealedAtMillis = environment.clock().getMonotonicMillis();
+    nextFixedBackupMillis =
+        sealedAtMillis + environment.random().nextLong(plan.recovery().backupIntervalMillis() + 1);
+  }
+
+  void handleResetRequest(BackupSession session) {
+    if (stream != null && stream.getSession().equals(session)) {
+      stream = null;
+    }
+  }
+
+  /** Returns the tasks that are due. They stay valid until the partition's next seal. */
+  List<BackupTask> planTasks(JobState job, RecoveryConditions conditions) {
+    updateLoads(job, conditions);
+    Assignment assignment = job.getAssignment(state.getPartition());
+    if (stream == null || !stream.isValidFor(assignment)) {
+      stream = openStream(job);
+    }
+    if (stream == null) {
+      return List.of();
+    }
+    return switch (mode) {
+      case ADAPTIVE -> planAdaptiveTasks(job, stream);
+      case NONE -> List.of();
+      case FULL, FIXED_INTERVAL, FIXED_DIVERGENCE ->
+          isFixedBackupDue() ? List.of(new BackupTask(1, () -> sendFixedBackup(job))) : List.of();
+    };
+  }
+
+  /** Tells the standby the live position after a seal, and regularly so that it notices a loss. */
+  int sendPosition() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (stream == null
+        || mode == BackupMode.NONE
+        || nowMillis < nextPositionMillis
+        || !isCurrent(stream)) {
+      return 0;
+    }
+    nextPositionMillis = nowMillis + POSITION_INTERVAL_MILLIS;
+    stream.addPosition();
+    return stream.sendEntries();
+  }
+
+  List<OperatorStatus> describeOperators() {
+    return operators.stream()
+        .map(operator -> operator.describeStatus(plan, stream, eventTimeMillis))
+        .toList();
+  }
+
+  private void updateLoads(JobState job, RecoveryConditions conditions) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    PaneAssembler live = state.getLiveAssembler();
+    if (sealedTimeMillis != live.getSealedTimeMillis()) {
+      sealedTimeMillis = live.getSealedTimeMillis();
+      sealedAtMillis = nowMillis;
+      nextPositionMillis = nowMillis;
+    }
+    eventTimeMillis =
+        job.isLive()
+            ? environment.clock().getEpochMillis()
+            : sealedTimeMillis + (long) ((nowMillis - sealedAtMillis) * conditions.eventSpeed());
+    double openRowsPerMilli =
+        (double) live.countOpenRows() / Math.max(2_000, eventTimeMillis - sealedTimeMillis);
+    operators.forEach(
+        operator -> operator.updateLoad(conditions, job.isLive() ? openRowsPerMilli : 0));
+  }
+
+  private @Nullable BackupStream openStream(JobState job) {
+    Assignment assignment = job.getAssignment(state.getPartition());
+    if (assignment.standby() == null || !environment.identity().equals(assignment.primary())) {
+      return null;
+    }
+    BackupSession session = new BackupSession(assignment.epoch(), sessionCount++);
+    return new BackupStream(environment, job, state, assignment.standby(), session);
+  }
+
+  private List<BackupTask> planAdaptiveTasks(JobState job, BackupStream target) {
+    List<BackupTask> tasks = new ArrayList<>();
+    double checkpointRisk = 0;
+    if (canCheckpoint() && target.countUnbackedRows() > 0 && !awaitsResults(job)) {
+      for (OperatorBackups operator : operators) {
+        checkpointRisk =
+            Math.max(checkpointRisk, operator.computeCheckpointRisk(target, eventTimeMillis));
+      }
+    }
+    boolean keysComplete = true;
+    for (OperatorBackups operator : operators) {
+      int aggregationIndex = operator.getPlan().aggregationIndex();
+      int unheldCount = target.countUnheldKeys(aggregationIndex);
+      keysComplete &= unheldCount <= MAX_UNHELD_KEYS;
+      double keyRisk = checkpointRisk;
+      for (WindowContent window : operator.listOpenWindows()) {
+        double risk = operator.computeWindowRisk(target, window);
+        keyRisk = Math.max(keyRisk, risk);
+        if (risk >= 1 && unheldCount <= MAX_UNHELD_KEYS) {
+          tasks.add(
+              createTask(
+                  risk, target, operator, () -> addWindow(target, operator, window.endMillis())));
+        }
+      }
+      if (unheldCount > MAX_UNHELD_KEYS / 4 && (keyRisk >= 1 || operator.expectsBackups())) {
+        BackupTask task =
+            createTask(
+                keyRisk >= 1 ? keyRisk : 0,
+                target,
+                operator,
+                () -> target.addKeys(aggregationIndex));
+        tasks.addAll(
+            Collections.nCopies(Math.ceilDiv(unheldCount, BackupStream.KEYS_PER_MESSAGE), task));
+      }
+    }
+    if (checkpointRisk >= 1 && keysComplete) {
+      tasks.add(
+          createTask(checkpointRisk, target, operators.getFirst(), () -> addCheckpoint(target)));
+    }
+    return tasks;
+  }
+
+  private BackupTask createTask(
+      double risk, BackupStream target, OperatorBackups operator, Runnable encoder) {
+    return new BackupTask(
+        risk, () -> isCurrent(target) ? sendMeasured(target, operator, encoder) : 0);
+  }
+
+  private int sendMeasured(BackupStream target, OperatorBackups operator, Runnable encoder) {
+    long startNanos = environment.clock().getNanos();
+    encoder.run();
+    int byteCount = target.sendEntries();
+    operator.recordCost(byteCount, environment.clock().getNanos() - startNanos);
+    return byteCount;
+  }
+
+  private boolean isCurrent(BackupStream target) {
+    return target == stream
+        && target.hasCurrentDictionary()
+        && sealedTimeMillis == state.getLiveAssembler().getSealedTimeMillis();
+  }
+
+  private boolean isFixedBackupDue() {
+    if (mode != BackupMode.FIXED_DIVERGENCE) {
+      return environment.clock().getMonotonicMillis() >= nextFixedBackupMillis;
+    }
+    // The limit is fixed once, at the rows of one interval when the first whole pane is measured.
+    if (divergenceLimitRows == 0 && state.getInputRate().getSampleCount() >= 2) {
+      divergenceLimitRows =
+          state.getInputRate().getRowsPerMilli() * plan.recovery().backupIntervalMillis();
+    }
+    return divergenceLimitRows > 0
+        && state.countLiveRows() - rowCountAtFixedBackup >= divergenceLimitRows;
+  }
+
+  /** Sends all operators in one message. A full backup starts a session, so it has every key. */
+  private int sendFixedBackup(JobState job) {
+    nextFixedBackupMillis =
+        environment.clock().getMonotonicMillis() + plan.recovery().backupIntervalMillis();
+    rowCountAtFixedBackup = state.countLiveRows();
+    if (mode == BackupMode.FULL || stream == null || !stream.hasCurrentDictionary()) {
+      stream = openStream(job);
+    }
+    BackupStream target = stream;
+    return target == null
+        ? 0
+        : sendMeasured(target, operators.getFirst(), () -> addAllState(target));
+  }
+
+  private void addAllState(BackupStream target) {
+    for (OperatorBackups operator : operators) {
+      while (target.countUnheldKeys(operator.getPlan().aggregationIndex()) > 0) {
+        target.addKeys(operator.getPlan().aggregationIndex());
+      }
+      operator.listOpenWindows().forEach(window -> addWindow(target, operator, window.endMillis()));
+    }
+    addCheckpoint(target);
+    target.addPosition();
+  }
+
+  private void addWindow(BackupStream target, OperatorBackups operator, long endMillis) {
+    for (WindowContent window : operator.listOpenWindows()) {
+      if (window.endMillis() == endMillis
+          && target.getUnbackedMillis(operator.getPlan(), window) > 0) {
+        Completeness completeness =
+            mode == BackupMode.FULL
+                ? Completeness.EXACT
+                : operator.chooseCompleteness(
+                    window.panes().sumLengths(), window.lossCount(), mode == BackupMode.ADAPTIVE);
+        target.addWindow(operator.getPlan(), window, completeness);
+      }
+    }
+  }
+
+  private void addCheckpoint(BackupStream target) {
+    if (canCheckpoint()) {
+      target.addCheckpoint(this::choosePaneCompleteness);
+    }
+  }
+
+  /** A pane feeds every operator of its aggregation, so it takes the strictest of their choices. */
+  private Completeness choosePaneCompleteness(Pane pane, int aggregationIndex) {
+    long coveredMillis = Math.clamp(eventTimeMillis - pane.getStartMillis(), 1, plan.paneMillis());
+    List<Completeness> choices =
+        operators.stream()
+            .filter(operator -> operator.getPlan().aggregationIndex() == aggregationIndex)
+            .map(
+                operator ->
+                    operator.chooseCompleteness(coveredMillis, pane.getLossCount() + 1, false))
+            .toList();
+    if (mode == BackupMode.FULL || choices.contains(Completeness.EXACT)) {
+      return Completeness.EXACT;
+    }
+    Completeness shortest =
+        Collections.min(choices, Comparator.comparingLong(Completeness::windowMillis));
+    return new Completeness(
+        choices.stream().flatMap(choice -> choice.reductions().stream()).distinct().toList(),
+        choices.stream().mapToDouble(Completeness::relativeError).min().orElseThrow(),
+        choices.stream().mapToDouble(Completeness::absoluteError).min().orElseThrow(),
+        shortest.fanIn(),
+        coveredMillis,
+        shortest.windowMillis(),
+        false,
+        shortest.hints());
+  }
+
+  private boolean canCheckpoint() {
+    PaneAssembler live = state.getLiveAssembler();
+    int paneCount = live.listOpenPanes().size();
+    return live.holdsAllUnsealedRows() && paneCount > 0 && paneCount <= MAX_CHECKPOINT_PANES;
+  }
+
+  private boolean awaitsResults(JobState job) {
+    return environment.clock().getMonotonicMillis() - sealedAtMillis < CHECKPOINT_GRACE_MILLIS
+        && operators.stream()
+            .map(OperatorBackups::getPlan)
+            .anyMatch(
+                op ->
+                    WindowEnds.findFirstAbsentEnd(op.window(), op.getFinishedEnds(job))
+                        <= sealedTimeMillis);
+  }
+}

@@ -1,0 +1,68 @@
+package dev.ridethrough.core.backup;
+
+import dev.ridethrough.core.node.Clock;
+
+/** One worker's measured speed and load, from which it estimates how fast a standby recovers. */
+public final class WorkerSpeed {
+  private static final long SAMPLE_NANOS = 1_000_000_000;
+
+  /** The weight that earlier measurements keep after each sample. */
+  private static final double DECAY = 0.9;
+
+  /** Priors, which stand in until measurements outweigh them. */
+  private static final double PRIOR_ROW_COUNT = 200_000;
+
+  private static final double PRIOR_NANOS_PER_ROW = 50;
+  private static final double PRIOR_FETCH_BYTES = 32e6;
+  private static final double PRIOR_FETCH_BYTES_PER_SECOND = 400e6;
+
+  private final Clock clock;
+  private double rowCount;
+  private double foldNanos;
+  private double fetchedBytes = PRIOR_FETCH_BYTES;
+  private double fetchSeconds = PRIOR_FETCH_BYTES / PRIOR_FETCH_BYTES_PER_SECOND;
+  private double liveNanos;
+  private double elapsedNanos = SAMPLE_NANOS;
+  private long sampleStartNanos;
+
+  public WorkerSpeed(Clock clock) {
+    this.clock = clock;
+    sampleStartNanos = clock.getNanos();
+  }
+
+  /** Records the time spent on folding rows and sealing their panes. */
+  public void recordFold(long foldedRows, long nanos, boolean live) {
+    rowCount += foldedRows;
+    foldNanos += nanos;
+    liveNanos += live ? nanos : 0;
+    long sampleNanos = clock.getNanos() - sampleStartNanos;
+    if (sampleNanos >= SAMPLE_NANOS) {
+      sampleStartNanos += sampleNanos;
+      rowCount *= DECAY;
+      foldNanos *= DECAY;
+      liveNanos *= DECAY;
+      elapsedNanos = (elapsedNanos + sampleNanos) * DECAY;
+    }
+  }
+
+  /**
+   * Records that an unthrottled replay read {@code byteCount} and waited {@code nanos} for them.
+   */
+  public void recordFetch(long byteCount, long nanos) {
+    fetchedBytes = fetchedBytes / 2 + byteCount;
+    fetchSeconds = fetchSeconds / 2 + nanos / 1e9;
+  }
+
+  double getSecondsPerRow() {
+    return (foldNanos + PRIOR_ROW_COUNT * PRIOR_NANOS_PER_ROW) / (rowCount + PRIOR_ROW_COUNT) / 1e9;
+  }
+
+  double getFetchSecondsPerByte() {
+    return fetchSeconds / fetchedBytes;
+  }
+
+  /** Returns the fraction of time that live input takes. */
+  double getLiveUtilization() {
+    return Math.min(1, liveNanos / elapsedNanos);
+  }
+}

@@ -1,0 +1,195 @@
+package dev.ridethrough.core.merge;
+
+import dev.ridethrough.core.cluster.Assignment;
+import dev.ridethrough.core.cluster.ControlClient;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.cluster.MergeTree;
+import dev.ridethrough.core.cluster.MergerId;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.Transport;
+import dev.ridethrough.core.operator.PartialMerger;
+import dev.ridethrough.core.operator.ScaleHints;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's part in one job's merge tree. A merger is created by the first delivery to it, even
+ * before this worker has read its assignment, because any worker may compute any merge.
+ */
+public final class MergeService {
+  private static final int MAX_DELIVERIES_PER_STEP = 32;
+
+  private final class Merger {
+    final List<OperatorMerger> operatorMergers = new ArrayList<>();
+    final @Nullable ResultPublisher publisher;
+    long highestEpoch = Long.MIN_VALUE;
+
+    Merger(MergerId id) {
+      for (OperatorPlan operator : operators) {
+        operatorMergers.add(
+            new OperatorMerger(
+                job.getPlan(), operator, tree.getFirstInput(id), tree.getInputCount(id)));
+      }
+      publisher =
+          id.equals(tree.getRoot())
+              ? new ResultPublisher(environment, controlClient, job, operators)
+              : null;
+      dropFinishedWindows();
+    }
+
+    void dropFinishedWindows() {
+      for (OperatorPlan operator : operators) {
+        operatorMergers.get(operator.index()).dropFinishedWindows(operator.getFinishedEnds(job));
+      }
+      if (publisher != null) {
+        publisher.dropFinishedWindows(job);
+      }
+    }
+  }
+
+  private record QueuedDelivery(String senderAddress, MergeMessage.Delivery delivery) {}
+
+  private final NodeEnvironment environment;
+  private final ControlClient controlClient;
+  private final MergeTree tree;
+  private final List<OperatorPlan> operators;
+  private final PartialOutbox outbox;
+  private final HintChannel hintChannel;
+  private final InputTrimmer trimmer;
+  private final Map<MergerId, Merger> mergers = new LinkedHashMap<>();
+  private final Deque<QueuedDelivery> deliveries = new ArrayDeque<>();
+  private JobState job;
+
+  public MergeService(
+      NodeEnvironment environment,
+      ControlClient controlClient,
+      JobState job,
+      List<OperatorPlan> operators) {
+    this.environment = environment;
+    this.controlClient = controlClient;
+    this.job = job;
+    tree = job.getMergeTree();
+    this.operators = operators;
+    outbox = new PartialOutbox(environment);
+    hintChannel = new HintChannel(environment, job.getPlan(), tree, operators);
+    trimmer = new InputTrimmer(environment);
+  }
+
+  /** Delivers a partition's batch to its leaf merger, wherever that is or moves. */
+  public void sendBatch(PartialBatch batch) {
+    outbox.addBatch(tree.getLeafMerger(batch.inputIndex()), batch);
+  }
+
+  /** Returns the size of the partials that wait for their window's exact result. */
+  public long getRetainedBytes() {
+    return outbox.getRetainedBytes();
+  }
+
+  public @Nullable ScaleHints findHints(OperatorPlan operator) {
+    return hintChannel.findHints(operator);
+  }
+
+  /** Returns the bytes of scale hints sent since the previous call. */
+  public long takeHintBytes() {
+    return hintChannel.takeSentBytes();
+  }
+
+  public void handleJobChange(JobState changedJob) {
+    job = changedJob;
+    outbox.handleJobChange(
+        operators.stream().map(operator -> operator.getFinishedEnds(job)).toList());
+    // Senders repeat their batches for each new epoch, so state of older epochs is not needed.
+    mergers
+        .entrySet()
+        .removeIf(
+            entry -> {
+              Assignment assignment = job.getMergerAssignment(entry.getKey());
+              return assignment.epoch() > entry.getValue().highestEpoch && !isLocal(assignment);
+            });
+    mergers.values().forEach(Merger::dropFinishedWindows);
+  }
+
+  public void handleMessage(String senderAddress, MergeMessage message) {
+    switch (message) {
+      case MergeMessage.Delivery delivery ->
+          deliveries.add(new QueuedDelivery(senderAddress, delivery));
+      case MergeMessage.Acknowledgement acknowledgement ->
+          outbox.handleAcknowledgement(acknowledgement);
+      case MergeMessage.Hints hints -> hintChannel.handleHints(job, hints);
+    }
+  }
+
+  public int doWork() {
+    int workCount = 0;
+    for (; workCount < MAX_DELIVERIES_PER_STEP && !deliveries.isEmpty(); workCount++) {
+      mergeDelivery(deliveries.removeFirst());
+    }
+    for (Map.Entry<MergerId, Merger> entry : mergers.entrySet()) {
+      workCount += advanceMerger(entry.getKey(), entry.getValue());
+    }
+    return workCount + outbox.sendDueBatches(job);
+  }
+
+  private void mergeDelivery(QueuedDelivery queued) {
+    MergeMessage.Delivery delivery = queued.delivery();
+    Assignment assignment = job.getMergerAssignment(delivery.target());
+    if (assignment.epoch() > delivery.epoch() && !isLocal(assignment)) {
+      return;
+    }
+    Merger merger = mergers.computeIfAbsent(delivery.target(), Merger::new);
+    merger.highestEpoch = Math.max(merger.highestEpoch, delivery.epoch());
+    merger.operatorMergers.get(delivery.batch().operatorIndex()).addBatch(delivery.batch());
+    MergeMessage acknowledgement =
+        new MergeMessage.Acknowledgement(job.getId(), delivery.sequence(), delivery.epoch());
+    environment
+        .transport()
+        .sendMessage(
+            queued.senderAddress(), Transport.Channel.MERGE, acknowledgement.encodeMessage());
+  }
+
+  private int advanceMerger(MergerId id, Merger merger) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    for (OperatorPlan operator : operators) {
+      merger
+          .operatorMergers
+          .get(operator.index())
+          .emitBatches(nowMillis, batch -> forwardBatch(id, merger, operator, batch));
+    }
+    if (merger.publisher == null) {
+      return 0;
+    }
+    trimmer.trimInput(job);
+    return merger.publisher.doWork();
+  }
+
+  private void forwardBatch(MergerId id, Merger merger, OperatorPlan operator, MergedBatch batch) {
+    if (merger.publisher != null) {
+      merger.publisher.addBatch(operator, batch);
+      hintChannel.publishHints(job, operator, batch);
+      return;
+    }
+    List<WindowPartial> partials = new ArrayList<>();
+    batch
+        .windows()
+        .forEach(
+            (endMillis, window) ->
+                partials.add(
+                    new WindowPartial(
+                        endMillis,
+                        window.closedAtMillis(),
+                        window.reductions().stream().map(PartialMerger::encodePartial).toList())));
+    outbox.addBatch(
+        Objects.requireNonNull(tree.getParent(id)),
+        new PartialBatch(operator.index(), id.index(), batch.ends(), batch.exact(), partials));
+  }
+
+  private boolean isLocal(Assignment assignment) {
+    return environment.identity().equals(assignment.primary());
+  }
+}

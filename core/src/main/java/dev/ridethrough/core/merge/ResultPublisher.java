@@ -1,0 +1,161 @@
+package dev.ridethrough.core.merge;
+
+import dev.ridethrough.core.cluster.ControlClient;
+import dev.ridethrough.core.cluster.ControlRecord;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.serving.ResultRecordCodec;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The root's output. It appends candidates to the results topic, then progress to that topic, then
+ * progress to the control topic, each only after the one before is durable. So whoever sees a
+ * window as finished can rely on its exact result being in the log.
+ */
+final class ResultPublisher {
+  private static final int MAX_PENDING_APPENDS = 32;
+  private static final long RETRY_DELAY_MILLIS = 100;
+  private static final long PROGRESS_INTERVAL_MILLIS = 250;
+
+  /** Lets the queries of one close share a progress record. */
+  private static final long PROGRESS_LINGER_MILLIS = 60;
+
+  private final NodeEnvironment environment;
+  private final ControlClient controlClient;
+  private final UUID jobId;
+  private final ResultRecordCodec codec;
+  private final List<QueryAssembler> assemblers = new ArrayList<>();
+  private final List<TimeRanges> durableEnds = new ArrayList<>();
+  private final Deque<Runnable> retries = new ArrayDeque<>();
+  private long retryAtMillis = Long.MIN_VALUE;
+  private int pendingAppendCount;
+  private int nextQueryIndex;
+  private boolean progressChanged;
+  private boolean progressInFlight;
+  private long progressAtMillis = Long.MIN_VALUE;
+
+  ResultPublisher(
+      NodeEnvironment environment,
+      ControlClient controlClient,
+      JobState job,
+      List<OperatorPlan> operators) {
+    this.environment = environment;
+    this.controlClient = controlClient;
+    jobId = job.getId();
+    codec = new ResultRecordCodec(job.getPlan());
+    for (int queryIndex = 0; queryIndex < job.getPlan().queries().size(); queryIndex++) {
+      assemblers.add(new QueryAssembler(job.getPlan(), queryIndex, operators));
+      durableEnds.add(TimeRanges.EMPTY);
+    }
+  }
+
+  void addBatch(OperatorPlan operator, MergedBatch batch) {
+    operator.queryIndexes().forEach(index -> assemblers.get(index).addBatch(operator, batch));
+  }
+
+  void dropFinishedWindows(JobState job) {
+    for (int queryIndex = 0; queryIndex < assemblers.size(); queryIndex++) {
+      TimeRanges finishedEnds = job.getFinishedEnds(queryIndex);
+      assemblers.get(queryIndex).dropWindows(finishedEnds);
+      durableEnds.set(queryIndex, durableEnds.get(queryIndex).addRanges(finishedEnds));
+    }
+  }
+
+  /** Publishes at most one candidate. */
+  int doWork() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    for (int count = nowMillis < retryAtMillis ? 0 : retries.size(); count > 0; count--) {
+      retries.removeFirst().run();
+    }
+    if (progressChanged && !progressInFlight && nowMillis >= progressAtMillis) {
+      publishProgress(nowMillis);
+    }
+    for (int count = assemblers.size();
+        count > 0 && pendingAppendCount < MAX_PENDING_APPENDS;
+        count--) {
+      int queryIndex = nextQueryIndex;
+      nextQueryIndex = (nextQueryIndex + 1) % assemblers.size();
+      QueryAssembler.Candidate candidate = assemblers.get(queryIndex).pollCandidate();
+      if (candidate != null) {
+        publishCandidate(queryIndex, candidate);
+        return 1;
+      }
+    }
+    return 0;
+  }
+
+  private void publishCandidate(int queryIndex, QueryAssembler.Candidate candidate) {
+    if (candidate.result() == null) {
+      addDurableEnds(queryIndex, candidate.finishedEnds());
+      return;
+    }
+    List<byte[]> fragments =
+        codec.encodeCandidate(candidate.result(), environment.random().nextLong());
+    int[] remainingCount = {fragments.size()};
+    for (byte[] fragment : fragments) {
+      appendUntilDurable(
+          fragment,
+          () -> {
+            if (--remainingCount[0] == 0) {
+              addDurableEnds(queryIndex, candidate.finishedEnds());
+            }
+          });
+    }
+  }
+
+  private void addDurableEnds(int queryIndex, TimeRanges ends) {
+    durableEnds.set(queryIndex, durableEnds.get(queryIndex).addRanges(ends));
+    if (ends.hasAny() && !progressChanged) {
+      progressChanged = true;
+      long nowMillis = environment.clock().getMonotonicMillis();
+      progressAtMillis = Math.max(progressAtMillis, nowMillis + PROGRESS_LINGER_MILLIS);
+    }
+  }
+
+  private void publishProgress(long nowMillis) {
+    progressChanged = false;
+    progressInFlight = true;
+    progressAtMillis = nowMillis + PROGRESS_INTERVAL_MILLIS;
+    List<TimeRanges> finishedEnds = List.copyOf(durableEnds);
+    Callback<Long> controlCallback =
+        Callback.of(
+            _ -> progressInFlight = false,
+            _ -> {
+              progressInFlight = false;
+              progressChanged = true;
+            });
+    appendUntilDurable(
+        codec.encodeProgress(finishedEnds),
+        () ->
+            controlClient.appendRecord(
+                new ControlRecord.JobProgress(jobId, finishedEnds), controlCallback));
+  }
+
+  private void appendUntilDurable(byte[] record, Runnable successHandler) {
+    pendingAppendCount++;
+    Callback<Long> callback =
+        Callback.of(
+            _ -> {
+              pendingAppendCount--;
+              successHandler.run();
+            },
+            _ -> {
+              pendingAppendCount--;
+              retryAtMillis = environment.clock().getMonotonicMillis() + RETRY_DELAY_MILLIS;
+              retries.add(() -> appendUntilDurable(record, successHandler));
+            });
+    long timestampMillis = Math.max(0, environment.clock().getEpochMillis());
+    environment
+        .log()
+        .appendRecord(
+            Topics.getResults(jobId), timestampMillis, record, Log.AppendMode.IMMEDIATE, callback);
+  }
+}

@@ -1,0 +1,69 @@
+package dev.ridethrough.core.partition;
+
+import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.operator.Segment;
+import java.util.List;
+
+/** The rows of one pane in one partition, as a segment for each aggregation. */
+public final class Pane {
+  private static final int OVERHEAD_BYTES = 512;
+  private static final int BYTES_PER_BLOCK_ID = 32;
+
+  private final long startMillis;
+  private final List<Segment> segments;
+  private final int lossCount;
+  private final BlockDeduplicator deduplicator = new BlockDeduplicator();
+  private long rowCount;
+
+  /**
+   * Creates a pane that already holds {@code rowCount} rows.
+   *
+   * @param lossCount how many lossy backups its segments have passed through
+   */
+  public Pane(long startMillis, List<Segment> segments, long rowCount, int lossCount) {
+    this.startMillis = startMillis;
+    this.segments = segments;
+    this.rowCount = rowCount;
+    this.lossCount = lossCount;
+  }
+
+  public long getStartMillis() {
+    return startMillis;
+  }
+
+  public Segment getSegment(int aggregationIndex) {
+    return segments.get(aggregationIndex);
+  }
+
+  public int getLossCount() {
+    return lossCount;
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  public BlockDeduplicator getDeduplicator() {
+    return deduplicator;
+  }
+
+  void addBlock(Block block, int partition) {
+    Block admitted = deduplicator.admitBlock(block);
+    if (admitted != null) {
+      rowCount += admitted.getRowCount(partition);
+      for (int index = 0; index < segments.size(); index++) {
+        segments.get(index).addRows(admitted);
+      }
+    }
+  }
+
+  long getRetainedBytes() {
+    return OVERHEAD_BYTES
+        + (long) BYTES_PER_BLOCK_ID * deduplicator.getIdCount()
+        + segments.stream().mapToLong(Segment::getRetainedBytes).sum();
+  }
+
+  void release() {
+    segments.forEach(Segment::release);
+  }
+}

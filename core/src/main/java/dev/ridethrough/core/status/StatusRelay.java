@@ -1,0 +1,101 @@
+package dev.ridethrough.core.status;
+
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.cluster.MergeTree;
+import dev.ridethrough.core.cluster.MergerId;
+import dev.ridethrough.core.codec.JsonCodec;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.node.Transport;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/**
+ * Collects partition statuses up each job's merge tree, so that no node hears from all workers, and
+ * answers gateways at the root.
+ */
+public final class StatusRelay {
+  private static final long MAX_AGE_MILLIS = 5_000;
+
+  private record Origin(UUID jobId, MergerId merger) {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Entry(long receivedAtMillis, byte[] status) {}
+
+  private final NodeEnvironment environment;
+  private final Map<Origin, Map<Integer, Entry>> entries = new LinkedHashMap<>();
+
+  public StatusRelay(NodeEnvironment environment) {
+    this.environment = environment;
+    environment.transport().setHandler(Transport.Channel.STATUS, this::handleMessage);
+  }
+
+  /** Sends this worker's statuses, and those collected here, one level up. */
+  public void reportStatuses(JobState job, List<PartitionStatus> statuses) {
+    MergeTree tree = job.getMergeTree();
+    Map<MergerId, Map<Integer, byte[]>> reports = new LinkedHashMap<>();
+    for (PartitionStatus status : statuses) {
+      reports
+          .computeIfAbsent(tree.getLeafMerger(status.partition()), _ -> new TreeMap<>())
+          .put(status.partition(), JsonCodec.encodeValue(StatusMessage.VERSION, status));
+    }
+    removeExpiredEntries();
+    for (Origin origin : entries.keySet()) {
+      MergerId parent = origin.jobId().equals(job.getId()) ? tree.getParent(origin.merger()) : null;
+      if (parent != null) {
+        reports.computeIfAbsent(parent, _ -> new TreeMap<>()).putAll(listStatuses(origin));
+      }
+    }
+    reports.forEach(
+        (target, report) -> {
+          NodeIdentity worker = job.getMergerAssignment(target).primary();
+          if (worker != null) {
+            sendMessage(
+                worker.address(),
+                new StatusMessage(StatusMessage.Kind.REPORT, job.getId(), 0, target, report));
+          }
+        });
+  }
+
+  private void handleMessage(String senderAddress, byte[] bytes) {
+    StatusMessage message = StatusMessage.decodeMessage(bytes);
+    Origin origin = new Origin(message.jobId(), message.target());
+    if (message.kind() == StatusMessage.Kind.REQUEST) {
+      sendMessage(
+          senderAddress,
+          new StatusMessage(
+              StatusMessage.Kind.RESPONSE,
+              message.jobId(),
+              message.requestId(),
+              message.target(),
+              listStatuses(origin)));
+    } else if (message.kind() == StatusMessage.Kind.REPORT) {
+      long nowMillis = environment.clock().getMonotonicMillis();
+      Map<Integer, Entry> collected = entries.computeIfAbsent(origin, _ -> new TreeMap<>());
+      message.statuses().forEach((key, status) -> collected.put(key, new Entry(nowMillis, status)));
+    }
+  }
+
+  private void removeExpiredEntries() {
+    long cutoffMillis = environment.clock().getMonotonicMillis() - MAX_AGE_MILLIS;
+    for (Map<Integer, Entry> collected : entries.values()) {
+      collected.values().removeIf(entry -> entry.receivedAtMillis() < cutoffMillis);
+    }
+    entries.values().removeIf(Map::isEmpty);
+  }
+
+  private Map<Integer, byte[]> listStatuses(Origin origin) {
+    Map<Integer, byte[]> statuses = new TreeMap<>();
+    entries
+        .getOrDefault(origin, Map.of())
+        .forEach((key, entry) -> statuses.put(key, entry.status()));
+    return statuses;
+  }
+
+  private void sendMessage(String address, StatusMessage message) {
+    environment.transport().sendMessage(address, Transport.Channel.STATUS, message.encodeMessage());
+  }
+}

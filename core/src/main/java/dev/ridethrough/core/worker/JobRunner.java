@@ -1,0 +1,217 @@
+package dev.ridethrough.core.worker;
+
+import dev.ridethrough.core.backup.BackupMessage;
+import dev.ridethrough.core.backup.BackupScheduler;
+import dev.ridethrough.core.backup.StandbyStore;
+import dev.ridethrough.core.backup.WorkerSpeed;
+import dev.ridethrough.core.block.InputRecordCodec;
+import dev.ridethrough.core.cluster.Assignment;
+import dev.ridethrough.core.cluster.ControlClient;
+import dev.ridethrough.core.cluster.ControlRecord;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.merge.MergeMessage;
+import dev.ridethrough.core.merge.MergeService;
+import dev.ridethrough.core.merge.OperatorPlan;
+import dev.ridethrough.core.merge.WindowEnds;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.partition.PartitionState;
+import dev.ridethrough.core.status.PartitionStatus;
+import dev.ridethrough.core.status.StatusRelay;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntSupplier;
+
+/** One job on one worker. It divides the thread's time: live input, merges, backups, replay. */
+final class JobRunner {
+  private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
+  private static final long STATUS_INTERVAL_MILLIS = 1_000;
+
+  /** Beyond this many bytes of unfinished partials, only the oldest window's input is read. */
+  private static final long MAX_RETAINED_PARTIAL_BYTES = 64 << 20;
+
+  /** While live input saturates the worker, replay gets one step in this many. */
+  private static final int SATURATED_REPLAY_PERIOD = 10;
+
+  /** After this long, replay gets every other step, to meet its five-minute deadline. */
+  private static final long OVERDUE_REPLAY_MILLIS = 60_000;
+
+  private final NodeEnvironment environment;
+  private final ControlClient controlClient;
+  private final StatusRelay statusRelay;
+  private final WorkerSpeed speed;
+  private final WorkCounters counters;
+  private final List<OperatorPlan> operators;
+  private final MergeService mergeService;
+  private final StandbyStore standbyStore;
+  private final BackupScheduler backups;
+  private final LiveReader live;
+  private final ReplayScheduler replay;
+  private final PartitionHost host;
+  private JobState job;
+  private long firstUnfinishedEndMillis;
+  private long nextMaintenanceMillis = Long.MIN_VALUE;
+  private long nextStatusMillis = Long.MIN_VALUE;
+  private long replayIdleAtMillis;
+  private int stepsSinceReplay;
+  private boolean readyReportInFlight;
+
+  JobRunner(
+      NodeEnvironment environment,
+      ControlClient controlClient,
+      StatusRelay statusRelay,
+      WorkerSpeed speed,
+      WorkCounters counters,
+      JobState job) {
+    this.environment = environment;
+    this.controlClient = controlClient;
+    this.statusRelay = statusRelay;
+    this.speed = speed;
+    this.counters = counters;
+    this.job = job;
+    operators = OperatorPlan.listOperators(job.getPlan());
+    InputRecordCodec codec = new InputRecordCodec(job.getPlan());
+    mergeService = new MergeService(environment, controlClient, job, operators);
+    standbyStore = new StandbyStore(environment);
+    backups = new BackupScheduler(environment, job.getPlan(), mergeService, speed);
+    live = new LiveReader(environment, job, codec);
+    replay = new ReplayScheduler(environment, job, codec, speed);
+    host =
+        new PartitionHost(
+            environment, operators, mergeService, standbyStore, backups, live, replay);
+  }
+
+  void handleJobChange(JobState changedJob) {
+    job = changedJob;
+    List<TimeRanges> finishedEnds =
+        operators.stream().map(operator -> operator.getFinishedEnds(job)).toList();
+    firstUnfinishedEndMillis =
+        operators.stream()
+            .mapToLong(
+                operator ->
+                    WindowEnds.findFirstAbsentEnd(
+                        operator.window(), finishedEnds.get(operator.index())))
+            .min()
+            .orElseThrow();
+    mergeService.handleJobChange(job);
+    standbyStore.handleJobChange(job, finishedEnds);
+    backups.handleJobChange(job);
+    host.handleJobChange(job, finishedEnds);
+  }
+
+  void handleMergeMessage(String senderAddress, MergeMessage message) {
+    mergeService.handleMessage(senderAddress, message);
+  }
+
+  void handleBackupMessage(String senderAddress, BackupMessage message) {
+    if (message.resetRequest()) {
+      backups.handleResetRequest(message);
+    } else {
+      standbyStore.handleEntries(senderAddress, message);
+    }
+  }
+
+  int doWork() {
+    long pauseTimeMillis =
+        mergeService.getRetainedBytes() > MAX_RETAINED_PARTIAL_BYTES
+            ? firstUnfinishedEndMillis
+            : Long.MAX_VALUE;
+    int workCount = host.startPartitions(job);
+    workCount +=
+        measureFold(true, () -> live.readRecords(job.isLive() ? Long.MAX_VALUE : pauseTimeMillis));
+    workCount += mergeService.doWork();
+    if (!live.isSealing()) {
+      long startNanos = environment.clock().getNanos();
+      int backupCount = backups.doWork(job, live.getCounters()::getTotals);
+      counters.addBackupCost(backups.takeSentBytes(), environment.clock().getNanos() - startNanos);
+      replay.planScans(host.listPartitions(), pauseTimeMillis);
+      workCount +=
+          backupCount + (isReplayDue(workCount > 0) ? measureFold(false, replay::readRecords) : 0);
+    }
+    runTimers();
+    return workCount;
+  }
+
+  void close() {
+    host.stopAllPartitions();
+  }
+
+  int getPartitionCount() {
+    return host.listPartitions().size();
+  }
+
+  long getStateBytes() {
+    return mergeService.getRetainedBytes()
+        + host.listPartitions().stream().mapToLong(PartitionState::getRetainedBytes).sum();
+  }
+
+  long getStandbyBytes() {
+    return standbyStore.getRetainedBytes();
+  }
+
+  private boolean isReplayDue(boolean liveIsBusy) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (!replay.isActive()) {
+      replayIdleAtMillis = nowMillis;
+      return false;
+    }
+    int period =
+        nowMillis - replayIdleAtMillis > OVERDUE_REPLAY_MILLIS ? 1 : SATURATED_REPLAY_PERIOD;
+    stepsSinceReplay = liveIsBusy ? (stepsSinceReplay + 1) % period : 0;
+    return stepsSinceReplay == 0;
+  }
+
+  private int measureFold(boolean isLive, IntSupplier reader) {
+    ReadCounters read = isLive ? live.getCounters() : replay.getCounters();
+    long startRowCount = read.getRowCount();
+    long startNanos = environment.clock().getNanos();
+    int workCount = reader.getAsInt();
+    long rowCount = read.getRowCount() - startRowCount;
+    speed.recordFold(
+        rowCount, workCount == 0 ? 0 : environment.clock().getNanos() - startNanos, isLive);
+    counters.addRows(rowCount, isLive);
+    return workCount;
+  }
+
+  private void runTimers() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (nowMillis >= nextMaintenanceMillis) {
+      nextMaintenanceMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
+      host.restartStalledPartitions(job);
+      reportReadyPartitions();
+    }
+    if (nowMillis >= nextStatusMillis && !live.isSealing()) {
+      nextStatusMillis = nowMillis + STATUS_INTERVAL_MILLIS;
+      statusRelay.reportStatuses(job, describePartitions());
+    }
+  }
+
+  private void reportReadyPartitions() {
+    List<Integer> partitions = readyReportInFlight ? List.of() : host.listNewlyReadyPartitions(job);
+    if (!partitions.isEmpty()) {
+      readyReportInFlight = true;
+      controlClient.appendRecord(
+          new ControlRecord.PartitionsReady(job.getId(), partitions, environment.identity()),
+          Callback.of(_ -> readyReportInFlight = false, _ -> readyReportInFlight = false));
+    }
+  }
+
+  private List<PartitionStatus> describePartitions() {
+    List<PartitionStatus> statuses = new ArrayList<>();
+    for (PartitionState state : host.listPartitions()) {
+      Assignment assignment = job.getAssignment(state.getPartition());
+      if (environment.identity().equals(assignment.primary())) {
+        statuses.add(
+            new PartitionStatus(
+                state.getPartition(),
+                environment.identity().id(),
+                assignment.standby() == null ? null : assignment.standby().id(),
+                state.getLiveAssembler().getSealedTimeMillis(),
+                state.findUnreadPanes().sumLengths(),
+                backups.describeOperators(state.getPartition())));
+      }
+    }
+    return statuses;
+  }
+}

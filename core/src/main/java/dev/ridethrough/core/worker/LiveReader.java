@@ -1,0 +1,109 @@
+package dev.ridethrough.core.worker;
+
+import dev.ridethrough.core.block.InputRecordCodec;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.partition.PaneAssembler;
+import dev.ridethrough.core.partition.PartitionState;
+import dev.ridethrough.core.plan.PartitionLayout;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/**
+ * Feeds one job's live assemblers. Partitions that start together share a new cursor, so that their
+ * catching up delays no other partition, and then join the cursor that is already at the log's end.
+ */
+final class LiveReader {
+  private static final long STEP_NANOS = 4_000_000;
+
+  private final NodeEnvironment environment;
+  private final UUID jobId;
+  private final PartitionLayout layout;
+  private final InputRecordCodec codec;
+  private final ReadCounters counters = new ReadCounters();
+  private final List<LogScan> scans = new ArrayList<>();
+  private int firstScanIndex;
+
+  LiveReader(NodeEnvironment environment, JobState job, InputRecordCodec codec) {
+    this.environment = environment;
+    this.codec = codec;
+    jobId = job.getId();
+    layout = job.getPlan().layout();
+  }
+
+  ReadCounters getCounters() {
+    return counters;
+  }
+
+  void startPartitions(Collection<PartitionState> partitions) {
+    Map<Integer, List<PaneAssembler>> assemblersByLogPartition = new TreeMap<>();
+    for (PartitionState partition : partitions) {
+      assemblersByLogPartition
+          .computeIfAbsent(layout.getLogPartition(partition.getPartition()), _ -> new ArrayList<>())
+          .add(partition.getLiveAssembler());
+    }
+    assemblersByLogPartition.forEach(
+        (index, assemblers) ->
+            scans.add(
+                new LogScan(
+                    environment,
+                    codec,
+                    Topics.getInput(jobId, index),
+                    Log.ReadClass.LIVE,
+                    counters,
+                    assemblers)));
+  }
+
+  void stopPartition(PartitionState partition) {
+    for (Iterator<LogScan> iterator = scans.iterator(); iterator.hasNext(); ) {
+      LogScan scan = iterator.next();
+      if (scan.listAssemblers().remove(partition.getLiveAssembler())
+          && scan.listAssemblers().isEmpty()) {
+        scan.close();
+        iterator.remove();
+      }
+    }
+  }
+
+  boolean hasCaughtUp(PartitionState partition) {
+    return scans.stream()
+        .anyMatch(
+            scan ->
+                scan.hasCaughtUp() && scan.listAssemblers().contains(partition.getLiveAssembler()));
+  }
+
+  boolean isSealing() {
+    return scans.stream().anyMatch(LogScan::isSealing);
+  }
+
+  /** Reads the scans that have not sealed up to {@code pauseTimeMillis}, for a few milliseconds. */
+  int readRecords(long pauseTimeMillis) {
+    long deadlineNanos = environment.clock().getNanos() + STEP_NANOS;
+    int workCount = 0;
+    for (int count = scans.size();
+        count > 0 && environment.clock().getNanos() - deadlineNanos < 0;
+        count--) {
+      firstScanIndex = (firstScanIndex + 1) % scans.size();
+      LogScan scan = scans.get(firstScanIndex);
+      if (pauseTimeMillis == Long.MAX_VALUE || scan.getSealedTimeMillis() < pauseTimeMillis) {
+        workCount += scan.readRecords(deadlineNanos, () -> true);
+      }
+    }
+    for (int newer = scans.size() - 1; newer > 0; newer--) {
+      for (int older = 0; older < newer; older++) {
+        if (scans.get(older).absorbScan(scans.get(newer))) {
+          scans.remove(newer);
+          break;
+        }
+      }
+    }
+    return workCount;
+  }
+}

@@ -1,0 +1,210 @@
+package dev.ridethrough.core.worker;
+
+import dev.ridethrough.core.backup.BackupScheduler;
+import dev.ridethrough.core.backup.StandbyCopy;
+import dev.ridethrough.core.backup.StandbyStore;
+import dev.ridethrough.core.cluster.Assignment;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.merge.MergeService;
+import dev.ridethrough.core.merge.OperatorPlan;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.partition.PaneAssembler;
+import dev.ridethrough.core.partition.PartitionState;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts, restores and stops one job's partitions on this worker, as its assignments change. */
+final class PartitionHost {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionHost.class);
+
+  /** In a live job, a partition that stays this far behind skips to the newest pane. */
+  private static final long MAX_LAG_MILLIS = 30_000;
+
+  /** A lag must last this long, as a close can be announced before its seal has been fetched. */
+  private static final long LAG_PERSISTENCE_MILLIS = 2_000;
+
+  private final NodeEnvironment environment;
+  private final List<OperatorPlan> operators;
+  private final MergeService mergeService;
+  private final StandbyStore standbyStore;
+  private final BackupScheduler backups;
+  private final LiveReader live;
+  private final ReplayScheduler replay;
+  private final Map<Integer, PartitionState> partitions = new TreeMap<>();
+  private final Set<Integer> successorPartitions = new TreeSet<>();
+  private final Map<Integer, Long> laggingSinceMillis = new HashMap<>();
+  private final TreeSet<Integer> partitionsToRestore = new TreeSet<>();
+  private final List<PartitionState> partitionsToStart = new ArrayList<>();
+
+  PartitionHost(
+      NodeEnvironment environment,
+      List<OperatorPlan> operators,
+      MergeService mergeService,
+      StandbyStore standbyStore,
+      BackupScheduler backups,
+      LiveReader live,
+      ReplayScheduler replay) {
+    this.environment = environment;
+    this.operators = operators;
+    this.mergeService = mergeService;
+    this.standbyStore = standbyStore;
+    this.backups = backups;
+    this.live = live;
+    this.replay = replay;
+  }
+
+  Collection<PartitionState> listPartitions() {
+    return partitions.values();
+  }
+
+  void handleJobChange(JobState job, List<TimeRanges> finishedEndsByOperator) {
+    NodeIdentity identity = environment.identity();
+    for (int partition = 0; partition < job.getPlan().layout().partitionCount(); partition++) {
+      Assignment assignment = job.getAssignment(partition);
+      boolean primary = identity.equals(assignment.primary());
+      if (!primary && !identity.equals(assignment.successor())) {
+        stopPartition(partition);
+        continue;
+      }
+      // A successor that is promoted before it has caught up is faster from its backups.
+      if (primary
+          && successorPartitions.remove(partition)
+          && standbyStore.holdsCopy(partition)
+          && getPartition(partition).findMissingPanes().hasAny()) {
+        stopPartition(partition);
+      }
+      if (!partitions.containsKey(partition)) {
+        partitionsToRestore.add(partition);
+      } else if (primary) {
+        standbyStore.takeCopy(partition);
+      }
+    }
+    partitions.values().forEach(state -> state.dropFinishedWindows(finishedEndsByOperator));
+  }
+
+  /** Restores one partition, so that heartbeats go on, and starts reading after the last. */
+  int startPartitions(JobState job) {
+    Integer partition = partitionsToRestore.pollFirst();
+    if (partition != null) {
+      partitionsToStart.add(restorePartition(job, partition));
+      return 1;
+    }
+    if (partitionsToStart.isEmpty()) {
+      return 0;
+    }
+    live.startPartitions(partitionsToStart);
+    partitionsToStart.clear();
+    replay.requestPlanning();
+    return 1;
+  }
+
+  /** Moves the live position of partitions that lag, or that had to leave panes to replay. */
+  void restartStalledPartitions(JobState job) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    long minSealedMillis =
+        job.getClosedTimeMillis() - Math.max(MAX_LAG_MILLIS, 2 * job.getPlan().paneMillis());
+    for (PartitionState state : partitions.values()) {
+      PaneAssembler assembler = state.getLiveAssembler();
+      if (assembler.isComplete()) {
+        restartLive(state, assembler.getSealedTimeMillis());
+      } else if (!job.isLive() || assembler.getSealedTimeMillis() >= minSealedMillis) {
+        laggingSinceMillis.remove(state.getPartition());
+      } else if (nowMillis
+              - laggingSinceMillis.computeIfAbsent(state.getPartition(), _ -> nowMillis)
+          >= LAG_PERSISTENCE_MILLIS) {
+        restartLive(state, job.getClosedTimeMillis());
+      }
+    }
+  }
+
+  /** Returns the partitions that are live and exact, but not yet recorded as such. */
+  List<Integer> listNewlyReadyPartitions(JobState job) {
+    return partitions.values().stream()
+        .filter(
+            s ->
+                successorPartitions.contains(s.getPartition())
+                    || !job.isPartitionReady(s.getPartition()))
+        .filter(state -> live.hasCaughtUp(state) && !state.findUnreadPanes().hasAny())
+        .filter(
+            state ->
+                !job.isLive()
+                    || state.getLiveAssembler().getSealedTimeMillis() >= job.getClosedTimeMillis())
+        .map(PartitionState::getPartition)
+        .toList();
+  }
+
+  void stopAllPartitions() {
+    List.copyOf(partitions.keySet()).forEach(this::stopPartition);
+  }
+
+  private PartitionState restorePartition(JobState job, int partition) {
+    boolean primary = environment.identity().equals(job.getAssignment(partition).primary());
+    // A successor starts from the log alone, so that a planned move causes no approximate result.
+    StandbyCopy copy = primary ? standbyStore.takeCopy(partition) : null;
+    long startMillis =
+        LiveStart.chooseStartMillis(
+            job, operators, copy == null ? OptionalLong.empty() : copy.getSealedTimeMillis());
+    PartitionState state =
+        new PartitionState(
+            job.getPlan(), operators, partition, startMillis, mergeService::sendBatch);
+    state.dropFinishedWindows(
+        operators.stream().map(operator -> operator.getFinishedEnds(job)).toList());
+    if (copy != null) {
+      copy.restoreInto(state);
+    }
+    if (!primary) {
+      successorPartitions.add(partition);
+    }
+    partitions.put(partition, state);
+    backups.addPartition(job, state);
+    LOGGER.info(
+        "Started job={} partition={} as {} from {} at startMillis={}",
+        job.getPlan().name(),
+        partition,
+        primary ? "primary" : "successor",
+        copy == null ? "the log" : "backups",
+        startMillis);
+    return state;
+  }
+
+  private void restartLive(PartitionState state, long startMillis) {
+    LOGGER.info(
+        "Moved partition={} to startMillis={}; replay reads the gap",
+        state.getPartition(),
+        startMillis);
+    laggingSinceMillis.remove(state.getPartition());
+    live.stopPartition(state);
+    state.restartLive(startMillis);
+    partitionsToStart.remove(state);
+    partitionsToStart.add(state);
+  }
+
+  private void stopPartition(int partition) {
+    partitionsToRestore.remove(partition);
+    PartitionState state = partitions.remove(partition);
+    if (state != null) {
+      successorPartitions.remove(partition);
+      laggingSinceMillis.remove(partition);
+      partitionsToStart.remove(state);
+      live.stopPartition(state);
+      replay.stopPartition(state);
+      backups.removePartition(partition);
+    }
+  }
+
+  private PartitionState getPartition(int partition) {
+    return Objects.requireNonNull(partitions.get(partition));
+  }
+}

@@ -1,0 +1,242 @@
+package dev.ridethrough.core.worker;
+
+import dev.ridethrough.core.backup.WorkerSpeed;
+import dev.ridethrough.core.block.InputRecordCodec;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.partition.PaneAssembler;
+import dev.ridethrough.core.partition.PartitionState;
+import dev.ridethrough.core.plan.PartitionLayout;
+import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.core.time.TokenBucket;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one job's sealed panes that its partitions still need. The backlog is derived from the
+ * windows without an exact result, so no crash can forget it. Panes without which a current window
+ * has no result come first, and then the oldest.
+ */
+final class ReplayScheduler {
+  /** Bounds one worker's load on the brokers, and the memory of its replay cursors. */
+  private static final int MAX_SCAN_COUNT = 3;
+
+  private static final long STEP_NANOS = 4_000_000;
+  private static final long PLANNING_INTERVAL_MILLIS = 500;
+  private static final long MIN_MEASURED_BYTES = 32 << 20;
+
+  private record Task(
+      int logPartition, boolean urgent, TimeRange range, Map<PartitionState, TimeRanges> panes) {}
+
+  private static final class Run {
+    final LogScan scan;
+    final boolean urgent;
+    final long startNanos;
+    long busyNanos;
+
+    Run(LogScan scan, boolean urgent, long startNanos) {
+      this.scan = scan;
+      this.urgent = urgent;
+      this.startNanos = startNanos;
+    }
+  }
+
+  private final NodeEnvironment environment;
+  private final UUID jobId;
+  private final PartitionLayout layout;
+  private final InputRecordCodec codec;
+  private final WorkerSpeed speed;
+  private final @Nullable TokenBucket rowLimit;
+  private final ReadCounters counters = new ReadCounters();
+  private final List<Run> runs = new ArrayList<>();
+  private long limitedRowCount;
+  private long nextPlanningMillis = Long.MIN_VALUE;
+  private int runIndex;
+
+  ReplayScheduler(
+      NodeEnvironment environment, JobState job, InputRecordCodec codec, WorkerSpeed speed) {
+    this.environment = environment;
+    this.codec = codec;
+    this.speed = speed;
+    jobId = job.getId();
+    layout = job.getPlan().layout();
+    Long maxRowsPerSecond = job.getPlan().recovery().maxReplayRowsPerSecond();
+    rowLimit =
+        maxRowsPerSecond == null
+            ? null
+            : new TokenBucket(environment.clock(), maxRowsPerSecond, 0.1);
+  }
+
+  ReadCounters getCounters() {
+    return counters;
+  }
+
+  boolean isActive() {
+    return !runs.isEmpty();
+  }
+
+  void requestPlanning() {
+    nextPlanningMillis = Long.MIN_VALUE;
+  }
+
+  /** Stops replay for {@code partition}. Only its open panes are lost. */
+  void stopPartition(PartitionState partition) {
+    for (Run run : runs) {
+      List<PaneAssembler> stopped =
+          run.scan.listAssemblers().stream()
+              .filter(assembler -> assembler.feeds(partition))
+              .toList();
+      run.scan.listAssemblers().removeAll(stopped);
+      stopped.forEach(PaneAssembler::close);
+    }
+    stopRuns(run -> run.scan.listAssemblers().isEmpty());
+  }
+
+  /** Starts scans as needed. Unless urgent, none reads from {@code pauseTimeMillis} on. */
+  void planScans(Collection<PartitionState> partitions, long pauseTimeMillis) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (nowMillis < nextPlanningMillis) {
+      return;
+    }
+    nextPlanningMillis = nowMillis + PLANNING_INTERVAL_MILLIS;
+    List<Task> tasks = listTasks(partitions);
+    boolean hasUrgentTask = tasks.stream().anyMatch(Task::urgent);
+    stopRuns(
+        run -> !run.urgent && (hasUrgentTask || run.scan.getSealedTimeMillis() >= pauseTimeMillis));
+    for (Task task : tasks) {
+      boolean allowed =
+          task.urgent() || (!hasUrgentTask && task.range().startMillis() < pauseTimeMillis);
+      if (allowed && runs.size() < MAX_SCAN_COUNT && !isRunning(task)) {
+        startRun(task);
+      }
+    }
+  }
+
+  /** Reads for a few milliseconds, within the job's replay limit. */
+  int readRecords() {
+    for (int count = runs.size(); count > 0; count--) {
+      runIndex = (runIndex + 1) % runs.size();
+      Run run = runs.get(runIndex);
+      long startNanos = environment.clock().getNanos();
+      int workCount = run.scan.readRecords(startNanos + STEP_NANOS, () -> admitsRecord(run));
+      run.busyNanos += environment.clock().getNanos() - startNanos;
+      if (isComplete(run)) {
+        recordFetchSpeed(run);
+        stopRuns(run::equals);
+        requestPlanning();
+        return 1;
+      }
+      if (workCount > 0) {
+        return workCount;
+      }
+    }
+    return 0;
+  }
+
+  private boolean admitsRecord(Run run) {
+    if (isComplete(run)) {
+      return false;
+    }
+    if (rowLimit == null) {
+      return true;
+    }
+    rowLimit.takeTokens(counters.getRowCount() - limitedRowCount);
+    limitedRowCount = counters.getRowCount();
+    return run.scan.isSealing() || rowLimit.exceedsFraction(0);
+  }
+
+  private static boolean isComplete(Run run) {
+    for (PaneAssembler assembler : run.scan.listAssemblers()) {
+      if (!assembler.isComplete()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void recordFetchSpeed(Run run) {
+    if (rowLimit == null && run.scan.getFetchedBytes() >= MIN_MEASURED_BYTES) {
+      // Concurrent scans share the worker, so each has had only a part of the elapsed time.
+      long elapsedNanos = (environment.clock().getNanos() - run.startNanos) / runs.size();
+      speed.recordFetch(run.scan.getFetchedBytes(), Math.max(elapsedNanos, run.busyNanos));
+    }
+  }
+
+  /** Returns one task for each log partition with a backlog, in order of priority. */
+  private List<Task> listTasks(Collection<PartitionState> partitions) {
+    Map<Integer, Map<PartitionState, TimeRanges>> unreadByLogPartition = new TreeMap<>();
+    for (PartitionState partition : partitions) {
+      TimeRanges unread = partition.findUnreadPanes();
+      if (unread.hasAny()) {
+        unreadByLogPartition
+            .computeIfAbsent(
+                layout.getLogPartition(partition.getPartition()), _ -> new LinkedHashMap<>())
+            .put(partition, unread);
+      }
+    }
+    return unreadByLogPartition.entrySet().stream()
+        .map(entry -> createTask(entry.getKey(), entry.getValue()))
+        .sorted(
+            Comparator.comparing((Task task) -> !task.urgent())
+                .thenComparingLong(task -> task.range().startMillis()))
+        .toList();
+  }
+
+  private static Task createTask(int logPartition, Map<PartitionState, TimeRanges> unread) {
+    TimeRanges missing =
+        unread.keySet().stream()
+            .map(PartitionState::findMissingPanes)
+            .reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
+    TimeRanges candidates =
+        missing.hasAny()
+            ? missing
+            : unread.values().stream().reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
+    TimeRange range = candidates.ranges().getFirst();
+    Map<PartitionState, TimeRanges> panes = new LinkedHashMap<>(unread);
+    panes.replaceAll((_, all) -> all.intersectRanges(new TimeRanges(List.of(range))));
+    panes.values().removeIf(selected -> !selected.hasAny());
+    return new Task(logPartition, missing.hasAny(), range, panes);
+  }
+
+  /** A partition has one replay at a time, but one that was taken over later starts its own. */
+  private boolean isRunning(Task task) {
+    for (Run run : runs) {
+      task.panes()
+          .keySet()
+          .removeIf(
+              partition ->
+                  run.scan.listAssemblers().stream()
+                      .anyMatch(assembler -> assembler.feeds(partition)));
+    }
+    return task.panes().isEmpty();
+  }
+
+  private void startRun(Task task) {
+    List<PaneAssembler> assemblers = new ArrayList<>();
+    task.panes().forEach((partition, panes) -> assemblers.add(partition.openAssembler(panes)));
+    LogPartition logPartition = Topics.getInput(jobId, task.logPartition());
+    LogScan scan =
+        new LogScan(environment, codec, logPartition, Log.ReadClass.REPLAY, counters, assemblers);
+    runs.add(new Run(scan, task.urgent(), environment.clock().getNanos()));
+  }
+
+  private void stopRuns(Predicate<Run> condition) {
+    for (Run run : runs.stream().filter(condition).toList()) {
+      run.scan.listAssemblers().forEach(PaneAssembler::close);
+      run.scan.close();
+      runs.remove(run);
+    }
+  }
+}

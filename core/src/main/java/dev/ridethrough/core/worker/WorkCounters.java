@@ -1,0 +1,39 @@
+package dev.ridethrough.core.worker;
+
+/** A worker's totals over all jobs, including deleted ones. */
+final class WorkCounters {
+  private long liveRows;
+  private long replayRows;
+  private long backupBytes;
+  private long backupNanos;
+  private long busyNanos;
+
+  void addRows(long rowCount, boolean live) {
+    if (live) {
+      liveRows += rowCount;
+    } else {
+      replayRows += rowCount;
+    }
+  }
+
+  void addBackupCost(long byteCount, long nanos) {
+    backupBytes += byteCount;
+    backupNanos += nanos;
+  }
+
+  void addBusyTime(long nanos) {
+    busyNanos += nanos;
+  }
+
+  WorkerMetrics createMetrics(int partitionCount, long stateBytes, long standbyBytes) {
+    return new WorkerMetrics(
+        liveRows,
+        replayRows,
+        backupBytes,
+        backupNanos,
+        busyNanos,
+        partitionCount,
+        stateBytes,
+        standbyBytes);
+  }
+}

@@ -1,0 +1,18 @@
+package dev.ridethrough.core.worker;
+
+/**
+ * A worker's counters since it started, and its current gauges.
+ *
+ * @param backupBytes bytes sent for backups, including keys and scale hints
+ * @param backupNanos event-loop time spent on backups, as primary and as standby
+ * @param busyNanos event-loop time spent on all work
+ */
+public record WorkerMetrics(
+    long liveRows,
+    long replayRows,
+    long backupBytes,
+    long backupNanos,
+    long busyNanos,
+    int partitionCount,
+    long stateBytes,
+    long standbyBytes) {}

@@ -1,0 +1,101 @@
+package dev.ridethrough.core.worker;
+
+import dev.ridethrough.core.backup.BackupMessage;
+import dev.ridethrough.core.backup.WorkerSpeed;
+import dev.ridethrough.core.cluster.ClusterMember;
+import dev.ridethrough.core.cluster.ClusterState;
+import dev.ridethrough.core.cluster.ControlClient;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.merge.MergeMessage;
+import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.Transport;
+import dev.ridethrough.core.status.StatusRelay;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+
+/** A worker: a cluster member that runs its share of every job. */
+public final class WorkerNode implements Agent {
+  private final NodeEnvironment environment;
+  private final ClusterMember member;
+  private final StatusRelay statusRelay;
+  private final WorkerSpeed speed;
+  private final WorkCounters counters = new WorkCounters();
+  private final Map<UUID, JobRunner> runners = new LinkedHashMap<>();
+  private long appliedVersion = Long.MIN_VALUE;
+
+  public WorkerNode(NodeEnvironment environment) {
+    this.environment = environment;
+    member = new ClusterMember(environment);
+    statusRelay = new StatusRelay(environment);
+    speed = new WorkerSpeed(environment.clock());
+    environment.transport().setHandler(Transport.Channel.MERGE, this::handleMergeMessage);
+    environment.transport().setHandler(Transport.Channel.BACKUP, this::handleBackupMessage);
+  }
+
+  public ClusterMember getMember() {
+    return member;
+  }
+
+  public WorkerMetrics getMetrics() {
+    return counters.createMetrics(
+        runners.values().stream().mapToInt(JobRunner::getPartitionCount).sum(),
+        runners.values().stream().mapToLong(JobRunner::getStateBytes).sum(),
+        runners.values().stream().mapToLong(JobRunner::getStandbyBytes).sum());
+  }
+
+  @Override
+  public int doWork() {
+    long startNanos = environment.clock().getNanos();
+    int workCount = member.doWork();
+    ControlClient controlClient = member.getControlClient();
+    if (controlClient.isReady() && controlClient.getState().getVersion() != appliedVersion) {
+      applyClusterState(controlClient);
+    }
+    for (JobRunner runner : runners.values()) {
+      workCount += runner.doWork();
+    }
+    counters.addBusyTime(environment.clock().getNanos() - startNanos);
+    return workCount;
+  }
+
+  private void applyClusterState(ControlClient controlClient) {
+    ClusterState state = controlClient.getState();
+    appliedVersion = state.getVersion();
+    for (UUID jobId : List.copyOf(runners.keySet())) {
+      if (state.findJob(jobId) == null) {
+        Objects.requireNonNull(runners.remove(jobId)).close();
+      }
+    }
+    for (JobState job : state.listJobs()) {
+      runners
+          .computeIfAbsent(
+              job.getId(),
+              _ -> new JobRunner(environment, controlClient, statusRelay, speed, counters, job))
+          .handleJobChange(job);
+    }
+  }
+
+  private void handleMergeMessage(String senderAddress, byte[] bytes) {
+    MergeMessage message = MergeMessage.decodeMessage(bytes);
+    JobRunner runner = runners.get(message.jobId());
+    if (runner != null) {
+      runner.handleMergeMessage(senderAddress, message);
+    }
+  }
+
+  private void handleBackupMessage(String senderAddress, byte[] bytes) {
+    long startNanos = environment.clock().getNanos();
+    BackupMessage message = BackupMessage.decodeMessage(bytes);
+    JobRunner runner = runners.get(message.jobId());
+    if (runner != null) {
+      runner.handleBackupMessage(senderAddress, message);
+    }
+    long nanos = environment.clock().getNanos() - startNanos;
+    counters.addBackupCost(0, nanos);
+    counters.addBusyTime(nanos);
+  }
+}
