@@ -1,0 +1,65 @@
+package dev.ridethrough.core.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.node.Clock;
+import org.junit.jupiter.api.Test;
+
+class BackupCapTest {
+  private static final BackupTask DUE_TASK = new BackupTask(1, () -> 0);
+  private static final BackupTask SPARE_TASK = new BackupTask(0, () -> 0);
+
+  private long nowMillis;
+  private long inputBytes;
+  private final BackupCap cap =
+      new BackupCap(
+          new Clock() {
+            @Override
+            public long getEpochMillis() {
+              return nowMillis;
+            }
+
+            @Override
+            public long getNanos() {
+              return nowMillis * 1_000_000;
+            }
+          },
+          false);
+
+  @Test
+  void limitsTrafficToTenPercentOfInputBeforeSurge() {
+    sendForSeconds(120, 100e6);
+    sendForSeconds(110, 400e6);
+
+    assertThat(sendForSeconds(10, 400e6)).isBetween(50_000_000L, 100_000_000L);
+  }
+
+  @Test
+  void reservesBurstForDueBackups() {
+    cap.updateCap(0, 1);
+    cap.recordCost(1_000_000, 0);
+
+    assertThat(cap.admitsTask(DUE_TASK)).isTrue();
+    assertThat(cap.admitsTask(SPARE_TASK)).isFalse();
+  }
+
+  @Test
+  void refusesTasksAfterCpuShareIsUsed() {
+    cap.recordCost(0, 1_000_000_000);
+
+    assertThat(cap.admitsTask(DUE_TASK)).isFalse();
+  }
+
+  private long sendForSeconds(int seconds, double inputBytesPerSecond) {
+    long sentBytes = 0;
+    for (int step = 0; step < 10 * seconds; step++) {
+      nowMillis += 100;
+      inputBytes += (long) (inputBytesPerSecond / 10);
+      cap.updateCap(inputBytes, 1);
+      for (; cap.admitsTask(DUE_TASK); sentBytes += 10_000) {
+        cap.recordCost(10_000, 0);
+      }
+    }
+    return sentBytes;
+  }
+}
