@@ -43,7 +43,7 @@ public final class BatchParser {
   /** Parses one JSON object from each message. Row {@code i} is message {@code i}. */
   public static RowBatch parseJsonMessages(List<byte[]> messages, JobPlan plan) {
     BatchBuilder builder = new BatchBuilder(plan.source(), messages.size());
-    JsonRecordParser parser = new JsonRecordParser(builder);
+    JsonRecordParser parser = new JsonRecordParser(builder, true);
     for (byte[] message : messages) {
       parser.parseRecord(message, Utf8.skipByteOrderMark(message), message.length);
     }

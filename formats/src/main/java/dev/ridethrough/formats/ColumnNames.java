@@ -18,9 +18,11 @@ final class ColumnNames {
 
   private static final int SIMILAR_PREFIX_LENGTH = 4;
   private static final int MAX_LISTED_FIELDS = 20;
+  private static final int MAX_CACHED_NAMES = 1024;
 
   private final List<String> names;
   private final Map<String, Integer> indexes = new HashMap<>();
+  private final Map<String, Integer> cachedIndexes = new HashMap<>();
 
   ColumnNames(SourcePlan source) {
     names = source.columns().stream().map(Column::name).toList();
@@ -31,7 +33,14 @@ final class ColumnNames {
 
   /** Returns the index of the field's column, or {@link #UNDECLARED}. */
   int findColumn(String fieldName) {
-    return indexes.getOrDefault(normalizeName(fieldName), UNDECLARED);
+    Integer column = cachedIndexes.get(fieldName);
+    if (column == null) {
+      column = indexes.getOrDefault(normalizeName(fieldName), UNDECLARED);
+      if (cachedIndexes.size() < MAX_CACHED_NAMES) {
+        cachedIndexes.put(fieldName, column);
+      }
+    }
+    return column;
   }
 
   /**

@@ -23,11 +23,13 @@ final class FlatJsonScanner {
 
   private final BatchBuilder builder;
   private final ColumnNames names;
+  private final boolean multiLine;
   private final NumberScanner number = new NumberScanner();
   private final List<FieldPrefix> prefixes = new ArrayList<>();
   private int position;
 
-  FlatJsonScanner(BatchBuilder builder, ColumnNames names) {
+  FlatJsonScanner(BatchBuilder builder, ColumnNames names, boolean multiLine) {
+    this.multiLine = multiLine;
     this.builder = builder;
     this.names = names;
   }
@@ -39,7 +41,7 @@ final class FlatJsonScanner {
 
   /**
    * Appends the values of the object at {@code start} to the current row, and returns true. After
-   * false, the row must be cleared. The object must not contain a line end.
+   * false, the row must be cleared.
    */
   boolean scanObject(byte[] bytes, int start, int limit) {
     position = start;
@@ -157,7 +159,10 @@ final class FlatJsonScanner {
     return index < limit && bytes[index] == expected;
   }
 
-  private static int skipSpaces(byte[] bytes, int start, int limit) {
+  private int skipSpaces(byte[] bytes, int start, int limit) {
+    if (multiLine) {
+      return Utf8.skipWhitespace(bytes, start, limit);
+    }
     int index = start;
     while (isByte(bytes, index, limit, ' ')) {
       index++;

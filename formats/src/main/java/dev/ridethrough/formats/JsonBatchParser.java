@@ -10,7 +10,6 @@ final class JsonBatchParser {
 
   private final byte[] body;
   private final BatchBuilder builder;
-  private final JsonRecordParser records;
   private final IntArrayList recordStarts;
   private final IntArrayList recordEnds;
 
@@ -18,13 +17,13 @@ final class JsonBatchParser {
     this.body = body;
     int expectedRowCount = body.length / (ESTIMATED_FIELD_BYTES * source.columns().size());
     builder = new BatchBuilder(source, expectedRowCount);
-    records = new JsonRecordParser(builder);
     recordStarts = new IntArrayList(expectedRowCount);
     recordEnds = new IntArrayList(expectedRowCount);
   }
 
   /** Parses one record from each line that is not blank. */
   ParsedText parseLines() {
+    JsonRecordParser records = new JsonRecordParser(builder, false);
     int position = skipWhitespace(Utf8.skipByteOrderMark(body));
     while (position < body.length) {
       position = addRecord(position, records.parseLine(body, position));
@@ -45,9 +44,10 @@ final class JsonBatchParser {
     }
     position = skipWhitespace(position + 1);
     if (!isByte(position, ']')) {
-      position = parseElement(position);
+      JsonRecordParser records = new JsonRecordParser(builder, true);
+      position = parseElement(records, position);
       while (isByte(position, ',')) {
-        position = parseElement(skipWhitespace(position + 1));
+        position = parseElement(records, skipWhitespace(position + 1));
       }
     }
     if (!isByte(position, ']')) {
@@ -59,7 +59,7 @@ final class JsonBatchParser {
     return buildText();
   }
 
-  private int parseElement(int start) {
+  private int parseElement(JsonRecordParser records, int start) {
     if (start == body.length || isByte(start, ']')) {
       throw describeSyntaxError(start, "expected a record; remove a trailing comma");
     }

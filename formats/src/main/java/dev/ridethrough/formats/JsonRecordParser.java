@@ -27,10 +27,11 @@ final class JsonRecordParser {
   /** The first error of the current record. */
   private @Nullable String error;
 
-  JsonRecordParser(BatchBuilder builder) {
+  /** {@code multiLine} says whether a record may contain line ends. */
+  JsonRecordParser(BatchBuilder builder, boolean multiLine) {
     this.builder = builder;
     names = new ColumnNames(builder.getSource());
-    scanner = new FlatJsonScanner(builder, names);
+    scanner = new FlatJsonScanner(builder, names, multiLine);
   }
 
   /** Parses the line at {@code start} as one record, and returns the end of the line. */
@@ -153,11 +154,21 @@ final class JsonRecordParser {
       return;
     }
     String text = parser.getString();
-    if (text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+    if (hasUnpairedSurrogate(text)) {
       throw new InvalidRecordException(getName(column) + " has an unpaired surrogate escape");
     }
     byte[] bytes = text.getBytes(UTF_8);
     builder.appendText(column, bytes, 0, bytes.length);
+  }
+
+  /** Encoding would replace such a character with '?', and so merge distinct keys. */
+  private static boolean hasUnpairedSurrogate(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.isSurrogate(text.charAt(index))) {
+        return !UTF_8.newEncoder().canEncode(text);
+      }
+    }
+    return false;
   }
 
   private void checkMisspelling(int column) {

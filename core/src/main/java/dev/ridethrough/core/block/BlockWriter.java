@@ -7,12 +7,14 @@ import java.util.List;
 final class BlockWriter {
   private final List<ColumnVector> columns;
   private final int[] partitions;
+  private final int estimatedRowBytes;
   private long[] scratch = new long[0];
 
   /** {@code partitions} holds the partition of each row of {@code columns}. */
   BlockWriter(List<ColumnVector> columns, int[] partitions) {
     this.columns = columns;
     this.partitions = partitions;
+    estimatedRowBytes = columns.stream().mapToInt(BlockWriter::estimateValueBytes).sum();
   }
 
   /** Returns an upper bound on the bytes of a block that are not rows. */
@@ -26,7 +28,7 @@ final class BlockWriter {
     if (scratch.length <= rowCount) {
       scratch = new long[rowCount + rowCount / 4 + 1];
     }
-    ByteWriter writer = new ByteWriter(64 + 4 * columns.size() * rowCount);
+    ByteWriter writer = new ByteWriter(64 + estimatedRowBytes * rowCount);
     writer.writeByte(InputRecordCodec.VERSION).writeByte(InputRecordCodec.BLOCK_TAG);
     writer.writeLong(blockId).writeVarLong(paneStartMillis);
     writer.writeVarLong(Long.MAX_VALUE - admittedUntilMillis);
@@ -35,6 +37,12 @@ final class BlockWriter {
       PackedColumn.writeRows(writer, column, rows, rowCount, scratch);
     }
     return writer.writeLong(0).toByteArray();
+  }
+
+  private static int estimateValueBytes(ColumnVector column) {
+    int rowCount = column.getRowCount();
+    int meanTextBytes = column.isText() ? column.getTextOffset(rowCount) / (rowCount + 1) : 0;
+    return Integer.BYTES + Math.min(meanTextBytes, 64);
   }
 
   private void writePartitionRowCounts(ByteWriter writer, int[] rows, int rowCount) {

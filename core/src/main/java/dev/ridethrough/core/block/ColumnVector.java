@@ -51,7 +51,7 @@ public final class ColumnVector {
     int start = getTextOffset(rowCount);
     int end = Math.addExact(start, byteCount);
     if (end > textBytes.length) {
-      long estimate = Math.min((long) values.length * byteCount, 1 << 20);
+      long estimate = Math.min((long) values.length * byteCount, 1 << 18);
       textBytes = Arrays.copyOf(textBytes, Math.max(end + end / 2, (int) estimate));
     }
     System.arraycopy(source, offset, textBytes, start, byteCount);
@@ -119,6 +119,8 @@ public final class ColumnVector {
     if (isNull(row)) {
       return null;
     }
-    return text ? new String(textBytes, getTextOffset(row), getTextLength(row), UTF_8) : values[row];
+    return text
+        ? new String(textBytes, getTextOffset(row), getTextLength(row), UTF_8)
+        : values[row];
   }
 }

@@ -1,0 +1,87 @@
+package dev.ridethrough.formats;
+
+import static dev.ridethrough.formats.TestSources.SOURCE;
+import static dev.ridethrough.formats.TestSources.TIME_MILLIS;
+import static dev.ridethrough.formats.TestSources.createSource;
+import static dev.ridethrough.formats.TestSources.listRejectedIndexes;
+import static dev.ridethrough.formats.TestSources.listValidRows;
+import static dev.ridethrough.formats.TestSources.readArrowFixture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.plan.TextFormat;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ArrowStreamParserTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "plain",
+        "three-batches",
+        "legacy-framing",
+        "other-types",
+        "floats",
+        "dictionary",
+        "dictionary-deltas",
+        "extra-columns",
+        "polars"
+      })
+  void readsSameRowsFromEveryEncoding(String fixture) {
+    RowBatch batch = parseStream(readArrowFixture(fixture));
+    assertThat(batch.listRejections()).isEmpty();
+    assertThat(listValidRows(batch))
+        .containsExactly(
+            Arrays.asList(Long.MAX_VALUE, TIME_MILLIS, 1L, 125L, "Zoë", 1L),
+            Arrays.asList(Long.MIN_VALUE, TIME_MILLIS, null, -300L, null, 0L),
+            Arrays.asList(7L, TIME_MILLIS, 100L, null, "a name longer than twelve bytes", null));
+  }
+
+  @Test
+  void rejectsOnlyRowsWithInvalidValues() {
+    RowBatch batch = parseStream(readArrowFixture("invalid-values"));
+    assertThat(listRejectedIndexes(batch)).containsExactly(0, 1);
+    assertThat(batch.listRejections().get(0).message()).contains("9223372036854775808", "range");
+    assertThat(batch.listRejections().get(1).message()).contains("price='1.255'", "DECIMAL(p,3)");
+  }
+
+  @Test
+  void readsTimestampsWithoutZoneInDeclaredZone() {
+    RowBatch batch =
+        BatchParser.parseBatch(
+            InputFormat.ARROW,
+            readArrowFixture("other-types"),
+            createSource(new TextFormat(',', null, "+01:00")));
+    assertThat(batch.getEventTimeMillis(0)).isEqualTo(TIME_MILLIS - 3_600_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "compressed, compression ZSTD",
+    "missing-column, missing the column price",
+    "list-column, Arrow type List",
+    "file-format, Feather"
+  })
+  void namesWhatIsUnsupported(String fixture, String expectedMessage) {
+    assertThatThrownBy(() -> parseStream(readArrowFixture(fixture)))
+        .isInstanceOf(MalformedBatchException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void refusesTruncatedStreamAndTrailingBytes() {
+    byte[] stream = readArrowFixture("plain");
+    assertThatThrownBy(() -> parseStream(Arrays.copyOf(stream, stream.length - 20)))
+        .hasMessageContaining("truncated");
+    assertThatThrownBy(() -> parseStream(Arrays.copyOf(stream, stream.length + 8)))
+        .hasMessageContaining("follow the end");
+  }
+
+  private static RowBatch parseStream(byte[] body) {
+    return BatchParser.parseBatch(InputFormat.ARROW, body, SOURCE);
+  }
+}

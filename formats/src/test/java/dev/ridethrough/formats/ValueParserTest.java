@@ -1,0 +1,150 @@
+package dev.ridethrough.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ridethrough.core.block.ColumnVector;
+import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.core.plan.ColumnType.Kind;
+import dev.ridethrough.core.plan.TextFormat;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.LongRange;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ValueParserTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          BIGINT  | 9223372036854775807  | 9223372036854775807
+          BIGINT  | -9223372036854775808 | -9223372036854775808
+          BIGINT  | +007                 | 7
+          BIGINT  | 12.0                 | 12
+          BIGINT  | 1e+05                | 100000
+          DECIMAL | 0.30000000000000004  | 30
+          DECIMAL | -.5                  | -50
+          DECIMAL | 1.2500               | 125
+          DECIMAL | 99999999.99          | 9999999999
+          BOOLEAN | TRUE                 | 1
+          TIMESTAMP | 1800000000000                    | 1800000000000
+          TIMESTAMP | 5000                             | 5000
+          TIMESTAMP | 2027-01-15T08:00:00Z             | 1800000000000
+          TIMESTAMP | 2027-01-15T13:30:00.123999+05:30 | 1800000000123
+          TIMESTAMP | 2027-01-15 09:00:00 +0100        | 1800000000000
+          TIMESTAMP | 2027-01-15 07:00-01              | 1800000000000
+          TIMESTAMP | 2027-01-15 08:00:00 UTC          | 1800000000000
+          """)
+  void readsUnambiguousSpelling(Kind kind, String text, long expected) throws Exception {
+    assertThat(parseValue(kind, TextFormat.DEFAULT, text)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          BIGINT  | 9223372036854775808  | outside the range
+          BIGINT  | 18446744073709551617 | outside the range
+          BIGINT  | 1.23457E+17          | lost digits
+          BIGINT  | 9007199254740993.0   | lost digits
+          BIGINT  | 1.000                | ambiguous
+          BIGINT  | 1.5                  | DECIMAL(p,1)
+          BIGINT  | 1,234                | without grouping
+          BIGINT  | Null                 | empty field
+          INT     | 2147483648           | outside the range of INT
+          DECIMAL | 1.005                | DECIMAL(p,3)
+          DECIMAL | 1.2500001            | more fractional digits
+          DECIMAL | 100000000            | outside the range of DECIMAL(10,2)
+          DECIMAL | NaN                  | not a valid DECIMAL
+          BOOLEAN | 2                    | true or false
+          TIMESTAMP | 1800000000           | epoch_seconds
+          TIMESTAMP | 1800000000.5         | epoch_seconds
+          TIMESTAMP | 1800000000000000     | microseconds
+          TIMESTAMP | 1.8E+12              | lost digits
+          TIMESTAMP | 46402.333            | spreadsheet
+          TIMESTAMP | 2027-01-15T08:00:00  | source.time_zone
+          TIMESTAMP | 2027-02-30T08:00:00Z | not a valid ISO 8601
+          TIMESTAMP | 01/02/2027 08:00     | source.timestamp_format
+          """)
+  void namesCauseOfInvalidValue(Kind kind, String text, String expectedMessage) {
+    assertThatThrownBy(() -> parseValue(kind, TextFormat.DEFAULT, text))
+        .hasMessageStartingWith("value='" + text + "'")
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          epoch_seconds        |                  | 1800000000           | 1800000000000
+          epoch_seconds        |                  | 1800000000.25        | 1800000000250
+          epoch_millis         |                  | 1800000000           | 1800000000
+                               | Europe/Amsterdam | 2027-01-15 09:00:00  | 1800000000000
+                               | Europe/Amsterdam | 2027-01-15 08:00Z    | 1800000000000
+          dd/MM/yyyy HH:mm     | Europe/Amsterdam | 15/01/2027 09:00     | 1800000000000
+          yyyyMMddHHmmss       | UTC              | 20270115080000       | 1800000000000
+          d MMM yyyy h:mm a X  |                  | 15 JAN 2027 8:00 am Z | 1800000000000
+          yyyy-MM-dd           | -08:00           | 2027-01-15           | 1800000000000
+          """)
+  void readsDeclaredFormat(String pattern, String zone, String text, long expected)
+      throws Exception {
+    assertThat(parseValue(Kind.TIMESTAMP, new TextFormat(',', pattern, zone), text))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+                           | 2027-03-28 02:30 | does not exist
+                           | 2027-10-31 02:30 | occurs twice
+          epoch_seconds    | 1800000000000    | epoch_millis
+          dd/MM/yyyy HH:mm | 01/15/2027 09:00 | dd/MM/yyyy HH:mm
+          dd/MM/yyyy hh:mm | 15/01/2027 09:00 | incomplete time of day
+          """)
+  void rejectsTimeThatDeclaredFormatCannotResolve(String pattern, String text, String message) {
+    TextFormat format = new TextFormat(',', pattern, "Europe/Amsterdam");
+    assertThatThrownBy(() -> parseValue(Kind.TIMESTAMP, format, text))
+        .hasMessageContaining(message);
+  }
+
+  @Property(seed = "1", tries = 5000)
+  void readsEveryLong(@ForAll long value, @ForAll @IntRange(max = 63) int shift) throws Exception {
+    assertThat(parseValue(Kind.BIGINT, TextFormat.DEFAULT, Long.toString(value >> shift)))
+        .isEqualTo(value >> shift);
+  }
+
+  @Property(seed = "2", tries = 5000)
+  void readsIsoTimestampsLikeJavaTime(
+      @ForAll @LongRange(max = 200_000_000_000L) long epochSecond,
+      @ForAll @IntRange(max = 999_999_999) int nanos,
+      @ForAll @IntRange(min = -1080, max = 1080) int offsetMinutes)
+      throws Exception {
+    Instant instant = Instant.ofEpochSecond(epochSecond, nanos);
+    String text =
+        DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(
+            instant.atOffset(ZoneOffset.ofTotalSeconds(60 * offsetMinutes)));
+    assertThat(parseValue(Kind.TIMESTAMP, TextFormat.DEFAULT, text))
+        .isEqualTo(instant.toEpochMilli());
+  }
+
+  private static long parseValue(Kind kind, TextFormat format, String text)
+      throws InvalidRecordException {
+    ColumnType type = kind == Kind.DECIMAL ? new ColumnType(kind, 10, 2) : ColumnType.of(kind);
+    ColumnVector vector = new ColumnVector(type, 1);
+    byte[] bytes = text.getBytes(UTF_8);
+    new ValueParser(new Column("value", type), format).appendText(vector, bytes, 0, bytes.length);
+    return vector.getLong(0);
+  }
+}
