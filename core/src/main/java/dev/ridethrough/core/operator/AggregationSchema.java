@@ -14,7 +14,7 @@ record AggregationSchema(
     List<ColumnType> groupTypes,
     List<ColumnType> memberTypes,
     List<Measure.Kind> measureKinds,
-    List<Integer> measureScales) {
+    List<ColumnType> measureTypes) {
 
   static AggregationSchema fromPlan(JobPlan job, int aggregationIndex) {
     AggregationPlan plan = job.aggregations().get(aggregationIndex);
@@ -25,7 +25,7 @@ record AggregationSchema(
         plan.groupColumnIndexes().stream().map(types::get).toList(),
         plan.memberColumnIndexes().stream().map(types::get).toList(),
         plan.measures().stream().map(Measure::kind).toList(),
-        plan.measures().stream().map(measure -> getScale(measure, types)).toList());
+        plan.measures().stream().map(measure -> getMeasureType(measure, types)).toList());
   }
 
   boolean hasMembers() {
@@ -40,6 +40,12 @@ record AggregationSchema(
     return Accumulator.isAdditive(measureKinds.get(measureIndex));
   }
 
+  /** Returns whether a result may give bounds for the measure. */
+  boolean isNumeric(int measureIndex) {
+    ColumnType.Kind kind = measureTypes.get(measureIndex).kind();
+    return kind != ColumnType.Kind.TIMESTAMP && kind != ColumnType.Kind.BOOLEAN;
+  }
+
   RowSet createGroupRows() {
     return new RowSet(groupTypes, false);
   }
@@ -48,8 +54,10 @@ record AggregationSchema(
     return new RowSet(memberTypes, true);
   }
 
-  private static int getScale(Measure measure, List<ColumnType> types) {
+  private static ColumnType getMeasureType(Measure measure, List<ColumnType> types) {
     Integer column = measure.columnIndex();
-    return column == null || measure.kind() == Measure.Kind.COUNT ? 0 : types.get(column).scale();
+    return column == null || measure.kind() == Measure.Kind.COUNT
+        ? ColumnType.of(ColumnType.Kind.BIGINT)
+        : types.get(column);
   }
 }

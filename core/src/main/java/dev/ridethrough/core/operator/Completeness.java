@@ -2,6 +2,7 @@ package dev.ridethrough.core.operator;
 
 import dev.ridethrough.core.plan.Reduction;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,13 @@ public record Completeness(
     return !reductions.isEmpty() && (relativeError > 0 || absoluteError > 0);
   }
 
+  Optional<ScaleHints.Estimate> findEstimate(
+      Reduction reduction, int measureIndex, Snapshot snapshot, double localScale) {
+    return hints == null
+        ? Optional.empty()
+        : hints.findEstimate(reduction, measureIndex, snapshot, localScale, coveredMillis);
+  }
+
   /** Returns the window's remaining time as a multiple of the covered time. */
   double getRemainingRatio() {
     return Math.max(0, windowMillis - coveredMillis) / Math.max(1.0, coveredMillis);
@@ -46,6 +54,6 @@ public record Completeness(
 
   /** Returns {@code absoluteError} in the unscaled unit of a measure. */
   double getUnscaledError(AggregationSchema schema, int measureIndex) {
-    return absoluteError * Math.pow(10, schema.measureScales().get(measureIndex));
+    return absoluteError * Math.pow(10, schema.measureTypes().get(measureIndex).scale());
   }
 }

@@ -98,13 +98,8 @@ final class OmissionPolicy {
           table.measures()[forecast.ranking().measureIndex()].getOptimistic(descending).getLows();
       long complement = descending ? 0 : -1;
       long[] minScores = new long[table.groupCount()];
-      // An absent member counts as 0, so nothing is omitted unless that is out of reach too.
-      Arrays.setAll(
-          minScores,
-          group ->
-              forecast.cutOffs()[group] > forecast.maxGain()
-                  ? (long) (forecast.cutOffs()[group] - forecast.maxGain())
-                  : Long.MIN_VALUE);
+
+      Arrays.setAll(minScores, group -> forecast.computeMinScore(group));
       for (int slot : slots) {
         words[slot >>> 6] |=
             ((values[slot] ^ complement) >= minScores[groupOfSlot[slot]] ? 1L : 0L) << slot;

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  *       members are each group's first, with their measures.
  * </ul>
  *
- * @param scales by measure, a sum of magnitudes over the partitions; see {@link ScaleHints}
+ * @param scales by measure, the sum of the partitions' statistics of scale; see {@link ScaleHints}
  */
 record Partial(
     double[] scales,

@@ -106,7 +106,7 @@ final class PartialBuilder {
     TopSelection selection = new TopSelection(table, ranking);
     int[] slots = selection.getSlots();
     int[] groups = listGroups(group -> selection.getSize(group) > 0);
-    scales[ranking.measureIndex()] = selection.sumFirstScores();
+    scales[ranking.measureIndex()] = RankingForecast.computeScale(selection.estimateFirstScores());
     Accumulator bounds = groupValues[Partial.UNLISTED_BOUND].getLower();
     Accumulator unbounded = groupValues[Partial.UNBOUNDED].getLower();
     addUnlistedBounds(table, ranking, slots, bounds);

@@ -9,39 +9,71 @@ import java.util.Arrays;
  *
  * @param selectedSlots the partition's first members of each group
  * @param cutOffs by group, a low estimate of the last served score; 0 if it may not be positive
- * @param maxGain a high estimate of what any member gains until the window's end
+ * @param maxGains by group, a high estimate of what a member gains until the window's end
  */
 record RankingForecast(
-    Reduction.TopMembers ranking, int[] selectedSlots, double[] cutOffs, double maxGain) {
+    Reduction.TopMembers ranking, int[] selectedSlots, double[] cutOffs, double[] maxGains) {
   /** The share of a hinted cut-off that the next window is assumed to reach. */
   private static final double HINT_SHARE = 0.8;
+
+  /**
+   * Any member may switch to the top rate of its own group, or to this quantile of all groups' top
+   * rates. The maximum would let one hot key prevent every omission.
+   */
+  private static final double TOP_RATE_QUANTILE = 0.75;
 
   static RankingForecast fromSnapshot(
       Snapshot snapshot, Reduction.TopMembers ranking, Completeness completeness) {
     TopSelection selection = new TopSelection(snapshot.table(), ranking);
-    double[] cutOffs = new double[snapshot.table().groupCount()];
-    double topScore = 0;
-    for (int group = 0; group < cutOffs.length; group++) {
-      topScore = Math.max(topScore, selection.estimateFirstScore(group));
-      if (selection.getSize(group) == ranking.limit()) {
-        cutOffs[group] = Math.max(0, selection.estimateLastScore(group));
-      }
+    double[] firstScores = selection.estimateFirstScores();
+    double[] cutOffs = new double[firstScores.length];
+    Arrays.setAll(
+        cutOffs,
+        group ->
+            selection.getSize(group) < ranking.limit()
+                ? 0
+                : Math.max(0, selection.estimateLastScore(group)));
+    double[] maxGains = new double[cutOffs.length];
+    if (snapshot.schema().isAdditive(ranking.measureIndex())) {
+      completeness
+          .findEstimate(ranking, ranking.measureIndex(), snapshot, computeScale(firstScores))
+          .ifPresent(
+              estimate -> {
+                Arrays.setAll(
+                    cutOffs,
+                    group -> Math.max(cutOffs[group], HINT_SHARE * estimate.magnitudes()[group]));
+                Arrays.setAll(
+                    firstScores,
+                    group -> Math.max(firstScores[group], estimate.firstScores()[group]));
+              });
+      double typicalTopScore = computeQuantile(firstScores, TOP_RATE_QUANTILE);
+      Arrays.setAll(cutOffs, group -> cutOffs[group] * completeness.getGrowthFactor());
+      Arrays.setAll(
+          maxGains,
+          group ->
+              Math.max(typicalTopScore, firstScores[group]) * completeness.getRemainingRatio());
     }
-    if (!snapshot.schema().isAdditive(ranking.measureIndex())) {
-      return new RankingForecast(ranking, selection.getSlots(), cutOffs, Double.POSITIVE_INFINITY);
-    }
-    ScaleHints hints = completeness.hints();
-    ScaleHints.Hint hint =
-        hints == null ? null : hints.findHint(ranking, ranking.measureIndex()).orElse(null);
-    if (hints != null && hint != null) {
-      double localScale = selection.sumFirstScores();
-      double[] hinted =
-          hints.estimateMagnitudes(hint, snapshot, localScale, completeness.coveredMillis());
-      Arrays.setAll(cutOffs, group -> Math.max(cutOffs[group], HINT_SHARE * hinted[group]));
-      topScore = Math.max(topScore, hint.topScore() * localScale / hint.scale());
-    }
-    Arrays.setAll(cutOffs, group -> cutOffs[group] * completeness.getGrowthFactor());
-    return new RankingForecast(
-        ranking, selection.getSlots(), cutOffs, topScore * completeness.getRemainingRatio());
+    return new RankingForecast(ranking, selection.getSlots(), cutOffs, maxGains);
+  }
+
+  /** Returns a partition's statistic of scale, which a few hot keys do not move. */
+  static double computeScale(double[] firstScores) {
+    return computeQuantile(firstScores, 0.5);
+  }
+
+  /**
+   * Returns the score below which a member cannot reach the cut-off. An absent member counts as 0,
+   * so no score qualifies unless 0 does.
+   */
+  long computeMinScore(int group) {
+    return cutOffs[group] > maxGains[group]
+        ? (long) (cutOffs[group] - maxGains[group])
+        : Long.MIN_VALUE;
+  }
+
+  /** Returns a quantile of the positive scores, or 0 if there are none. */
+  private static double computeQuantile(double[] scores, double quantile) {
+    double[] sorted = Arrays.stream(scores).filter(score -> score > 0).sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[(int) (quantile * sorted.length)];
   }
 }

@@ -39,7 +39,9 @@ final class RoundingPolicy {
   int[] chooseShifts(int measureIndex, int[] valueCounts) {
     MeasureColumn measure = snapshot.table().measures()[measureIndex];
     int[] shifts = new int[valueCounts.length];
-    if (!completeness.allowsError() || measure.hasCarries()) {
+    if (!completeness.allowsError()
+        || measure.hasCarries()
+        || !snapshot.schema().isNumeric(measureIndex)) {
       return shifts;
     }
     double[] budgets =
@@ -92,15 +94,13 @@ final class RoundingPolicy {
 
   /** Returns, by group, this partition's share of the merged value's magnitude; 0 if unknown. */
   private double[] estimateMagnitudeShares(int measureIndex, double fanIn) {
-    ScaleHints hints = completeness.hints();
-    if (hints != null && snapshot.schema().isAdditive(measureIndex)) {
+    if (snapshot.schema().isAdditive(measureIndex)) {
       Reduction reduction = new Reduction.AllKeys(snapshot.schema().aggregationIndex());
-      Optional<ScaleHints.Hint> hint = hints.findHint(reduction, measureIndex);
-      if (hint.isPresent()) {
-        double localScale = PartialBuilder.sumMagnitudes(snapshot.table(), measureIndex);
-        double[] shares =
-            hints.estimateMagnitudes(
-                hint.get(), snapshot, localScale, completeness.coveredMillis());
+      double localScale = PartialBuilder.sumMagnitudes(snapshot.table(), measureIndex);
+      Optional<ScaleHints.Estimate> estimate =
+          completeness.findEstimate(reduction, measureIndex, snapshot, localScale);
+      if (estimate.isPresent()) {
+        double[] shares = estimate.get().magnitudes();
         Arrays.setAll(shares, group -> shares[group] * completeness.getGrowthFactor() / fanIn);
         return shares;
       }

@@ -28,16 +28,22 @@ public final class ScaleHints {
    * The hint for one measure of one reduction.
    *
    * @param scale the partitions' mean of {@link Partial#scales}
-   * @param topScore the highest score in a ranking
+   * @param firstScores by group, the highest score of a ranking; 0 for a sum
    * @param magnitudes by group: a ranking's cut-off, or the magnitude of a sum; 0 if unusable
    */
   record Hint(
       Reduction reduction,
       int measureIndex,
       double scale,
-      double topScore,
       KeyTable groups,
+      double[] firstScores,
       double[] magnitudes) {}
+
+  /**
+   * A hint converted to the covered time of a snapshot, by its groups; 0 for an unknown group.
+   * Magnitudes are low estimates.
+   */
+  record Estimate(double[] firstScores, double[] magnitudes) {}
 
   private final long windowMillis;
   private final List<Hint> hints;
@@ -81,31 +87,40 @@ public final class ScaleHints {
     return writer.writeList(hints, hint -> writeHint(writer, hint)).toByteArray();
   }
 
-  Optional<Hint> findHint(Reduction reduction, int measureIndex) {
+  /** {@code localScale} is the snapshot's own value of the statistic in {@link Partial#scales}. */
+  Optional<Estimate> findEstimate(
+      Reduction reduction,
+      int measureIndex,
+      Snapshot snapshot,
+      double localScale,
+      long coveredMillis) {
     return hints.stream()
         .filter(
             hint ->
                 hint.reduction().equals(reduction)
                     && hint.measureIndex() == measureIndex
                     && hint.scale() > 0)
-        .findFirst();
+        .findFirst()
+        .map(
+            hint -> {
+              double ratio = localScale / hint.scale();
+              double lowRatio = Math.min(ratio, (double) coveredMillis / windowMillis);
+              int[] rows =
+                  hint.groups()
+                      .findKeys(
+                          snapshot.dictionary().getGroupKeys().selectRows(snapshot.groupIds()));
+              return new Estimate(
+                  scaleRows(hint.firstScores(), rows, ratio),
+                  scaleRows(hint.magnitudes(), rows, lowRatio));
+            });
   }
 
-  /**
-   * Returns, for each group of the snapshot, a low estimate of the hinted magnitude over the
-   * covered time; 0 if the hint lacks the group. {@code localScale} is the snapshot's own
-   * statistic.
-   */
-  double[] estimateMagnitudes(Hint hint, Snapshot snapshot, double localScale, long coveredMillis) {
-    double ratio = Math.min(localScale / hint.scale(), (double) coveredMillis / windowMillis);
-    int[] rows =
-        hint.groups()
-            .findKeys(snapshot.dictionary().getGroupKeys().selectRows(snapshot.groupIds()));
-    double[] magnitudes = new double[rows.length];
-    Arrays.setAll(
-        magnitudes,
-        group -> rows[group] == KeyTable.ABSENT ? 0 : ratio * hint.magnitudes()[rows[group]]);
-    return magnitudes;
+  private static double[] scaleRows(double[] values, int[] rows, double ratio) {
+    double[] scaled = new double[rows.length];
+    for (int index = 0; index < rows.length; index++) {
+      scaled[index] = rows[index] == KeyTable.ABSENT ? 0 : ratio * values[rows[index]];
+    }
+    return scaled;
   }
 
   private static Hint createRankingHint(
@@ -114,17 +129,18 @@ public final class ScaleHints {
         partial.memberValues()[ranking.measureIndex()].getPessimistic(ranking.descending());
     double[] cutOffs = new double[partial.groups().getRowCount()];
     int[] memberCounts = new int[cutOffs.length];
-    double topScore = 0;
+    double[] firstScores = new double[cutOffs.length];
     for (int row = 0; row < partial.members().getRowCount(); row++) {
       int group = partial.members().getGroupIds()[row];
       double score = ranking.descending() ? values.estimateValue(row) : -values.estimateValue(row);
-      topScore = Math.max(topScore, score);
+      firstScores[group] = Math.max(firstScores[group], score);
       if (++memberCounts[group] == ranking.limit()) {
         cutOffs[group] = Math.max(0, score);
       }
     }
     double scale = partial.scales()[ranking.measureIndex()] / partitionCount;
-    return new Hint(ranking, ranking.measureIndex(), scale, topScore, copyGroups(partial), cutOffs);
+    return new Hint(
+        ranking, ranking.measureIndex(), scale, copyGroups(partial), firstScores, cutOffs);
   }
 
   private static Hint createSumHint(
@@ -140,7 +156,13 @@ public final class ScaleHints {
       magnitudes[group] = Math.max(0, Math.abs(total) - CANCELLATION_WEIGHT * cancelled);
     }
     double scale = partial.scales()[measureIndex] / partitionCount;
-    return new Hint(reduction, measureIndex, scale, 0, copyGroups(partial), magnitudes);
+    return new Hint(
+        reduction,
+        measureIndex,
+        scale,
+        copyGroups(partial),
+        new double[magnitudes.length],
+        magnitudes);
   }
 
   private static KeyTable copyGroups(Partial partial) {
@@ -155,13 +177,12 @@ public final class ScaleHints {
     if (hint.reduction() instanceof Reduction.TopMembers ranking) {
       writer.writeBoolean(ranking.descending()).writeVarLong(ranking.limit());
     }
-    writer
-        .writeLong(Double.doubleToLongBits(hint.scale()))
-        .writeLong(Double.doubleToLongBits(hint.topScore()));
+    writer.writeLong(Double.doubleToLongBits(hint.scale()));
     hint.groups().getKeys().writeRows(writer);
-    long[] codes =
-        Arrays.stream(hint.magnitudes()).mapToLong(ScaleHints::encodeMagnitude).toArray();
-    IntegerCodec.writeLongs(writer, codes, codes.length);
+    for (double[] values : List.of(hint.firstScores(), hint.magnitudes())) {
+      long[] codes = Arrays.stream(values).mapToLong(ScaleHints::encodeMagnitude).toArray();
+      IntegerCodec.writeLongs(writer, codes, codes.length);
+    }
   }
 
   private static Hint readHint(ByteReader reader, AggregationSchema schema) {
@@ -172,13 +193,16 @@ public final class ScaleHints {
                 schema.aggregationIndex(), measureIndex, reader.readBoolean(), reader.readVarInt())
             : new Reduction.AllKeys(schema.aggregationIndex());
     double scale = Double.longBitsToDouble(reader.readLong());
-    double topScore = Double.longBitsToDouble(reader.readLong());
     RowSet groups = schema.createGroupRows().readRows(reader, 0);
-    double[] magnitudes =
-        Arrays.stream(IntegerCodec.readLongs(reader, groups.getRowCount()))
-            .mapToDouble(ScaleHints::decodeMagnitude)
-            .toArray();
-    return new Hint(reduction, measureIndex, scale, topScore, new KeyTable(groups), magnitudes);
+    double[] firstScores = readMagnitudes(reader, groups.getRowCount());
+    double[] magnitudes = readMagnitudes(reader, groups.getRowCount());
+    return new Hint(reduction, measureIndex, scale, new KeyTable(groups), firstScores, magnitudes);
+  }
+
+  private static double[] readMagnitudes(ByteReader reader, int count) {
+    return Arrays.stream(IntegerCodec.readLongs(reader, count))
+        .mapToDouble(ScaleHints::decodeMagnitude)
+        .toArray();
   }
 
   /** Returns the exponent and leading bits of {@code magnitude + 1}, which is 0 for 0. */

@@ -49,22 +49,15 @@ final class TopSelection {
     return estimateScore(slots[starts[group]]);
   }
 
-  /** Returns the approximate score of the group's first member, or 0 if that is higher. */
-  double estimateFirstScore(int group) {
-    double score = 0;
-    for (int index = starts[group]; index < starts[group + 1]; index++) {
-      score = Math.max(score, estimateScore(slots[index]));
+  /** Returns the approximate score of each group's first member, or 0 if that is higher. */
+  double[] estimateFirstScores() {
+    double[] scores = new double[sizes.length];
+    for (int group = 0; group < scores.length; group++) {
+      for (int index = starts[group]; index < starts[group + 1]; index++) {
+        scores[group] = Math.max(scores[group], estimateScore(slots[index]));
+      }
     }
-    return score;
-  }
-
-  /** Returns the sum of every group's first score: a measure of scale that hints are fitted to. */
-  double sumFirstScores() {
-    double sum = 0;
-    for (int group = 0; group < sizes.length; group++) {
-      sum += estimateFirstScore(group);
-    }
-    return sum;
+    return scores;
   }
 
   /** Returns the selected slots in order of group, then rank. */
