@@ -45,5 +45,10 @@
       <artifactId>prometheus-metrics-core</artifactId>
       <version>1.10.0</version>
     </dependency>
+    <dependency>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-exposition-textformats</artifactId>
+      <version>1.10.0</version>
+    </dependency>
   </dependencies>
 </project>

@@ -17,6 +17,8 @@ public final class JsonResponses {
           .enable(StreamWriteFeature.WRITE_BIGDECIMAL_AS_PLAIN)
           .build();
 
+  static final String PROBLEM_TYPE = "application/problem+json";
+
   private record Problem(String type, String title, int status, String detail) {}
 
   private JsonResponses() {}
@@ -32,9 +34,12 @@ public final class JsonResponses {
         || status.equals(Status.SERVICE_UNAVAILABLE_503)) {
       response.header(HeaderNames.RETRY_AFTER, "1");
     }
-    response.status(status).header(HeaderNames.CONTENT_TYPE, "application/problem+json");
-    response.send(
-        MAPPER.writeValueAsBytes(
-            new Problem("about:blank", status.reasonPhrase(), status.code(), detail)));
+    response.status(status).header(HeaderNames.CONTENT_TYPE, PROBLEM_TYPE);
+    response.send(encodeProblem(status, detail));
+  }
+
+  static byte[] encodeProblem(Status status, String detail) {
+    return MAPPER.writeValueAsBytes(
+        new Problem("about:blank", status.reasonPhrase(), status.code(), detail));
   }
 }

@@ -1,0 +1,214 @@
+package dev.ridethrough.core.gateway;
+
+import dev.ridethrough.core.cluster.ClusterMember;
+import dev.ridethrough.core.cluster.ClusterState;
+import dev.ridethrough.core.cluster.ControlClient;
+import dev.ridethrough.core.cluster.ControlRecord;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.ingest.IngestService;
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.serving.ClosedWindows;
+import dev.ridethrough.core.serving.QueryHandle;
+import dev.ridethrough.core.serving.ResultService;
+import dev.ridethrough.core.serving.ServingException;
+import dev.ridethrough.core.status.JobStatusClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * A gateway without its HTTP server. A client's read is {@link #findQuery} followed by a call of
+ * the {@link ResultService}. Failures are {@link ServingException}s.
+ */
+public final class GatewayNode implements Agent {
+  private static final int MAX_PENDING_SUBMISSIONS = 64;
+  private static final long OVERDUE_CHECK_INTERVAL_MILLIS = 250;
+
+  private final NodeEnvironment environment;
+  private final ClusterMember member;
+  private final ControlClient controlClient;
+  private final IngestService ingestService;
+  private final ResultService resultService;
+  private final JobStatusClient statusClient;
+  private final TopicCleaner topicCleaner;
+  private final List<JobSubmission> submissions = new ArrayList<>();
+  private final Set<UUID> openJobIds = new TreeSet<>();
+  private long openedStateVersion;
+  private long nextOverdueCheckMillis = Long.MIN_VALUE;
+
+  public GatewayNode(NodeEnvironment environment) {
+    this.environment = environment;
+    member = new ClusterMember(environment);
+    controlClient = member.getControlClient();
+    ingestService = new IngestService(environment, controlClient);
+    resultService = new ResultService(environment);
+    statusClient = new JobStatusClient(environment, controlClient);
+    topicCleaner = new TopicCleaner(environment);
+  }
+
+  public ClusterMember getMember() {
+    return member;
+  }
+
+  public IngestService getIngestService() {
+    return ingestService;
+  }
+
+  public ResultService getResultService() {
+    return resultService;
+  }
+
+  public JobStatusClient getStatusClient() {
+    return statusClient;
+  }
+
+  /** Reports the state once it includes every submission and deletion that has been answered. */
+  public void readClusterState(Callback<ClusterState> callback) {
+    controlClient.awaitBarrier(
+        continueWith(
+            callback,
+            _ -> {
+              openJobs();
+              callback.handleSuccess(controlClient.getState());
+            }));
+  }
+
+  public void findJob(String jobName, Callback<JobState> callback) {
+    readClusterState(
+        continueWith(
+            callback,
+            state -> {
+              JobState job = state.findJob(jobName);
+              if (job == null) {
+                callback.handleFailure(ServingException.ofUnknownJob(jobName));
+              } else {
+                callback.handleSuccess(job);
+              }
+            }));
+  }
+
+  public void findQuery(String jobName, String queryName, Callback<QueryHandle> callback) {
+    findJob(
+        jobName,
+        continueWith(
+            callback,
+            job -> {
+              QueryHandle query;
+              try {
+                query = QueryHandle.findQuery(job.getId(), job.getPlan(), queryName);
+              } catch (ServingException cause) {
+                callback.handleFailure(cause);
+                return;
+              }
+              callback.handleSuccess(query);
+            }));
+  }
+
+  /**
+   * Creates a job and reports its ID. From then on every gateway accepts its records, because a
+   * gateway passes a barrier before it reports a job as unknown.
+   */
+  public void submitJob(String sourceText, JobPlan plan, Callback<UUID> callback) {
+    UUID jobId = new UUID(environment.random().nextLong(), environment.random().nextLong());
+    ControlRecord.JobSubmitted record = new ControlRecord.JobSubmitted(jobId, sourceText, plan);
+    int byteCount = record.encodeRecord().length;
+    if (byteCount > Log.MAX_RECORD_BYTES) {
+      String message =
+          "the job file and its plan take %d bytes, and the limit is %d; split the job"
+              .formatted(byteCount, Log.MAX_RECORD_BYTES);
+      callback.handleFailure(new ServingException(ServingException.Kind.INVALID, message));
+    } else if (submissions.size() >= MAX_PENDING_SUBMISSIONS) {
+      String message = "%d job submissions are pending".formatted(submissions.size());
+      callback.handleFailure(new ServingException(ServingException.Kind.UNAVAILABLE, message));
+    } else {
+      submissions.add(
+          new JobSubmission(environment, controlClient, topicCleaner, record, callback));
+    }
+  }
+
+  /**
+   * Deletes a job and reports its ID once its topics are gone, so that a gateway that has not heard
+   * of the deletion cannot acknowledge records into it.
+   */
+  public void deleteJob(String jobName, Callback<UUID> callback) {
+    findJob(jobName, continueWith(callback, job -> deleteJob(job.getId(), callback)));
+  }
+
+  @Override
+  public int doWork() {
+    int workCount = member.doWork();
+    openJobs();
+    workCount += ingestService.doWork() + resultService.doWork() + statusClient.doWork();
+    List.copyOf(submissions).forEach(submission -> submission.doWork(this::hasStarted));
+    submissions.removeIf(JobSubmission::isDone);
+    publishOverdueWindows();
+    return workCount + topicCleaner.doWork();
+  }
+
+  private void deleteJob(UUID jobId, Callback<UUID> callback) {
+    Callback<Integer> topicsCallback = continueWith(callback, _ -> callback.handleSuccess(jobId));
+    controlClient.appendRecord(
+        new ControlRecord.JobDeleted(jobId),
+        continueWith(callback, _ -> topicCleaner.deleteTopics(jobId, topicsCallback)));
+  }
+
+  private void openJobs() {
+    ClusterState state = controlClient.getState();
+    if (!controlClient.isReady() || state.getVersion() == openedStateVersion) {
+      return;
+    }
+    openedStateVersion = state.getVersion();
+    for (UUID jobId : List.copyOf(openJobIds)) {
+      if (state.findJob(jobId) == null) {
+        openJobIds.remove(jobId);
+        resultService.closeJob(jobId);
+        // The gateway that deleted the job may fail before it deletes the topics.
+        topicCleaner.scheduleDeletion(jobId);
+      }
+    }
+    for (JobState job : state.listJobs()) {
+      if (openJobIds.add(job.getId())) {
+        resultService.openJob(job.getId(), job.getPlan());
+      }
+    }
+  }
+
+  private boolean hasStarted(JobState job) {
+    return ingestService.findStatus(job.getId()).isPresent()
+        && IntStream.range(0, job.getPlan().layout().partitionCount())
+            .allMatch(partition -> job.getAssignment(partition).primary() != null);
+  }
+
+  private void publishOverdueWindows() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (nowMillis < nextOverdueCheckMillis) {
+      return;
+    }
+    nextOverdueCheckMillis = nowMillis + OVERDUE_CHECK_INTERVAL_MILLIS;
+    for (JobState job : controlClient.getState().listJobs()) {
+      if (job.isLive()) {
+        ingestService
+            .findClosedInput(job.getId())
+            .map(
+                input ->
+                    new ClosedWindows(
+                        input.closedTimeMillis(), input.populatedTimes(), input::getClosedAtMillis))
+            .ifPresent(windows -> resultService.publishOverdueWindows(job.getId(), windows));
+      }
+    }
+  }
+
+  /** Returns a callback that runs {@code nextStep}, or passes the failure to {@code callback}. */
+  private static <T> Callback<T> continueWith(Callback<?> callback, Consumer<T> nextStep) {
+    return Callback.of(
+        nextStep, cause -> callback.handleFailure(ServingException.fromCause(cause)));
+  }
+}

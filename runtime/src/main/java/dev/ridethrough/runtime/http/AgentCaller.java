@@ -1,0 +1,59 @@
+package dev.ridethrough.runtime.http;
+
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.serving.ServingException;
+import dev.ridethrough.runtime.node.NodeRuntime;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Lets a request's thread call the gateway's agent. Failures are {@link ServingException}s. */
+public final class AgentCaller {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(6);
+
+  private final NodeRuntime runtime;
+
+  public AgentCaller(NodeRuntime runtime) {
+    this.runtime = runtime;
+  }
+
+  /** Runs {@code call} on the event loop, and blocks until it completes its callback. */
+  public <T> T callAgent(Consumer<Callback<T>> call) {
+    return callAgent(DEFAULT_TIMEOUT, call);
+  }
+
+  public <T> T callAgent(Duration timeout, Consumer<Callback<T>> call) {
+    try {
+      return runtime.callAsync(call).get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException e) {
+      throw ServingException.fromCause(e.getCause() == null ? e : e.getCause());
+    } catch (TimeoutException e) {
+      throw new ServingException(
+          ServingException.Kind.UNAVAILABLE,
+          "the log did not answer within %d s; retry, or use another gateway"
+              .formatted(timeout.toSeconds()));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new ServingException(ServingException.Kind.UNAVAILABLE, "the request was interrupted");
+    }
+  }
+
+  /** Like {@link #callAgent}, but applies {@code reader} to the outcome on the event loop. */
+  public <S, T> T callAndRead(Consumer<Callback<S>> call, Function<S, T> reader) {
+    return callAgent(
+        callback ->
+            call.accept(
+                Callback.of(
+                    value -> callback.handleSuccess(reader.apply(value)),
+                    callback::handleFailure)));
+  }
+
+  /** Evaluates {@code reader} on the event loop, which owns the agent's state. */
+  public <T> T readState(Supplier<T> reader) {
+    return callAgent(callback -> callback.handleSuccess(reader.get()));
+  }
+}

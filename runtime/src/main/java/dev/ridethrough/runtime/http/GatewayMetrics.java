@@ -1,0 +1,123 @@
+package dev.ridethrough.runtime.http;
+
+import dev.ridethrough.core.cluster.ClusterState;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.cluster.NodeState;
+import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.result.ResultStatus;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.time.Instant;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The gateway's view of the cluster and its jobs. It needs neither the log nor a worker. */
+final class GatewayMetrics implements MultiCollector {
+  private enum Gauge {
+    SUBSCRIBERS("Open result streams of this gateway"),
+    CLUSTER_NODES("Workers and gateways by status"),
+    JOB_WATERMARK_TIMESTAMP_SECONDS("The job's watermark"),
+    JOB_RECOVERING("1 while a recovery is in progress or a partition has no worker"),
+    JOB_UNPROTECTED_PARTITIONS("Partitions without a standby"),
+    QUERY_INEXACT_WINDOWS("Windows whose current version is approximate or unavailable"),
+    QUERY_LATEST_WINDOW_END_TIMESTAMP_SECONDS("The end of the newest window with a result"),
+    QUERY_LATEST_DELAY_SECONDS("Time from the end of the newest window to its current version"),
+    QUERY_LATEST_UNAVAILABLE("1 if the newest window is unavailable");
+
+    private final String help;
+
+    Gauge(String help) {
+      this.help = help;
+    }
+  }
+
+  private final AgentCaller caller;
+  private final GatewayNode gateway;
+  private final IntSupplier subscriberCount;
+
+  /** The samples of the scrape in progress; used on the event loop only. */
+  private final Map<Gauge, GaugeSnapshot.Builder> gauges = new EnumMap<>(Gauge.class);
+
+  GatewayMetrics(AgentCaller caller, GatewayNode gateway, IntSupplier subscriberCount) {
+    this.caller = caller;
+    this.gateway = gateway;
+    this.subscriberCount = subscriberCount;
+  }
+
+  @Override
+  public MetricSnapshots collect() {
+    return caller.readState(this::collectSnapshots);
+  }
+
+  private MetricSnapshots collectSnapshots() {
+    ClusterState state = gateway.getMember().getControlClient().getState();
+    gauges.clear();
+    addSample(Gauge.SUBSCRIBERS, Labels.EMPTY, subscriberCount.getAsInt());
+    for (NodeState.Status status : NodeState.Status.values()) {
+      long nodeCount = state.listNodes().stream().filter(node -> node.status() == status).count();
+      addSample(Gauge.CLUSTER_NODES, Labels.of("status", formatName(status)), nodeCount);
+    }
+    state.listJobs().forEach(this::addJobSamples);
+    MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+    gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
+    snapshots.metricSnapshot(
+        CounterSnapshot.builder()
+            .name("ridethrough_cluster_false_suspicions")
+            .help("Evictions of a node that was still running")
+            .dataPoint(
+                CounterSnapshot.CounterDataPointSnapshot.builder()
+                    .value(state.getFalseSuspicionCount())
+                    .build())
+            .build());
+    return snapshots.build();
+  }
+
+  /** The label is {@code job_name}, because Prometheus reserves {@code job} for the target. */
+  private void addJobSamples(JobState job) {
+    JobView view = JobView.describeJob(gateway, job, List.of());
+    Labels jobLabels = Labels.of("job_name", view.name());
+    addTime(Gauge.JOB_WATERMARK_TIMESTAMP_SECONDS, jobLabels, view.watermark());
+    addSample(Gauge.JOB_RECOVERING, jobLabels, view.state() == JobView.State.RUNNING ? 0 : 1);
+    addSample(Gauge.JOB_UNPROTECTED_PARTITIONS, jobLabels, view.unprotectedPartitionCount());
+    for (QueryView query : view.queries()) {
+      Labels labels = jobLabels.add("query", query.name());
+      addSample(Gauge.QUERY_INEXACT_WINDOWS, labels, query.inexactWindowCount());
+      QueryView.Latest latest = query.latest();
+      if (latest != null) {
+        long delayMillis = latest.publishedAt().toEpochMilli() - latest.windowEnd().toEpochMilli();
+        addTime(Gauge.QUERY_LATEST_WINDOW_END_TIMESTAMP_SECONDS, labels, latest.windowEnd());
+        addSample(Gauge.QUERY_LATEST_DELAY_SECONDS, labels, delayMillis / 1e3);
+        addSample(
+            Gauge.QUERY_LATEST_UNAVAILABLE,
+            labels,
+            latest.status() == ResultStatus.UNAVAILABLE ? 1 : 0);
+      }
+    }
+  }
+
+  private void addTime(Gauge gauge, Labels labels, @Nullable Instant time) {
+    if (time != null) {
+      addSample(gauge, labels, time.toEpochMilli() / 1e3);
+    }
+  }
+
+  private void addSample(Gauge gauge, Labels labels, double value) {
+    gauges
+        .computeIfAbsent(
+            gauge,
+            _ -> GaugeSnapshot.builder().name("ridethrough_" + formatName(gauge)).help(gauge.help))
+        .dataPoint(
+            GaugeSnapshot.GaugeDataPointSnapshot.builder().labels(labels).value(value).build());
+  }
+
+  private static String formatName(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,143 @@
+package dev.ridethrough.runtime.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ridethrough.core.cluster.ClusterState;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.status.PartitionStatus;
+import dev.ridethrough.sql.ClusterSize;
+import dev.ridethrough.sql.JobFileException;
+import dev.ridethrough.sql.JobPlanner;
+import io.helidon.http.HeaderNames;
+import io.helidon.http.Status;
+import io.helidon.webserver.http.HttpRules;
+import io.helidon.webserver.http.HttpService;
+import io.helidon.webserver.http.ServerRequest;
+import io.helidon.webserver.http.ServerResponse;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.BiFunction;
+
+/** Submits, lists, describes and deletes jobs, under {@code /v1/jobs}. */
+final class JobRoutes implements HttpService {
+  private static final int MAX_JOB_FILE_BYTES = 256 << 10;
+  private static final Duration TOPIC_CHANGE_TIMEOUT = Duration.ofSeconds(60);
+
+  private record JobSummary(String name, UUID id, JobView.State state, List<String> queries) {
+    static JobSummary fromJob(JobState job) {
+      return new JobSummary(
+          job.getPlan().name(),
+          job.getId(),
+          JobView.getState(job),
+          job.getPlan().queries().stream().map(QueryPlan::name).toList());
+    }
+  }
+
+  private final AgentCaller caller;
+  private final GatewayNode gateway;
+  private final Log log;
+
+  JobRoutes(AgentCaller caller, GatewayNode gateway, Log log) {
+    this.caller = caller;
+    this.gateway = gateway;
+    this.log = log;
+  }
+
+  @Override
+  public void routing(HttpRules rules) {
+    rules
+        .post("/", this::submitJob)
+        .get("/", this::listJobs)
+        .get("/{job}", this::sendStatus)
+        .get("/{job}/partitions", this::sendPartitions)
+        .delete("/{job}", this::deleteJob);
+  }
+
+  private void submitJob(ServerRequest request, ServerResponse response) throws IOException {
+    byte[] body =
+        request.content().hasEntity()
+            ? request.content().inputStream().readNBytes(MAX_JOB_FILE_BYTES + 1)
+            : new byte[0];
+    if (body.length > MAX_JOB_FILE_BYTES) {
+      response.header(HeaderNames.CONNECTION, "close");
+      throw new ProblemException(
+          Status.REQUEST_ENTITY_TOO_LARGE_413,
+          "the job file exceeds %d bytes".formatted(MAX_JOB_FILE_BYTES));
+    }
+    String sourceText = new String(body, UTF_8);
+    JobPlan plan = planJob(sourceText);
+    UUID jobId =
+        caller.callAgent(
+            TOPIC_CHANGE_TIMEOUT, callback -> gateway.submitJob(sourceText, plan, callback));
+    response.header(HeaderNames.LOCATION, "/v1/jobs/" + plan.name());
+    JsonResponses.sendJson(response, Status.CREATED_201, Map.of("name", plan.name(), "id", jobId));
+  }
+
+  private JobPlan planJob(String sourceText) {
+    int workerCount = caller.callAndRead(gateway::readClusterState, JobRoutes::countWorkers);
+    int brokerCount = caller.callAgent(TOPIC_CHANGE_TIMEOUT, log::getBrokerCount);
+    try {
+      return JobPlanner.planJob(sourceText, new ClusterSize(brokerCount, Math.max(1, workerCount)));
+    } catch (JobFileException e) {
+      throw new ProblemException(Status.BAD_REQUEST_400, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static int countWorkers(ClusterState state) {
+    return (int)
+        state.listNodes().stream()
+            .filter(node -> node.hasMembership())
+            .filter(node -> node.identity().role() == NodeIdentity.Role.WORKER)
+            .count();
+  }
+
+  private void listJobs(ServerRequest request, ServerResponse response) {
+    List<JobSummary> jobs =
+        caller.callAndRead(
+            gateway::readClusterState,
+            state -> state.listJobs().stream().map(JobSummary::fromJob).toList());
+    JsonResponses.sendJson(response, Status.OK_200, Map.of("jobs", jobs));
+  }
+
+  private void sendStatus(ServerRequest request, ServerResponse response) {
+    JobView view =
+        readReports(request, (job, partitions) -> JobView.describeJob(gateway, job, partitions));
+    JsonResponses.sendJson(response, Status.OK_200, view);
+  }
+
+  private void sendPartitions(ServerRequest request, ServerResponse response) {
+    List<PartitionStatus> reports = readReports(request, (_, partitions) -> partitions);
+    JsonResponses.sendJson(response, Status.OK_200, Map.of("partitions", reports));
+  }
+
+  private void deleteJob(ServerRequest request, ServerResponse response) {
+    String jobName = request.path().pathParameters().get("job");
+    caller.<UUID>callAgent(TOPIC_CHANGE_TIMEOUT, callback -> gateway.deleteJob(jobName, callback));
+    response.status(Status.NO_CONTENT_204).send();
+  }
+
+  /** Applies {@code reader} on the event loop; to no reports, if no worker answers. */
+  private <T> T readReports(
+      ServerRequest request, BiFunction<JobState, List<PartitionStatus>, T> reader) {
+    String jobName = request.path().pathParameters().get("job");
+    JobState job = caller.callAgent(callback -> gateway.findJob(jobName, callback));
+    return caller.callAgent(
+        callback ->
+            gateway
+                .getStatusClient()
+                .fetchStatus(
+                    job.getId(),
+                    Callback.of(
+                        report -> callback.handleSuccess(reader.apply(job, report.partitions())),
+                        _ -> callback.handleSuccess(reader.apply(job, List.of())))));
+  }
+}

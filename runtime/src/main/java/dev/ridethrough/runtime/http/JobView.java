@@ -1,0 +1,169 @@
+package dev.ridethrough.runtime.http;
+
+import dev.ridethrough.core.cluster.Assignment;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.cluster.Recovery;
+import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.ingest.IngestStatus;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.RecoveryPlan;
+import dev.ridethrough.core.status.PartitionStatus;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code GET /v1/jobs/{job}}. docs/http-api.md describes the fields. Those that come
+ * from workers are null or empty while no worker reports.
+ */
+record JobView(
+    String name,
+    UUID id,
+    State state,
+    IngestStatus.@Nullable Mode mode,
+    @Nullable Instant watermark,
+    @Nullable Instant closedUntil,
+    @Nullable String holdingProducer,
+    List<IngestStatus.Producer> producers,
+    @Nullable Long lagMillis,
+    @Nullable Long replayBacklogMillis,
+    int partitionCount,
+    int reportingPartitionCount,
+    int unassignedPartitionCount,
+    int unprotectedPartitionCount,
+    RecoveryPlan.BackupMode backupMode,
+    List<RecoveryView> recoveries,
+    List<OperatorView> operators,
+    SourceView source,
+    List<QueryView> queries,
+    List<PartitionView> partitions,
+    String definition) {
+
+  /** WAITING means that some partition has no worker. */
+  enum State {
+    RUNNING,
+    RECOVERING,
+    WAITING
+  }
+
+  /** {@code endedAt} is null while the recovery is in progress. */
+  record RecoveryView(
+      Instant startedAt,
+      @Nullable Instant endedAt,
+      List<String> workers,
+      int pendingPartitionCount) {
+    static RecoveryView fromRecovery(Recovery recovery) {
+      Long endMillis = recovery.endMillis();
+      return new RecoveryView(
+          Instant.ofEpochMilli(recovery.startMillis()),
+          endMillis == null ? null : Instant.ofEpochMilli(endMillis),
+          recovery.workerIds(),
+          recovery.pendingPartitions().size());
+    }
+  }
+
+  /** The IDs of a partition's workers. {@code ready} means that the primary is live and exact. */
+  record PartitionView(
+      int partition,
+      @Nullable String primary,
+      @Nullable String standby,
+      @Nullable String successor,
+      boolean ready) {
+    static PartitionView fromJob(JobState job, int partition) {
+      Assignment assignment = job.getAssignment(partition);
+      return new PartitionView(
+          partition,
+          findId(assignment.primary()),
+          findId(assignment.standby()),
+          findId(assignment.successor()),
+          job.isPartitionReady(partition));
+    }
+
+    private static @Nullable String findId(@Nullable NodeIdentity worker) {
+      return worker == null ? null : worker.id();
+    }
+  }
+
+  record SourceView(
+      String name,
+      List<QueryView.ColumnView> columns,
+      String partitionKey,
+      String eventTime,
+      long watermarkDelayMillis) {
+    static SourceView fromPlan(JobPlan plan) {
+      List<QueryView.ColumnView> columns = QueryView.describeColumns(plan.source().columns());
+      return new SourceView(
+          plan.source().name(),
+          columns,
+          columns.get(plan.source().partitionKeyIndex()).name(),
+          columns.get(plan.source().eventTimeIndex()).name(),
+          plan.source().watermarkDelayMillis());
+    }
+  }
+
+  /** Call it on the event loop. {@code partitions} are the workers' reports. */
+  static JobView describeJob(GatewayNode gateway, JobState job, List<PartitionStatus> partitions) {
+    JobPlan plan = job.getPlan();
+    IngestStatus ingest = gateway.getIngestService().findStatus(job.getId()).orElse(null);
+    int partitionCount = plan.layout().partitionCount();
+    return new JobView(
+        plan.name(),
+        job.getId(),
+        getState(job),
+        ingest == null ? null : ingest.mode(),
+        ingest == null ? null : ingest.watermark(),
+        ingest == null ? null : ingest.closedUntil(),
+        ingest == null ? null : ingest.holdingProducer(),
+        ingest == null ? List.of() : ingest.producers(),
+        partitions.stream()
+            .map(partition -> computeLagMillis(job, partition))
+            .max(Long::compare)
+            .orElse(null),
+        partitions.stream()
+            .map(PartitionStatus::replayBacklogMillis)
+            .max(Long::compare)
+            .orElse(null),
+        partitionCount,
+        partitions.size(),
+        countUnassignedPartitions(job),
+        countUnprotectedPartitions(job),
+        plan.recovery().backupMode(),
+        job.listRecoveries().stream().map(RecoveryView::fromRecovery).toList(),
+        OperatorView.summarizeOperators(partitions),
+        SourceView.fromPlan(plan),
+        QueryView.describeQueries(plan, gateway.getResultService().summarizeQueries(job.getId())),
+        streamPartitions(job).mapToObj(index -> PartitionView.fromJob(job, index)).toList(),
+        job.getSourceText());
+  }
+
+  static State getState(JobState job) {
+    if (countUnassignedPartitions(job) > 0) {
+      return State.WAITING;
+    }
+    boolean recovering =
+        job.listRecoveries().stream().anyMatch(recovery -> recovery.endMillis() == null);
+    return recovering ? State.RECOVERING : State.RUNNING;
+  }
+
+  private static int countUnprotectedPartitions(JobState job) {
+    return (int) streamPartitions(job).filter(p -> job.getAssignment(p).standby() == null).count();
+  }
+
+  private static int countUnassignedPartitions(JobState job) {
+    return (int) streamPartitions(job).filter(p -> job.getAssignment(p).primary() == null).count();
+  }
+
+  private static IntStream streamPartitions(JobState job) {
+    return IntStream.range(0, job.getPlan().layout().partitionCount());
+  }
+
+  /** A partition that has read no seal yet has no position in event time, and counts as 0. */
+  private static long computeLagMillis(JobState job, PartitionStatus partition) {
+    return partition.sealedTimeMillis() <= 0
+        ? 0
+        : Math.max(0, job.getClosedTimeMillis() - partition.sealedTimeMillis());
+  }
+}

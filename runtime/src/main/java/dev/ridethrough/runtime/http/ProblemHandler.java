@@ -1,0 +1,61 @@
+package dev.ridethrough.runtime.http;
+
+import dev.ridethrough.core.serving.ServingException;
+import io.helidon.http.DirectHandler;
+import io.helidon.http.HeaderNames;
+import io.helidon.http.HttpException;
+import io.helidon.http.ServerResponseHeaders;
+import io.helidon.http.Status;
+import io.helidon.webserver.http.ErrorHandler;
+import io.helidon.webserver.http.ServerRequest;
+import io.helidon.webserver.http.ServerResponse;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Turns exceptions of routes, and requests that the server cannot parse, into problem documents.
+ */
+final class ProblemHandler implements ErrorHandler<Throwable>, DirectHandler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProblemHandler.class);
+
+  @Override
+  public void handle(ServerRequest request, ServerResponse response, Throwable cause) {
+    Status status =
+        switch (cause) {
+          case ProblemException problem -> problem.getStatus();
+          case ServingException refusal -> getStatus(refusal.getKind());
+          case HttpException failure -> failure.status();
+          default -> Status.INTERNAL_SERVER_ERROR_500;
+        };
+    String detail = String.valueOf(cause.getMessage());
+    if (status.equals(Status.INTERNAL_SERVER_ERROR_500)) {
+      LOGGER.error("{} {} failed", request.prologue().method(), request.path().rawPath(), cause);
+      detail = "the gateway failed to handle the request; its log has the cause";
+    }
+    JsonResponses.sendProblem(response, status, detail);
+  }
+
+  @Override
+  public TransportResponse handle(
+      TransportRequest request,
+      EventType eventType,
+      Status status,
+      ServerResponseHeaders headers,
+      String message) {
+    return TransportResponse.builder()
+        .status(status)
+        .headers(headers)
+        .header(HeaderNames.CONTENT_TYPE, JsonResponses.PROBLEM_TYPE)
+        .entity(JsonResponses.encodeProblem(status, String.valueOf(message)))
+        .build();
+  }
+
+  private static Status getStatus(ServingException.Kind kind) {
+    return switch (kind) {
+      case INVALID -> Status.BAD_REQUEST_400;
+      case NOT_FOUND -> Status.NOT_FOUND_404;
+      case CONFLICT -> Status.CONFLICT_409;
+      case UNAVAILABLE -> Status.SERVICE_UNAVAILABLE_503;
+    };
+  }
+}

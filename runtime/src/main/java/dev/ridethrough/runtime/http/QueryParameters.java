@@ -1,0 +1,64 @@
+package dev.ridethrough.runtime.http;
+
+import io.helidon.common.uri.UriQuery;
+import io.helidon.http.Status;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The parameters of a URL. Each has at least one value. A malformed value ends the request. */
+record QueryParameters(Map<String, List<String>> values) {
+  static QueryParameters fromQuery(UriQuery query) {
+    Map<String, List<String>> values = new TreeMap<>();
+    try {
+      for (String name : query.names()) {
+        values.put(name, query.all(name).isEmpty() ? List.of("") : query.all(name));
+      }
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw new ProblemException(
+          Status.BAD_REQUEST_400, "query=%s has a malformed escape".formatted(query.rawValue()));
+    }
+    return new QueryParameters(values);
+  }
+
+  /** Parses epoch milliseconds, or ISO 8601 with an offset. */
+  static long parseTime(String name, String text) {
+    try {
+      // An offset's plus sign arrives as a space unless the client escaped it.
+      return text.contains("T")
+          ? OffsetDateTime.parse(text.replace(' ', '+')).toInstant().toEpochMilli()
+          : Long.parseLong(text);
+    } catch (DateTimeException | NumberFormatException | ArithmeticException e) {
+      throw new ProblemException(
+          Status.BAD_REQUEST_400,
+          "%s=%s is neither ISO 8601 with an offset nor epoch milliseconds".formatted(name, text));
+    }
+  }
+
+  /** Returns null if the parameter is absent or empty. */
+  @Nullable String findText(String name) {
+    List<String> texts = values.get(name);
+    return texts == null || texts.getLast().isEmpty() ? null : texts.getLast();
+  }
+
+  @Nullable Long findTimeMillis(String name) {
+    String text = findText(name);
+    return text == null ? null : parseTime(name, text);
+  }
+
+  @Nullable Integer findCount(String name, int maxCount) {
+    String text = findText(name);
+    if (text == null) {
+      return null;
+    }
+    int count = text.matches("\\d{1,9}") ? Integer.parseInt(text) : 0;
+    if (count < 1 || count > maxCount) {
+      throw new ProblemException(
+          Status.BAD_REQUEST_400, "%s=%s is outside 1..%d".formatted(name, text, maxCount));
+    }
+    return count;
+  }
+}

@@ -1,0 +1,90 @@
+package dev.ridethrough.runtime.http;
+
+import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.ErrorBudget;
+import dev.ridethrough.core.plan.Expression;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.OutputPlan;
+import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.serving.ResultService.QuerySummary;
+import dev.ridethrough.core.serving.ResultVersion;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shape of one query's results, and how many there are.
+ *
+ * @param rankingLimit the N of a top-N query; null for other queries
+ * @param valueColumns the names of the row columns that depend on an aggregate
+ */
+record QueryView(
+    String name,
+    long windowSizeMillis,
+    long windowSlideMillis,
+    ErrorBudget errorBudget,
+    List<ColumnView> keyColumns,
+    List<ColumnView> rowColumns,
+    List<String> valueColumns,
+    @Nullable Integer rankingLimit,
+    int windowCount,
+    int inexactWindowCount,
+    @Nullable Latest latest) {
+
+  record ColumnView(String name, String type) {}
+
+  /** The newest window. {@code publishedAt} is when its current version was appended to the log. */
+  record Latest(Instant windowEnd, ResultStatus status, Instant publishedAt) {}
+
+  static List<QueryView> describeQueries(JobPlan plan, List<QuerySummary> summaries) {
+    return IntStream.range(0, summaries.size())
+        .mapToObj(index -> describeQuery(plan.queries().get(index), summaries.get(index)))
+        .toList();
+  }
+
+  static List<ColumnView> describeColumns(List<Column> columns) {
+    return columns.stream()
+        .map(column -> new ColumnView(column.name(), column.type().toString()))
+        .toList();
+  }
+
+  private static QueryView describeQuery(QueryPlan query, QuerySummary summary) {
+    OutputPlan output = query.output();
+    OutputPlan.Ranking ranking = output.ranking();
+    ResultVersion latest = summary.latest();
+    return new QueryView(
+        query.name(),
+        query.window().sizeMillis(),
+        query.window().slideMillis(),
+        query.errorBudget(),
+        describeColumns(output.keyColumns()),
+        describeColumns(output.rowColumns()),
+        IntStream.range(0, output.rowColumns().size())
+            .filter(index -> isAggregated(output, output.rowExpressions().get(index)))
+            .mapToObj(index -> output.rowColumns().get(index).name())
+            .toList(),
+        ranking == null ? null : ranking.limit(),
+        summary.windowCount(),
+        summary.inexactWindowCount(),
+        latest == null
+            ? null
+            : new Latest(
+                Instant.ofEpochMilli(latest.windowEndMillis()),
+                latest.status(),
+                Instant.ofEpochMilli(latest.publishedAtMillis())));
+  }
+
+  private static boolean isAggregated(OutputPlan output, Expression expression) {
+    return switch (expression) {
+      case Expression.ColumnReference reference -> {
+        OutputPlan.InputKind kind = output.inputs().get(reference.index()).kind();
+        yield kind == OutputPlan.InputKind.VALUE || kind == OutputPlan.InputKind.RANKED_VALUE;
+      }
+      case Expression.Call call ->
+          call.operands().stream().anyMatch(operand -> isAggregated(output, operand));
+      case Expression.Literal _ -> false;
+    };
+  }
+}

@@ -1,0 +1,206 @@
+package dev.ridethrough.runtime.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.serving.QueryHandle;
+import dev.ridethrough.core.serving.ResultPage;
+import dev.ridethrough.core.serving.ResultService;
+import dev.ridethrough.core.serving.ServedResult;
+import dev.ridethrough.core.serving.ServingException;
+import dev.ridethrough.core.serving.StreamPosition;
+import dev.ridethrough.core.serving.Subscription;
+import io.helidon.http.HeaderName;
+import io.helidon.http.HeaderNames;
+import io.helidon.http.Status;
+import io.helidon.webserver.CloseConnectionException;
+import io.helidon.webserver.http.Handler;
+import io.helidon.webserver.http.HttpRules;
+import io.helidon.webserver.http.HttpService;
+import io.helidon.webserver.http.ServerRequest;
+import io.helidon.webserver.http.ServerResponse;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Pages, the latest result and Server-Sent Events, under {@code /v1/jobs}. */
+final class ResultRoutes implements HttpService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ResultRoutes.class);
+  private static final String PATH = "/{job}/queries/{query}/results";
+  private static final HeaderName LAST_EVENT_ID = HeaderNames.create("Last-Event-ID");
+  private static final int MAX_PAGE_RESULTS = 1_000;
+  private static final int MAX_CONCURRENT_READS = 2_000;
+  private static final int MAX_SUBSCRIBERS = 10_000;
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(50);
+  private static final String KEEP_ALIVE = ": keep-alive\n\n";
+
+  private interface BodyWriter {
+    void writeBody(OutputStream output) throws IOException;
+  }
+
+  private final AgentCaller caller;
+  private final GatewayNode gateway;
+  private final ResultService results;
+  private final RenderCache renderCache = new RenderCache();
+  private final Semaphore readPermits = new Semaphore(MAX_CONCURRENT_READS);
+  private final Semaphore subscriberPermits = new Semaphore(MAX_SUBSCRIBERS);
+
+  ResultRoutes(AgentCaller caller, GatewayNode gateway) {
+    this.caller = caller;
+    this.gateway = gateway;
+    this.results = gateway.getResultService();
+  }
+
+  @Override
+  public void routing(HttpRules rules) {
+    rules
+        .get(PATH, limitConcurrency(readPermits, this::sendPage))
+        .get(PATH + "/latest", limitConcurrency(readPermits, this::sendLatest))
+        .get(PATH + "/stream", limitConcurrency(subscriberPermits, this::sendStream));
+  }
+
+  int getSubscriberCount() {
+    return MAX_SUBSCRIBERS - subscriberPermits.availablePermits();
+  }
+
+  private void sendPage(ServerRequest request, ServerResponse response) {
+    QueryHandle query = findQuery(request);
+    QueryParameters parameters =
+        PageCursor.applyCursor(query, QueryParameters.fromQuery(request.query()));
+    KeyFilter filter = new KeyFilter(query.getQuery(), parameters);
+    long fromMillis = requireNonNullElse(parameters.findTimeMillis("from"), Long.MIN_VALUE);
+    long toMillis = requireNonNullElse(parameters.findTimeMillis("to"), Long.MAX_VALUE);
+    int limit =
+        requireNonNullElse(parameters.findCount("limit", MAX_PAGE_RESULTS), MAX_PAGE_RESULTS);
+    ResultPage page =
+        caller.callAgent(
+            READ_TIMEOUT,
+            callback -> results.listResults(query, fromMillis, toMillis, limit, callback));
+    Long nextFromMillis = page.nextFromMillis();
+    String next =
+        nextFromMillis == null
+            ? "null"
+            : '"' + PageCursor.encodeCursor(query, parameters, nextFromMillis) + '"';
+    sendBody(
+        response,
+        "application/json",
+        output -> {
+          writeText(output, "{\"results\":[");
+          for (int index = 0; index < page.results().size(); index++) {
+            writeText(output, index == 0 ? "" : ",");
+            renderCache.renderResult(page.results().get(index)).writeResult(output, filter);
+          }
+          writeText(output, "],\"next\":" + next + "}");
+        });
+  }
+
+  private void sendLatest(ServerRequest request, ServerResponse response) {
+    QueryHandle query = findQuery(request);
+    KeyFilter filter = new KeyFilter(query.getQuery(), QueryParameters.fromQuery(request.query()));
+    List<ServedResult> latest =
+        caller.callAgent(READ_TIMEOUT, callback -> results.listLatestResults(query, 1, callback));
+    if (latest.isEmpty()) {
+      throw new ProblemException(
+          Status.NOT_FOUND_404, "query=%s has no result yet".formatted(query.getQuery().name()));
+    }
+    RenderedResult result = renderCache.renderResult(latest.getFirst());
+    sendBody(response, "application/json", output -> result.writeResult(output, filter));
+  }
+
+  private void sendStream(ServerRequest request, ServerResponse response) {
+    QueryHandle query = findQuery(request);
+    QueryParameters parameters = QueryParameters.fromQuery(request.query());
+    KeyFilter filter = new KeyFilter(query.getQuery(), parameters);
+    Long fromMillis = parameters.findTimeMillis("from");
+    StreamPosition lastPosition =
+        request
+            .headers()
+            .first(LAST_EVENT_ID)
+            .filter(eventId -> !eventId.isEmpty())
+            .map(StreamPosition::parseEventId)
+            .orElse(null);
+    Subscription subscription =
+        caller.callAgent(
+            callback -> results.openSubscription(query, fromMillis, lastPosition, callback));
+    // Lets a client resume without a gap when it is disconnected before the first event.
+    response.header("Start-Event-ID", subscription.position().formatEventId());
+    response.header("X-Accel-Buffering", "no");
+    sendBody(response, "text/event-stream", output -> writeEvents(output, subscription, filter));
+  }
+
+  /** Fetches the next versions only after the client has accepted the previous ones. */
+  private void writeEvents(OutputStream output, Subscription start, KeyFilter filter)
+      throws IOException {
+    writeText(output, KEEP_ALIVE);
+    try {
+      for (Subscription subscription = start; ; ) {
+        output.flush();
+        subscription = writeBatch(output, subscription, filter);
+      }
+    } catch (ServingException cause) {
+      LOGGER.debug("Ending a stream of job={}: {}", start.query().jobId(), cause.getMessage());
+    }
+  }
+
+  private Subscription writeBatch(OutputStream output, Subscription subscription, KeyFilter filter)
+      throws IOException {
+    Subscription.Batch batch =
+        caller.callAgent(
+            READ_TIMEOUT, callback -> results.pollSubscription(subscription, callback));
+    if (batch.results().isEmpty()) {
+      writeText(output, KEEP_ALIVE);
+    }
+    for (ServedResult result : batch.results()) {
+      String eventId = subscription.position().advanceTo(result.version()).formatEventId();
+      writeText(output, "id: " + eventId + "\ndata: ");
+      renderCache.renderResult(result).writeResult(output, filter);
+      writeText(output, "\n\n");
+    }
+    return batch.next();
+  }
+
+  private QueryHandle findQuery(ServerRequest request) {
+    String jobName = request.path().pathParameters().get("job");
+    String queryName = request.path().pathParameters().get("query");
+    return caller.callAgent(callback -> gateway.findQuery(jobName, queryName, callback));
+  }
+
+  private static Handler limitConcurrency(Semaphore permits, Handler handler) {
+    return (request, response) -> {
+      if (!permits.tryAcquire()) {
+        throw new ProblemException(
+            Status.TOO_MANY_REQUESTS_429,
+            "the gateway serves at most %d reads and %d streams at once; use another gateway"
+                .formatted(MAX_CONCURRENT_READS, MAX_SUBSCRIBERS));
+      }
+      try {
+        handler.handle(request, response);
+      } finally {
+        permits.release();
+      }
+    };
+  }
+
+  private static void sendBody(ServerResponse response, String contentType, BodyWriter writer) {
+    response.header(HeaderNames.CONTENT_TYPE, contentType);
+    OutputStream output =
+        new BufferedOutputStream(new TimedOutputStream(response.outputStream(), WRITE_TIMEOUT));
+    try {
+      writer.writeBody(output);
+      output.close();
+    } catch (IOException e) {
+      throw new CloseConnectionException("the client stopped reading", e);
+    }
+  }
+
+  private static void writeText(OutputStream output, String text) throws IOException {
+    output.write(text.getBytes(US_ASCII));
+  }
+}

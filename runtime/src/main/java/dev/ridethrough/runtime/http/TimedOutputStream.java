@@ -1,0 +1,63 @@
+package dev.ridethrough.runtime.http;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Writes a response in small chunks, since the server copies each one, and disconnects a client
+ * that accepts no chunk within the timeout: an interrupt closes the socket of a blocked thread.
+ */
+final class TimedOutputStream extends OutputStream {
+  private static final int MAX_CHUNK_BYTES = 32 << 10;
+
+  private interface Write {
+    void writeChunk() throws IOException;
+  }
+
+  private final OutputStream output;
+  private final Duration timeout;
+
+  TimedOutputStream(OutputStream output, Duration timeout) {
+    this.output = output;
+    this.timeout = timeout;
+  }
+
+  @Override
+  public void write(int value) throws IOException {
+    runWithTimeout(() -> output.write(value));
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    for (int position = offset; position < offset + length; position += MAX_CHUNK_BYTES) {
+      int chunkStart = position;
+      int chunkLength = Math.min(MAX_CHUNK_BYTES, offset + length - position);
+      runWithTimeout(() -> output.write(bytes, chunkStart, chunkLength));
+    }
+  }
+
+  @Override
+  public void flush() throws IOException {
+    runWithTimeout(output::flush);
+  }
+
+  @Override
+  public void close() throws IOException {
+    runWithTimeout(output::close);
+  }
+
+  private void runWithTimeout(Write write) throws IOException {
+    Future<?> timer =
+        ForkJoinPool.commonPool()
+            .schedule(Thread.currentThread()::interrupt, timeout.toMillis(), TimeUnit.MILLISECONDS);
+    try {
+      write.writeChunk();
+    } finally {
+      timer.cancel(false);
+    }
+  }
+}
