@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * rows only while the ledger lists it as admitting, so every close waits for these attempts.
  */
 final class AdmissionTable {
-  /** An event time further ahead of the ledger's clock is rejected as future. */
-  private static final long FUTURE_LIMIT_MILLIS = 60_000;
-
   /** After this long without a batch, the gateway stops taking part in closes. */
   private static final long IDLE_TIMEOUT_MILLIS = 5_000;
 
@@ -143,7 +140,7 @@ final class AdmissionTable {
   }
 
   private long getFutureLimitMillis() {
-    return reader.getState().getTime().getAppendTimeMillis() + FUTURE_LIMIT_MILLIS;
+    return reader.getState().getTime().getAppendTimeMillis() + EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
   }
 
   private Admission createAdmission(BatchRequest request, BatchExtent extent) {

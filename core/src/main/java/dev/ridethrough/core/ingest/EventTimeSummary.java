@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record EventTimeSummary(long corroboratedMillis, long leadingMillis, int fingerprint) {
   /** The distance between two clocks that is not treated as an error. */
-  static final long CLOCK_TOLERANCE_MILLIS = 60_000;
+  public static final long CLOCK_TOLERANCE_MILLIS = 60_000;
 
   private static final int SAMPLE_SIZE = 64;
 

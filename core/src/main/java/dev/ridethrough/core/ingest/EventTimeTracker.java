@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The event time that a stream of batches has reached. A time counts once two records agree on it,
  * within a batch or across consecutive batches, or once the clock agrees with a real-time stream.
  */
-public final class EventTimeTracker {
+final class EventTimeTracker {
   /** A stream is real-time while its records arrive within this distance of the clock. */
   private static final long REAL_TIME_LAG_MILLIS = 2_000;
 
@@ -32,7 +32,7 @@ public final class EventTimeTracker {
   }
 
   /** Adds the next batch; null stands for a batch without rows. */
-  public void addSummary(@Nullable EventTimeSummary summary, long clockMillis) {
+  void addSummary(@Nullable EventTimeSummary summary, long clockMillis) {
     if (summary == null
         || (summary.fingerprint() == fingerprint && summary.leadingMillis() == leadingMillis)) {
       return;
@@ -47,7 +47,7 @@ public final class EventTimeTracker {
   }
 
   /** Returns the corroborated time, which is 0 at first and never decreases. */
-  public long getReachedMillis() {
+  long getReachedMillis() {
     return reachedMillis;
   }
 

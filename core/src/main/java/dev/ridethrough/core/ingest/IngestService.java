@@ -1,5 +1,11 @@
 package dev.ridethrough.core.ingest;
 
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.core.plan.KafkaEndpoint;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Comparator;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.cluster.NodeState;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.cluster.ClusterState;
 import dev.ridethrough.core.cluster.ControlClient;
@@ -79,9 +85,22 @@ public final class IngestService implements Agent {
     return findJob(jobId).map(job -> job.findRefusal(producerId, hasRecords));
   }
 
+  /** Returns why the reader of a Kafka source must pause, if it must. */
+  public Optional<String> findSourceRefusal(UUID jobId, KafkaEndpoint source) {
+    return findJob(jobId).map(job -> job.findSourceRefusal(source));
+  }
+
   /** Restarts the timeout of a producer whose request the caller refused for lack of capacity. */
   public void renewProducer(UUID jobId, String producerId) {
     findJob(jobId).ifPresent(job -> job.renewProducer(producerId));
+  }
+
+  /** Counts a sequence as answered, because its body was malformed. Best effort. */
+  public void skipSequence(UUID jobId, String producerId, long sequence) {
+    ProducerHeaders headers = new ProducerHeaders(producerId, sequence, null);
+    LedgerCommand command =
+        new LedgerCommand.Commit(null, AcceptedRange.ALL, TimeRanges.EMPTY, null, headers, false);
+    findJob(jobId).ifPresent(job -> job.applyCommand(command, Callback.ignoreOutcome()));
   }
 
   /** Fixes which rows of this attempt are late or future. */
@@ -140,6 +159,14 @@ public final class IngestService implements Agent {
     callJob(jobId, callback, job -> job.readRejectedPage(startOffset, callback));
   }
 
+  /** Returns the jobs whose Kafka source this gateway should read. A second reader is harmless. */
+  public List<JobState> listAssignedSources() {
+    ClusterState state = controlClient.getState();
+    return state.listJobs().stream()
+        .filter(job -> job.getPlan().source().kafka() != null && isSourceReader(state, job))
+        .toList();
+  }
+
   /** Returns nothing until this gateway has caught up with the job's ledger. */
   public Optional<SourceProgress> findSourceProgress(UUID jobId) {
     return findJob(jobId).filter(JobIngest::isCaughtUp).map(JobIngest::getSourceProgress);
@@ -151,6 +178,17 @@ public final class IngestService implements Agent {
 
   public Optional<ClosedInput> findClosedInput(UUID jobId) {
     return findJob(jobId).map(job -> job.getState().getClosedInput());
+  }
+
+  /** Rendezvous hashing moves a source only when its reader leaves or a gateway joins. */
+  private boolean isSourceReader(ClusterState state, JobState job) {
+    return state.listNodes().stream()
+        .filter(node -> node.status() == NodeState.Status.ACTIVE)
+        .map(NodeState::identity)
+        .filter(node -> node.role() == NodeIdentity.Role.GATEWAY)
+        .max(Comparator.comparingLong(node -> Hashing.xxh3_64().hashCharsToLong(node.id() + job.getId())))
+        .filter(environment.identity()::equals)
+        .isPresent();
   }
 
   private Optional<JobIngest> findJob(UUID jobId) {

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.ingest;
 
+import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.cluster.ControlClient;
 import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.ingest.LedgerCommand.Commit;
@@ -118,6 +119,10 @@ final class JobIngest implements LedgerReader.Listener {
       renewProducer(producerId);
     }
     return refusal;
+  }
+
+  @Nullable String findSourceRefusal(KafkaEndpoint source) {
+    return capacity.findRefusal(getState(), source.formatProducerId(), estimateClockMillis());
   }
 
   void renewProducer(String producerId) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param bootstrapServers null selects the cluster that holds the log
  */
 public record KafkaEndpoint(String topic, @Nullable String bootstrapServers) {
-  /** Returns the name under which a source appears in the status and the rejected list. */
+  /** Returns the name under which a source appears in the job's status. */
   public String formatProducerId() {
     return "kafka:" + topic;
   }

@@ -1,0 +1,81 @@
+package dev.ridethrough.runtime.ingest;
+
+import dev.ridethrough.runtime.http.ProblemException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import io.helidon.http.Status;
+
+/** Reads a request body within a size limit, a memory reservation and a minimum rate. */
+final class BodyReader {
+  static final int MAX_BODY_BYTES = 64 << 20;
+
+  private static final int INITIAL_CHUNKED_BYTES = 64 << 10;
+
+  /** What a request occupies apart from its body: its thread, headers and socket buffers. */
+  private static final int REQUEST_OVERHEAD_BYTES = 16 << 10;
+
+  /** An upload keeps its reservation for this long, and then only above the minimum rate. */
+  private static final long GRACE_MILLIS = 30_000;
+
+  private static final long MIN_BYTES_PER_MILLI = 32;
+
+  private BodyReader() {}
+
+  /** The input is not opened, and {@code 100 Continue} is not sent, unless the body fits. */
+  static byte[] readBody(
+      Supplier<InputStream> inputSupplier,
+      OptionalLong contentLength,
+      MemoryBudget.Reservation reservation) {
+    byte[] buffer = growBuffer(new byte[0], contentLength.orElse(INITIAL_CHUNKED_BYTES), reservation);
+    long startNanos = System.nanoTime();
+    int length = 0;
+    try {
+      InputStream input = inputSupplier.get();
+      while (true) {
+        if (length == buffer.length) {
+          int nextByte = input.read();
+          if (nextByte < 0) {
+            return buffer;
+          }
+          long capacity = Math.max(length + 1, Math.min(2L * length, MAX_BODY_BYTES));
+          buffer = growBuffer(buffer, capacity, reservation);
+          buffer[length++] = (byte) nextByte;
+        }
+        int readCount = input.read(buffer, length, buffer.length - length);
+        if (readCount < 0) {
+          return Arrays.copyOf(buffer, length);
+        }
+        length += readCount;
+        checkRate(length, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static byte[] growBuffer(
+      byte[] buffer, long capacity, MemoryBudget.Reservation reservation) {
+    if (capacity > MAX_BODY_BYTES) {
+      throw new ProblemException(
+          Status.REQUEST_ENTITY_TOO_LARGE_413,
+          "the body exceeds %d bytes; split the batch".formatted(MAX_BODY_BYTES));
+    }
+    reservation.resizeReservation(capacity + REQUEST_OVERHEAD_BYTES, Duration.ZERO);
+    return Arrays.copyOf(buffer, (int) capacity);
+  }
+
+  private static void checkRate(int length, long elapsedMillis) {
+    if (elapsedMillis > GRACE_MILLIS + length / MIN_BYTES_PER_MILLI) {
+      throw new ProblemException(
+          Status.REQUEST_TIMEOUT_408,
+          "only %d bytes of the body arrived in %d ms; nothing was stored"
+              .formatted(length, elapsedMillis));
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package dev.ridethrough.runtime.ingest;
+
+import java.util.function.Consumer;
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.ingest.AcceptedRange;
+import dev.ridethrough.core.ingest.Admission;
+import dev.ridethrough.core.ingest.BatchExtent;
+import dev.ridethrough.core.ingest.BatchRequest;
+import dev.ridethrough.core.ingest.IngestRefusedException;
+import dev.ridethrough.core.ingest.IngestReply;
+import dev.ridethrough.core.ingest.IngestService;
+import dev.ridethrough.core.ingest.PreparedBatch;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.runtime.http.ProblemException;
+import dev.ridethrough.runtime.node.NodeRuntime;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import io.helidon.http.Status;
+
+/** Blocking calls to the {@link IngestService} on the event loop. Failures are problems. */
+final class IngestClient {
+  /** The service bounds each of its steps; this only guards against a stalled event loop. */
+  private static final long TIMEOUT_SECONDS = 120;
+
+  private final NodeRuntime runtime;
+  private final IngestService service;
+
+  IngestClient(NodeRuntime runtime, IngestService service) {
+    this.runtime = runtime;
+    this.service = service;
+  }
+
+  <T> T callService(BiConsumer<IngestService, Callback<T>> call) {
+    try {
+      return runtime
+          .<T>callAsync(callback -> call.accept(service, callback))
+          .get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (ExecutionException e) {
+      throw convertFailure(Objects.requireNonNullElse(e.getCause(), e));
+    } catch (TimeoutException e) {
+      throw convertFailure(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw convertFailure(e);
+    }
+  }
+
+  <T> T readService(Function<IngestService, T> reader) {
+    return callService((service, callback) -> callback.handleSuccess(reader.apply(service)));
+  }
+
+  void runService(Consumer<IngestService> action) {
+    readService(
+        service -> {
+          action.accept(service);
+          return true;
+        });
+  }
+
+  /** Only the job's ID and plan may be read outside the event loop. */
+  JobState resolveJob(String name) {
+    return callService((service, callback) -> service.resolveJob(name, callback));
+  }
+
+  Admission admitBatch(UUID jobId, BatchRequest request, BatchExtent extent) {
+    return callService((service, callback) -> service.admitBatch(jobId, request, extent, callback));
+  }
+
+  /** Encodes the rows on the calling thread, then stores and commits them. */
+  IngestReply storeBatch(
+      Admission admission, RowBatch rows, @Nullable IntFunction<String> rowOrigins) {
+    PreparedBatch batch = PreparedBatch.encodeBatch(admission, rows, rowOrigins);
+    AcceptedRange range = callService((service, callback) -> service.commitBatch(batch, callback));
+    return batch.buildReply(rows, range);
+  }
+
+  private static ProblemException convertFailure(Throwable cause) {
+    if (cause instanceof IngestRefusedException refusal) {
+      return new ProblemException(
+          switch (refusal.getReason()) {
+            case JOB_NOT_FOUND -> Status.NOT_FOUND_404;
+            case OVERLOADED -> Status.TOO_MANY_REQUESTS_429;
+          },
+          String.valueOf(refusal.getMessage()));
+    }
+    return new ProblemException(
+        Status.SERVICE_UNAVAILABLE_503,
+        "the outcome is unknown (%s); send the request again with the same headers"
+            .formatted(Objects.requireNonNullElse(cause.getMessage(), cause.toString())));
+  }
+}

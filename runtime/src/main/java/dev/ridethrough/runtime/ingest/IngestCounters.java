@@ -1,0 +1,47 @@
+package dev.ridethrough.runtime.ingest;
+
+import dev.ridethrough.core.ingest.Admission;
+import dev.ridethrough.core.ingest.IngestReply;
+import io.helidon.http.Status;
+import java.util.concurrent.atomic.LongAdder;
+
+/** What this gateway has ingested since it started, over all jobs. Thread-safe. */
+public final class IngestCounters {
+  private final LongAdder acceptedRecordCount = new LongAdder();
+  private final LongAdder rejectedRecordCount = new LongAdder();
+  private final LongAdder refusedRequestCount = new LongAdder();
+  private final LongAdder unknownRequestCount = new LongAdder();
+
+  public long getAcceptedRecordCount() {
+    return acceptedRecordCount.sum();
+  }
+
+  public long getRejectedRecordCount() {
+    return rejectedRecordCount.sum();
+  }
+
+  /** Returns the number of requests that were answered with 429. */
+  public long getRefusedRequestCount() {
+    return refusedRequestCount.sum();
+  }
+
+  /** Returns the number of requests that were answered with 503. */
+  public long getUnknownRequestCount() {
+    return unknownRequestCount.sum();
+  }
+
+  void countReply(Admission admission, IngestReply reply) {
+    if (!admission.isRepeat()) {
+      acceptedRecordCount.add(reply.acceptedCount());
+      rejectedRecordCount.add(reply.rejections().size());
+    }
+  }
+
+  void countProblem(Status status) {
+    if (status.equals(Status.TOO_MANY_REQUESTS_429)) {
+      refusedRequestCount.increment();
+    } else if (status.equals(Status.SERVICE_UNAVAILABLE_503)) {
+      unknownRequestCount.increment();
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package dev.ridethrough.runtime.ingest;
+
+import dev.ridethrough.core.ingest.IngestService;
+import dev.ridethrough.core.ingest.IngestStatus;
+import dev.ridethrough.core.ingest.RejectedPage;
+import dev.ridethrough.core.ingest.RejectedRecord;
+import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.http.JsonResponses;
+import dev.ridethrough.runtime.http.ProblemException;
+import dev.ridethrough.runtime.node.NodeRuntime;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import io.helidon.http.Status;
+import io.helidon.webserver.http.HttpRules;
+import io.helidon.webserver.http.HttpService;
+import io.helidon.webserver.http.ServerRequest;
+import io.helidon.webserver.http.ServerResponse;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** The ingest routes under {@code /v1/jobs}. The Kafka sources run while the server does. */
+public final class IngestRoutes implements HttpService {
+  private static final int MAX_WATERMARK_BODY_BYTES = 4_096;
+  private static final Pattern CURSOR_PATTERN = Pattern.compile("([0-9a-f-]{36})_(\\d{1,18})");
+
+  private record RejectedListBody(List<RejectedRecord> rejected, @Nullable String next) {}
+
+  private final IngestClient client;
+  private final IngestCounters counters = new IngestCounters();
+  private final SourceSupervisor sources;
+
+  public IngestRoutes(NodeRuntime runtime, NodeConfig config, IngestService service) {
+    client = new IngestClient(runtime, service);
+    sources = new SourceSupervisor(client, counters, config);
+  }
+
+  public IngestCounters getCounters() {
+    return counters;
+  }
+
+  @Override
+  public void routing(HttpRules rules) {
+    rules
+        .post(
+            "/{job}/records",
+            new RecordsHandler(client, counters, Runtime.getRuntime().maxMemory()))
+        .post("/{job}/watermark", this::closeWindows)
+        .delete("/{job}/producers/{+id}", this::deleteProducer)
+        .get("/{job}/rejected", this::sendRejectedPage);
+  }
+
+  @Override
+  public void beforeStart() {
+    sources.startReaders();
+  }
+
+  @Override
+  public void afterStop() {
+    sources.stopReaders();
+  }
+
+  private void closeWindows(ServerRequest request, ServerResponse response) throws IOException {
+    UUID jobId = resolveJobId(request);
+    long timeMillis =
+        parseWatermark(request.content().inputStream().readNBytes(MAX_WATERMARK_BODY_BYTES));
+    IngestStatus status =
+        client.callService(
+            (service, callback) -> service.closeWindows(jobId, timeMillis, callback));
+    JsonResponses.sendJson(response, Status.OK_200, status);
+  }
+
+  private void deleteProducer(ServerRequest request, ServerResponse response) {
+    UUID jobId = resolveJobId(request);
+    String producerId = ProducerHeaderParser.checkId(request.path().pathParameters().get("id"));
+    client.<IngestStatus>callService(
+        (service, callback) -> service.deleteProducer(jobId, producerId, callback));
+    response.status(Status.NO_CONTENT_204).send();
+  }
+
+  private void sendRejectedPage(ServerRequest request, ServerResponse response) {
+    UUID jobId = resolveJobId(request);
+    long startOffset =
+        parseCursor(jobId, QueryParameters.fromQuery(request.query()).findText("cursor"));
+    RejectedPage page =
+        client.callService(
+            (service, callback) -> service.readRejectedPage(jobId, startOffset, callback));
+    String next = page.nextOffset() == null ? null : jobId + "_" + page.nextOffset();
+    JsonResponses.sendJson(response, Status.OK_200, new RejectedListBody(page.records(), next));
+  }
+
+  private UUID resolveJobId(ServerRequest request) {
+    return client.resolveJob(request.path().pathParameters().get("job")).getId();
+  }
+
+  private static long parseWatermark(byte[] body) {
+    String problem = "the body must be a JSON object with a `timestamp`";
+    try {
+      JsonNode timestamp = JsonResponses.MAPPER.readTree(body).path("timestamp");
+      if (timestamp.isString() || timestamp.isNumber()) {
+        return QueryParameters.parseTime("timestamp", timestamp.asString());
+      }
+    } catch (JacksonException e) {
+      problem += ": " + e.getOriginalMessage();
+    }
+    throw new ProblemException(Status.BAD_REQUEST_400, problem);
+  }
+
+  private static long parseCursor(UUID jobId, @Nullable String cursor) {
+    if (cursor == null) {
+      return 0;
+    }
+    Matcher matcher = CURSOR_PATTERN.matcher(cursor);
+    if (!matcher.matches() || !matcher.group(1).equals(jobId.toString())) {
+      throw new ProblemException(
+          Status.BAD_REQUEST_400,
+          "cursor=%s is not the `next` of a page of this job".formatted(cursor));
+    }
+    return Long.parseLong(matcher.group(2));
+  }
+}

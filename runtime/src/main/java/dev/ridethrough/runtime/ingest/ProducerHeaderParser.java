@@ -1,0 +1,61 @@
+package dev.ridethrough.runtime.ingest;
+
+import dev.ridethrough.core.ingest.ProducerHeaders;
+import dev.ridethrough.runtime.http.ProblemException;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+import io.helidon.http.HeaderName;
+import io.helidon.http.HeaderNames;
+import io.helidon.http.Headers;
+import io.helidon.http.Status;
+import java.util.regex.Pattern;
+
+/** Reads the {@code Producer-*} headers. A malformed value ends the request with 400. */
+final class ProducerHeaderParser {
+  private static final HeaderName ID = HeaderNames.create("Producer-Id");
+  private static final HeaderName SEQUENCE = HeaderNames.create("Producer-Sequence");
+  private static final HeaderName WATERMARK = HeaderNames.create("Producer-Watermark");
+  private static final Pattern SEQUENCE_PATTERN = Pattern.compile("\\d{1,18}");
+
+  private ProducerHeaderParser() {}
+
+  /** Returns null for an anonymous request. */
+  static @Nullable ProducerHeaders parseHeaders(Headers headers) {
+    String id = findValue(headers, ID);
+    String sequence = findValue(headers, SEQUENCE);
+    String watermark = findValue(headers, WATERMARK);
+    if (id == null) {
+      if (sequence != null || watermark != null) {
+        throw createBadRequest("Producer-Sequence and Producer-Watermark require Producer-Id");
+      }
+      return null;
+    }
+    if (sequence != null && !SEQUENCE_PATTERN.matcher(sequence).matches()) {
+      throw createBadRequest(
+          "Producer-Sequence=%s is not a non-negative integer of at most 18 digits"
+              .formatted(sequence));
+    }
+    return new ProducerHeaders(
+        checkId(id),
+        sequence == null ? null : Long.valueOf(sequence),
+        watermark == null ? null : QueryParameters.parseTime(WATERMARK.defaultCase(), watermark));
+  }
+
+  static String checkId(String id) {
+    int byteCount = id.getBytes(StandardCharsets.UTF_8).length;
+    if (byteCount == 0 || byteCount > ProducerHeaders.MAX_ID_BYTES) {
+      throw createBadRequest(
+          "the producer ID has %d bytes, expected 1 to %d"
+              .formatted(byteCount, ProducerHeaders.MAX_ID_BYTES));
+    }
+    return id;
+  }
+
+  private static @Nullable String findValue(Headers headers, HeaderName name) {
+    return headers.first(name).map(String::strip).orElse(null);
+  }
+
+  private static ProblemException createBadRequest(String detail) {
+    return new ProblemException(Status.BAD_REQUEST_400, detail);
+  }
+}

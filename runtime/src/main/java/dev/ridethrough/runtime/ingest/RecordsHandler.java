@@ -1,0 +1,187 @@
+package dev.ridethrough.runtime.ingest;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.ridethrough.core.block.Rejection;
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.expression.DerivedColumnEvaluator;
+import dev.ridethrough.core.ingest.Admission;
+import dev.ridethrough.core.ingest.BatchExtent;
+import dev.ridethrough.core.ingest.BatchRequest;
+import dev.ridethrough.core.ingest.IngestReply;
+import dev.ridethrough.core.ingest.ProducerHeaders;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.formats.BatchParser;
+import dev.ridethrough.formats.MalformedBatchException;
+import dev.ridethrough.runtime.http.JsonResponses;
+import dev.ridethrough.runtime.http.ProblemException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import io.helidon.http.HeaderNames;
+import io.helidon.http.Status;
+import io.helidon.webserver.http.Handler;
+import io.helidon.webserver.http.ServerRequest;
+import io.helidon.webserver.http.ServerResponse;
+
+/** {@code POST /v1/jobs/{job}/records}. Parses and encodes on the request's thread. */
+final class RecordsHandler implements Handler {
+  private static final Duration PARSE_MEMORY_TIMEOUT = Duration.ofSeconds(3);
+
+  /** The shortest text record is one character and a separator. */
+  private static final int MIN_RECORD_BYTES = 2;
+
+  /** A parsed value and its packed copy. */
+  private static final int VALUE_BYTES = 12;
+
+  /** A row's sort indexes, or its rejection. */
+  private static final int ROW_BYTES = 40;
+
+  private static final Set<Status> MALFORMED_STATUSES =
+      Set.of(
+          Status.BAD_REQUEST_400,
+          Status.REQUEST_ENTITY_TOO_LARGE_413,
+          Status.UNSUPPORTED_MEDIA_TYPE_415);
+
+  private record Target(UUID jobId, JobPlan plan, boolean isLive, Optional<String> refusal) {}
+
+  private record AcceptedBody(int accepted) {}
+
+  private record RejectedBody(int accepted, List<Rejection> rejected) {}
+
+  private final IngestClient client;
+  private final IngestCounters counters;
+  private final ArrivalOrder arrivalOrder = new ArrivalOrder();
+
+  // Two budgets, so that bodies that wait to be parsed cannot take the memory that parsing needs.
+  private final MemoryBudget bodyBudget;
+  private final MemoryBudget rowBudget;
+
+  RecordsHandler(IngestClient client, IngestCounters counters, long heapBytes) {
+    this.client = client;
+    this.counters = counters;
+    bodyBudget = new MemoryBudget("request bodies", heapBytes / 8);
+    rowBudget = new MemoryBudget("parsed records", heapBytes / 4);
+  }
+
+  @Override
+  public void handle(ServerRequest request, ServerResponse response) throws IOException {
+    ProducerHeaders producer = ProducerHeaderParser.parseHeaders(request.headers());
+    Target target = resolveTarget(request, producer);
+    ArrivalOrder.Turn turn =
+        arrivalOrder.takeTurn(target.jobId, producer == null && !target.isLive);
+    try (MemoryBudget.Reservation bodyMemory = bodyBudget.createReservation();
+        MemoryBudget.Reservation rowMemory = rowBudget.createReservation()) {
+      byte[] body = readBody(request, target, bodyMemory);
+      RowBatch rows = parseBody(getContentType(request), body, target.plan, rowMemory);
+      BatchRequest batch = new BatchRequest(producer, Hashing.xxh3_64().hashBytesToLong(body));
+      BatchExtent extent = BatchExtent.fromRows(rows);
+      turn.awaitStart();
+      Admission admission = client.admitBatch(target.jobId, batch, extent);
+      turn.endTurn();
+      IngestReply reply = client.storeBatch(admission, rows, null);
+      counters.countReply(admission, reply);
+      sendReply(response, reply);
+    } catch (ProblemException problem) {
+      counters.countProblem(problem.getStatus());
+      if (producer != null) {
+        recordProblem(target, producer, problem.getStatus());
+      }
+      throw problem;
+    } finally {
+      turn.endTurn();
+    }
+  }
+
+  private Target resolveTarget(ServerRequest request, @Nullable ProducerHeaders producer) {
+    String jobName = request.path().pathParameters().get("job");
+    String producerId = producer == null ? null : producer.id();
+    boolean hasBody = request.content().hasEntity();
+    return client.callService(
+        (service, callback) -> {
+          Consumer<JobState> jobHandler =
+              job ->
+                  callback.handleSuccess(
+                      new Target(
+                          job.getId(),
+                          job.getPlan(),
+                          job.isLive(),
+                          service.findRefusal(job.getId(), producerId, hasBody)));
+          service.resolveJob(jobName, Callback.of(jobHandler, callback::handleFailure));
+        });
+  }
+
+  private static String getContentType(ServerRequest request) {
+    return request.headers().first(HeaderNames.CONTENT_TYPE).orElse("");
+  }
+
+  private static byte[] readBody(
+      ServerRequest request, Target target, MemoryBudget.Reservation memory) {
+    if (target.refusal.isPresent()) {
+      throw new ProblemException(Status.TOO_MANY_REQUESTS_429, target.refusal.get());
+    }
+    if (!request.content().hasEntity()) {
+      return new byte[0];
+    }
+    byte[] body =
+        BodyReader.readBody(
+            request.content()::inputStream, request.headers().contentLength(), memory);
+    if (body.length > 0 && !BatchParser.supportsContentType(getContentType(request))) {
+      throw new ProblemException(
+          Status.UNSUPPORTED_MEDIA_TYPE_415,
+          ("Content-Type=%s is not text/csv, application/x-ndjson, application/json or"
+                  + " application/vnd.apache.arrow.stream")
+              .formatted(getContentType(request)));
+    }
+    return body;
+  }
+
+  /** Reserves for the most rows that the body can hold, then for those that it does hold. */
+  private static RowBatch parseBody(
+      String contentType, byte[] body, JobPlan plan, MemoryBudget.Reservation memory) {
+    long rowBytes = (long) VALUE_BYTES * plan.listLogColumns().size() + ROW_BYTES;
+    memory.resizeReservation(body.length / MIN_RECORD_BYTES * rowBytes, PARSE_MEMORY_TIMEOUT);
+    RowBatch rows;
+    try {
+      rows =
+          body.length == 0
+              ? RowBatch.fromRows(plan, List.of())
+              : BatchParser.parseBatch(contentType, body, plan);
+    } catch (MalformedBatchException e) {
+      throw new ProblemException(Status.BAD_REQUEST_400, String.valueOf(e.getMessage()));
+    }
+    memory.resizeReservation(rows.getRowCount() * rowBytes + body.length, PARSE_MEMORY_TIMEOUT);
+    new DerivedColumnEvaluator(plan).addDerivedColumns(rows);
+    return rows;
+  }
+
+  /** A refused producer keeps its hold. A malformed batch is answered, so it leaves no gap. */
+  private void recordProblem(Target target, ProducerHeaders producer, Status status) {
+    if (status.equals(Status.TOO_MANY_REQUESTS_429)) {
+      client.runService(service -> service.renewProducer(target.jobId, producer.id()));
+    } else if (MALFORMED_STATUSES.contains(status) && producer.sequence() != null) {
+      client.runService(
+          service -> service.skipSequence(target.jobId, producer.id(), producer.sequence()));
+    }
+  }
+
+  private static void sendReply(ServerResponse response, IngestReply reply) throws IOException {
+    if (reply.rejections().isEmpty()) {
+      JsonResponses.sendJson(response, Status.OK_200, new AcceptedBody(reply.acceptedCount()));
+      return;
+    }
+    // Streamed, because the list of rejections can be much larger than the request.
+    response.status(422).header(HeaderNames.CONTENT_TYPE, "application/json");
+    try (OutputStream output = response.outputStream()) {
+      JsonResponses.MAPPER.writeValue(
+          output, new RejectedBody(reply.acceptedCount(), reply.rejections()));
+    }
+  }
+}
