@@ -140,7 +140,8 @@ final class AdmissionTable {
   }
 
   private long getFutureLimitMillis() {
-    return reader.getState().getTime().getAppendTimeMillis() + EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
+    return reader.getState().getTime().getAppendTimeMillis()
+        + EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
   }
 
   private Admission createAdmission(BatchRequest request, BatchExtent extent) {

@@ -1,18 +1,18 @@
 package dev.ridethrough.core.ingest;
 
-import dev.ridethrough.core.time.TimeRanges;
-import dev.ridethrough.core.plan.KafkaEndpoint;
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.util.Comparator;
-import dev.ridethrough.core.node.NodeIdentity;
-import dev.ridethrough.core.cluster.NodeState;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.cluster.ClusterState;
 import dev.ridethrough.core.cluster.ControlClient;
 import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.cluster.NodeState;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -186,7 +186,9 @@ public final class IngestService implements Agent {
         .filter(node -> node.status() == NodeState.Status.ACTIVE)
         .map(NodeState::identity)
         .filter(node -> node.role() == NodeIdentity.Role.GATEWAY)
-        .max(Comparator.comparingLong(node -> Hashing.xxh3_64().hashCharsToLong(node.id() + job.getId())))
+        .max(
+            Comparator.comparingLong(
+                node -> Hashing.xxh3_64().hashCharsToLong(node.id() + job.getId())))
         .filter(environment.identity()::equals)
         .isPresent();
   }

@@ -1,6 +1,5 @@
 package dev.ridethrough.core.ingest;
 
-import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.cluster.ControlClient;
 import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.ingest.LedgerCommand.Commit;
@@ -8,6 +7,7 @@ import dev.ridethrough.core.ingest.LedgerWriter.Submission;
 import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.plan.KafkaEndpoint;
 import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;

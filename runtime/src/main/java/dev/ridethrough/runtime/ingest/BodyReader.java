@@ -1,6 +1,7 @@
 package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.runtime.http.ProblemException;
+import io.helidon.http.Status;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -9,7 +10,6 @@ import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import io.helidon.http.Status;
 
 /** Reads a request body within a size limit, a memory reservation and a minimum rate. */
 final class BodyReader {
@@ -32,7 +32,8 @@ final class BodyReader {
       Supplier<InputStream> inputSupplier,
       OptionalLong contentLength,
       MemoryBudget.Reservation reservation) {
-    byte[] buffer = growBuffer(new byte[0], contentLength.orElse(INITIAL_CHUNKED_BYTES), reservation);
+    byte[] buffer =
+        growBuffer(new byte[0], contentLength.orElse(INITIAL_CHUNKED_BYTES), reservation);
     long startNanos = System.nanoTime();
     int length = 0;
     try {

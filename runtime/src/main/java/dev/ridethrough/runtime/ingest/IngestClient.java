@@ -1,6 +1,5 @@
 package dev.ridethrough.runtime.ingest;
 
-import java.util.function.Consumer;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.ingest.AcceptedRange;
@@ -14,16 +13,17 @@ import dev.ridethrough.core.ingest.PreparedBatch;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.node.NodeRuntime;
+import io.helidon.http.Status;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import io.helidon.http.Status;
 
 /** Blocking calls to the {@link IngestService} on the event loop. Failures are problems. */
 final class IngestClient {

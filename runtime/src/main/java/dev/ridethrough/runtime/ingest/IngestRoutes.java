@@ -7,18 +7,19 @@ import dev.ridethrough.core.ingest.RejectedRecord;
 import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
+import dev.ridethrough.runtime.http.TimeParameters;
 import dev.ridethrough.runtime.node.NodeRuntime;
-import java.io.IOException;
-import java.util.List;
-import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 import io.helidon.http.Status;
 import io.helidon.webserver.http.HttpRules;
 import io.helidon.webserver.http.HttpService;
 import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -83,8 +84,7 @@ public final class IngestRoutes implements HttpService {
 
   private void sendRejectedPage(ServerRequest request, ServerResponse response) {
     UUID jobId = resolveJobId(request);
-    long startOffset =
-        parseCursor(jobId, QueryParameters.fromQuery(request.query()).findText("cursor"));
+    long startOffset = parseCursor(jobId, request.query().first("cursor").orElse(""));
     RejectedPage page =
         client.callService(
             (service, callback) -> service.readRejectedPage(jobId, startOffset, callback));
@@ -101,7 +101,7 @@ public final class IngestRoutes implements HttpService {
     try {
       JsonNode timestamp = JsonResponses.MAPPER.readTree(body).path("timestamp");
       if (timestamp.isString() || timestamp.isNumber()) {
-        return QueryParameters.parseTime("timestamp", timestamp.asString());
+        return TimeParameters.parseTime("timestamp", timestamp.asString());
       }
     } catch (JacksonException e) {
       problem += ": " + e.getOriginalMessage();
@@ -109,8 +109,8 @@ public final class IngestRoutes implements HttpService {
     throw new ProblemException(Status.BAD_REQUEST_400, problem);
   }
 
-  private static long parseCursor(UUID jobId, @Nullable String cursor) {
-    if (cursor == null) {
+  private static long parseCursor(UUID jobId, String cursor) {
+    if (cursor.isEmpty()) {
       return 0;
     }
     Matcher matcher = CURSOR_PATTERN.matcher(cursor);

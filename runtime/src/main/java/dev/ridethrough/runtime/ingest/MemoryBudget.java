@@ -1,10 +1,10 @@
 package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.runtime.http.ProblemException;
+import io.helidon.http.Status;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import io.helidon.http.Status;
 
 /** A number of heap bytes that concurrent requests share. A request that does not fit gets 429. */
 final class MemoryBudget {

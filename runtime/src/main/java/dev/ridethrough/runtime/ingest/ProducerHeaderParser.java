@@ -2,13 +2,14 @@ package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.core.ingest.ProducerHeaders;
 import dev.ridethrough.runtime.http.ProblemException;
-import java.nio.charset.StandardCharsets;
-import org.jspecify.annotations.Nullable;
+import dev.ridethrough.runtime.http.TimeParameters;
 import io.helidon.http.HeaderName;
 import io.helidon.http.HeaderNames;
 import io.helidon.http.Headers;
 import io.helidon.http.Status;
+import java.nio.charset.StandardCharsets;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the {@code Producer-*} headers. A malformed value ends the request with 400. */
 final class ProducerHeaderParser {
@@ -38,7 +39,7 @@ final class ProducerHeaderParser {
     return new ProducerHeaders(
         checkId(id),
         sequence == null ? null : Long.valueOf(sequence),
-        watermark == null ? null : QueryParameters.parseTime(WATERMARK.defaultCase(), watermark));
+        watermark == null ? null : TimeParameters.parseTime(WATERMARK.defaultCase(), watermark));
   }
 
   static String checkId(String id) {

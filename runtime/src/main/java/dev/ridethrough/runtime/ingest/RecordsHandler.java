@@ -16,6 +16,11 @@ import dev.ridethrough.formats.BatchParser;
 import dev.ridethrough.formats.MalformedBatchException;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
+import io.helidon.http.HeaderNames;
+import io.helidon.http.Status;
+import io.helidon.webserver.http.Handler;
+import io.helidon.webserver.http.ServerRequest;
+import io.helidon.webserver.http.ServerResponse;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -25,11 +30,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import io.helidon.http.HeaderNames;
-import io.helidon.http.Status;
-import io.helidon.webserver.http.Handler;
-import io.helidon.webserver.http.ServerRequest;
-import io.helidon.webserver.http.ServerResponse;
 
 /** {@code POST /v1/jobs/{job}/records}. Parses and encodes on the request's thread. */
 final class RecordsHandler implements Handler {
@@ -164,11 +164,11 @@ final class RecordsHandler implements Handler {
 
   /** A refused producer keeps its hold. A malformed batch is answered, so it leaves no gap. */
   private void recordProblem(Target target, ProducerHeaders producer, Status status) {
+    Long sequence = producer.sequence();
     if (status.equals(Status.TOO_MANY_REQUESTS_429)) {
       client.runService(service -> service.renewProducer(target.jobId, producer.id()));
-    } else if (MALFORMED_STATUSES.contains(status) && producer.sequence() != null) {
-      client.runService(
-          service -> service.skipSequence(target.jobId, producer.id(), producer.sequence()));
+    } else if (MALFORMED_STATUSES.contains(status) && sequence != null) {
+      client.runService(service -> service.skipSequence(target.jobId, producer.id(), sequence));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.ingest;
 
+import dev.ridethrough.core.ingest.SourceCheckpoint.OffsetRange;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -7,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import dev.ridethrough.core.ingest.SourceCheckpoint.OffsetRange;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -66,7 +66,9 @@ final class SourceConsumer implements AutoCloseable {
     return partitions.stream().map(partition -> endOffsets.getOrDefault(partition, 0L)).toList();
   }
 
-  /** Returns the next messages after {@code previousRanges}; a new partition starts at its start. */
+  /**
+   * Returns the next messages after {@code previousRanges}; a new partition starts at its start.
+   */
   Messages readAfter(List<OffsetRange> previousRanges) {
     seekPartitions(previousRanges.stream().map(OffsetRange::endOffset).toList());
     List<List<ConsumerRecord<byte[], byte[]>>> records = createRecordLists(partitions.size());

@@ -22,7 +22,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
-import dev.ridethrough.core.ingest.SourceCheckpoint.OffsetRange;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -53,7 +52,8 @@ final class SourceReader {
   /** The version of the last checkpoint whose batch this reader has seen answered. */
   private long answeredVersion;
 
-  SourceReader(IngestClient client, IngestCounters counters, JobState job, SourceConsumer consumer) {
+  SourceReader(
+      IngestClient client, IngestCounters counters, JobState job, SourceConsumer consumer) {
     this.client = client;
     this.counters = counters;
     this.jobId = job.getId();

@@ -1,6 +1,5 @@
 package dev.ridethrough.runtime.ingest;
 
-import java.util.concurrent.locks.LockSupport;
 import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.ingest.IngestService;
 import dev.ridethrough.core.plan.KafkaEndpoint;
@@ -14,11 +13,12 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.concurrent.ScheduledExecutorService;
 
 /** Runs one {@link SourceReader} thread for each Kafka source that is assigned to this gateway. */
 final class SourceSupervisor {
@@ -78,7 +78,8 @@ final class SourceSupervisor {
         reader.runCycle();
       }
     } catch (RuntimeException e) {
-      LOGGER.warn("job={} cannot read topic={}: {}", job.getPlan().name(), endpoint.topic(), e.toString());
+      LOGGER.warn(
+          "job={} cannot read topic={}: {}", job.getPlan().name(), endpoint.topic(), e.toString());
       LockSupport.parkNanos(RESTART_DELAY.toNanos());
     } finally {
       runningJobIds.remove(job.getId());
