@@ -1,9 +1,14 @@
 package dev.ridethrough.cli;
 
+import dev.ridethrough.cli.broker.BrokerCommand;
+import dev.ridethrough.cli.cluster.ClusterCommand;
+import dev.ridethrough.cli.config.OptionDefaults;
 import dev.ridethrough.generator.GenerateCommand;
 import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.config.Endpoint;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
@@ -16,10 +21,14 @@ import picocli.CommandLine.ScopeType;
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      ClusterCommand.class,
+      BrokerCommand.class,
       GenerateCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class RidethroughCommand {
+  @Mixin private final OptionDefaults optionDefaults = new OptionDefaults(System.getenv());
+
   private RidethroughCommand() {}
 
   public static void main(String[] arguments) {
@@ -27,7 +36,10 @@ public final class RidethroughCommand {
   }
 
   public static CommandLine createCommandLine() {
-    return new CommandLine(new RidethroughCommand())
+    RidethroughCommand root = new RidethroughCommand();
+    return new CommandLine(root)
+        .setDefaultValueProvider(root.optionDefaults)
+        .registerConverter(Endpoint.class, Endpoint::parseEndpoint)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(RidethroughCommand::reportException);

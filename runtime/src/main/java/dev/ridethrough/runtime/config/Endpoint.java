@@ -1,6 +1,8 @@
 package dev.ridethrough.runtime.config;
 
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.utils.Utils;
 
 /** A host name or IP address with a TCP port. */
@@ -8,8 +10,8 @@ public record Endpoint(String host, int port) {
   private static final int MAX_PORT = 65_535;
 
   public Endpoint {
-    if (port < 1 || port > MAX_PORT) {
-      throw new ConfigurationException("port=%d is outside 1..%d".formatted(port, MAX_PORT));
+    if (port < 0 || port > MAX_PORT) {
+      throw new ConfigurationException("port=%d is outside 0..%d".formatted(port, MAX_PORT));
     }
   }
 
@@ -23,9 +25,17 @@ public record Endpoint(String host, int port) {
     return new Endpoint(host, port);
   }
 
-  /** Returns the following port on the same host, which a node uses for its internal traffic. */
-  public Endpoint getNextEndpoint() {
-    return new Endpoint(host, port + 1);
+  /** Formats a list as Kafka's {@code bootstrap.servers}. */
+  public static String joinEndpoints(List<Endpoint> endpoints) {
+    return endpoints.stream().map(Endpoint::toString).collect(Collectors.joining(","));
+  }
+
+  public Endpoint withHost(String otherHost) {
+    return new Endpoint(otherHost, port);
+  }
+
+  public Endpoint withPort(int otherPort) {
+    return new Endpoint(host, otherPort);
   }
 
   /** Resolves the host name, which may block. */

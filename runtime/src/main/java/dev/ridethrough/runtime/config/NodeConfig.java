@@ -5,11 +5,11 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The settings of one node. A node occupies two consecutive ports: the first serves HTTP (or Kafka
- * clients, on a broker), and the second serves the transport (or the controller quorum).
+ * The settings of one node.
  *
- * @param listen the first endpoint that the node binds
- * @param advertise the first endpoint as other machines reach it
+ * @param listen where the node serves HTTP, or Kafka clients if it is a broker
+ * @param advertise that endpoint as other machines reach it
+ * @param transportPort the port for messages from other nodes, or 0 for any free port
  * @param credentials enables TLS and authentication; required off loopback
  * @param kafkaConfigFile client properties for an external Kafka cluster
  */
@@ -18,11 +18,17 @@ public record NodeConfig(
     String rack,
     Endpoint listen,
     Endpoint advertise,
+    int transportPort,
     String bootstrapServers,
     @Nullable Credentials credentials,
     @Nullable Path kafkaConfigFile) {
 
   public NodeConfig {
+    checkExposure(listen, credentials);
+  }
+
+  /** Throws {@link ConfigurationException} if {@code listen} would be open to other machines. */
+  public static void checkExposure(Endpoint listen, @Nullable Credentials credentials) {
     if (credentials == null && !listen.isLoopback()) {
       throw new ConfigurationException(
           ("listen=%s is not a loopback address, so the node requires credentials; run"

@@ -13,7 +13,6 @@ import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.WakeupException;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +100,7 @@ final class LogFetcher implements AutoCloseable {
     while (!closed) {
       try {
         runConsumer(new KafkaConsumer<>(consumerProperties));
-      } catch (KafkaException e) {
+      } catch (RuntimeException e) {
         LOGGER.warn(
             "Fetching {} failed; recreating the consumer: {}", cursors.keySet(), e.toString());
         LockSupport.parkNanos(FAILURE_BACKOFF_NANOS);

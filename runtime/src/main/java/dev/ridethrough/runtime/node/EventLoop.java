@@ -23,6 +23,7 @@ final class EventLoop implements Executor {
   /** Starts the thread. Tasks submitted earlier run before the first duty cycle. */
   void startAgent(Agent agent) {
     Thread loopThread = Thread.ofPlatform().name("event-loop").unstarted(() -> runCycles(agent));
+    loopThread.setUncaughtExceptionHandler((_, failure) -> ProcessExit.haltAfterFailure(failure));
     thread = loopThread;
     loopThread.start();
   }

@@ -23,6 +23,12 @@ public final class NodeRuntime implements AutoCloseable {
 
   /** Binds the transport's port. Kafka need not be reachable yet. */
   public NodeRuntime(NodeConfig config, NodeIdentity.Role role) {
+    transport =
+        new NettyTransport(
+            config.listen().withPort(config.transportPort()),
+            config.advertise().host(),
+            config.credentials(),
+            eventLoop);
     SecureRandom seeds = new SecureRandom();
     NodeIdentity identity =
         new NodeIdentity(
@@ -30,11 +36,8 @@ public final class NodeRuntime implements AutoCloseable {
             seeds.nextLong(),
             role,
             config.rack(),
-            config.advertise().getNextEndpoint().toString(),
+            transport.getAddress(),
             config.getUrl());
-    transport =
-        new NettyTransport(
-            config.listen().getNextEndpoint(), identity.address(), config.credentials(), eventLoop);
     log = new KafkaLog(KafkaClientSettings.fromNodeConfig(config), eventLoop, eventLoop::wakeUp);
     environment =
         new NodeEnvironment(

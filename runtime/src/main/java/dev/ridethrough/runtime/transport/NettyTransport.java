@@ -61,30 +61,34 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final EventLoop bulkThread = threads.next();
 
   /**
-   * Binds {@code listen}.
+   * Binds {@code listen}, whose port may be 0.
    *
    * @param credentials enables mutual TLS
    * @param agentExecutor runs the handlers on the agent's thread
    */
   public NettyTransport(
       Endpoint listen,
-      String ownAddress,
+      String advertisedHost,
       @Nullable Credentials credentials,
       Executor agentExecutor) {
-    this(listen, ownAddress, credentials, agentExecutor, TransportLimits.fromHeapSize());
+    this(listen, advertisedHost, credentials, agentExecutor, TransportLimits.fromHeapSize());
   }
 
   NettyTransport(
       Endpoint listen,
-      String ownAddress,
+      String advertisedHost,
       @Nullable Credentials credentials,
       Executor agentExecutor,
       TransportLimits limits) {
-    this.ownAddress = ownAddress;
     this.credentials = credentials;
     this.limits = limits;
     dispatcher = new MessageDispatcher(agentExecutor);
-    bindServer(listen);
+    ownAddress = new Endpoint(advertisedHost, bindServer(listen)).toString();
+  }
+
+  /** Returns the address by which other nodes send to this one. */
+  public String getAddress() {
+    return ownAddress;
   }
 
   @Override
@@ -125,7 +129,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return channel == Channel.HEARTBEAT ? heartbeatThread : bulkThread;
   }
 
-  private void bindServer(Endpoint listen) {
+  /** Returns the bound port. */
+  private int bindServer(Endpoint listen) {
     // The sender closes an idle connection first, unless it has vanished.
     long abandonedMillis = 2 * limits.idleTimeout().toMillis();
     ChannelFuture binding =
@@ -145,6 +150,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
       throw new ConfigurationException(
           "cannot listen on %s: %s".formatted(listen, binding.cause().getMessage()));
     }
+    return ((NioServerSocketChannel) binding.channel()).localAddress().getPort();
   }
 
   private OutboundConnection openConnection(ConnectionKey key) {

@@ -1,0 +1,93 @@
+package dev.ridethrough.cli.broker;
+
+import dev.ridethrough.cli.node.NodeOptions;
+import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.kafka.KafkaClientSettings;
+import dev.ridethrough.runtime.kafka.RetryingAdmin;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import kafka.server.KafkaConfig;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The broker role: Apache Kafka, started only on a disk that is known to be current or new. */
+@Command(
+    name = "broker",
+    description = "Runs one Kafka broker in the foreground. SIGTERM hands over its partitions.")
+public final class BrokerCommand implements Callable<Integer> {
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+
+  @Mixin private NodeOptions options;
+
+  @Option(
+      names = "--witness-file",
+      paramLabel = "FILE",
+      description =
+          "File on another disk that proves --data-dir current. Without it, a starting broker"
+              + " waits until all controllers are running.")
+  private @Nullable Path witnessFile;
+
+  @Override
+  public Integer call() throws Exception {
+    NodeConfig node = options.createConfig();
+    BrokerTopology topology = new BrokerTopology(options.getBootstrapServers());
+    int nodeId = topology.getNodeId(node.advertise());
+    BrokerDisk disk = new BrokerDisk(options.requireDataDirectory());
+    disk.checkIdentity(topology, nodeId);
+    DiskWitness witness = new DiskWitness(node, topology, disk.getHistoryFile(), witnessFile);
+    witness.startReporting();
+
+    KafkaConfig config = BrokerSettings.createKafkaConfig(node, topology, disk.getLogDirectory());
+    prepareDisk(disk, witness, topology, config);
+    KafkaServer server = new KafkaServer(config, topology.isController(nodeId));
+    witness.markVerified(server::getBrokerEpoch);
+    server.startServer();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopWithinTimeout(server)));
+    getLogger().info("Broker {} is serving on {}", nodeId, node.advertise());
+
+    try (RetryingAdmin admin = new RetryingAdmin(KafkaClientSettings.fromNodeConfig(node))) {
+      new LeaderBalancer(admin, topology, nodeId, disk).runUntilInterrupted();
+    }
+    return ExitCode.OK;
+  }
+
+  private static void prepareDisk(
+      BrokerDisk disk, DiskWitness witness, BrokerTopology topology, KafkaConfig config)
+      throws Exception {
+    int nodeId = config.nodeId();
+    DiskVerdict verdict = witness.awaitVerdict();
+    Long brokerEpoch = witness.getHistory().brokerEpoch();
+    if (verdict instanceof DiskVerdict.Outdated(long witnessedGeneration)) {
+      getLogger().warn("The disk is empty or old; refilling it from the other brokers");
+      disk.moveLogAside();
+      disk.formatLog(topology, nodeId, false);
+      witness.recordReplacement(witnessedGeneration);
+    } else if (!disk.isFormatted()) {
+      disk.moveLogAside();
+      boolean neverRan = witness.getHistory().generation() == 0;
+      disk.formatLog(topology, nodeId, neverRan && topology.isController(nodeId));
+      witness.recordReplacement(witness.getHistory().generation());
+    } else if (brokerEpoch != null) {
+      disk.recoverLog(config, brokerEpoch);
+    }
+  }
+
+  private static void stopWithinTimeout(KafkaServer server) {
+    try {
+      Thread.ofPlatform().daemon().start(server::stopServer).join(STOP_TIMEOUT);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Not a static field, since every command's start would then initialize the logging. */
+  private static Logger getLogger() {
+    return LoggerFactory.getLogger(BrokerCommand.class);
+  }
+}

@@ -1,0 +1,137 @@
+package dev.ridethrough.cli.broker;
+
+import dev.ridethrough.runtime.config.ConfigurationException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Properties;
+import java.util.Set;
+import kafka.server.KafkaConfig;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.metadata.storage.Formatter;
+import org.apache.kafka.server.util.FileLock;
+import org.apache.kafka.server.util.KafkaScheduler;
+import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
+import org.apache.kafka.storage.internals.log.LogManager;
+import org.apache.kafka.storage.log.metrics.BrokerTopicStats;
+
+/** A broker's data directory, and the steps that prepare it before Kafka opens it. */
+public final class BrokerDisk {
+  private static final String LOG_DIRECTORY = "log";
+  private static final String HISTORY_FILE = "history.json";
+  private static final String META_PROPERTIES_FILE = "meta.properties";
+
+  private final Path dataDirectory;
+
+  /** Held for the life of the process. */
+  private final FileLock lock;
+
+  BrokerDisk(Path dataDirectory) throws IOException {
+    this.dataDirectory = Files.createDirectories(dataDirectory);
+    lock = new FileLock(dataDirectory.resolve(".lock").toFile());
+    if (!lock.tryLock()) {
+      throw new ConfigurationException("another broker uses data-dir=" + dataDirectory);
+    }
+  }
+
+  /** Returns whether the disk is empty or old according to {@code witnessFile}. */
+  public static boolean isBehindWitness(Path dataDirectory, Path witnessFile) {
+    long witnessedGeneration = DiskHistory.readHistory(witnessFile).generation();
+    Path historyFile = dataDirectory.resolve(LOG_DIRECTORY, HISTORY_FILE);
+    return DiskHistory.readHistory(historyFile).generation() < witnessedGeneration;
+  }
+
+  Path getLogDirectory() {
+    return dataDirectory.resolve(LOG_DIRECTORY);
+  }
+
+  /** The history lies inside the log directory, so that no copy or deletion separates the two. */
+  Path getHistoryFile() {
+    return getLogDirectory().resolve(HISTORY_FILE);
+  }
+
+  boolean isFormatted() {
+    return Files.exists(getLogDirectory().resolve(META_PROPERTIES_FILE));
+  }
+
+  /** Throws {@link ConfigurationException} if the disk belongs to another broker or cluster. */
+  void checkIdentity(BrokerTopology topology, int nodeId) throws IOException {
+    if (!isFormatted()) {
+      return;
+    }
+    Properties stored = Utils.loadProps(getLogDirectory().resolve(META_PROPERTIES_FILE).toString());
+    if (!topology.getClusterId().equals(stored.get("cluster.id"))
+        || !Integer.toString(nodeId).equals(stored.get("node.id"))) {
+      throw new ConfigurationException(
+          ("data-dir=%s was created for another broker address, or with other first three"
+                  + " --bootstrap-servers; those cannot change")
+              .formatted(dataDirectory));
+    }
+  }
+
+  /**
+   * @param founder whether the broker is among the first voters. Otherwise it gets a new directory
+   *     ID, and Kafka admits it as a voter only once it has caught up.
+   */
+  void formatLog(BrokerTopology topology, int nodeId, boolean founder) throws Exception {
+    Formatter formatter =
+        new Formatter()
+            .setPrintStream(new PrintStream(OutputStream.nullOutputStream()))
+            .setClusterId(topology.getClusterId())
+            .setNodeId(nodeId)
+            .setControllerListenerName(BrokerSettings.CONTROLLER_LISTENER)
+            .setHasDynamicQuorum(true)
+            .setWriteBootstrapSnapshot(topology.isController(nodeId))
+            .setMetadataLogDirectory(getLogDirectory().toString())
+            .addDirectory(getLogDirectory().toString());
+    if (founder) {
+      formatter.setInitialControllers(topology.getInitialVoters());
+    }
+    formatter.run();
+  }
+
+  /**
+   * Keeps an outdated log until the refill is complete, since it may be the last copy of a record.
+   */
+  void moveLogAside() throws IOException {
+    if (Files.exists(getLogDirectory())) {
+      Path directory = Files.createDirectories(getOutdatedDirectory());
+      Files.move(getLogDirectory(), directory.resolve(Long.toString(System.currentTimeMillis())));
+    }
+  }
+
+  void deleteOutdatedLogs() throws IOException {
+    Utils.delete(getOutdatedDirectory().toFile());
+  }
+
+  /**
+   * Runs Kafka's crash recovery and then shuts the log down cleanly, as {@code brokerEpoch}.
+   *
+   * <p>The controller assumes that a crashed broker lost writes, and takes away its eligibility to
+   * lead. After a crash of all brokers it would thus elect each partition's last leader, even one
+   * with an empty disk. A current disk has lost nothing, because every append is synced.
+   */
+  void recoverLog(KafkaConfig config, long brokerEpoch) throws Exception {
+    try (BrokerTopicStats statistics = new BrokerTopicStats()) {
+      // The scheduler is never started, so no retention runs without the topics' settings.
+      LogManager logManager =
+          kafka.log.LogManager.apply(
+              config,
+              Set.of(),
+              _ -> new Properties(),
+              new KafkaScheduler(1),
+              Time.SYSTEM,
+              statistics,
+              new LogDirFailureChannel(1));
+      logManager.startup(Set.of());
+      logManager.shutdown(brokerEpoch);
+    }
+  }
+
+  private Path getOutdatedDirectory() {
+    return dataDirectory.resolve("outdated");
+  }
+}

@@ -1,0 +1,69 @@
+package dev.ridethrough.cli.broker;
+
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import kafka.server.BrokerServer;
+import kafka.server.ControllerServer;
+import kafka.server.KafkaConfig;
+import kafka.server.KafkaRaftServer;
+import kafka.server.Server;
+import kafka.server.SharedServer;
+import kafka.server.StandardFaultHandlerFactory;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.metadata.properties.MetaPropertiesEnsemble;
+import org.apache.kafka.raft.QuorumConfig;
+import org.apache.kafka.server.BrokerLifecycleManager;
+import org.apache.kafka.server.ServerSocketFactory;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** Apache Kafka in this process. Unlike {@link KafkaRaftServer}, it exposes the broker's epoch. */
+final class KafkaServer {
+  private final BrokerServer broker;
+  private final @Nullable ControllerServer controller;
+
+  KafkaServer(KafkaConfig config, boolean runsController) {
+    var directories =
+        KafkaRaftServer.initializeLogDirs(config, LoggerFactory.getLogger(KafkaServer.class), "");
+    MetaPropertiesEnsemble metaProperties = directories._1();
+    SharedServer sharedServer =
+        new SharedServer(
+            config,
+            metaProperties,
+            Time.SYSTEM,
+            Server.initializeMetrics(config, Time.SYSTEM, metaProperties.clusterId().orElseThrow()),
+            CompletableFuture.completedFuture(Map.of()),
+            QuorumConfig.parseBootstrapServers(config.quorumConfig().bootstrapServers()),
+            new StandardFaultHandlerFactory(),
+            ServerSocketFactory.INSTANCE);
+    broker = new BrokerServer(sharedServer);
+    controller =
+        runsController
+            ? new ControllerServer(sharedServer, KafkaRaftServer.configSchema(), directories._2())
+            : null;
+  }
+
+  /** Returns once the broker has caught up with the metadata and serves clients. */
+  void startServer() {
+    if (controller != null) {
+      controller.startup();
+    }
+    broker.startup();
+  }
+
+  /** Hands the broker's partitions to other leaders, which blocks while there is no quorum. */
+  void stopServer() {
+    broker.shutdown();
+    if (controller != null) {
+      controller.shutdown();
+    }
+  }
+
+  /** Returns nothing until the broker has registered. */
+  OptionalLong getBrokerEpoch() {
+    BrokerLifecycleManager lifecycle = broker.lifecycleManager();
+    long epoch = lifecycle == null ? -1 : lifecycle.brokerEpoch();
+    return epoch < 0 ? OptionalLong.empty() : OptionalLong.of(epoch);
+  }
+}

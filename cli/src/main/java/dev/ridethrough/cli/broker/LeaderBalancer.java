@@ -1,0 +1,66 @@
+package dev.ridethrough.cli.broker;
+
+import dev.ridethrough.runtime.kafka.RetryingAdmin;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.common.ElectionType;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes back the leadership of this broker's partitions once it has been in sync for a while. An
+ * election stalls clients briefly, so it must not add to the recovery from a failure.
+ */
+final class LeaderBalancer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderBalancer.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
+  private static final int STABLE_CHECK_COUNT = 3;
+
+  private final RetryingAdmin retryingAdmin;
+  private final BrokerTopology topology;
+  private final int nodeId;
+  private final BrokerDisk disk;
+  private int inSyncCheckCount;
+
+  LeaderBalancer(
+      RetryingAdmin retryingAdmin, BrokerTopology topology, int nodeId, BrokerDisk disk) {
+    this.retryingAdmin = retryingAdmin;
+    this.topology = topology;
+    this.nodeId = nodeId;
+    this.disk = disk;
+  }
+
+  void runUntilInterrupted() throws InterruptedException {
+    while (true) {
+      Thread.sleep(CHECK_INTERVAL);
+      try {
+        checkReplicas();
+      } catch (ExecutionException | IOException e) {
+        inSyncCheckCount = 0;
+        LOGGER.info("The replica check failed and will be repeated: {}", e.getMessage());
+      }
+    }
+  }
+
+  private void checkReplicas() throws ExecutionException, InterruptedException, IOException {
+    ReplicaStatus status =
+        retryingAdmin.submitCall(admin -> ReplicaStatus.fetchStatus(admin, topology, nodeId)).get();
+    inSyncCheckCount = status.inSync() ? inSyncCheckCount + 1 : 0;
+    if (inSyncCheckCount < STABLE_CHECK_COUNT) {
+      return;
+    }
+    disk.deleteOutdatedLogs();
+    if (!status.displacedPartitions().isEmpty()) {
+      LOGGER.info("Taking back {} partitions", status.displacedPartitions().size());
+      retryingAdmin
+          .submitCall(
+              admin ->
+                  admin
+                      .electLeaders(ElectionType.PREFERRED, status.displacedPartitions())
+                      .partitions()
+                      .get())
+          .get();
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package dev.ridethrough.cli.cluster;
+
+import dev.ridethrough.runtime.config.ConfigurationException;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that manage this machine's node processes. */
+@Command(
+    name = "cluster",
+    description = "Starts, inspects and stops the nodes on this machine.",
+    subcommands = {ClusterStartCommand.class, ClusterJoinCommand.class})
+public final class ClusterCommand {
+  private static final String READY = "ready";
+
+  @Command(
+      name = "start-node",
+      description = "Starts a dead node again, also without its directory.")
+  void startNode(
+      @Mixin DirectoryOption directoryOption, @Parameters(paramLabel = "ID") String nodeId)
+      throws InterruptedException {
+    ClusterDirectory directory = directoryOption.openDirectory();
+    List<NodeEntry> nodes = List.of(directory.readDescriptor().requireNode(nodeId));
+    ClusterLauncher launcher = new ClusterLauncher(directory);
+    launcher.startNodes(nodes);
+    if (launcher.canBecomeReady(nodes.getFirst())) {
+      launcher.awaitReady(nodes);
+      System.out.println(nodeId + " is ready.");
+    } else {
+      System.out.println(nodeId + " is running, and gets ready once more brokers are running.");
+    }
+  }
+
+  @Command(name = "stop-node", description = "Lets a node hand over its work, and then stops it.")
+  void stopNode(
+      @Mixin DirectoryOption directoryOption, @Parameters(paramLabel = "ID") String nodeId)
+      throws InterruptedException {
+    ClusterDirectory directory = directoryOption.openDirectory();
+    new ClusterLauncher(directory)
+        .drainNodes(List.of(directory.readDescriptor().requireNode(nodeId)));
+    System.out.println(nodeId + " has stopped.");
+  }
+
+  @Command(name = "restart", description = "Drains and restarts the nodes, one at a time.")
+  void restartNodes(@Mixin DirectoryOption directoryOption) throws InterruptedException {
+    ClusterDirectory directory = directoryOption.openDirectory();
+    ClusterDescriptor cluster = directory.readDescriptor();
+    for (NodeEntry node : cluster.nodes()) {
+      if (NodeProcesses.findProcess(node).map(NodeProcesses::isPaused).orElse(true)) {
+        throw new ConfigurationException(
+            "%s is not running; start it before a rolling restart".formatted(node.id()));
+      }
+    }
+    ClusterLauncher launcher = new ClusterLauncher(directory);
+    launcher.awaitReady(cluster.nodes());
+    for (NodeEntry node : cluster.nodes()) {
+      launcher.drainNodes(List.of(node));
+      launcher.startNodes(List.of(node));
+      launcher.awaitReady(List.of(node));
+      System.out.println(node.id() + " has restarted.");
+    }
+  }
+
+  @Command(name = "status", description = "Lists the nodes and their states.")
+  int printStatus(
+      @Mixin DirectoryOption directoryOption,
+      @Option(names = "--check", description = "Exits with 1 unless every node is ready.")
+          boolean check)
+      throws InterruptedException {
+    ClusterDescriptor cluster = directoryOption.openDirectory().readDescriptor();
+    int idWidth = cluster.nodes().stream().mapToInt(node -> node.id().length()).max().orElse(2);
+    String rowFormat = "%-" + idWidth + "s  %-10s  %-8s  %-9s  %s%n";
+    System.out.printf(rowFormat, "ID", "RACK", "PID", "STATE", "URL");
+    boolean allReady = true;
+    try (ReadinessProbe probe = new ReadinessProbe(cluster)) {
+      for (NodeEntry node : cluster.nodes()) {
+        Optional<ProcessHandle> process = NodeProcesses.findProcess(node);
+        String state = process.isEmpty() ? "dead" : describeState(node, process.get(), probe);
+        allReady &= state.equals(READY);
+        String pid = process.map(handle -> Long.toString(handle.pid())).orElse("-");
+        System.out.printf(rowFormat, node.id(), node.rack(), pid, state, node.url());
+      }
+    }
+    return check && !allReady ? ExitCode.SOFTWARE : ExitCode.OK;
+  }
+
+  @Command(
+      name = "stop",
+      description = "Stops all nodes at once, paused ones too. No data is lost.")
+  void stopNodes(@Mixin DirectoryOption directoryOption) throws InterruptedException {
+    ClusterDirectory directory = directoryOption.openDirectory();
+    new ClusterLauncher(directory).killNodes(directory.readDescriptor().nodes());
+    System.out.println("All nodes have stopped.");
+  }
+
+  private static String describeState(NodeEntry node, ProcessHandle process, ReadinessProbe probe)
+      throws InterruptedException {
+    if (NodeProcesses.isPaused(process)) {
+      return "paused";
+    }
+    return probe.isReady(node) ? READY : "not-ready";
+  }
+}

@@ -1,0 +1,60 @@
+package dev.ridethrough.cli.cluster;
+
+import dev.ridethrough.cli.broker.BrokerTopology;
+import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.config.Endpoint;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * The content of cluster.json: this machine's nodes, and the brokers of the whole cluster.
+ *
+ * @param racks the racks that each role is dealt to, round-robin
+ * @param idPrefix distinguishes these nodes from those of other machines
+ */
+public record ClusterDescriptor(
+    String bootstrapServers,
+    List<NodeEntry> nodes,
+    List<String> racks,
+    String idPrefix,
+    int basePort,
+    LaunchSettings settings) {
+  static final int FORMAT_VERSION = 1;
+
+  public List<NodeEntry> listNodes(NodeRole role) {
+    return nodes.stream().filter(node -> node.role() == role).toList();
+  }
+
+  /** Returns false after a first start that failed its checks, which must not fix the layout. */
+  boolean hasEverStarted() {
+    return nodes.stream().anyMatch(node -> node.pid() != null);
+  }
+
+  NodeEntry requireNode(String nodeId) {
+    return nodes.stream()
+        .filter(node -> node.id().equals(nodeId))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new ConfigurationException(
+                    "there is no node %s; `cluster status` lists the nodes".formatted(nodeId)));
+  }
+
+  BrokerTopology createTopology() {
+    return new BrokerTopology(
+        Arrays.stream(bootstrapServers.split(",")).map(Endpoint::parseEndpoint).toList());
+  }
+
+  ClusterDescriptor withNodes(List<NodeEntry> newNodes) {
+    return new ClusterDescriptor(bootstrapServers, newNodes, racks, idPrefix, basePort, settings);
+  }
+
+  ClusterDescriptor withSettings(LaunchSettings newSettings) {
+    return new ClusterDescriptor(bootstrapServers, nodes, racks, idPrefix, basePort, newSettings);
+  }
+
+  ClusterDescriptor mapNodes(UnaryOperator<NodeEntry> mapper) {
+    return withNodes(nodes.stream().map(mapper).toList());
+  }
+}

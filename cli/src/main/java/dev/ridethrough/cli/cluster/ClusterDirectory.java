@@ -1,0 +1,87 @@
+package dev.ridethrough.cli.cluster;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.ridethrough.cli.config.JsonFiles;
+import dev.ridethrough.runtime.config.ConfigurationException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** A cluster's directory: cluster.json, one subdirectory per node, logs and witness files. */
+public final class ClusterDirectory {
+  private final Path directory;
+
+  private ClusterDirectory(Path directory) {
+    this.directory = directory;
+  }
+
+  public static ClusterDirectory createDirectory(Path directory) {
+    try {
+      Files.createDirectories(directory.resolve("logs"));
+      Files.createDirectories(directory.resolve("witness"));
+      return new ClusterDirectory(directory.toRealPath());
+    } catch (IOException e) {
+      throw new ConfigurationException("data-dir=%s is not usable: %s".formatted(directory, e), e);
+    }
+  }
+
+  static ClusterDirectory openDirectory(Path directory) {
+    if (Files.notExists(new ClusterDirectory(directory).getDescriptorFile())) {
+      throw new ConfigurationException(
+          "data-dir=%s has no cluster.json; run `cluster start` first".formatted(directory));
+    }
+    return createDirectory(directory);
+  }
+
+  public ClusterDescriptor readDescriptor() {
+    return findDescriptor().orElseThrow();
+  }
+
+  /** Replaces the descriptor, if there is one, under a lock that excludes other commands. */
+  public synchronized ClusterDescriptor updateDescriptor(
+      Function<Optional<ClusterDescriptor>, ClusterDescriptor> update) {
+    try (FileChannel lockFile = FileChannel.open(directory.resolve(".lock"), CREATE, WRITE);
+        var _ = lockFile.lock()) {
+      ClusterDescriptor descriptor = resolveDataDirectories(update.apply(findDescriptor()));
+      JsonFiles.writeFile(getDescriptorFile(), ClusterDescriptor.FORMAT_VERSION, descriptor);
+      return descriptor;
+    } catch (IOException e) {
+      throw new ConfigurationException("data-dir=%s is not usable: %s".formatted(directory, e), e);
+    }
+  }
+
+  /** Returns the rotated file of the node's log messages. */
+  Path getLogFile(NodeEntry node) {
+    return directory.resolve("logs", node.id() + ".log");
+  }
+
+  /** Returns the file that receives the node's standard output and error. */
+  Path getOutputFile(NodeEntry node) {
+    return directory.resolve("logs", node.id() + ".out");
+  }
+
+  /** The file lies outside the broker's directory, so it outlasts a rollback of that directory. */
+  Path getWitnessFile(NodeEntry broker) {
+    return directory.resolve("witness", broker.id() + ".json");
+  }
+
+  private Optional<ClusterDescriptor> findDescriptor() {
+    return JsonFiles.readFile(
+            getDescriptorFile(), ClusterDescriptor.FORMAT_VERSION, ClusterDescriptor.class)
+        .map(this::resolveDataDirectories);
+  }
+
+  /** Ignores the stored paths, so that a copied directory never controls the original's nodes. */
+  private ClusterDescriptor resolveDataDirectories(ClusterDescriptor descriptor) {
+    return descriptor.mapNodes(node -> node.withDataDir(directory.resolve(node.id()).toString()));
+  }
+
+  private Path getDescriptorFile() {
+    return directory.resolve("cluster.json");
+  }
+}

@@ -1,0 +1,209 @@
+package dev.ridethrough.cli.cluster;
+
+import dev.ridethrough.cli.broker.BrokerDisk;
+import dev.ridethrough.cli.broker.BrokerTopology;
+import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.node.NodeDrain;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.stream.Stream;
+
+/** Starts and stops the nodes of one cluster directory. */
+public final class ClusterLauncher {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A process that has just been killed may hold its ports for a moment. */
+  private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final int OUTPUT_LINE_COUNT = 10;
+
+  private final ClusterDirectory directory;
+
+  public ClusterLauncher(ClusterDirectory directory) {
+    this.directory = directory;
+  }
+
+  /**
+   * Starts those of {@code nodes} that are dead, and returns once they listen. If one fails, it
+   * kills the ones that it has started.
+   */
+  public void startNodes(List<NodeEntry> nodes) throws InterruptedException {
+    List<NodeEntry> deadNodes =
+        refreshNodes(nodes).stream()
+            .filter(node -> NodeProcesses.findProcess(node).isEmpty())
+            .sorted(Comparator.comparing(NodeEntry::role))
+            .toList();
+    checkPorts(deadNodes);
+    List<Process> processes = new ArrayList<>();
+    try {
+      spawnNodes(deadNodes, processes);
+    } catch (RuntimeException | InterruptedException e) {
+      processes.forEach(Process::destroyForcibly);
+      throw e;
+    }
+  }
+
+  /** Returns once {@code nodes} are ready, and throws if one exits or the timeout passes. */
+  public void awaitReady(List<NodeEntry> nodes) throws InterruptedException {
+    try (ReadinessProbe probe = new ReadinessProbe(directory.readDescriptor())) {
+      List<NodeEntry> currentNodes = refreshNodes(nodes);
+      for (NodeEntry node : currentNodes) {
+        Polling.Condition ready =
+            () -> {
+              if (probe.isReady(node)) {
+                return true;
+              }
+              currentNodes.forEach(this::requireRunning);
+              return false;
+            };
+        if (!Polling.waitUntil(READY_TIMEOUT, ready)) {
+          throw new ConfigurationException(
+              "%s is running, but not ready after %d s; see %s"
+                  .formatted(node.id(), READY_TIMEOUT.toSeconds(), directory.getLogFile(node)));
+        }
+      }
+    }
+  }
+
+  /** Returns false if too many of this machine's controllers are down for the node to get ready. */
+  boolean canBecomeReady(NodeEntry startedNode) {
+    ClusterDescriptor cluster = directory.readDescriptor();
+    BrokerTopology topology = cluster.createTopology();
+    long downCount =
+        cluster.listNodes(NodeRole.BROKER).stream()
+            .filter(node -> topology.listControllers().contains(node.getEndpoint()))
+            .filter(
+                node -> NodeProcesses.findProcess(node).map(NodeProcesses::isPaused).orElse(true))
+            .count();
+    boolean needsRefill =
+        startedNode.role() == NodeRole.BROKER
+            && BrokerDisk.isBehindWitness(
+                Path.of(startedNode.dataDir()), directory.getWitnessFile(startedNode));
+    long unusableCount = downCount + (needsRefill ? 1 : 0);
+    return topology.listControllers().size() - unusableCount >= topology.getQuorumSize();
+  }
+
+  /** Sends SIGKILL. Nothing is lost, because brokers sync every append and no other node stores. */
+  public void killNodes(List<NodeEntry> nodes) throws InterruptedException {
+    List<ProcessHandle> processes = findProcesses(nodes);
+    processes.forEach(ProcessHandle::destroyForcibly);
+    if (!awaitExit(processes, EXIT_TIMEOUT)) {
+      throw new ConfigurationException("the processes %s have not all exited".formatted(processes));
+    }
+  }
+
+  /** Lets {@code nodes} hand over their work and exit, and kills those that do not. */
+  void drainNodes(List<NodeEntry> nodes) throws InterruptedException {
+    List<ProcessHandle> processes =
+        findProcesses(nodes).stream().filter(process -> !NodeProcesses.isPaused(process)).toList();
+    processes.forEach(ProcessHandle::destroy);
+    awaitExit(processes, NodeDrain.DRAIN_TIMEOUT.plus(EXIT_TIMEOUT));
+    killNodes(nodes);
+  }
+
+  /** Limits the JVMs that are starting at once, so that they do not starve the running brokers. */
+  private void spawnNodes(List<NodeEntry> nodes, List<Process> processes)
+      throws InterruptedException {
+    record StartingNode(NodeEntry node, Process process) {}
+    int maxStartingCount = Math.max(4, MachineSize.measureMachine().coreCount() / 2);
+    Queue<NodeEntry> waitingNodes = new ArrayDeque<>(nodes);
+    Queue<StartingNode> startingNodes = new ArrayDeque<>();
+    while (!waitingNodes.isEmpty() || !startingNodes.isEmpty()) {
+      if (!waitingNodes.isEmpty() && startingNodes.size() < maxStartingCount) {
+        NodeEntry node = waitingNodes.remove();
+        spawnNode(node, processes)
+            .ifPresent(process -> startingNodes.add(new StartingNode(node, process)));
+      } else {
+        StartingNode starting = startingNodes.remove();
+        awaitListening(starting.node(), starting.process());
+      }
+    }
+  }
+
+  /** Returns nothing if a concurrent command has started the node. */
+  private Optional<Process> spawnNode(NodeEntry node, List<Process> processes) {
+    int previousCount = processes.size();
+    directory.updateDescriptor(
+        stored -> {
+          ClusterDescriptor cluster = stored.orElseThrow();
+          if (NodeProcesses.findProcess(cluster.requireNode(node.id())).isPresent()) {
+            return cluster;
+          }
+          Process process = NodeProcesses.spawnProcess(directory, cluster, node);
+          processes.add(process);
+          return cluster.mapNodes(
+              entry -> entry.id().equals(node.id()) ? entry.withPid(process.pid()) : entry);
+        });
+    return processes.stream().skip(previousCount).findFirst();
+  }
+
+  private void awaitListening(NodeEntry node, Process process) throws InterruptedException {
+    Polling.waitUntil(
+        START_TIMEOUT, () -> !process.isAlive() || Ports.isListening(node.getStartupEndpoint()));
+    if (!process.isAlive() || !Ports.isListening(node.getStartupEndpoint())) {
+      throw createStartFailure(node);
+    }
+  }
+
+  private void checkPorts(List<NodeEntry> nodes) throws InterruptedException {
+    LaunchSettings settings = directory.readDescriptor().settings();
+    for (NodeEntry node : nodes) {
+      Polling.waitUntil(PORT_RELEASE_TIMEOUT, () -> Ports.findConflict(node, settings).isEmpty());
+      Optional<String> conflict = Ports.findConflict(node, settings);
+      if (conflict.isPresent()) {
+        throw new ConfigurationException(
+            conflict.get() + "; free the port, or give a new cluster another --base-port");
+      }
+    }
+  }
+
+  private void requireRunning(NodeEntry node) {
+    if (NodeProcesses.findProcess(node).isEmpty()) {
+      throw createStartFailure(node);
+    }
+  }
+
+  private ConfigurationException createStartFailure(NodeEntry node) {
+    List<String> lines;
+    try (Stream<String> output = Files.lines(directory.getOutputFile(node))) {
+      lines = output.toList();
+    } catch (IOException e) {
+      lines = List.of(e.toString());
+    }
+    return new ConfigurationException(
+        "%s failed to start; see %s. Its output ends with:%n%s"
+            .formatted(
+                node.id(),
+                directory.getLogFile(node),
+                String.join(
+                    System.lineSeparator(),
+                    lines.subList(Math.max(0, lines.size() - OUTPUT_LINE_COUNT), lines.size()))));
+  }
+
+  private List<ProcessHandle> findProcesses(List<NodeEntry> nodes) {
+    return refreshNodes(nodes).stream()
+        .flatMap(node -> NodeProcesses.findProcess(node).stream())
+        .toList();
+  }
+
+  /** Returns the entries with their current process IDs. */
+  private List<NodeEntry> refreshNodes(List<NodeEntry> nodes) {
+    ClusterDescriptor cluster = directory.readDescriptor();
+    return nodes.stream().map(node -> cluster.requireNode(node.id())).toList();
+  }
+
+  private static boolean awaitExit(List<ProcessHandle> processes, Duration timeout)
+      throws InterruptedException {
+    return Polling.waitUntil(timeout, () -> processes.stream().allMatch(NodeProcesses::hasExited));
+  }
+}

@@ -1,0 +1,97 @@
+package dev.ridethrough.cli.cluster;
+
+import dev.ridethrough.cli.broker.BrokerTopology;
+import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.config.Endpoint;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Adds nodes to a descriptor: it names them, deals them to racks and assigns their ports. */
+public final class ClusterLayout {
+  private final ClusterDescriptor descriptor;
+  private final List<NodeEntry> nodes;
+  private final Set<Integer> usedPorts = new HashSet<>();
+
+  public ClusterLayout(ClusterDescriptor descriptor) {
+    this.descriptor = descriptor;
+    nodes = new ArrayList<>(descriptor.nodes());
+    nodes.forEach(this::reservePorts);
+  }
+
+  /** Returns a cluster on one machine, with its brokers only. */
+  public static ClusterDescriptor createLocalCluster(
+      int rackCount, int brokerCount, int basePort, LaunchSettings settings) {
+    requireAtLeast("racks", rackCount, 1);
+    requireAtLeast("brokers", brokerCount, 1);
+    requireAtLeast("base-port", basePort, 1);
+    List<String> racks = IntStream.range(0, rackCount).mapToObj(index -> "rack-" + index).toList();
+    List<NodeEntry> brokers =
+        new ClusterLayout(new ClusterDescriptor("", List.of(), racks, "", basePort, settings))
+            .growRole(NodeRole.BROKER, brokerCount)
+            .nodes;
+    String bootstrapServers =
+        Endpoint.joinEndpoints(brokers.stream().map(NodeEntry::getEndpoint).toList());
+    return new ClusterDescriptor(bootstrapServers, brokers, racks, "", basePort, settings);
+  }
+
+  /** Adds nodes until the role has {@code nodeCount}, each on the lowest ports that are unused. */
+  public ClusterLayout growRole(NodeRole role, int nodeCount) {
+    requireAtLeast(role.getCommandName() + "s", nodeCount, 0);
+    int port = descriptor.basePort();
+    while (countNodes(role) < nodeCount) {
+      NodeEntry node = createNode(role, port++);
+      if (node.listEndpoints().stream().map(Endpoint::port).noneMatch(usedPorts::contains)) {
+        addNode(node);
+      }
+    }
+    return this;
+  }
+
+  /** Adds the broker that has {@code port} on this host in the bootstrap servers. */
+  ClusterLayout addBroker(int port) {
+    NodeEntry broker = createNode(NodeRole.BROKER, port);
+    BrokerTopology topology = descriptor.createTopology();
+    topology.getNodeId(broker.getEndpoint());
+    addNode(broker);
+    return this;
+  }
+
+  public ClusterDescriptor buildDescriptor() {
+    return descriptor.withNodes(List.copyOf(nodes));
+  }
+
+  private NodeEntry createNode(NodeRole role, int port) {
+    int index = countNodes(role);
+    String id = descriptor.idPrefix() + role.getCommandName() + "-" + index;
+    String httpScheme = descriptor.settings().credentialsDir() == null ? "http" : "https";
+    String url =
+        (role == NodeRole.BROKER ? "kafka" : httpScheme)
+            + "://"
+            + new Endpoint(descriptor.settings().host(), port);
+    String rack = descriptor.racks().get(index % descriptor.racks().size());
+    return new NodeEntry(id, role, rack, null, url, id);
+  }
+
+  private void addNode(NodeEntry node) {
+    nodes.add(node);
+    reservePorts(node);
+  }
+
+  private void reservePorts(NodeEntry node) {
+    node.listEndpoints().forEach(endpoint -> usedPorts.add(endpoint.port()));
+  }
+
+  private int countNodes(NodeRole role) {
+    return (int) nodes.stream().filter(node -> node.role() == role).count();
+  }
+
+  private static void requireAtLeast(String optionName, int value, int minimum) {
+    if (value < minimum) {
+      throw new ConfigurationException(
+          "%s=%d must be at least %d".formatted(optionName, value, minimum));
+    }
+  }
+}

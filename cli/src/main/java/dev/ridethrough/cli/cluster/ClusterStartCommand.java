@@ -1,0 +1,64 @@
+package dev.ridethrough.cli.cluster;
+
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Starts a whole cluster on this machine. */
+@Command(
+    name = "start",
+    description = {
+      "Starts a cluster on loopback, or resumes the one in DIR, and waits until it is ready.",
+      "A new cluster has 3 racks, 3 brokers, 2 gateways and 3 workers by default."
+    })
+final class ClusterStartCommand implements Callable<Integer> {
+  @Mixin private DirectoryOption directoryOption;
+  @Mixin private LaunchOptions launchOptions;
+
+  @Option(names = "--racks", paramLabel = "N", description = "Racks to deal each role to.")
+  private @Nullable Integer rackCount;
+
+  @Option(names = "--brokers", paramLabel = "N", description = "Kafka brokers to run.")
+  private @Nullable Integer brokerCount;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    ClusterDirectory directory = directoryOption.createDirectory();
+    ClusterDescriptor cluster =
+        directory.updateDescriptor(
+            stored ->
+                stored
+                    .filter(ClusterDescriptor::hasEverStarted)
+                    .map(this::resumeCluster)
+                    .orElseGet(this::createCluster));
+    ClusterLauncher launcher = new ClusterLauncher(directory);
+    launcher.startNodes(cluster.nodes());
+    launcher.awaitReady(cluster.nodes());
+    System.out.printf("The cluster is ready, with %d nodes.%n", cluster.nodes().size());
+    for (NodeEntry gateway : cluster.listNodes(NodeRole.GATEWAY)) {
+      System.out.printf("%s: %s%n", gateway.id(), gateway.url());
+    }
+    return ExitCode.OK;
+  }
+
+  private ClusterDescriptor createCluster() {
+    ClusterDescriptor brokers =
+        ClusterLayout.createLocalCluster(
+            Objects.requireNonNullElse(rackCount, 3),
+            Objects.requireNonNullElse(brokerCount, 3),
+            launchOptions.getBasePort(),
+            launchOptions.createSettings(
+                LaunchSettings.LOOPBACK_HOST, LaunchSettings.LOOPBACK_HOST));
+    return launchOptions.addNodes(brokers, 2, 3);
+  }
+
+  private ClusterDescriptor resumeCluster(ClusterDescriptor cluster) {
+    LaunchOptions.warnIfIgnored("racks", rackCount, cluster.racks().size());
+    LaunchOptions.warnIfIgnored("brokers", brokerCount, cluster.listNodes(NodeRole.BROKER).size());
+    return launchOptions.updateCluster(cluster);
+  }
+}

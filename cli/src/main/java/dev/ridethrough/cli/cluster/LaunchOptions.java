@@ -1,0 +1,108 @@
+package dev.ridethrough.cli.cluster;
+
+import dev.ridethrough.cli.config.SecurityOptions;
+import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.security.Credentials;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that {@code cluster start} and {@code cluster join} share. */
+final class LaunchOptions {
+  private static final int DEFAULT_BASE_PORT = 8100;
+
+  @Option(names = "--workers", paramLabel = "N", description = "Workers to run; may grow later.")
+  private @Nullable Integer workerCount;
+
+  @Option(names = "--gateways", paramLabel = "N", description = "Gateways to run; may grow later.")
+  private @Nullable Integer gatewayCount;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description =
+          "First port. A broker takes three, and any other node two. Default: " + DEFAULT_BASE_PORT)
+  private @Nullable Integer basePort;
+
+  @Option(names = "--worker-java-options", paramLabel = "OPTIONS", description = "Such as -Xmx2g.")
+  private @Nullable String workerJavaOptions;
+
+  @Option(names = "--gateway-java-options", paramLabel = "OPTIONS")
+  private @Nullable String gatewayJavaOptions;
+
+  @Option(names = "--broker-java-options", paramLabel = "OPTIONS")
+  private @Nullable String brokerJavaOptions;
+
+  @Mixin private SecurityOptions security;
+
+  int getBasePort() {
+    return Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT);
+  }
+
+  LaunchSettings createSettings(String host, String listenHost) {
+    Credentials credentials = security.loadCredentials();
+    return new LaunchSettings(
+        host,
+        listenHost,
+        credentials == null ? null : credentials.getDirectory().toString(),
+        Objects.toString(security.getKafkaConfigFile(), null),
+        mergeJavaOptions(Map.of()));
+  }
+
+  /** Adds the gateways and workers to a new cluster. */
+  ClusterDescriptor addNodes(
+      ClusterDescriptor cluster, int defaultGatewayCount, int defaultWorkerCount) {
+    return new ClusterLayout(cluster)
+        .growRole(NodeRole.GATEWAY, Objects.requireNonNullElse(gatewayCount, defaultGatewayCount))
+        .growRole(NodeRole.WORKER, Objects.requireNonNullElse(workerCount, defaultWorkerCount))
+        .buildDescriptor();
+  }
+
+  /** Applies what may change in an existing cluster: more nodes, JVM options and file paths. */
+  ClusterDescriptor updateCluster(ClusterDescriptor cluster) {
+    LaunchSettings stored = cluster.settings();
+    LaunchSettings given = createSettings(stored.host(), stored.listenHost());
+    if (stored.credentialsDir() == null && given.credentialsDir() != null) {
+      throw new ConfigurationException(
+          "this cluster was created without --credentials, and cannot change to TLS");
+    }
+    warnIfIgnored("base-port", basePort, cluster.basePort());
+    ClusterDescriptor grown = addNodes(cluster, 0, 0);
+    warnIfIgnored("gateways", gatewayCount, grown.listNodes(NodeRole.GATEWAY).size());
+    warnIfIgnored("workers", workerCount, grown.listNodes(NodeRole.WORKER).size());
+    return grown.withSettings(
+        new LaunchSettings(
+            stored.host(),
+            stored.listenHost(),
+            given.credentialsDir() == null ? stored.credentialsDir() : given.credentialsDir(),
+            given.kafkaConfigFile() == null ? stored.kafkaConfigFile() : given.kafkaConfigFile(),
+            mergeJavaOptions(stored.javaOptions())));
+  }
+
+  static void warnIfIgnored(String optionName, @Nullable Object givenValue, Object storedValue) {
+    if (givenValue != null && !givenValue.equals(storedValue)) {
+      System.err.printf(
+          "warning: ignoring %s=%s; the existing cluster has %s%n",
+          optionName, givenValue, storedValue);
+    }
+  }
+
+  private Map<String, String> mergeJavaOptions(Map<String, String> storedOptions) {
+    Map<String, String> options = new TreeMap<>(storedOptions);
+    for (NodeRole role : NodeRole.values()) {
+      String givenOptions =
+          switch (role) {
+            case BROKER -> brokerJavaOptions;
+            case GATEWAY -> gatewayJavaOptions;
+            case WORKER -> workerJavaOptions;
+          };
+      if (givenOptions != null) {
+        options.put(role.getCommandName(), givenOptions);
+      }
+    }
+    return options;
+  }
+}

@@ -1,0 +1,29 @@
+package dev.ridethrough.cli.cluster;
+
+import dev.ridethrough.runtime.security.Credentials;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all nodes of one directory share. It holds the paths of secrets, never the secrets.
+ *
+ * @param host the name under which other nodes and clients reach this machine
+ * @param listenHost the address that the nodes bind
+ * @param javaOptions the user's JVM options, by the role's command name
+ */
+public record LaunchSettings(
+    String host,
+    String listenHost,
+    @Nullable String credentialsDir,
+    @Nullable String kafkaConfigFile,
+    Map<String, String> javaOptions) {
+  static final String LOOPBACK_HOST = "127.0.0.1";
+
+  public static final LaunchSettings LOOPBACK =
+      new LaunchSettings(LOOPBACK_HOST, LOOPBACK_HOST, null, null, Map.of());
+
+  @Nullable Credentials loadCredentials() {
+    return credentialsDir == null ? null : Credentials.loadCredentials(Path.of(credentialsDir));
+  }
+}

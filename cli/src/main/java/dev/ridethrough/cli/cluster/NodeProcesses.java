@@ -1,0 +1,119 @@
+package dev.ridethrough.cli.cluster;
+
+import dev.ridethrough.cli.config.LoggingConfigurator;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Starts the operating system process of a node, and finds it again. */
+final class NodeProcesses {
+  private static final Path SETSID = Path.of("/usr/bin/setsid");
+
+  private NodeProcesses() {}
+
+  /** Starts a process that outlives this one and its terminal. It inherits the environment. */
+  static Process spawnProcess(
+      ClusterDirectory directory, ClusterDescriptor cluster, NodeEntry node) {
+    ProcessBuilder builder =
+        new ProcessBuilder(buildCommand(directory, cluster, node))
+            .redirectInput(new File("/dev/null"))
+            .redirectOutput(Redirect.appendTo(directory.getOutputFile(node).toFile()))
+            .redirectErrorStream(true);
+    List<String> sizeOptions =
+        MachineSize.measureMachine()
+            .chooseJavaOptions(node.role(), cluster.listNodes(node.role()).size());
+    String roleName = node.role().getCommandName();
+    Map<String, String> environment = builder.environment();
+    environment.merge(
+        "RIDETHROUGH_JAVA_OPTIONS",
+        String.join(" ", sizeOptions),
+        (userOptions, defaultOptions) -> defaultOptions + " " + userOptions);
+    environment.putIfAbsent(
+        "RIDETHROUGH_" + roleName.toUpperCase(Locale.ROOT) + "_JAVA_OPTIONS",
+        cluster.settings().javaOptions().getOrDefault(roleName, ""));
+    environment.put("JAVA_HOME", System.getProperty("java.home"));
+    environment.put(LoggingConfigurator.LOG_FILE_VARIABLE, directory.getLogFile(node).toString());
+    try {
+      Files.createDirectories(Path.of(node.dataDir()));
+      return builder.start();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot start " + node.id(), e);
+    }
+  }
+
+  /**
+   * Returns the node's process, running or paused. Comparing an argument excludes a zombie, and an
+   * unrelated process that has been given the same ID since.
+   */
+  static Optional<ProcessHandle> findProcess(NodeEntry node) {
+    return Optional.ofNullable(node.pid())
+        .flatMap(ProcessHandle::of)
+        .filter(
+            process ->
+                process.info().arguments().stream()
+                    .anyMatch(arguments -> List.of(arguments).contains(formatDataOption(node))));
+  }
+
+  /** Returns whether a signal has stopped the process. Only Linux tells. */
+  static boolean isPaused(ProcessHandle process) {
+    return readStatus(process).contains("State:\tT");
+  }
+
+  /** Returns whether the process has released its ports, also if no parent ever collects it. */
+  static boolean hasExited(ProcessHandle process) {
+    String status = readStatus(process);
+    return !process.isAlive() || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+  }
+
+  private static String readStatus(ProcessHandle process) {
+    try {
+      return Files.readString(Path.of("/proc", Long.toString(process.pid()), "status"));
+    } catch (IOException _) {
+      return "";
+    }
+  }
+
+  private static List<String> buildCommand(
+      ClusterDirectory directory, ClusterDescriptor cluster, NodeEntry node) {
+    LaunchSettings settings = cluster.settings();
+    List<String> command = new ArrayList<>();
+    command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
+    command.add(Installation.getHome().resolve("bin", "ridethrough").toString());
+    command.add(node.role().getCommandName());
+    command.add(formatDataOption(node));
+    addOption(command, "--id", node.id());
+    addOption(command, "--rack", node.rack());
+    addOption(command, "--listen", node.getEndpoint().withHost(settings.listenHost()));
+    addOption(command, "--advertise", node.getEndpoint());
+    addOption(command, "--bootstrap-servers", cluster.bootstrapServers());
+    addOption(command, "--credentials", settings.credentialsDir());
+    addOption(command, "--kafka-config", settings.kafkaConfigFile());
+    if (node.role() != NodeRole.BROKER) {
+      addOption(command, "--transport-port", node.getTransportPort());
+    } else if (cluster.listNodes(NodeRole.BROKER).size()
+        == cluster.createTopology().brokers().size()) {
+      // Across machines, this directory would be rolled back together with the broker's.
+      addOption(command, "--witness-file", directory.getWitnessFile(node));
+    }
+    return command;
+  }
+
+  private static void addOption(List<String> command, String name, @Nullable Object value) {
+    if (value != null) {
+      command.add(name + "=" + value);
+    }
+  }
+
+  private static String formatDataOption(NodeEntry node) {
+    return "--data-dir=" + node.dataDir();
+  }
+}
