@@ -3,6 +3,8 @@ package dev.ridethrough.cli;
 import dev.ridethrough.cli.broker.BrokerCommand;
 import dev.ridethrough.cli.cluster.ClusterCommand;
 import dev.ridethrough.cli.config.OptionDefaults;
+import dev.ridethrough.cli.node.GatewayCommand;
+import dev.ridethrough.cli.node.WorkerCommand;
 import dev.ridethrough.generator.GenerateCommand;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.Endpoint;
@@ -23,6 +25,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       ClusterCommand.class,
       BrokerCommand.class,
+      GatewayCommand.class,
+      WorkerCommand.class,
       GenerateCommand.class,
       CommandLine.HelpCommand.class,
     })

@@ -1,0 +1,18 @@
+package dev.ridethrough.cli.node;
+
+import dev.ridethrough.runtime.http.GatewayServer;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** The gateway role. */
+@Command(name = "gateway", description = "Runs one gateway in the foreground. SIGTERM drains it.")
+public final class GatewayCommand implements Callable<Integer> {
+  @Mixin private NodeOptions options;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    GatewayServer.startGateway(options.createConfig());
+    return Foreground.waitForSignal();
+  }
+}

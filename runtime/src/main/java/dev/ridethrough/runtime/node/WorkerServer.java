@@ -1,0 +1,28 @@
+package dev.ridethrough.runtime.node;
+
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.worker.WorkerNode;
+import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.http.AgentCaller;
+import dev.ridethrough.runtime.http.NodeRouting;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
+
+/** Runs a {@link WorkerNode}, and serves its metrics and health probes. */
+public final class WorkerServer {
+  private WorkerServer() {}
+
+  /** Returns once the server is listening. The worker then runs until the process exits. */
+  public static void startWorker(NodeConfig config) {
+    NodeRuntime runtime = new NodeRuntime(config, NodeIdentity.Role.WORKER);
+    WorkerNode worker = new WorkerNode(runtime.getEnvironment());
+    AgentCaller caller = new AgentCaller(runtime);
+    PrometheusRegistry.defaultRegistry.register(
+        new WorkerCollector(() -> caller.readState(worker::getMetrics)));
+    NodeRouting routing =
+        new NodeRouting(config, () -> caller.readState(worker.getMember()::isReady), List::of);
+    HttpServers.startServer(config, server -> routing.configureServer(server, _ -> {}));
+    runtime.startAgent(worker);
+    NodeDrain.installShutdownHook(runtime, worker.getMember(), () -> {});
+  }
+}
