@@ -20,6 +20,7 @@ import picocli.CommandLine.Spec;
     name = "generate",
     mixinStandardHelpOptions = true,
     sortOptions = false,
+    showDefaultValues = true,
     description = "Send seeded, synthetic smart-meter readings to a job.")
 public final class GenerateCommand implements Callable<Integer> {
   private static final int PROGRESS_INTERVAL_SECONDS = 10;

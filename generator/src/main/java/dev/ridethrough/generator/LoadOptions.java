@@ -19,7 +19,7 @@ public final class LoadOptions {
   @Option(names = "--url", split = ",", required = true, description = "Gateway URLs.")
   private List<URI> gatewayUrls;
 
-  @Option(names = "--job", description = "Job name (default: ${DEFAULT-VALUE}).")
+  @Option(names = "--job", description = "Job name.")
   private String job = "gridwell";
 
   @Option(names = "--token-file", description = "File with the bearer token.")
@@ -38,37 +38,35 @@ public final class LoadOptions {
       description = "Pace of a backfill, as a multiple of real time (default: unpaced).")
   private double speed = Double.POSITIVE_INFINITY;
 
-  @Option(
-      names = "--surge-factor",
-      description = "Peak rate over --rate (default: ${DEFAULT-VALUE}).")
+  @Option(names = "--surge-factor", description = "Peak rate over --rate.")
   private double surgeFactor = 1;
 
   @Option(
       names = "--surge-after",
       defaultValue = "60s",
       converter = DurationConverter.class,
-      description = "Time before the first surge (default: ${DEFAULT-VALUE}).")
+      description = "Time before the first surge.")
   private Duration surgeDelay;
 
   @Option(
       names = "--surge-ramp",
       defaultValue = "30s",
       converter = DurationConverter.class,
-      description = "Time to reach the peak, and to leave it (default: ${DEFAULT-VALUE}).")
+      description = "Time to reach the peak, and to leave it.")
   private Duration surgeRamp;
 
   @Option(
       names = "--surge-hold",
       defaultValue = "30s",
       converter = DurationConverter.class,
-      description = "Time at the peak (default: ${DEFAULT-VALUE}).")
+      description = "Time at the peak.")
   private Duration surgeHold;
 
   @Option(
       names = "--surge-every",
       defaultValue = "5m",
       converter = DurationConverter.class,
-      description = "Time between the starts of surges (default: ${DEFAULT-VALUE}).")
+      description = "Time between the starts of surges.")
   private Duration surgePeriod;
 
   @Option(

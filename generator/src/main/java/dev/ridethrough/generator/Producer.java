@@ -12,7 +12,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** One named producer: its requests, their headers and its watermark. Thread-safe. */
 final class Producer implements AutoCloseable {
-  /** One batch in this many is sent again after its answer, as if the reply had been lost. */
+  /** One acknowledged batch in this many is sent again, as if the reply had been lost. */
   private static final int REPEAT_PERIOD = 200;
 
   private final Workload workload;
@@ -68,11 +68,13 @@ final class Producer implements AutoCloseable {
   /** Returns once the batch, and its repetition if it has one, has been answered. */
   void sendBatch(long sequence, byte[] body, int rowCount, Consumer<BatchOutcome> listener)
       throws InterruptedException {
-    listener.accept(exchangeBatch(sequence, body, rowCount, false));
+    BatchOutcome outcome = exchangeBatch(sequence, body, rowCount, false);
+    listener.accept(outcome);
     synchronized (this) {
       unansweredSequences.remove(sequence);
     }
-    if ((sequence + 37L * index) % REPEAT_PERIOD == REPEAT_PERIOD / 10) {
+    if (outcome.rejectedRows().isEmpty()
+        && (sequence + 37L * index) % REPEAT_PERIOD == REPEAT_PERIOD / 10) {
       listener.accept(exchangeBatch(sequence, body, rowCount, true));
     }
   }

@@ -8,46 +8,41 @@ import picocli.CommandLine.Option;
 
 /** The command-line options that determine the readings and their formats. */
 public final class WorkloadOptions {
-  @Option(names = "--seed", description = "Seed of all readings (default: ${DEFAULT-VALUE}).")
+  @Option(names = "--seed", description = "Seed of all readings.")
   public long seed = 1;
 
-  @Option(names = "--meters", description = "Number of meters (default: ${DEFAULT-VALUE}).")
+  @Option(names = "--meters", description = "Number of meters.")
   public int meterCount = 9_000_000;
 
-  @Option(names = "--feeders", description = "Number of feeders (default: ${DEFAULT-VALUE}).")
+  @Option(names = "--feeders", description = "Number of feeders.")
   public int feederCount = 6_000;
 
-  @Option(names = "--districts", description = "Number of districts (default: ${DEFAULT-VALUE}).")
+  @Option(names = "--districts", description = "Number of districts.")
   public int districtCount = 200;
 
   @Option(names = "--string-ids", description = "Send meter_id as VARCHAR instead of BIGINT.")
   public boolean stringIds;
 
-  @Option(
-      names = "--solar-percent",
-      description = "Share of meters that can export (default: ${DEFAULT-VALUE}).")
+  @Option(names = "--solar-percent", description = "Share of meters that can export.")
   public int solarPercent = 15;
 
-  @Option(names = "--rate", description = "Readings per second (default: ${DEFAULT-VALUE}).")
+  @Option(names = "--rate", description = "Readings per second.")
   public long rate = 2_000_000;
 
-  @Option(
-      names = "--producers",
-      description = "Number of named producers (default: ${DEFAULT-VALUE}).")
+  @Option(names = "--producers", description = "Number of named producers.")
   public int producerCount = 8;
 
   @Option(
       names = "--batch-interval",
-      defaultValue = "100ms",
       converter = DurationConverter.class,
-      description = "Event time covered by one request (default: ${DEFAULT-VALUE}).")
+      description = "Event time covered by one request.")
   public Duration batchInterval = Duration.ofMillis(100);
 
   @Option(
       names = "--format",
       split = ",",
       converter = FormatConverter.class,
-      description = "arrow (default), csv, ndjson or json; producers take a list in turn.")
+      description = "arrow, csv, ndjson or json; producers take a list in turn.")
   public List<BatchFormat> formats = List.of(BatchFormat.ARROW);
 
   static final class FormatConverter implements ITypeConverter<BatchFormat> {

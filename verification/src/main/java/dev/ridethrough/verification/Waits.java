@@ -43,6 +43,16 @@ public final class Waits {
     }
   }
 
+  /** Returns whether {@code condition} held before {@code timeout} expired. */
+  public static boolean pollCondition(Duration timeout, BooleanSupplier condition) {
+    try {
+      waitUntil("a condition", timeout, condition);
+      return true;
+    } catch (AssertionError _) {
+      return false;
+    }
+  }
+
   /** Sleeps until the wall clock reaches {@code epochMillis}. */
   public static void sleepUntil(long epochMillis) {
     sleepFor(Duration.ofMillis(epochMillis - System.currentTimeMillis()));

@@ -18,11 +18,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -104,8 +106,14 @@ public final class ApiClient {
 
   /** Returns the current version of every window, from all pages. */
   public List<JsonNode> listResults(String job, String query) {
+    return listResults(job, query, 0);
+  }
+
+  /** Returns the current version of every window that starts at or after {@code fromMillis}. */
+  public List<JsonNode> listResults(String job, String query, long fromMillis) {
     List<JsonNode> results = new ArrayList<>();
-    String parameters = "";
+    String range = "?from=" + fromMillis;
+    String parameters = range;
     while (true) {
       ApiResponse response = sendGet(getResultsPath(job, query) + parameters);
       if (response.status() == 503) {
@@ -116,7 +124,7 @@ public final class ApiClient {
       if (!page.hasNonNull("next")) {
         return results;
       }
-      parameters = "?cursor=" + URLEncoder.encode(page.get("next").asString(), UTF_8);
+      parameters = range + "&cursor=" + URLEncoder.encode(page.get("next").asString(), UTF_8);
     }
   }
 
@@ -145,13 +153,23 @@ public final class ApiClient {
 
   /** Returns the sum of all samples of a Prometheus metric, or 0 if it has none. */
   public double sumMetric(String name) {
+    return fetchMetrics().getOrDefault(name, 0.0);
+  }
+
+  /** Returns each Prometheus metric's sum over its labels. */
+  public Map<String, Double> fetchMetrics() {
     return sendGet("/metrics")
         .requireStatus(200)
         .body()
         .lines()
-        .filter(line -> line.startsWith(name + " ") || line.startsWith(name + "{"))
-        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
-        .sum();
+        .filter(line -> !line.isBlank() && !line.startsWith("#"))
+        .collect(
+            Collectors.toMap(
+                line -> line.split("[ {]", 2)[0],
+                line ->
+                    Double.valueOf(
+                        line.substring(line.lastIndexOf(' ') + 1).replace("Inf", "Infinity")),
+                Double::sum));
   }
 
   public static String getResultsPath(String job, String query) {

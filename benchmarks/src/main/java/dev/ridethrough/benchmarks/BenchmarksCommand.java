@@ -1,0 +1,31 @@
+package dev.ridethrough.benchmarks;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code benchmarks/run}. */
+@Command(
+    name = "benchmarks/run",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      GridwellScenario.class,
+      RackLossScenario.class,
+      AllRolesRackLossScenario.class,
+      SurgeScenario.class,
+      FanInScenario.class,
+      LongReplayScenario.class,
+      TradeScenario.class,
+    })
+public final class BenchmarksCommand {
+  private BenchmarksCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new BenchmarksCommand())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
+  }
+}

@@ -1,0 +1,230 @@
+package dev.ridethrough.benchmarks;
+
+import dev.ridethrough.benchmarks.UsageMonitor.Counter;
+import dev.ridethrough.benchmarks.UsageMonitor.Sample;
+import dev.ridethrough.generator.DurationConverter;
+import dev.ridethrough.generator.RateProfile;
+import dev.ridethrough.verification.Waits;
+import dev.ridethrough.verification.cluster.Commands;
+import dev.ridethrough.verification.cluster.LocalCluster;
+import dev.ridethrough.verification.cluster.Node;
+import dev.ridethrough.verification.cluster.Role;
+import dev.ridethrough.verification.run.CheckedRun;
+import dev.ridethrough.verification.run.Progress;
+import dev.ridethrough.verification.run.Testbed;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * The cost and the recovery delay of each backup mode, with all workers confined to the same few
+ * cores. An unpaced backfill saturates them. A live run over one long window then gives the backup
+ * traffic, and the delay after a rack is killed 1 s before the window's end.
+ */
+@Command(name = "trade", description = "Backup cost against recovery delay, for each backup mode.")
+final class TradeScenario extends Scenario {
+  /** {@code EXACT} is the adaptive mode with no error budget. */
+  enum Mode {
+    ADAPTIVE(Map.of()),
+    NONE(Map.of("backup.mode", "none")),
+    FULL_3S(Map.of("backup.mode", "full", "backup.interval", "3s")),
+    FULL_60S(Map.of("backup.mode", "full", "backup.interval", "60s")),
+    EXACT(Map.of());
+
+    private final Map<String, String> settings;
+
+    Mode(Map<String, String> settings) {
+      this.settings = settings;
+    }
+
+    String getName() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  @Option(names = "--modes", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
+  private List<Mode> modes = List.of(Mode.values());
+
+  @Option(
+      names = "--worker-cores",
+      description =
+          "Cores that all workers share. Choose them, or --rate, for a load_percent near 50.")
+  private int workerCoreCount = 2;
+
+  @Option(
+      names = "--saturation-span",
+      converter = DurationConverter.class,
+      description = "Event time of the backfill. 0s leaves out the saturation runs.")
+  private Duration saturationSpan = Duration.ofSeconds(40);
+
+  private final Map<Mode, Double> backupBytesPerReading = new HashMap<>();
+
+  TradeScenario() {
+    options.workerCount = 3;
+    options.brokerCount = 1;
+    options.workload.rate = 8_000_000;
+    options.job.longWindow = Duration.ofMinutes(2);
+  }
+
+  @Override
+  Map<String, @Nullable Object> runScenario(Testbed testbed) {
+    BigDecimal budgetPercent = options.job.relativeErrorPercent;
+    Map<String, Map<String, @Nullable Object>> saturationReports = new LinkedHashMap<>();
+    Map<String, Map<String, @Nullable Object>> liveReports = new LinkedHashMap<>();
+    if (saturationSpan.isPositive()) {
+      // Unreported, so that the first mode does not pay for the JIT compiler.
+      runSaturation(testbed, "warm_up", options.job.shortWindow);
+      for (Mode mode : modes) {
+        selectMode(mode, budgetPercent);
+        saturationReports.put(
+            mode.getName(), runSaturation(testbed, "saturation_" + mode.getName(), saturationSpan));
+      }
+    }
+    for (Mode mode : modes) {
+      selectMode(mode, budgetPercent);
+      liveReports.put(mode.getName(), runLive(testbed, mode));
+    }
+    Map<String, @Nullable Object> report = new LinkedHashMap<>();
+    report.put("violation_count", sumViolations(saturationReports) + sumViolations(liveReports));
+    report.put("readings_per_second", options.workload.rate);
+    report.put("worker_core_count", workerCoreCount);
+    report.put(
+        "backup_cpu_percent",
+        saturationReports.getOrDefault("adaptive", Map.of()).get("backup_cpu_percent"));
+    report.put("full_to_adaptive_bytes_ratio", compareToAdaptive(Mode.FULL_3S));
+    report.put("exact_to_adaptive_bytes_ratio", compareToAdaptive(Mode.EXACT));
+    report.put(
+        "recovery_delay_max_ms",
+        liveReports.getOrDefault("adaptive", Map.of()).get("recovery_delay_max_ms"));
+    report.put("saturation", saturationReports);
+    report.put("live", liveReports);
+    return report;
+  }
+
+  private void selectMode(Mode mode, BigDecimal budgetPercent) {
+    options.job.defaultSettings.clear();
+    options.job.defaultSettings.putAll(mode.settings);
+    options.job.relativeErrorPercent = mode == Mode.EXACT ? BigDecimal.ZERO : budgetPercent;
+  }
+
+  private @Nullable BigDecimal compareToAdaptive(Mode mode) {
+    Double bytes = backupBytesPerReading.get(mode);
+    return bytes == null
+        ? null
+        : computeRatio(bytes, backupBytesPerReading.getOrDefault(Mode.ADAPTIVE, 0.0));
+  }
+
+  private Map<String, @Nullable Object> runSaturation(
+      Testbed testbed, String jobName, Duration span) {
+    confineWorkers(testbed.getCluster());
+    testbed.submitJob(jobName);
+    long endMillis =
+        options
+            .job
+            .createShape()
+            .findLongWindowEnd(System.currentTimeMillis() - Duration.ofDays(1).toMillis());
+    try (UsageMonitor monitor = new UsageMonitor(testbed.getCluster())) {
+      Sample first = monitor.takeSample();
+      try (CheckedRun run =
+          testbed.startRun(
+              jobName,
+              endMillis - span.toMillis(),
+              endMillis,
+              RateProfile.ofConstantRate(options.workload.rate))) {
+        Waits.pollCondition(Duration.ofMinutes(20), () -> run.isExactThrough(endMillis));
+        Sample last = monitor.takeSample();
+        Map<String, @Nullable Object> report = new LinkedHashMap<>();
+        report.put(
+            "violation_count",
+            run.finishRun(Testbed.RECOVERY_TIMEOUT, false).violations().countViolations());
+        addCosts(report, first, last, run.getIngestHistory().getAcceptedCount());
+        return finishJob(testbed, run, report);
+      }
+    }
+  }
+
+  private Map<String, @Nullable Object> runLive(Testbed testbed, Mode mode) {
+    LocalCluster cluster = testbed.getCluster();
+    confineWorkers(cluster);
+    WindowPlan window =
+        WindowPlan.chooseWindow(options.job.createShape(), options.job.longWindow.toMillis() / 4);
+    Waits.sleepUntil(window.startMillis() - 3_000);
+    try (UsageMonitor monitor = new UsageMonitor(cluster)) {
+      Sample first = monitor.takeSample();
+      try (CheckedRun run =
+          window.startRun(
+              testbed,
+              "live_" + mode.getName(),
+              RateProfile.ofConstantRate(options.workload.rate))) {
+        Sample caughtUp = monitor.takeSample();
+        Waits.sleepUntil(window.endMillis() - 1_500);
+        Sample last = monitor.takeSample();
+        long readingCount = run.getIngestHistory().getAcceptedCount();
+        List<Node> victims = cluster.listRackWorkers("rack-0");
+        NodeLoss loss =
+            NodeLoss.injectLoss(testbed, run, victims, false, window.endMillis() - 1_000);
+        loss.waitForExactResults();
+        run.finishLoad();
+        loss.recordFault();
+        Map<String, @Nullable Object> report =
+            run.finishRun(Testbed.RECOVERY_TIMEOUT, true).listFields();
+        addCosts(report, first, last, readingCount);
+        report.put("load_percent", computeLoadPercent(caughtUp, last));
+        backupBytesPerReading.put(
+            mode, last.getIncrease(Counter.BACKUP_BYTES, first) / readingCount);
+        finishJob(testbed, run, report);
+        cluster.startNodes(victims);
+        return report;
+      }
+    }
+  }
+
+  private void addCosts(
+      Map<String, @Nullable Object> report, Sample first, Sample last, long readingCount) {
+    double cpuSeconds = last.getIncrease(Counter.WORKER_CPU_SECONDS, first);
+    report.put("worker_cpu_ns_per_reading", computeRatio(1e9 * cpuSeconds, readingCount));
+    report.put(
+        "backup_cpu_percent",
+        computeRatio(100 * last.getIncrease(Counter.BACKUP_CPU_SECONDS, first), cpuSeconds));
+    report.put(
+        "backup_bytes_per_reading",
+        computeRatio(last.getIncrease(Counter.BACKUP_BYTES, first), readingCount));
+    report.put("replayed_row_count", Math.round(last.getIncrease(Counter.REPLAY_ROWS, first)));
+    report.put("load_percent", computeLoadPercent(first, last));
+  }
+
+  private @Nullable BigDecimal computeLoadPercent(Sample first, Sample last) {
+    return computeRatio(
+        100 * last.getIncrease(Counter.WORKER_CPU_SECONDS, first),
+        workerCoreCount * last.getSecondsSince(first));
+  }
+
+  private static Map<String, @Nullable Object> finishJob(
+      Testbed testbed, CheckedRun run, Map<String, @Nullable Object> report) {
+    Progress.printLine("job=" + run.getJobName() + " " + report);
+    testbed.getCluster().getGateway(0).deleteJob(run.getJobName());
+    return report;
+  }
+
+  private void confineWorkers(LocalCluster cluster) {
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    String cores = Math.max(0, processorCount - workerCoreCount) + "-" + (processorCount - 1);
+    for (Node worker : cluster.listNodes(Role.WORKER)) {
+      List<String> command =
+          List.of(
+              "taskset", "--all-tasks", "--pid", "--cpu-list", cores, Long.toString(worker.pid()));
+      // taskset fails if one of the threads that it has listed exits.
+      Waits.waitUntil(
+          "success of " + command,
+          Duration.ofSeconds(10),
+          () -> Commands.runCommand(command, Map.of()).exitCode() == 0);
+    }
+  }
+}

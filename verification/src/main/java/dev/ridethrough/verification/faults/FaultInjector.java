@@ -1,0 +1,202 @@
+package dev.ridethrough.verification.faults;
+
+import dev.ridethrough.verification.Waits;
+import dev.ridethrough.verification.cluster.BrokerProbe;
+import dev.ridethrough.verification.cluster.Commands;
+import dev.ridethrough.verification.cluster.Directories;
+import dev.ridethrough.verification.cluster.LocalCluster;
+import dev.ridethrough.verification.cluster.Node;
+import dev.ridethrough.verification.cluster.Role;
+import dev.ridethrough.verification.faults.FaultKind.Target;
+import dev.ridethrough.verification.faults.NetworkFaults.Impairment;
+import dev.ridethrough.verification.history.FaultPeriod;
+import dev.ridethrough.verification.history.Promise;
+import dev.ridethrough.verification.run.CheckedRun;
+import dev.ridethrough.verification.run.Progress;
+import dev.ridethrough.verification.run.Testbed;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+
+/** Injects one fault at a time, repairs it, and waits for the cluster to recover. */
+final class FaultInjector {
+  private static final List<Long> CLOCK_OFFSETS_SECONDS =
+      List.of(-3_600L, -120L, -5L, 5L, 120L, 3_600L);
+
+  private final Testbed testbed;
+  private final LocalCluster cluster;
+  private final CheckedRun run;
+  private final ProcessFaults processFaults;
+  private final Random random;
+
+  FaultInjector(Testbed testbed, CheckedRun run, ProcessFaults processFaults, Random random) {
+    this.testbed = testbed;
+    this.run = run;
+    this.processFaults = processFaults;
+    this.random = random;
+    cluster = testbed.getCluster();
+  }
+
+  void injectFault(Fault fault, Duration duration) {
+    List<Node> victims = selectVictims(fault.target());
+    Progress.printLine(
+        "fault=%s nodes=%s duration=%s"
+            .formatted(fault.getName(), victims.stream().map(Node::id).toList(), duration));
+    long startMillis = System.currentTimeMillis();
+    long repairedAtMillis = startMillis;
+    try {
+      applyFault(fault, victims, duration);
+      repairedAtMillis = System.currentTimeMillis();
+      Progress.printLine("repaired");
+      restartCrashedNodes();
+      testbed.waitForRecovery(run);
+      Progress.printLine("recovered");
+    } finally {
+      run.getIngestHistory().setClockFaultInjected(false);
+      run.addFault(
+          new FaultPeriod(
+              fault.getName(),
+              startMillis,
+              repairedAtMillis,
+              System.currentTimeMillis(),
+              fault.stopsIngest()));
+    }
+  }
+
+  /** Reports and restarts every node that has exited without being told to. */
+  void restartCrashedNodes() {
+    for (Node node : listDeadNodes(cluster.listNodes())) {
+      run.getViolations()
+          .addViolation(Promise.SERVICE_RECOVERS, "node=" + node.id() + " exited by itself");
+      cluster.startNode(node.id());
+    }
+  }
+
+  private void applyFault(Fault fault, List<Node> victims, Duration duration) {
+    switch (fault.kind()) {
+      case KILL ->
+          holdFault(() -> cluster.killNodes(victims), duration, () -> startVictims(fault, victims));
+      case PAUSE ->
+          holdFault(
+              () -> cluster.pauseNodes(victims), duration, () -> cluster.resumeNodes(victims));
+      case PARTITION -> impairNetwork(victims, Impairment.DROP_BOTH, duration);
+      case ONE_WAY_PARTITION ->
+          impairNetwork(
+              victims,
+              pickElement(List.of(Impairment.DROP_INBOUND, Impairment.DROP_OUTBOUND)),
+              duration);
+      case SLOW_LINK -> impairNetwork(victims, Impairment.THROTTLE, duration);
+      case FULL_DISK -> fillDisk(victims, duration);
+      case WRONG_CLOCK -> shiftClock(victims.getFirst(), duration);
+      case EMPTY_DISK -> replaceDisk(victims.getFirst(), duration);
+      case OLD_DISK -> restoreOldDisk(victims.getFirst(), duration);
+      case CRASH_DURING_RECOVERY -> crashDuringRecovery(victims, duration);
+      case ROLLING_RESTART -> victims.forEach(this::restartGracefully);
+    }
+  }
+
+  private static void holdFault(Runnable injection, Duration duration, Runnable repair) {
+    injection.run();
+    Waits.sleepFor(duration);
+    repair.run();
+  }
+
+  private void startVictims(Fault fault, List<Node> victims) {
+    if (fault.target() == Target.CLUSTER) {
+      cluster.startAllNodes();
+    } else {
+      cluster.startNodes(victims);
+    }
+  }
+
+  private static void impairNetwork(List<Node> victims, Impairment impairment, Duration duration) {
+    Progress.printLine("impairment=" + impairment);
+    holdFault(
+        () -> NetworkFaults.impairNodes(victims, impairment), duration, NetworkFaults::healNetwork);
+  }
+
+  /** A node may exit on a full disk, as Kafka does, but must start again once there is space. */
+  private void fillDisk(List<Node> victims, Duration duration) {
+    holdFault(
+        () -> processFaults.fillDisk(victims.getFirst()), duration, processFaults::clearFaults);
+    cluster.killNodes(victims);
+    cluster.startNodes(victims);
+  }
+
+  private void shiftClock(Node victim, Duration duration) {
+    long offsetSeconds = pickElement(CLOCK_OFFSETS_SECONDS);
+    Progress.printLine("clock_offset_seconds=" + offsetSeconds);
+    run.getIngestHistory().setClockFaultInjected(true);
+    holdFault(
+        () -> processFaults.shiftClock(victim, offsetSeconds),
+        duration,
+        processFaults::clearFaults);
+  }
+
+  private void replaceDisk(Node victim, Duration duration) {
+    cluster.killNode(victim.id());
+    holdFault(
+        () -> Directories.deleteTree(victim.dataDirectory()),
+        duration,
+        () -> cluster.startNode(victim.id()));
+  }
+
+  /** The copy is as a snapshot of the running node's disk would be. */
+  private void restoreOldDisk(Node victim, Duration age) {
+    Path snapshot = cluster.getDataDirectory().resolve("old-disk");
+    cluster.pauseNode(victim.id());
+    Commands.runChecked("cp", "-a", victim.dataDirectory().toString(), snapshot.toString());
+    holdFault(() -> cluster.resumeNode(victim.id()), age, () -> cluster.killNode(victim.id()));
+    Directories.deleteTree(victim.dataDirectory());
+    Commands.runChecked("mv", snapshot.toString(), victim.dataDirectory().toString());
+    cluster.startNode(victim.id());
+  }
+
+  /** Kills one of the workers that have just taken over. */
+  private void crashDuringRecovery(List<Node> victims, Duration duration) {
+    cluster.killNodes(victims);
+    Waits.sleepFor(Duration.ofMillis(300 + random.nextInt(2_000)));
+    Node survivor =
+        pickElement(cluster.listNodes(Role.WORKER).stream().filter(Node::isAlive).toList());
+    Progress.printLine("second victim=" + survivor.id());
+    holdFault(
+        () -> cluster.killNode(survivor.id()),
+        duration,
+        () -> cluster.startNodes(listDeadNodes(cluster.listNodes(Role.WORKER))));
+  }
+
+  private void restartGracefully(Node node) {
+    ProcessHandle.of(node.pid()).ifPresent(ProcessHandle::destroy);
+    Waits.waitUntil(
+        "exit of node=" + node.id() + " after SIGTERM",
+        Testbed.RECOVERY_TIMEOUT,
+        () -> !node.isAlive());
+    cluster.startNode(node.id());
+    testbed.waitForRecovery(run);
+  }
+
+  private List<Node> selectVictims(Target target) {
+    return switch (target) {
+      case WORKER -> List.of(pickElement(cluster.listNodes(Role.WORKER)));
+      case GATEWAY -> List.of(pickElement(cluster.listNodes(Role.GATEWAY)));
+      case BROKER -> List.of(pickElement(cluster.listNodes(Role.BROKER)));
+      case CONTROLLER ->
+          cluster.listRackNodes(new BrokerProbe(cluster).findControllerRack()).stream()
+              .filter(node -> node.role() == Role.BROKER)
+              .toList();
+      case RACK_WORKERS ->
+          cluster.listRackWorkers(pickElement(cluster.listNodes(Role.WORKER)).rack());
+      case RACK -> cluster.listRackNodes(pickElement(cluster.listNodes(Role.GATEWAY)).rack());
+      case CLUSTER -> cluster.listNodes();
+    };
+  }
+
+  private static List<Node> listDeadNodes(List<Node> nodes) {
+    return nodes.stream().filter(node -> !node.isAlive()).toList();
+  }
+
+  private <T> T pickElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+}

@@ -1,0 +1,49 @@
+package dev.ridethrough.verification.faults;
+
+import java.util.List;
+
+/** The faults of a run, each with the targets that it applies to. */
+enum FaultKind {
+  KILL(Target.ALL),
+  PAUSE(Target.ALL),
+  PARTITION(Target.ALL),
+  ONE_WAY_PARTITION(Target.ROLES),
+  SLOW_LINK(Target.ROLES),
+  FULL_DISK(Target.ROLES),
+  WRONG_CLOCK(Target.ROLES),
+  EMPTY_DISK(Target.ROLES),
+  OLD_DISK(Target.ROLES),
+  CRASH_DURING_RECOVERY(List.of(Target.RACK_WORKERS)),
+  ROLLING_RESTART(List.of(Target.CLUSTER));
+
+  /** The nodes that a fault strikes. CONTROLLER is the broker that is Kafka's active controller. */
+  enum Target {
+    WORKER,
+    GATEWAY,
+    BROKER,
+    CONTROLLER,
+    RACK_WORKERS,
+    RACK,
+    CLUSTER;
+
+    private static final List<Target> ROLES = List.of(WORKER, GATEWAY, BROKER);
+    private static final List<Target> ALL = List.of(values());
+  }
+
+  private final List<Target> targets;
+
+  FaultKind(List<Target> targets) {
+    this.targets = targets;
+  }
+
+  /** A partition needs nodes on both sides, so it does not apply to the whole cluster. */
+  List<Target> listTargets() {
+    return targets.stream()
+        .filter(target -> this != PARTITION || target != Target.CLUSTER)
+        .toList();
+  }
+
+  boolean needsNetworkNamespace() {
+    return this == PARTITION || this == ONE_WAY_PARTITION || this == SLOW_LINK;
+  }
+}

@@ -1,0 +1,149 @@
+package dev.ridethrough.verification.faults;
+
+import dev.ridethrough.generator.BatchFormat;
+import dev.ridethrough.generator.DurationConverter;
+import dev.ridethrough.generator.RateProfile;
+import dev.ridethrough.verification.Waits;
+import dev.ridethrough.verification.history.Promise;
+import dev.ridethrough.verification.run.CheckedRun;
+import dev.ridethrough.verification.run.Progress;
+import dev.ridethrough.verification.run.Testbed;
+import dev.ridethrough.verification.run.TestbedOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** Random faults on real processes under uneven load. */
+@Command(name = "faults", description = "Inject faults under load, and check the clients' history.")
+public final class FaultsCommand implements Callable<Integer> {
+  private static final String JOB_NAME = "faults";
+
+  @Spec private CommandSpec spec;
+  @Mixin private final TestbedOptions options = new TestbedOptions();
+
+  @Option(
+      names = "--duration",
+      converter = DurationConverter.class,
+      description = "No fault starts after this time.")
+  private Duration duration = Duration.ofHours(1);
+
+  @Option(names = "--once", description = "Stop when each selected fault has been injected once.")
+  private boolean once;
+
+  @Option(
+      names = "--faults",
+      description = "Regular expression that selects faults by name, such as 'kill:|:rack$'.")
+  private Pattern selection = Pattern.compile("");
+
+  @Option(
+      names = "--max-fault-duration",
+      converter = DurationConverter.class,
+      description = "A quarter of the faults last this long, the others 10 to 40%% of it.")
+  private Duration maxFaultDuration = Duration.ofSeconds(20);
+
+  @Option(
+      names = "--ignore-delays",
+      description = "Do not check delays, for a slow or shared machine.")
+  private boolean ignoresDelays;
+
+  private final Map<String, Integer> faultCounts = new TreeMap<>();
+
+  public FaultsCommand() {
+    options.workload.meterCount = 200_000;
+    options.workload.feederCount = 300;
+    options.workload.districtCount = 20;
+    options.workload.rate = 50_000;
+    options.workload.producerCount = 4;
+    options.workload.formats = List.of(BatchFormat.values());
+    options.job.shortWindow = Duration.ofSeconds(2);
+    options.job.longWindow = Duration.ofSeconds(20);
+    // Slow enough that approximate versions appear, and that faults strike during replay.
+    options.job.defaultSettings.put("replay.max_records_per_second", "50000");
+    options.pollInterval = Duration.ofMillis(20);
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Optional<Path> controlFile = Sandbox.findControlFile();
+    if (controlFile.isEmpty()) {
+      return Sandbox.runCommand(spec.root().commandLine().getParseResult().originalArgs());
+    }
+    List<Fault> selected =
+        Fault.listAllFaults().stream()
+            .filter(fault -> selection.matcher(fault.getName()).find())
+            .toList();
+    List<Fault> faults = selected.stream().filter(FaultsCommand::isSupported).toList();
+    if (faults.isEmpty()) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--faults=%s selects no supported fault among %s"
+              .formatted(selection, Fault.listAllFaults().stream().map(Fault::getName).toList()));
+    }
+    Map<String, @Nullable Object> report = runFaults(faults, new ProcessFaults(controlFile.get()));
+    report.put("seed", options.workload.seed);
+    report.put("faults", faultCounts);
+    report.put(
+        "unsupported_faults",
+        selected.stream().filter(fault -> !isSupported(fault)).map(Fault::getName).toList());
+    return Progress.printReport(report);
+  }
+
+  private static boolean isSupported(Fault fault) {
+    return !fault.kind().needsNetworkNamespace() || Sandbox.hasNetworkNamespace();
+  }
+
+  private Map<String, @Nullable Object> runFaults(List<Fault> faults, ProcessFaults processFaults) {
+    try (Testbed testbed = new Testbed(options)) {
+      testbed.submitJob(JOB_NAME);
+      long startMillis = Testbed.getNextStartMillis();
+      long rate = options.workload.rate;
+      RateProfile surges =
+          new RateProfile(rate, 4.0 * rate, startMillis + 20_000, 10_000, 5_000, 67_000);
+      try (CheckedRun run = testbed.startRun(JOB_NAME, startMillis, Long.MAX_VALUE, surges)) {
+        Random random = new Random(options.workload.seed);
+        try {
+          injectFaults(new FaultInjector(testbed, run, processFaults, random), faults, random);
+        } catch (AssertionError | RuntimeException failure) {
+          run.getViolations()
+              .addViolation(Promise.SERVICE_RECOVERS, "the faults ended early: " + failure);
+          return run.finishRun(Duration.ZERO, false).listFields();
+        }
+        return run.finishRun(Testbed.RECOVERY_TIMEOUT, !ignoresDelays).listFields();
+      }
+    }
+  }
+
+  /** Draws without replacement, so that every fault occurs before any occurs twice. */
+  private void injectFaults(FaultInjector injector, List<Fault> faults, Random random) {
+    long deadlineMillis = System.currentTimeMillis() + duration.toMillis();
+    List<Fault> remaining = new ArrayList<>();
+    do {
+      if (remaining.isEmpty()) {
+        remaining.addAll(faults);
+        Collections.shuffle(remaining, random);
+      }
+      Waits.sleepFor(Duration.ofMillis(3_000 + random.nextInt(4_000)));
+      Fault fault = remaining.removeLast();
+      int percent = random.nextInt(4) == 0 ? 100 : 10 + random.nextInt(31);
+      faultCounts.merge(fault.getName(), 1, Integer::sum);
+      injector.restartCrashedNodes();
+      injector.injectFault(fault, maxFaultDuration.multipliedBy(percent).dividedBy(100));
+    } while (System.currentTimeMillis() < deadlineMillis && !(once && remaining.isEmpty()));
+  }
+}

@@ -1,0 +1,96 @@
+package dev.ridethrough.verification.faults;
+
+import dev.ridethrough.verification.cluster.Commands;
+import dev.ridethrough.verification.cluster.Node;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Drops or throttles the packets between some nodes and the others, with tc on the loopback device
+ * of the sandbox's namespace. A node's packets are known by its listening ports and by the source
+ * address that fault_shim.c gives it. The checker's own clients still reach every node, so an
+ * isolated gateway gets the chance to serve stale results.
+ */
+final class NetworkFaults {
+  /** What happens to the packets that cross the boundary. */
+  enum Impairment {
+    DROP_BOTH,
+    DROP_INBOUND,
+    DROP_OUTBOUND,
+    THROTTLE
+  }
+
+  private NetworkFaults() {}
+
+  static void impairNodes(List<Node> nodes, Impairment impairment) {
+    List<String> addresses = nodes.stream().map(node -> formatAddress(node.pid())).toList();
+    List<String> ports = listListeningPorts(nodes);
+    List<String> sources = listMatches(addresses, "src", ports, "sport");
+    List<String> targets = listMatches(addresses, "dst", ports, "dport");
+    String clientAddress = formatAddress(ProcessHandle.current().pid());
+    List<String> commands = new ArrayList<>();
+    commands.add("qdisc add dev lo root handle 1: htb");
+    commands.add("class add dev lo parent 1: classid 1:2 htb rate 20mbit quantum 65536");
+    commands.add(
+        "qdisc add dev lo parent 1:2 pfifo limit " + (impairment == Impairment.THROTTLE ? 100 : 0));
+    // The flow ID 1:0 bypasses all classes.
+    commands.add(formatFilter(1, "match ip src " + clientAddress, "1:0"));
+    commands.add(formatFilter(1, "match ip dst " + clientAddress, "1:0"));
+    for (String source : sources) {
+      targets.forEach(target -> commands.add(formatFilter(1, source + " " + target, "1:0")));
+    }
+    if (impairment != Impairment.DROP_INBOUND) {
+      sources.forEach(source -> commands.add(formatFilter(2, source, "1:2")));
+    }
+    if (impairment != Impairment.DROP_OUTBOUND) {
+      targets.forEach(target -> commands.add(formatFilter(2, target, "1:2")));
+    }
+    runTrafficControl(commands);
+  }
+
+  /** Restores the network; throws AssertionError if the impairment never applied to a packet. */
+  static void healNetwork() {
+    String statistics =
+        Commands.runChecked("tc", "-s", "qdisc", "show", "dev", "lo", "parent", "1:2").stdout();
+    runTrafficControl(List.of("qdisc del dev lo root"));
+    if (statistics.contains("Sent 0 bytes 0 pkt (dropped 0,")) {
+      throw new AssertionError("the network fault matched no packet: " + statistics);
+    }
+  }
+
+  private static void runTrafficControl(List<String> commands) {
+    if (!Sandbox.hasNetworkNamespace()) {
+      throw new IllegalStateException("network faults require the sandbox's network namespace");
+    }
+    Commands.runChecked(
+        "sh", "-c", "printf '%s\\n' \"$1\" | tc -batch -", "sh", String.join("\n", commands));
+  }
+
+  private static List<String> listMatches(
+      List<String> addresses, String addressField, List<String> ports, String portField) {
+    return Stream.concat(
+            addresses.stream().map(address -> "match ip " + addressField + " " + address),
+            ports.stream().map(port -> "match ip " + portField + " " + port + " 0xffff"))
+        .toList();
+  }
+
+  private static String formatFilter(int priority, String matches, String flowId) {
+    return "filter add dev lo parent 1: protocol ip prio %d u32 %s flowid %s"
+        .formatted(priority, matches, flowId);
+  }
+
+  private static String formatAddress(long pid) {
+    return "127.%d.%d.%d/32".formatted(64 + (pid >> 16), pid >> 8 & 255, pid & 255);
+  }
+
+  private static List<String> listListeningPorts(List<Node> nodes) {
+    return Commands.runChecked("ss", "-ltnpH")
+        .stdout()
+        .lines()
+        .filter(line -> nodes.stream().anyMatch(node -> line.contains("pid=" + node.pid() + ",")))
+        .map(line -> line.split("\\s+")[3])
+        .map(endpoint -> endpoint.substring(endpoint.lastIndexOf(':') + 1))
+        .toList();
+  }
+}

@@ -1,0 +1,142 @@
+package dev.ridethrough.verification.history;
+
+import dev.ridethrough.generator.BatchOutcome;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Records the answers that producers receive, and checks them. Thread-safe. */
+public final class IngestHistory {
+  private record BatchId(int producerIndex, long sequence) {}
+
+  /** The job's source.producer_timeout of 10 s, less one second for this class's resolution. */
+  private static final int PRODUCER_TIMEOUT_SECONDS = 9;
+
+  private static final class ProducerProgress {
+    private final BitSet answeredSequences = new BitSet();
+
+    /** The second at which the run of answered sequences, and so the watermark, last advanced. */
+    private int advancedSecond;
+
+    /** Batches sent up to this time may be late, because the producer may have lost its hold. */
+    private long timedOutUntilMillis;
+  }
+
+  private final Violations violations;
+  private final long originMillis;
+  private final Map<Integer, ProducerProgress> producers = new HashMap<>();
+  private final Map<BatchId, BatchOutcome> rejections = new HashMap<>();
+  private final BitSet secondsWithAcknowledgement = new BitSet();
+  private final List<Long> latenciesMillis = new ArrayList<>();
+  private long acceptedCount;
+  private long rejectedCount;
+  private boolean clockFaultInjected;
+
+  /** {@code originMillis} is a wall time before the first request. */
+  public IngestHistory(Violations violations, long originMillis) {
+    this.violations = violations;
+    this.originMillis = originMillis;
+  }
+
+  public synchronized void recordOutcome(BatchOutcome outcome) {
+    int rejectedRowCount = outcome.rejectedRows().cardinality();
+    if (outcome.acceptedCount() + rejectedRowCount != outcome.rowCount()
+        || outcome.rejectedRows().length() > outcome.rowCount()) {
+      reportViolation(Promise.ANSWER_ACCOUNTS_FOR_EVERY_RECORD, outcome);
+    }
+    if (outcome.repeated()) {
+      if (rejectedRowCount > 0) {
+        reportViolation(Promise.RETRY_GETS_SAME_ANSWER, outcome);
+      }
+      return;
+    }
+    acceptedCount += outcome.acceptedCount();
+    rejectedCount += rejectedRowCount;
+    latenciesMillis.add(outcome.answeredAtMillis() - outcome.sentAtMillis());
+    ProducerProgress producer = advanceProducer(outcome);
+    if (rejectedRowCount > 0) {
+      rejections.put(new BatchId(outcome.producerIndex(), outcome.sequence()), outcome);
+      checkReasons(outcome, producer);
+    }
+  }
+
+  /** While set, "future" is a valid answer, since it refers to the cluster's clock. */
+  public synchronized void setClockFaultInjected(boolean injected) {
+    clockFaultInjected = injected;
+  }
+
+  public synchronized Optional<BatchOutcome> findRejection(int producerIndex, long sequence) {
+    return Optional.ofNullable(rejections.get(new BatchId(producerIndex, sequence)));
+  }
+
+  /** Returns the length of the producer's unbroken run of answered sequences. */
+  public synchronized long countAnsweredBatches(int producerIndex) {
+    return getProducer(producerIndex).answeredSequences.nextClearBit(0);
+  }
+
+  public synchronized long getAcceptedCount() {
+    return acceptedCount;
+  }
+
+  public synchronized long getRejectedCount() {
+    return rejectedCount;
+  }
+
+  /** Returns each batch's time from its first attempt to its answer. */
+  public synchronized Distribution getLatencies() {
+    return Distribution.ofValues(latenciesMillis.stream().mapToLong(Long::longValue));
+  }
+
+  private ProducerProgress advanceProducer(BatchOutcome outcome) {
+    ProducerProgress producer = getProducer(outcome.producerIndex());
+    int second =
+        Math.max(
+            producer.advancedSecond, (int) ((outcome.answeredAtMillis() - originMillis) / 1000));
+    if (secondsWithAcknowledgement.get(producer.advancedSecond, second).cardinality()
+        >= PRODUCER_TIMEOUT_SECONDS) {
+      // The producer then stays behind closed windows until it has sent its backlog.
+      producer.timedOutUntilMillis = outcome.answeredAtMillis() + 60_000;
+    }
+    if (producer.answeredSequences.nextClearBit(0) == outcome.sequence()) {
+      producer.advancedSecond = second;
+    }
+    producer.answeredSequences.set(Math.toIntExact(outcome.sequence()));
+    if (outcome.acceptedCount() > 0) {
+      secondsWithAcknowledgement.set(second);
+    }
+    return producer;
+  }
+
+  private void checkReasons(BatchOutcome outcome, ProducerProgress producer) {
+    for (String reason : outcome.rejectionReasons()) {
+      if (reason.equals("late")) {
+        if (outcome.sentAtMillis() > producer.timedOutUntilMillis) {
+          reportViolation(Promise.HELD_RECORD_IS_ON_TIME, outcome);
+        }
+      } else if (!(reason.equals("future") && clockFaultInjected)) {
+        reportViolation(Promise.VALID_RECORD_IS_ACCEPTED, outcome);
+      }
+    }
+  }
+
+  private ProducerProgress getProducer(int producerIndex) {
+    return producers.computeIfAbsent(producerIndex, _ -> new ProducerProgress());
+  }
+
+  private void reportViolation(Promise promise, BatchOutcome outcome) {
+    violations.addViolation(
+        promise,
+        "producer=%d sequence=%d rowCount=%d accepted=%d rejected=%d reasons=%s latency_ms=%d"
+            .formatted(
+                outcome.producerIndex(),
+                outcome.sequence(),
+                outcome.rowCount(),
+                outcome.acceptedCount(),
+                outcome.rejectedRows().cardinality(),
+                outcome.rejectionReasons(),
+                outcome.answeredAtMillis() - outcome.sentAtMillis()));
+  }
+}

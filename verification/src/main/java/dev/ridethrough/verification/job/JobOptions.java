@@ -1,0 +1,84 @@
+package dev.ridethrough.verification.job;
+
+import dev.ridethrough.generator.DurationConverter;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import picocli.CommandLine.Option;
+
+/** The command-line options that determine the job file. The defaults give the Gridwell job. */
+public final class JobOptions {
+  @Option(
+      names = "--short-window",
+      converter = DurationConverter.class,
+      description = "Length of the short windows.")
+  public Duration shortWindow = Duration.ofSeconds(10);
+
+  @Option(
+      names = "--long-window",
+      converter = DurationConverter.class,
+      description = "Length of the long windows.")
+  public Duration longWindow = Duration.ofMinutes(5);
+
+  @Option(names = "--relative-error-percent", description = "Relative error budget.")
+  public BigDecimal relativeErrorPercent = ErrorBudget.DEFAULT.relativePercent();
+
+  @Option(names = "--absolute-error", description = "Absolute error budget.")
+  public long absoluteError;
+
+  /** Job file settings by dotted name. They take precedence over {@link #defaultSettings}. */
+  @Option(
+      names = "--set",
+      description = "A job file setting, such as backup.mode=full or source.partitions=64.")
+  public Map<String, String> settings = new LinkedHashMap<>();
+
+  /** The settings that a scenario chooses. */
+  public final Map<String, String> defaultSettings = new LinkedHashMap<>();
+
+  public JobShape createShape() {
+    return new JobShape(
+        shortWindow.toMillis(),
+        longWindow.toMillis(),
+        new ErrorBudget(relativeErrorPercent, absoluteError));
+  }
+
+  public String formatYaml(String jobName, boolean stringIds) {
+    JobShape shape = createShape();
+    Map<String, String> allSettings = new TreeMap<>();
+    allSettings.put("source.name", "readings");
+    allSettings.put(
+        "source.columns",
+        "{meter_id: %s, feeder_id: INT, district_id: INT, ts: TIMESTAMP, energy_wh: BIGINT}"
+            .formatted(stringIds ? "VARCHAR" : "BIGINT"));
+    allSettings.put("source.partition_key", "meter_id");
+    allSettings.put("source.event_time", "ts");
+    allSettings.put("source.watermark_delay", "500ms");
+    for (Query query : shape.listQueries()) {
+      allSettings.put("queries." + query.getName(), "{sql: \"" + query.formatSql() + "\"}");
+    }
+    allSettings.putAll(defaultSettings);
+    allSettings.putAll(settings);
+    return "name: %s\nerror_budget: %s\n%s"
+        .formatted(jobName, shape.budget().formatYaml(), formatSections(allSettings));
+  }
+
+  private static String formatSections(Map<String, String> sortedSettings) {
+    StringBuilder yaml = new StringBuilder();
+    String section = "";
+    for (Map.Entry<String, String> setting : sortedSettings.entrySet()) {
+      String[] path = setting.getKey().split("\\.", 2);
+      if (path.length != 2) {
+        throw new IllegalArgumentException(
+            "setting=" + setting.getKey() + " must have the form section.name");
+      }
+      if (!path[0].equals(section)) {
+        section = path[0];
+        yaml.append(section).append(":\n");
+      }
+      yaml.append("  ").append(path[1]).append(": ").append(setting.getValue()).append('\n');
+    }
+    return yaml.toString();
+  }
+}

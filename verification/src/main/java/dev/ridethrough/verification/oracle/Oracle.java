@@ -1,0 +1,153 @@
+package dev.ridethrough.verification.oracle;
+
+import dev.ridethrough.generator.BatchOutcome;
+import dev.ridethrough.generator.ReadingBatch;
+import dev.ridethrough.generator.ReadingSource;
+import dev.ridethrough.generator.Workload;
+import dev.ridethrough.verification.job.JobShape;
+import dev.ridethrough.verification.job.Query;
+import dev.ridethrough.verification.job.QueryKind;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ObjIntConsumer;
+
+/** Computes the true result of each window by regenerating the batches. Single-threaded. */
+public final class Oracle {
+  /** Finds the answer to a batch that had rejected rows. All other batches count whole. */
+  public interface RejectionLookup {
+    Optional<BatchOutcome> findRejection(int producerIndex, long sequence);
+  }
+
+  /** Receives the expected result of one window of one query. */
+  public interface Listener {
+    void acceptExpectedResult(Query query, long windowEndMillis, ExpectedResult expected);
+  }
+
+  private static final BitSet NO_ROWS = new BitSet();
+
+  private final ReadingSource source;
+  private final Workload workload;
+  private final JobShape shape;
+  private final RejectionLookup rejections;
+  private final Listener listener;
+  private final ReadingBatch batch = new ReadingBatch();
+  private final WindowTable shortTable;
+  private final WindowTable longTable;
+  private long nextEndMillis;
+
+  public Oracle(
+      ReadingSource source, JobShape shape, RejectionLookup rejections, Listener listener) {
+    this.source = source;
+    this.shape = shape;
+    this.rejections = rejections;
+    this.listener = listener;
+    workload = source.getWorkload();
+    shortTable = new WindowTable(workload.population());
+    longTable = new WindowTable(workload.population());
+    nextEndMillis = shape.findShortWindowEnd(workload.startMillis() + 1);
+  }
+
+  /** Returns the end of the short window that {@link #computeNextWindow} will compute. */
+  public long getNextEndMillis() {
+    return nextEndMillis;
+  }
+
+  /** Returns how many batches of each producer must have been answered before the next window. */
+  public long countRequiredBatches(long loadEndMillis) {
+    return workload.countBatchesBefore(
+        Math.min(nextEndMillis + Workload.JITTER_MILLIS, loadEndMillis));
+  }
+
+  /** Reports the next short window, and the long one if it ends at the same time. */
+  public void computeNextWindow(long loadEndMillis) {
+    long batchCount = countRequiredBatches(loadEndMillis);
+    long startMillis = nextEndMillis - shape.shortWindowMillis();
+    for (long sequence = findFirstSequence(startMillis); sequence < batchCount; sequence++) {
+      for (int producerIndex = 0; producerIndex < workload.producerCount(); producerIndex++) {
+        addAcknowledgedRows(producerIndex, sequence, startMillis);
+      }
+    }
+    reportWindow(shortTable, shape.shortWindowMillis(), batchCount);
+    longTable.addTable(shortTable);
+    shortTable.clearTable();
+    if (nextEndMillis % shape.longWindowMillis() == 0) {
+      reportWindow(longTable, shape.longWindowMillis(), batchCount);
+      longTable.clearTable();
+    }
+    nextEndMillis += shape.shortWindowMillis();
+  }
+
+  private long findFirstSequence(long startMillis) {
+    return Math.max(0, workload.countBatchesBefore(startMillis) - 1);
+  }
+
+  private void addAcknowledgedRows(int producerIndex, long sequence, long startMillis) {
+    source.fillBatch(producerIndex, sequence, batch);
+    BitSet rejectedRows =
+        rejections
+            .findRejection(producerIndex, sequence)
+            .map(BatchOutcome::rejectedRows)
+            .orElse(NO_ROWS);
+    for (int row = 0; row < batch.rowCount; row++) {
+      if (isInWindow(row, startMillis) && !rejectedRows.get(row)) {
+        shortTable.addRow(batch, row, batch.energiesWh[row]);
+      }
+    }
+  }
+
+  private void reportWindow(WindowTable table, long windowMillis, long batchCount) {
+    long startMillis = nextEndMillis - windowMillis;
+    List<BatchOutcome> unknownBatches = listUnknownBatches(startMillis, batchCount);
+    boolean certain = unknownBatches.isEmpty();
+    WindowTable lower = certain ? table : table.copyTable();
+    WindowTable upper = certain ? table : table.copyTable();
+    visitRejectedRows(unknownBatches, startMillis, lower::lowerPresentSums);
+    visitRejectedRows(
+        unknownBatches,
+        startMillis,
+        (rows, row) -> upper.addRow(rows, row, Math.max(0, rows.energiesWh[row])));
+    for (QueryKind kind : QueryKind.values()) {
+      Map<Long, List<ExpectedRow>> lowerRows = lower.computeRows(kind, shape.budget());
+      listener.acceptExpectedResult(
+          new Query(kind, windowMillis),
+          nextEndMillis,
+          new ExpectedResult(
+              lowerRows,
+              certain ? lowerRows : upper.computeRows(kind, shape.budget()),
+              certain,
+              kind == QueryKind.FEEDER_LOAD ? table.findNearZeroFeeders() : Set.of()));
+    }
+  }
+
+  /** A rejected row may be counted, at most once, if another attempt at its batch had no answer. */
+  private List<BatchOutcome> listUnknownBatches(long startMillis, long batchCount) {
+    List<BatchOutcome> outcomes = new ArrayList<>();
+    for (long sequence = findFirstSequence(startMillis); sequence < batchCount; sequence++) {
+      for (int producerIndex = 0; producerIndex < workload.producerCount(); producerIndex++) {
+        rejections
+            .findRejection(producerIndex, sequence)
+            .filter(BatchOutcome::hadUnknownAttempt)
+            .ifPresent(outcomes::add);
+      }
+    }
+    return outcomes;
+  }
+
+  private void visitRejectedRows(
+      List<BatchOutcome> outcomes, long startMillis, ObjIntConsumer<ReadingBatch> visitor) {
+    for (BatchOutcome outcome : outcomes) {
+      source.fillBatch(outcome.producerIndex(), outcome.sequence(), batch);
+      outcome.rejectedRows().stream()
+          .filter(row -> row < batch.rowCount && isInWindow(row, startMillis))
+          .forEach(row -> visitor.accept(batch, row));
+    }
+  }
+
+  private boolean isInWindow(int row, long startMillis) {
+    return batch.timesMillis[row] >= startMillis && batch.timesMillis[row] < nextEndMillis;
+  }
+}

@@ -1,0 +1,50 @@
+package dev.ridethrough.verification.run;
+
+import dev.ridethrough.verification.cluster.Node;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** The placement and recoveries in the response to {@code GET /v1/jobs/{job}}. */
+public record JobStatus(JsonNode json) {
+  /**
+   * Returns whether all recoveries and moves have ended, and {@code workers} share the partitions.
+   */
+  public boolean isSettled(List<Node> workers) {
+    long fairShare = streamPartitions().count() / workers.size();
+    return hasAllStandbys()
+        && json.required("recoveries")
+            .valueStream()
+            .allMatch(recovery -> recovery.hasNonNull("ended_at"))
+        && streamPartitions().noneMatch(partition -> partition.hasNonNull("successor"))
+        && workers.stream().allMatch(worker -> countPartitions(List.of(worker)) >= fairShare - 1);
+  }
+
+  public boolean hasAllStandbys() {
+    return streamPartitions().allMatch(partition -> partition.hasNonNull("standby"));
+  }
+
+  /** Counts the partitions whose primary is one of {@code workers}. */
+  public long countPartitions(List<Node> workers) {
+    return streamPartitions(workers).count();
+  }
+
+  /** Returns the standbys of the partitions whose primary is one of {@code workers}. */
+  public Set<String> listStandbyIds(List<Node> workers) {
+    return streamPartitions(workers)
+        .map(partition -> partition.required("standby").asString())
+        .collect(Collectors.toSet());
+  }
+
+  private Stream<JsonNode> streamPartitions(List<Node> workers) {
+    List<String> workerIds = workers.stream().map(Node::id).toList();
+    return streamPartitions()
+        .filter(partition -> workerIds.contains(partition.path("primary").asString("")));
+  }
+
+  private Stream<JsonNode> streamPartitions() {
+    return json.required("partitions").valueStream();
+  }
+}

@@ -1,0 +1,128 @@
+package dev.ridethrough.verification.run;
+
+import dev.ridethrough.generator.Credentials;
+import dev.ridethrough.generator.Delivery;
+import dev.ridethrough.generator.RateProfile;
+import dev.ridethrough.verification.Waits;
+import dev.ridethrough.verification.cluster.BrokerProbe;
+import dev.ridethrough.verification.cluster.LocalCluster;
+import dev.ridethrough.verification.cluster.Node;
+import dev.ridethrough.verification.cluster.Role;
+import dev.ridethrough.verification.history.DelayChecker;
+import dev.ridethrough.verification.history.Promise;
+import dev.ridethrough.verification.http.ApiResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** A local cluster on which checked runs take place, one at a time. */
+public final class Testbed implements AutoCloseable {
+  public static final Duration RECOVERY_TIMEOUT =
+      Duration.ofMillis(DelayChecker.EXACT_LIMIT_MILLIS);
+
+  private final TestbedOptions options;
+  private final LocalCluster cluster;
+
+  public Testbed(TestbedOptions options) {
+    this.options = options;
+    cluster = LocalCluster.startCluster(options.createClusterOptions());
+    Progress.printLine(
+        "cluster is ready in " + cluster.getDataDirectory() + " at " + cluster.formatGatewayUrls());
+  }
+
+  public LocalCluster getCluster() {
+    return cluster;
+  }
+
+  /** Submits the job that the options describe now, and waits for its placement. */
+  public void submitJob(String jobName) {
+    cluster
+        .getGateway(0)
+        .submitJob(options.job.formatYaml(jobName, options.workload.stringIds))
+        .requireStatus(201);
+    Waits.waitUntil("placement of job=" + jobName, RECOVERY_TIMEOUT, () -> isSettled(jobName));
+  }
+
+  /** Submits the job and starts a live load at the options' constant rate. */
+  public CheckedRun startLiveRun(String jobName) {
+    submitJob(jobName);
+    return startRun(
+        jobName,
+        getNextStartMillis(),
+        Long.MAX_VALUE,
+        RateProfile.ofConstantRate(options.workload.rate));
+  }
+
+  /** Starts the load on a submitted job. {@code endMillis} may be Long.MAX_VALUE. */
+  public CheckedRun startRun(
+      String jobName, long startMillis, long endMillis, RateProfile rateProfile) {
+    Delivery delivery =
+        new Delivery(
+            cluster.listGatewayUrls(),
+            Credentials.NONE,
+            jobName,
+            options.workload.formats,
+            Double.POSITIVE_INFINITY,
+            0,
+            1);
+    return new CheckedRun(
+        options.workload.createWorkload(startMillis, rateProfile),
+        delivery,
+        options.job.createShape(),
+        endMillis,
+        options.pollInterval);
+  }
+
+  /** Returns a whole second that leaves the clients time to start. */
+  public static long getNextStartMillis() {
+    return (System.currentTimeMillis() / 1000 + 2) * 1000;
+  }
+
+  public JobStatus fetchStatus(String jobName) {
+    return Waits.waitForValue(
+        "status of job=" + jobName, RECOVERY_TIMEOUT, () -> findStatus(jobName));
+  }
+
+  /** Waits until the cluster is whole and current again, so that it can survive the next fault. */
+  public void waitForRecovery(CheckedRun run) {
+    String jobName = run.getJobName();
+    try {
+      Waits.waitUntil("readiness of all nodes", RECOVERY_TIMEOUT, this::areNodesReady);
+      Waits.waitUntil(
+          "replication of all topics",
+          RECOVERY_TIMEOUT,
+          new BrokerProbe(cluster)::isFullyReplicated);
+      Waits.waitUntil("producers to reach the clock", RECOVERY_TIMEOUT, run::isIngestCurrent);
+      Waits.waitUntil(
+          "the end of recoveries and moves", RECOVERY_TIMEOUT, () -> isSettled(jobName));
+    } catch (AssertionError error) {
+      run.getViolations()
+          .addViolation(
+              Promise.SERVICE_RECOVERS, error.getMessage() + ", status=" + findStatus(jobName));
+      throw error;
+    }
+  }
+
+  @Override
+  public void close() {
+    cluster.close();
+  }
+
+  private boolean areNodesReady() {
+    return cluster.listNodes().stream()
+        .filter(node -> node.role() != Role.BROKER)
+        .allMatch(node -> cluster.getClient(node).sendGet("/readyz").status() == 200);
+  }
+
+  private boolean isSettled(String jobName) {
+    List<Node> workers = cluster.listNodes(Role.WORKER).stream().filter(Node::isAlive).toList();
+    return findStatus(jobName).map(status -> status.isSettled(workers)).orElse(false);
+  }
+
+  private Optional<JobStatus> findStatus(String jobName) {
+    ApiResponse response = cluster.getGateway(0).sendGet("/v1/jobs/" + jobName);
+    return response.status() == 200
+        ? Optional.of(new JobStatus(response.parseJson()))
+        : Optional.empty();
+  }
+}

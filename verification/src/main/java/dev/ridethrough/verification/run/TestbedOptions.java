@@ -1,0 +1,47 @@
+package dev.ridethrough.verification.run;
+
+import dev.ridethrough.generator.DurationConverter;
+import dev.ridethrough.generator.WorkloadOptions;
+import dev.ridethrough.verification.cluster.ClusterOptions;
+import dev.ridethrough.verification.job.JobOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of a run on a local cluster. A scenario's constructor changes the defaults. */
+public final class TestbedOptions {
+  @Mixin public final WorkloadOptions workload = new WorkloadOptions();
+  @Mixin public final JobOptions job = new JobOptions();
+
+  @Option(names = "--workers", description = "Number of workers.")
+  public int workerCount = 6;
+
+  @Option(names = "--racks", description = "Number of racks.")
+  public int rackCount = 3;
+
+  @Option(names = "--gateways", description = "Number of gateways.")
+  public int gatewayCount = 2;
+
+  @Option(names = "--brokers", description = "Number of brokers.")
+  public int brokerCount = 3;
+
+  @Option(
+      names = "--poll-interval",
+      converter = DurationConverter.class,
+      description = "Pause between two GET requests to one gateway.")
+  public Duration pollInterval = Duration.ofSeconds(1);
+
+  @Option(names = "--base-port", description = "First port (default: a free range).")
+  private @Nullable Integer basePort;
+
+  @Option(names = "--data-dir", description = "Where the cluster's temporary directory is created.")
+  private Path parentDirectory = ClusterOptions.DEFAULT.parentDirectory();
+
+  ClusterOptions createClusterOptions() {
+    return new ClusterOptions(
+        workerCount, rackCount, gatewayCount, brokerCount, basePort, parentDirectory, List.of());
+  }
+}
