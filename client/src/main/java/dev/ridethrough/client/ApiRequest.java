@@ -1,0 +1,25 @@
+package dev.ridethrough.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+import java.util.Map;
+
+/** An HTTP request that may be sent to any gateway. */
+record ApiRequest(String method, String path, Map<String, String> headers, byte[] body) {
+  static ApiRequest withoutBody(String method, String path) {
+    return new ApiRequest(method, path, Map.of(), new byte[0]);
+  }
+
+  static ApiRequest createPost(String path, String contentType, String body) {
+    return new ApiRequest("POST", path, Map.of("Content-Type", contentType), body.getBytes(UTF_8));
+  }
+
+  static String formatJobPath(String job) {
+    return "/v1/jobs/" + encodeComponent(job);
+  }
+
+  static String encodeComponent(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+}

@@ -1,0 +1,225 @@
+package dev.ridethrough.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches records and delivers each exactly once, retrying across gateways. Thread-safe.
+ *
+ * <p>If a batch is refused as a whole or the retry timeout passes, the producer has failed: every
+ * later call throws, and records since the last successful {@link #flushRecords} are counted at
+ * most once.
+ */
+public final class Producer implements AutoCloseable {
+  private static final String CONTENT_TYPE = "application/x-ndjson";
+
+  /** Totals since the producer was created. */
+  public record Totals(long acceptedCount, long rejectedCount) {}
+
+  private final RidethroughClient client;
+  private final String job;
+  private final String producerId;
+  private final int batchBytes;
+  private final int maxInFlightBatches;
+  private final Consumer<RejectedRecord> rejectionListener;
+  private final ScheduledExecutorService executor;
+  private final ByteArrayOutputStream openBatch = new ByteArrayOutputStream();
+
+  /** For each undelivered batch by sequence, the watermark before its first record was added. */
+  private final TreeMap<Long, Optional<Instant>> watermarksBySequence = new TreeMap<>();
+
+  private Optional<Instant> declaredWatermark = Optional.empty();
+  private Optional<Instant> deliveredWatermark = Optional.empty();
+  private Totals totals = new Totals(0, 0);
+  private long openSequence;
+  private int inFlightCount;
+  private boolean closed;
+  private @Nullable Throwable failure;
+
+  Producer(RidethroughClient client, ProducerOptions options) {
+    this.client = client;
+    job = options.job;
+    producerId = options.producerId;
+    batchBytes = options.batchBytes;
+    maxInFlightBatches = options.maxInFlightBatches;
+    rejectionListener = options.rejectionListener;
+    executor =
+        Executors.newScheduledThreadPool(
+            maxInFlightBatches + 1, task -> new Thread(task, "ridethrough-producer"));
+    long lingerMillis = options.linger.toMillis();
+    executor.scheduleWithFixedDelay(
+        this::sendPendingWork, lingerMillis, lingerMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Adds a record: a map, or any object that Jackson writes as a JSON object with the job's column
+   * names. Blocks while the in-flight limit is reached and the open batch is full.
+   */
+  public void sendRecord(Object record) {
+    byte[] json = Json.MAPPER.writeValueAsBytes(record);
+    ProducerOptions.checkRange("record bytes", json.length, ProducerOptions.MAX_BATCH_BYTES - 1);
+    synchronized (this) {
+      waitUntil(() -> openBatch.size() < batchBytes);
+      if (closed) {
+        throw new IllegalStateException("producerId=" + producerId + " is closed");
+      }
+      if (openBatch.size() == 0) {
+        watermarksBySequence.put(openSequence, declaredWatermark);
+      }
+      openBatch.writeBytes(json);
+      openBatch.write('\n');
+      sendFullBatch();
+    }
+  }
+
+  /**
+   * Promises that no record added from now on is earlier than {@code watermark}. The gateway learns
+   * of it once the records added before are delivered. Without this call, the gateway derives the
+   * watermark from the records and the job's {@code watermark_delay}.
+   */
+  public synchronized void advanceWatermark(Instant watermark) {
+    if (declaredWatermark.map(watermark::isAfter).orElse(true)) {
+      declaredWatermark = Optional.of(watermark);
+    }
+  }
+
+  /** Blocks until every record added before this call is acknowledged or reported as rejected. */
+  public synchronized Totals flushRecords() {
+    long endSequence = openBatch.size() == 0 ? openSequence : openSequence + 1;
+    waitUntil(() -> openSequence >= endSequence || inFlightCount < maxInFlightBatches);
+    if (openSequence < endSequence) {
+      sendOpenBatch();
+    }
+    waitUntil(() -> watermarksBySequence.headMap(endSequence).isEmpty());
+    return totals;
+  }
+
+  /** Delivers the remaining records and the watermark, then stops holding windows open. */
+  @Override
+  public void close() {
+    synchronized (this) {
+      if (closed) {
+        return;
+      }
+      closed = true;
+    }
+    try {
+      flushRecords();
+      synchronized (this) {
+        waitUntil(() -> inFlightCount == 0);
+        startHeartbeatIfDue();
+        waitUntil(() -> inFlightCount == 0);
+      }
+      client.deleteProducer(job, producerId);
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  private synchronized void sendPendingWork() {
+    if (failure != null || closed || inFlightCount == maxInFlightBatches) {
+      return;
+    }
+    if (openBatch.size() > 0) {
+      sendOpenBatch();
+    } else if (inFlightCount == 0) {
+      startHeartbeatIfDue();
+    }
+  }
+
+  private void sendFullBatch() {
+    if (openBatch.size() >= batchBytes && inFlightCount < maxInFlightBatches && failure == null) {
+      sendOpenBatch();
+    }
+  }
+
+  private void sendOpenBatch() {
+    long sequence = openSequence++;
+    long oldestSequence = watermarksBySequence.firstKey();
+    Optional<Instant> watermark =
+        oldestSequence == sequence
+            ? declaredWatermark
+            : watermarksBySequence.firstEntry().getValue();
+    EncodedBatch batch =
+        new EncodedBatch(
+            producerId, sequence, watermark.orElse(null), CONTENT_TYPE, openBatch.toByteArray());
+    openBatch.reset();
+    startRequest(watermark, () -> deliverBatch(batch));
+    notifyAll();
+  }
+
+  /** Requires that no record is undelivered. */
+  private void startHeartbeatIfDue() {
+    if (!declaredWatermark.equals(deliveredWatermark)) {
+      Instant watermark = declaredWatermark.orElseThrow();
+      startRequest(declaredWatermark, () -> client.sendHeartbeat(job, producerId, watermark));
+    }
+  }
+
+  private void startRequest(Optional<Instant> watermark, Runnable request) {
+    inFlightCount++;
+    executor.execute(
+        () -> {
+          try {
+            request.run();
+            finishRequest(watermark, null);
+          } catch (RuntimeException | Error cause) {
+            finishRequest(watermark, cause);
+          }
+        });
+  }
+
+  private void deliverBatch(EncodedBatch batch) {
+    BatchReply reply = client.sendBatch(job, batch);
+    if (!reply.rejections().isEmpty()) {
+      String[] records = new String(batch.body(), UTF_8).split("\n");
+      for (BatchReply.Rejection rejection : reply.rejections()) {
+        rejectionListener.accept(
+            new RejectedRecord(
+                records[rejection.index()], rejection.reason(), rejection.message()));
+      }
+    }
+    synchronized (this) {
+      watermarksBySequence.remove(batch.sequence());
+      totals =
+          new Totals(
+              totals.acceptedCount() + reply.acceptedCount(),
+              totals.rejectedCount() + reply.rejections().size());
+    }
+  }
+
+  private synchronized void finishRequest(Optional<Instant> watermark, @Nullable Throwable error) {
+    inFlightCount--;
+    if (error == null) {
+      deliveredWatermark = watermark;
+    } else if (failure == null) {
+      failure = error;
+    }
+    sendFullBatch();
+    notifyAll();
+  }
+
+  /** Waits on this object's monitor, and throws if the producer has failed. */
+  private void waitUntil(BooleanSupplier condition) {
+    try {
+      while (failure == null && !condition.getAsBoolean()) {
+        wait();
+      }
+    } catch (InterruptedException cause) {
+      throw ClientException.fromInterrupt(cause);
+    }
+    if (failure != null) {
+      throw new ClientException("the producer has failed: " + failure.getMessage(), null, failure);
+    }
+  }
+}

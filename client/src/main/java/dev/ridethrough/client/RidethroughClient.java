@@ -1,0 +1,162 @@
+package dev.ridethrough.client;
+
+import dev.ridethrough.client.GatewayPool.Response;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The entry point of the library. Every call blocks, retries across the gateways until the retry
+ * timeout, and throws {@link ClientException} if it fails. Thread-safe.
+ */
+public final class RidethroughClient {
+  private static final int PAGE_SIZE = 50;
+
+  private final GatewayPool gateways;
+
+  public RidethroughClient(ClientOptions options) {
+    gateways = new GatewayPool(options);
+  }
+
+  public Producer createProducer(ProducerOptions options) {
+    return new Producer(this, options);
+  }
+
+  /** Connects, so that no version published after this call returns is missed. */
+  public Subscriber createSubscriber(ResultSelection selection) {
+    return new Subscriber(gateways, selection);
+  }
+
+  /** Submits the text of a job file, and returns once the job accepts records. */
+  public void submitJob(String job, String jobFileText) {
+    Response response =
+        gateways.sendRequest(ApiRequest.createPost("/v1/jobs", "application/yaml", jobFileText));
+    boolean conflictsWithOwnAttempt =
+        response.statusCode() == 409
+            && response.followsUnknownAttempt()
+            && getJobFile(job).equals(jobFileText);
+    if (!conflictsWithOwnAttempt) {
+      response.requireSuccess();
+    }
+  }
+
+  public List<JsonNode> listJobs() {
+    return getJson("/v1/jobs").path("jobs").valueStream().toList();
+  }
+
+  public JsonNode getJobStatus(String job) {
+    return getJson(ApiRequest.formatJobPath(job));
+  }
+
+  public String getJobFile(String job) {
+    return sendGet(ApiRequest.formatJobPath(job) + "/file").requireSuccess().body();
+  }
+
+  /** Deletes a job with its input and results. */
+  public void deleteJob(String job) {
+    Response response =
+        gateways.sendRequest(ApiRequest.withoutBody("DELETE", ApiRequest.formatJobPath(job)));
+    if (response.statusCode() != 404 || !response.followsUnknownAttempt()) {
+      response.requireSuccess();
+    }
+  }
+
+  /** Sends one batch. However often it is sent, each record is counted at most once. */
+  public BatchReply sendBatch(String job, EncodedBatch batch) {
+    Map<String, String> headers = createProducerHeaders(batch.producerId(), batch.watermark());
+    headers.put("Producer-Sequence", Long.toString(batch.sequence()));
+    headers.put("Content-Type", batch.contentType());
+    Response response = postRecords(job, headers, batch.body());
+    if (response.statusCode() != 422) {
+      response.requireSuccess();
+    }
+    return BatchReply.fromJson(Json.parseResponse(response.body()));
+  }
+
+  /** Closes the windows that end by {@code time}, whichever producer holds them. */
+  public void closeWindows(String job, Instant time) {
+    String body = Json.MAPPER.writeValueAsString(Map.of("timestamp", time.toString()));
+    String path = ApiRequest.formatJobPath(job) + "/watermark";
+    gateways.sendRequest(ApiRequest.createPost(path, "application/json", body)).requireSuccess();
+  }
+
+  /** Stops a producer from holding windows open. An unknown producer is not an error. */
+  public void deleteProducer(String job, String producerId) {
+    String path =
+        ApiRequest.formatJobPath(job) + "/producers/" + ApiRequest.encodeComponent(producerId);
+    Response response = gateways.sendRequest(ApiRequest.withoutBody("DELETE", path));
+    if (response.statusCode() != 404) {
+      response.requireSuccess();
+    }
+  }
+
+  /**
+   * Returns the current version of each window, oldest first. Pages are fetched as the stream is
+   * consumed.
+   *
+   * @param to the exclusive limit on window starts, or null for none
+   */
+  public Stream<QueryResult> streamResults(ResultSelection selection, @Nullable Instant to) {
+    Map<String, String> parameters = new HashMap<>(Map.of("limit", Integer.toString(PAGE_SIZE)));
+    if (to != null) {
+      parameters.put("to", to.toString());
+    }
+    return Stream.iterate(
+            getJson(selection.formatPath("", parameters)),
+            page -> !page.isNull(),
+            page -> getNextPage(selection, parameters, page.path("next")))
+        .flatMap(page -> page.path("results").valueStream())
+        .map(QueryResult::fromJson);
+  }
+
+  /** Returns the newest window's result, or nothing if the query has none yet. */
+  public Optional<QueryResult> findLatestResult(ResultSelection selection) {
+    Response response = sendGet(selection.withFrom(null).formatPath("/latest", Map.of()));
+    if (response.statusCode() == 404) {
+      // An empty page fails if the job or the query is what was not found.
+      getJson(selection.withFrom(null).formatPath("", Map.of("to", "0")));
+      return Optional.empty();
+    }
+    return Optional.of(QueryResult.fromJson(Json.parseResponse(response.requireSuccess().body())));
+  }
+
+  void sendHeartbeat(String job, String producerId, Instant watermark) {
+    postRecords(job, createProducerHeaders(producerId, watermark), new byte[0]).requireSuccess();
+  }
+
+  private JsonNode getNextPage(
+      ResultSelection selection, Map<String, String> parameters, JsonNode cursor) {
+    if (!cursor.isString()) {
+      return Json.MAPPER.nullNode();
+    }
+    parameters.put("cursor", cursor.asString());
+    return getJson(selection.formatPath("", parameters));
+  }
+
+  private Response postRecords(String job, Map<String, String> headers, byte[] body) {
+    String path = ApiRequest.formatJobPath(job) + "/records";
+    return gateways.sendRequest(new ApiRequest("POST", path, headers, body));
+  }
+
+  private static Map<String, String> createProducerHeaders(
+      String producerId, @Nullable Instant watermark) {
+    Map<String, String> headers = new HashMap<>(Map.of("Producer-Id", producerId));
+    if (watermark != null) {
+      headers.put("Producer-Watermark", watermark.toString());
+    }
+    return headers;
+  }
+
+  private JsonNode getJson(String path) {
+    return Json.parseResponse(sendGet(path).requireSuccess().body());
+  }
+
+  private Response sendGet(String path) {
+    return gateways.sendRequest(ApiRequest.withoutBody("GET", path));
+  }
+}

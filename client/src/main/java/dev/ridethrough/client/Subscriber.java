@@ -1,0 +1,162 @@
+package dev.ridethrough.client;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the results of one query. When its gateway fails or goes silent it resumes on another,
+ * with the current version of every window that changed meanwhile. One thread reads; any thread may
+ * close it.
+ */
+public final class Subscriber implements AutoCloseable {
+  /** Gateways send a keep-alive comment several times in this interval. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(6);
+
+  private static final int MAX_TRACKED_WINDOWS = 10_000;
+  private static final int MAX_PROBLEM_LINES = 100;
+
+  private final ResultSelection selection;
+  private final TreeMap<Instant, Long> versionsByWindow = new TreeMap<>();
+  private final GatewayPool.Attempts attempts;
+  private volatile LineStream lines = new LineStream();
+  private volatile boolean closed;
+  private @Nullable String lastEventId;
+
+  Subscriber(GatewayPool gateways, ResultSelection selection) {
+    this.selection = selection;
+    attempts = gateways.new Attempts();
+    connectStream();
+  }
+
+  /**
+   * Blocks until a window has a version newer than the last one returned for it. Returns nothing
+   * once the subscriber is closed.
+   */
+  public Optional<QueryResult> takeResult() {
+    attempts.restartRetryTimeout();
+    while (!closed) {
+      Optional<QueryResult> result = readEvent();
+      if (result.isPresent() && recordVersion(result.get())) {
+        return result;
+      }
+      if (result.isEmpty() && !closed) {
+        lines.closeStream();
+        attempts.recordFailure(new EOFException("the result stream ended or went silent"));
+        connectStream();
+      }
+    }
+    return Optional.empty();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    lines.closeStream();
+  }
+
+  /** Returns nothing if the stream ends first. An incomplete event does not advance the ID. */
+  private Optional<QueryResult> readEvent() {
+    String eventId = lastEventId;
+    String data = null;
+    for (Optional<String> next = readLine(); next.isPresent(); next = readLine()) {
+      String line = next.get();
+      if (line.startsWith("id:")) {
+        eventId = line.substring("id:".length()).strip();
+      } else if (line.startsWith("data:")) {
+        data = line.substring("data:".length());
+      } else if (line.isEmpty()) {
+        lastEventId = eventId;
+        attempts.restartRetryTimeout();
+        if (data != null) {
+          return Optional.of(QueryResult.fromJson(Json.parseResponse(data)));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> readLine() {
+    return lines.readLine(IDLE_TIMEOUT);
+  }
+
+  private boolean recordVersion(QueryResult result) {
+    Long previousVersion = versionsByWindow.get(result.windowEnd());
+    if (previousVersion != null && previousVersion >= result.version()) {
+      return false;
+    }
+    versionsByWindow.put(result.windowEnd(), result.version());
+    if (versionsByWindow.size() > MAX_TRACKED_WINDOWS) {
+      versionsByWindow.pollFirstEntry();
+    }
+    return true;
+  }
+
+  private void connectStream() {
+    while (!closed) {
+      lines = new LineStream();
+      try {
+        HttpResponse.ResponseInfo response = openStream(lines);
+        if (response.statusCode() == 200 && !closed) {
+          if (lastEventId == null) {
+            lastEventId = response.headers().firstValue("Start-Event-ID").orElse(null);
+          }
+          return;
+        }
+        handleRefusal(response);
+      } catch (IOException cause) {
+        lines.closeStream();
+        attempts.recordFailure(cause);
+      }
+    }
+  }
+
+  private HttpResponse.ResponseInfo openStream(LineStream target) throws IOException {
+    ApiRequest request =
+        new ApiRequest(
+            "GET",
+            selection.formatPath("/stream", Map.of()),
+            lastEventId == null ? Map.of() : Map.of("Last-Event-ID", lastEventId),
+            new byte[0]);
+    CompletableFuture<HttpResponse.ResponseInfo> headers = new CompletableFuture<>();
+    CompletableFuture<?> exchange =
+        attempts.startAttempt(
+            request,
+            response -> {
+              headers.complete(response);
+              return HttpResponse.BodySubscribers.fromLineSubscriber(target);
+            });
+    try {
+      attempts.awaitFuture(CompletableFuture.anyOf(headers, exchange));
+      return headers.join();
+    } finally {
+      if (!headers.isDone()) {
+        exchange.cancel(true);
+      }
+    }
+  }
+
+  private void handleRefusal(HttpResponse.ResponseInfo response) {
+    String body =
+        Stream.generate(this::readLine)
+            .limit(closed ? 0 : MAX_PROBLEM_LINES)
+            .takeWhile(Optional::isPresent)
+            .map(Optional::orElseThrow)
+            .collect(Collectors.joining());
+    lines.closeStream();
+    if (GatewayPool.isRetriable(response.statusCode())) {
+      attempts.recordRefusal(response.statusCode(), response.headers(), body);
+    } else {
+      new GatewayPool.Response(response.statusCode(), body, false).requireSuccess();
+    }
+  }
+}
