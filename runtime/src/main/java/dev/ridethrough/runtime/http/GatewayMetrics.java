@@ -5,6 +5,7 @@ import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.cluster.NodeState;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.runtime.ingest.IngestCounters;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -40,12 +41,18 @@ final class GatewayMetrics implements MultiCollector {
 
   private final AgentCaller caller;
   private final GatewayNode gateway;
+  private final IngestCounters ingestCounters;
   private final IntSupplier subscriberCount;
 
   /** The samples of the scrape in progress; used on the event loop only. */
   private final Map<Gauge, GaugeSnapshot.Builder> gauges = new EnumMap<>(Gauge.class);
 
-  GatewayMetrics(AgentCaller caller, GatewayNode gateway, IntSupplier subscriberCount) {
+  GatewayMetrics(
+      AgentCaller caller,
+      GatewayNode gateway,
+      IngestCounters ingestCounters,
+      IntSupplier subscriberCount) {
+    this.ingestCounters = ingestCounters;
     this.caller = caller;
     this.gateway = gateway;
     this.subscriberCount = subscriberCount;
@@ -67,16 +74,41 @@ final class GatewayMetrics implements MultiCollector {
     state.listJobs().forEach(this::addJobSamples);
     MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
     gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
-    snapshots.metricSnapshot(
-        CounterSnapshot.builder()
-            .name("ridethrough_cluster_false_suspicions")
-            .help("Evictions of a node that was still running")
-            .dataPoint(
-                CounterSnapshot.CounterDataPointSnapshot.builder()
-                    .value(state.getFalseSuspicionCount())
-                    .build())
-            .build());
-    return snapshots.build();
+    return snapshots
+        .metricSnapshot(
+            createCounter(
+                "cluster_false_suspicions",
+                "Evictions of a node that was still running",
+                state.getFalseSuspicionCount()))
+        .metricSnapshot(
+            createCounter(
+                "ingest_accepted_records",
+                "Records that this gateway acknowledged",
+                ingestCounters.getAcceptedRecordCount()))
+        .metricSnapshot(
+            createCounter(
+                "ingest_rejected_records",
+                "Records that this gateway rejected",
+                ingestCounters.getRejectedRecordCount()))
+        .metricSnapshot(
+            createCounter(
+                "ingest_refused_requests",
+                "Ingest requests answered with 429",
+                ingestCounters.getRefusedRequestCount()))
+        .metricSnapshot(
+            createCounter(
+                "ingest_unknown_requests",
+                "Ingest requests answered with 503",
+                ingestCounters.getUnknownRequestCount()))
+        .build();
+  }
+
+  private static CounterSnapshot createCounter(String name, String help, long value) {
+    return CounterSnapshot.builder()
+        .name("ridethrough_" + name)
+        .help(help)
+        .dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder().value(value).build())
+        .build();
   }
 
   /** The label is {@code job_name}, because Prometheus reserves {@code job} for the target. */

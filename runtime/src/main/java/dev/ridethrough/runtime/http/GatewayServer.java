@@ -4,11 +4,15 @@ import dev.ridethrough.core.cluster.NodeState;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.ingest.IngestRoutes;
 import dev.ridethrough.runtime.node.HttpServers;
+import dev.ridethrough.runtime.node.NodeDrain;
 import dev.ridethrough.runtime.node.NodeRuntime;
+import dev.ridethrough.runtime.sink.ResultSinks;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import io.helidon.http.Status;
+import io.helidon.webserver.WebServer;
 import io.helidon.webserver.http.HttpRouting;
 import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
@@ -58,17 +62,24 @@ public final class GatewayServer {
 
   private void startServer() {
     NodeRouting routing = new NodeRouting(config, this::checkReadiness, this::listGatewayUrls);
-    HttpServers.startServer(config, builder -> routing.configureServer(builder, this::addRoutes));
+    WebServer server =
+        HttpServers.startServer(
+            config, builder -> routing.configureServer(builder, this::addRoutes));
     runtime.startAgent(gateway);
+    new ResultSinks(config, runtime, gateway).startSinks();
+    NodeDrain.installShutdownHook(runtime, gateway.getMember(), server::stop);
   }
 
   private void addRoutes(HttpRouting.Builder routing) {
+    IngestRoutes ingestRoutes = new IngestRoutes(runtime, config, gateway.getIngestService());
     ResultRoutes resultRoutes = new ResultRoutes(caller, gateway);
     PrometheusRegistry.defaultRegistry.register(
-        new GatewayMetrics(caller, gateway, resultRoutes::getSubscriberCount));
+        new GatewayMetrics(
+            caller, gateway, ingestRoutes.getCounters(), resultRoutes::getSubscriberCount));
     routing
         .register(
             "/v1/jobs",
+            ingestRoutes,
             resultRoutes,
             new JobRoutes(caller, gateway, runtime.getEnvironment().log()))
         .get("/v1/cluster", this::sendCluster)

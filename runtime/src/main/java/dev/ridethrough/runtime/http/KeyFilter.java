@@ -74,7 +74,7 @@ final class KeyFilter {
         case INT, BIGINT, DECIMAL -> text.isEmpty() ? null : new BigDecimal(text);
         case BOOLEAN -> text.isEmpty() ? null : parseBoolean(text);
         case TIMESTAMP ->
-            text.isEmpty() ? null : Instant.ofEpochMilli(QueryParameters.parseTime(name, text));
+            text.isEmpty() ? null : Instant.ofEpochMilli(TimeParameters.parseTime(name, text));
       };
     } catch (IllegalArgumentException e) {
       throw new ProblemException(

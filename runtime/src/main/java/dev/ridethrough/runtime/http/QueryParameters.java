@@ -2,8 +2,6 @@ package dev.ridethrough.runtime.http;
 
 import io.helidon.common.uri.UriQuery;
 import io.helidon.http.Status;
-import java.time.DateTimeException;
-import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,20 +22,6 @@ record QueryParameters(Map<String, List<String>> values) {
     return new QueryParameters(values);
   }
 
-  /** Parses epoch milliseconds, or ISO 8601 with an offset. */
-  static long parseTime(String name, String text) {
-    try {
-      // An offset's plus sign arrives as a space unless the client escaped it.
-      return text.contains("T")
-          ? OffsetDateTime.parse(text.replace(' ', '+')).toInstant().toEpochMilli()
-          : Long.parseLong(text);
-    } catch (DateTimeException | NumberFormatException | ArithmeticException e) {
-      throw new ProblemException(
-          Status.BAD_REQUEST_400,
-          "%s=%s is neither ISO 8601 with an offset nor epoch milliseconds".formatted(name, text));
-    }
-  }
-
   /** Returns null if the parameter is absent or empty. */
   @Nullable String findText(String name) {
     List<String> texts = values.get(name);
@@ -46,7 +30,7 @@ record QueryParameters(Map<String, List<String>> values) {
 
   @Nullable Long findTimeMillis(String name) {
     String text = findText(name);
-    return text == null ? null : parseTime(name, text);
+    return text == null ? null : TimeParameters.parseTime(name, text);
   }
 
   @Nullable Integer findCount(String name, int maxCount) {

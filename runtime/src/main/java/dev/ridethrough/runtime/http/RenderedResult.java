@@ -1,5 +1,7 @@
 package dev.ridethrough.runtime.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.OutputPlan;
 import dev.ridethrough.core.result.WindowResult;
@@ -11,7 +13,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -21,6 +23,7 @@ import tools.jackson.core.JsonGenerator;
  */
 public final class RenderedResult {
   private static final int KEY_OVERHEAD_BYTES = 128;
+  private static final byte[] SUFFIX = "]}".getBytes(US_ASCII);
 
   private final byte[] json;
 
@@ -47,39 +50,61 @@ public final class RenderedResult {
     json = buffer.toByteArray();
   }
 
-  public int getGroupCount() {
-    return keys.size();
-  }
-
-  public int getGroupBytes(int groupIndex) {
-    return boundaries[groupIndex + 1] - boundaries[groupIndex];
-  }
-
-  /** Writes the result with only the groups whose index {@code selection} accepts. */
-  public void writeGroups(OutputStream output, IntPredicate selection) throws IOException {
-    output.write(json, 0, boundaries[0]);
-    boolean first = true;
-    for (int groupIndex = 0; groupIndex < keys.size(); groupIndex++) {
-      if (selection.test(groupIndex)) {
-        // Every group but the first begins with a comma.
-        int start = boundaries[groupIndex] + (first && groupIndex > 0 ? 1 : 0);
-        output.write(json, start, boundaries[groupIndex + 1] - start);
-        first = false;
+  /**
+   * Returns the result, or if it exceeds {@code maxPartBytes}, several results that divide its
+   * groups and begin with {@code part} (from 0) and {@code part_count}. A group is never divided.
+   */
+  public List<byte[]> splitParts(int maxPartBytes) {
+    List<Integer> cuts = new ArrayList<>(List.of(0));
+    for (int groupIndex = 1; groupIndex < keys.size(); groupIndex++) {
+      if (boundaries[groupIndex + 1] - boundaries[cuts.getLast()] > maxPartBytes) {
+        cuts.add(groupIndex);
       }
     }
-    output.write(json, boundaries[keys.size()], json.length - boundaries[keys.size()]);
+    int partCount = cuts.size();
+    cuts.add(keys.size());
+    return partCount == 1
+        ? List.of(json)
+        : IntStream.range(0, partCount)
+            .mapToObj(part -> renderPart(part, partCount, cuts.get(part), cuts.get(part + 1)))
+            .toList();
   }
 
   void writeResult(OutputStream output, KeyFilter filter) throws IOException {
     if (filter.acceptsEveryKey()) {
       output.write(json);
-    } else {
-      writeGroups(output, groupIndex -> filter.acceptsKey(keys.get(groupIndex)));
+      return;
     }
+    output.write(json, 0, boundaries[0]);
+    boolean first = true;
+    for (int groupIndex = 0; groupIndex < keys.size(); groupIndex++) {
+      if (filter.acceptsKey(keys.get(groupIndex))) {
+        int start = first ? getGroupStart(groupIndex) : boundaries[groupIndex];
+        output.write(json, start, boundaries[groupIndex + 1] - start);
+        first = false;
+      }
+    }
+    output.write(SUFFIX);
   }
 
   long getRetainedBytes() {
     return json.length + (keys.size() + 4L) * KEY_OVERHEAD_BYTES;
+  }
+
+  private byte[] renderPart(int part, int partCount, int fromGroupIndex, int toGroupIndex) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.writeBytes(
+        ("{\"part\":" + part + ",\"part_count\":" + partCount + ",").getBytes(US_ASCII));
+    output.write(json, 1, boundaries[0] - 1);
+    int start = getGroupStart(fromGroupIndex);
+    output.write(json, start, boundaries[toGroupIndex] - start);
+    output.writeBytes(SUFFIX);
+    return output.toByteArray();
+  }
+
+  /** Skips the comma that precedes every group but the first. */
+  private int getGroupStart(int groupIndex) {
+    return boundaries[groupIndex] + (groupIndex == 0 ? 0 : 1);
   }
 
   private static void writeHeader(

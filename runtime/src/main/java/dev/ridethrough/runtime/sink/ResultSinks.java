@@ -1,0 +1,128 @@
+package dev.ridethrough.runtime.sink;
+
+import dev.ridethrough.core.cluster.ClusterState;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.cluster.NodeState;
+import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.serving.ServingException;
+import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.http.AgentCaller;
+import dev.ridethrough.runtime.kafka.KafkaClientSettings;
+import dev.ridethrough.runtime.node.NodeRuntime;
+import io.prometheus.metrics.core.metrics.Counter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the Kafka result sinks that belong to this gateway, and restarts those that fail. Ownership
+ * follows the membership and only avoids duplicate work: {@link SinkSession} is safe without it.
+ */
+public final class ResultSinks {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ResultSinks.class);
+  private static final long CHECK_INTERVAL_MILLIS = 1_000;
+
+  private final NodeConfig config;
+  private final NodeRuntime runtime;
+  private final GatewayNode gateway;
+  private final AgentCaller caller;
+  private final Map<UUID, Thread> threadsByJobId = new HashMap<>();
+  private final Counter failures =
+      Counter.builder()
+          .name("ridethrough_sink_failures_total")
+          .help("Failed attempts to write results to a job's Kafka topic")
+          .labelNames("job_name")
+          .register();
+
+  public ResultSinks(NodeConfig config, NodeRuntime runtime, GatewayNode gateway) {
+    this.config = config;
+    this.runtime = runtime;
+    this.gateway = gateway;
+    this.caller = new AgentCaller(runtime);
+  }
+
+  public void startSinks() {
+    Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("sinks").factory())
+        .scheduleWithFixedDelay(
+            this::updateSessions, 0, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void updateSessions() {
+    try {
+      Map<UUID, JobPlan> ownedJobs =
+          caller.readState(() -> findOwnedJobs(gateway.getMember().getControlClient().getState()));
+      threadsByJobId.values().removeIf(thread -> !thread.isAlive());
+      threadsByJobId.forEach(
+          (jobId, thread) -> {
+            if (!ownedJobs.containsKey(jobId)) {
+              thread.interrupt();
+            }
+          });
+      if (!threadsByJobId.keySet().containsAll(ownedJobs.keySet())) {
+        // A new session fences the running one, so a gateway with a stale view must not start it.
+        caller
+            .callAndRead(gateway::readClusterState, this::findOwnedJobs)
+            .forEach(this::startSession);
+      }
+    } catch (ServingException e) {
+      LOGGER.debug("Cannot determine the owners of the result sinks: {}", e.getMessage());
+    }
+  }
+
+  private Map<UUID, JobPlan> findOwnedJobs(ClusterState state) {
+    List<NodeIdentity> gateways =
+        state.listNodes().stream()
+            .filter(NodeState::hasMembership)
+            .map(NodeState::identity)
+            .filter(node -> node.role() == NodeIdentity.Role.GATEWAY)
+            .toList();
+    int ownIndex = gateways.indexOf(runtime.getEnvironment().identity());
+    return state.listJobs().stream()
+        .filter(job -> job.getPlan().resultSink() != null && ownIndex >= 0)
+        .filter(job -> Math.floorMod(job.getId().hashCode(), gateways.size()) == ownIndex)
+        .collect(Collectors.toMap(JobState::getId, JobState::getPlan));
+  }
+
+  private void startSession(UUID jobId, JobPlan plan) {
+    threadsByJobId.computeIfAbsent(
+        jobId,
+        _ ->
+            Thread.ofPlatform()
+                .name("sink-" + plan.name())
+                .daemon()
+                .start(() -> runSession(jobId, plan)));
+  }
+
+  private void runSession(UUID jobId, JobPlan plan) {
+    KafkaEndpoint sink = Objects.requireNonNull(plan.resultSink());
+    String bootstrapServers = sink.bootstrapServers();
+    // The cluster's own credentials never go to an address that a job file names.
+    KafkaClientSettings settings =
+        bootstrapServers == null
+            ? KafkaClientSettings.fromNodeConfig(config)
+            : new KafkaClientSettings(Map.of("bootstrap.servers", bootstrapServers));
+    try (SinkTopic topic = new SinkTopic(settings, sink.topic(), jobId)) {
+      new SinkSession(runtime, gateway.getResultService(), topic).copyResults(jobId, plan);
+    } catch (InterruptedException e) {
+      LOGGER.info("Stopped writing job={} to topic={}", plan.name(), sink.topic());
+    } catch (ExecutionException | RuntimeException e) {
+      failures.labelValues(plan.name()).inc();
+      LOGGER.warn(
+          "Writing job={} to topic={} failed, and will be retried: {}",
+          plan.name(),
+          sink.topic(),
+          e.toString());
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package dev.ridethrough.runtime.sink;
+
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.serving.QueryHandle;
+import dev.ridethrough.core.serving.ResultService;
+import dev.ridethrough.core.serving.StreamPosition;
+import dev.ridethrough.core.serving.Subscription;
+import dev.ridethrough.runtime.node.NodeRuntime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * Subscribes to every query of a job, and writes what it receives to the job's topic.
+ *
+ * <p>A session first fences all earlier sessions, and then passes a read barrier. So its fold holds
+ * every version that they wrote, and it writes no older one. That also holds for a consumer that
+ * reads aborted transactions, since an aborted version was once current too.
+ */
+final class SinkSession {
+  private final NodeRuntime runtime;
+  private final ResultService results;
+  private final SinkTopic topic;
+
+  SinkSession(NodeRuntime runtime, ResultService results, SinkTopic topic) {
+    this.runtime = runtime;
+    this.results = results;
+    this.topic = topic;
+  }
+
+  /** Runs until it fails or is interrupted. */
+  void copyResults(UUID jobId, JobPlan plan) throws ExecutionException, InterruptedException {
+    topic.fenceOtherWriters();
+    List<CompletableFuture<Subscription.Batch>> polls = new ArrayList<>();
+    for (int queryIndex = 0; queryIndex < plan.queries().size(); queryIndex++) {
+      polls.add(pollSubscription(openSubscription(new QueryHandle(jobId, plan, queryIndex))));
+    }
+    while (true) {
+      CompletableFuture.anyOf(polls.toArray(CompletableFuture<?>[]::new)).get();
+      List<Subscription.Batch> batches = new ArrayList<>();
+      for (int queryIndex = 0; queryIndex < polls.size(); queryIndex++) {
+        if (polls.get(queryIndex).isDone()) {
+          batches.add(polls.get(queryIndex).get());
+          polls.set(queryIndex, pollSubscription(batches.getLast().next()));
+        }
+      }
+      batches.removeIf(batch -> batch.results().isEmpty());
+      if (!batches.isEmpty()) {
+        topic.writeBatches(batches);
+      }
+    }
+  }
+
+  private Subscription openSubscription(QueryHandle query)
+      throws ExecutionException, InterruptedException {
+    StreamPosition position = topic.readPosition(query);
+    return runtime
+        .<Subscription>callAsync(
+            callback -> results.openSubscription(query, null, position, callback))
+        .get();
+  }
+
+  private CompletableFuture<Subscription.Batch> pollSubscription(Subscription subscription) {
+    return runtime.callAsync(callback -> results.pollSubscription(subscription, callback));
+  }
+}

@@ -1,0 +1,128 @@
+package dev.ridethrough.runtime.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ridethrough.core.serving.QueryHandle;
+import dev.ridethrough.core.serving.ServedResult;
+import dev.ridethrough.core.serving.StreamPosition;
+import dev.ridethrough.core.serving.Subscription;
+import dev.ridethrough.runtime.http.RenderedResult;
+import dev.ridethrough.runtime.kafka.KafkaClientSettings;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/**
+ * A user's topic with one transactional writer for each job. A query's stream position is the
+ * metadata of a consumer group's offset, which commits together with the messages.
+ */
+final class SinkTopic implements AutoCloseable {
+  /** Below Kafka's default {@code max.message.bytes}. */
+  private static final int MAX_PART_BYTES = 900_000;
+
+  private static final Map<String, Object> PRODUCER_PROPERTIES =
+      Map.of(
+          "compression.type", "lz4",
+          "max.request.size", 32 << 20,
+          "request.timeout.ms", 3_000,
+          "delivery.timeout.ms", 20_000,
+          "max.block.ms", 20_000,
+          "transaction.timeout.ms", 30_000);
+
+  private final TopicPartition firstPartition;
+  private final Admin admin;
+  private final KafkaProducer<byte[], byte[]> producer;
+
+  SinkTopic(KafkaClientSettings settings, String topic, UUID jobId) {
+    firstPartition = new TopicPartition(topic, 0);
+    Map<String, Object> properties = settings.createProducerProperties();
+    properties.putAll(PRODUCER_PROPERTIES);
+    properties.put("transactional.id", "ridethrough." + jobId + ".sink");
+    admin = Admin.create(settings.createAdminProperties());
+    try {
+      producer = new KafkaProducer<>(properties);
+    } catch (RuntimeException e) {
+      admin.close(Duration.ZERO);
+      throw e;
+    }
+  }
+
+  /** Creates the topic if it is missing. After this, the brokers refuse earlier writers. */
+  void fenceOtherWriters() throws ExecutionException, InterruptedException {
+    String topic = firstPartition.topic();
+    try {
+      admin.describeTopics(List.of(topic)).allTopicNames().get();
+    } catch (ExecutionException e) {
+      if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
+        throw e;
+      }
+      admin
+          .createTopics(List.of(new NewTopic(topic, Optional.of(1), Optional.empty())))
+          .all()
+          .get();
+    }
+    producer.initTransactions();
+  }
+
+  /** Without a stored position, the current version of every retained window is written. */
+  StreamPosition readPosition(QueryHandle query) throws ExecutionException, InterruptedException {
+    OffsetAndMetadata offset =
+        admin
+            .listConsumerGroupOffsets(
+                formatGroupId(query), new ListConsumerGroupOffsetsOptions().requireStable(true))
+            .partitionsToOffsetAndMetadata()
+            .get()
+            .get(firstPartition);
+    return offset == null
+        ? StreamPosition.ofFirstVersion(query.jobId())
+        : StreamPosition.parseEventId(offset.metadata());
+  }
+
+  @SuppressWarnings("removal") // Only a consumer creates group metadata otherwise.
+  void writeBatches(List<Subscription.Batch> batches) {
+    producer.beginTransaction();
+    for (Subscription.Batch batch : batches) {
+      batch.results().forEach(this::sendResult);
+      producer.sendOffsetsToTransaction(
+          Map.of(firstPartition, new OffsetAndMetadata(0, batch.next().position().formatEventId())),
+          new ConsumerGroupMetadata(formatGroupId(batch.next().query())));
+    }
+    producer.commitTransaction();
+  }
+
+  @Override
+  public void close() {
+    // Both clients refuse to close on an interrupted thread.
+    Thread.interrupted();
+    admin.close(Duration.ZERO);
+    producer.close(Duration.ZERO);
+  }
+
+  /** The key sends all versions of a window to one partition, which keeps their order. */
+  private void sendResult(ServedResult result) {
+    String key =
+        result.query().getQuery().name()
+            + "/"
+            + Instant.ofEpochMilli(result.getWindowStartMillis());
+    for (byte[] part : new RenderedResult(result).splitParts(MAX_PART_BYTES)) {
+      producer.send(new ProducerRecord<>(firstPartition.topic(), key.getBytes(UTF_8), part));
+    }
+  }
+
+  private static String formatGroupId(QueryHandle query) {
+    return "ridethrough." + query.jobId() + ".sink." + query.queryIndex();
+  }
+}
