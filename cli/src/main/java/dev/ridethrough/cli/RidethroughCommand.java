@@ -2,6 +2,7 @@ package dev.ridethrough.cli;
 
 import dev.ridethrough.cli.broker.BrokerCommand;
 import dev.ridethrough.cli.cluster.ClusterCommand;
+import dev.ridethrough.cli.config.CredentialsCommand;
 import dev.ridethrough.cli.config.OptionDefaults;
 import dev.ridethrough.cli.node.GatewayCommand;
 import dev.ridethrough.cli.node.WorkerCommand;
@@ -27,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       BrokerCommand.class,
       GatewayCommand.class,
       WorkerCommand.class,
+      CredentialsCommand.class,
       GenerateCommand.class,
       CommandLine.HelpCommand.class,
     })
