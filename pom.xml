@@ -15,6 +15,7 @@
 
   <modules>
     <module>core</module>
+    <module>sql-oracle</module>
     <module>sql</module>
     <module>formats</module>
     <module>runtime</module>
@@ -57,6 +58,11 @@
         <groupId>org.slf4j</groupId>
         <artifactId>slf4j-api</artifactId>
         <version>${slf4j.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.tngtech.archunit</groupId>
+        <artifactId>archunit</artifactId>
+        <version>1.5.1</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

@@ -20,8 +20,9 @@ record CallFactory(SqlCall node) {
   /** The least scale of a DECIMAL quotient. */
   private static final int MIN_QUOTIENT_SCALE = 6;
 
+  /** Calcite prefixes some built-in names with a dollar sign. */
   String getName() {
-    return node.getOperator().getName().toUpperCase(Locale.ROOT);
+    return node.getOperator().getName().toUpperCase(Locale.ROOT).replace("$", "");
   }
 
   Expression createCall(Operator operator, Expression... operands) {

@@ -54,7 +54,7 @@ class ExamplesTest {
 
   @Test
   void roundTripsPlanThroughJson() throws IOException {
-    JobPlan plan = planExample("gridwell");
+    JobPlan plan = planExample("nexmark");
 
     assertThat(JsonCodec.decodeValue(1, JsonCodec.encodeValue(1, plan), JobPlan.class))
         .isEqualTo(plan);

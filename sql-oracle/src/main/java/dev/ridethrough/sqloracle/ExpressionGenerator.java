@@ -1,0 +1,153 @@
+package dev.ridethrough.sqloracle;
+
+import static dev.ridethrough.sqloracle.SqlText.fillTemplate;
+import static dev.ridethrough.sqloracle.SqlText.fillTemplates;
+import static dev.ridethrough.sqloracle.SqlText.fromCommon;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Generates expressions over the columns of {@link GeneratedJob}. None fails on any record. */
+final class ExpressionGenerator {
+  /** H2 gives a quotient more digits, and fails where Ridethrough's output is NULL. */
+  private static final String REFERENCE_QUOTIENT =
+      "CAST(CAST(%s AS DECIMAL(70,30)) / NULLIF(%s, 0) AS DECIMAL(38,6))";
+
+  private final RandomGenerator random;
+
+  ExpressionGenerator(RandomGenerator random) {
+    this.random = random;
+  }
+
+  String selectOption(String... options) {
+    return options[random.nextInt(options.length)];
+  }
+
+  SqlText generateKey() {
+    return fromCommon(
+        selectOption(
+            "region",
+            "region",
+            "tag",
+            "flag",
+            "id",
+            "id",
+            "name",
+            "quantity",
+            "MOD(id, 5)",
+            "UPPER(tag)",
+            "COALESCE(tag, 'none')",
+            "ROUND(price / 400, 1)",
+            "CASE WHEN amount > 50000 THEN 'high' WHEN amount > 0 THEN 'low' END"));
+  }
+
+  SqlText generateCondition(int depth) {
+    return switch (random.nextInt(depth == 0 ? 1 : 6)) {
+      case 0, 1 ->
+          fromCommon(
+              selectOption(
+                  "flag",
+                  "flag IS NOT TRUE",
+                  "flag IS FALSE",
+                  "tag IS NOT NULL",
+                  "tag <> 'b'",
+                  "tag LIKE '_%a%'",
+                  "tag || name < 'b'",
+                  "name NOT LIKE '%1'",
+                  "region IN (1, 2, -1)",
+                  "region NOT IN (0, 3)",
+                  "region IS DISTINCT FROM 2",
+                  "quantity BETWEEN 1 AND 6",
+                  "price NOT BETWEEN 100 AND 200.5",
+                  "amount > 0"));
+      case 2 ->
+          fillTemplate(
+              "(%s " + selectOption("AND", "OR") + " %s)",
+              generateCondition(depth - 1),
+              generateCondition(depth - 1));
+      case 3 -> fillTemplate("(NOT (%s))", generateCondition(depth - 1));
+      default -> fillTemplate(selectComparison(), generateNumber(1), generateNumber(0));
+    };
+  }
+
+  /** Returns an expression over aggregates. */
+  SqlText generateValue() {
+    return switch (random.nextInt(14)) {
+      case 0 -> fillTemplate("(%s + %s)", generateAggregate(), generateAggregate());
+      case 1 -> fillTemplate("(%s - %s)", generateAggregate(), generateAggregate());
+      case 2 -> fillTemplate("(%s * -1.5)", generateAggregate());
+      case 3 ->
+          fillTemplates(
+              "(CAST(%s AS DECIMAL(38,6)) / %s)",
+              REFERENCE_QUOTIENT, generateAggregate(), generateAggregate());
+      case 4 -> fillTemplate(selectOption("ABS(%s)", "COALESCE(%s, 0)"), generateAggregate());
+      case 5 ->
+          fillTemplate(
+              "CASE WHEN %s > 100000 THEN %s ELSE %s END",
+              generateAggregate(), generateAggregate(), generateAggregate());
+      default -> generateAggregate();
+    };
+  }
+
+  SqlText generateHaving() {
+    return fillTemplate(
+        selectComparison(), generateAggregate(), fromCommon(selectOption("0", "3", "60000")));
+  }
+
+  private SqlText generateAggregate() {
+    SqlText filter =
+        random.nextInt(5) == 0
+            ? fillTemplate(" FILTER (WHERE %s)", generateCondition(1))
+            : fromCommon("");
+    SqlText number = generateNumber(random.nextInt(3));
+    return switch (random.nextInt(10)) {
+      case 0 -> fillTemplate("COUNT(*)%s", filter);
+      case 1 -> fillTemplate("COUNT(%s)%s", generateKey(), filter);
+      case 2 -> fillTemplate("COUNT(DISTINCT %s)%s", generateKey(), filter);
+      case 3 -> fillTemplate("MIN(%s)%s", number, filter);
+      case 4 -> fillTemplate("MAX(%s)%s", number, filter);
+      case 5 ->
+          fillTemplates(
+              "AVG(%s)%s",
+              "CAST(AVG(CAST(%s AS DECIMAL(70,30)))%s AS DECIMAL(38,6))", number, filter);
+      default -> fillTemplate("SUM(%s)%s", number, filter);
+    };
+  }
+
+  private SqlText generateNumber(int depth) {
+    if (depth == 0) {
+      return fromCommon(selectOption("amount", "amount", "price", "quantity"));
+    }
+    SqlText operand = generateNumber(depth - 1);
+    List<String> unaryTemplates =
+        List.of(
+            "(- %s)",
+            "ABS(%s)",
+            "FLOOR(%s)",
+            "CEIL(%s)",
+            "ROUND(%s, 1)",
+            "(%s * 0.25)",
+            "(%s * quantity)",
+            "NULLIF(%s, 3)",
+            "COALESCE(%s, 7)",
+            "CAST(%s AS DECIMAL(18,1))");
+    return switch (random.nextInt(7)) {
+      case 0 -> fillTemplate("(%s + %s)", operand, generateNumber(0));
+      case 1 -> fillTemplate("(%s - %s)", operand, generateNumber(0));
+      case 2 ->
+          fillTemplate(
+              "CASE WHEN %s THEN %s ELSE %s END", generateCondition(0), operand, generateNumber(0));
+      case 3 ->
+          fromCommon(
+              selectOption(
+                  "CASE WHEN quantity <> 0 THEN amount / quantity END",
+                  "CASE region WHEN 1 THEN amount WHEN 2 THEN price END",
+                  "MOD(amount, 1000)"));
+      default -> fillTemplate(unaryTemplates.get(random.nextInt(unaryTemplates.size())), operand);
+    };
+  }
+
+  private String selectComparison() {
+    return "(%s " + selectOption("<", "<=", ">", ">", ">=", "<>") + " %s)";
+  }
+}

@@ -1,0 +1,67 @@
+package dev.ridethrough.sqloracle;
+
+import java.math.BigDecimal;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** An in-memory H2 database with a generated job's records. */
+public final class ReferenceEngine implements AutoCloseable {
+  private final long seed;
+  private final Connection connection;
+
+  public ReferenceEngine(GeneratedJob job) throws SQLException {
+    seed = job.seed();
+    connection = DriverManager.getConnection("jdbc:h2:mem:;DATABASE_TO_LOWER=TRUE");
+    try (Statement statement = connection.createStatement()) {
+      // Ridethrough computes with INT columns as BIGINT.
+      statement.execute(
+          "CREATE TABLE events (ts BIGINT, id BIGINT, name VARCHAR, region BIGINT, tag VARCHAR,"
+              + " flag BOOLEAN, amount BIGINT, price DECIMAL(10,2), quantity BIGINT)");
+    }
+    try (PreparedStatement insert =
+        connection.prepareStatement("INSERT INTO events VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)")) {
+      for (List<@Nullable Object> record : job.records()) {
+        for (int index = 0; index < record.size(); index++) {
+          insert.setObject(index + 1, record.get(index));
+        }
+        insert.executeUpdate();
+      }
+    }
+  }
+
+  public ExpectedWindow computeWindow(GeneratedQuery query, long startMillis) throws SQLException {
+    List<Map<String, @Nullable Object>> rows = new ArrayList<>();
+    try (PreparedStatement select = connection.prepareStatement(query.referenceSql())) {
+      select.setLong(1, startMillis);
+      select.setLong(2, startMillis + query.sizeMillis());
+      ResultSet cursor = select.executeQuery();
+      while (cursor.next()) {
+        Map<String, @Nullable Object> row = new HashMap<>();
+        for (int column = 1; column <= cursor.getMetaData().getColumnCount(); column++) {
+          Object value = cursor.getObject(column);
+          row.put(
+              cursor.getMetaData().getColumnLabel(column),
+              value instanceof Number
+                  ? new BigDecimal(value.toString()).stripTrailingZeros()
+                  : value);
+        }
+        rows.add(row);
+      }
+    }
+    return new ExpectedWindow(seed, query, startMillis, rows);
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+}

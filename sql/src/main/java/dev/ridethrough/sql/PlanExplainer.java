@@ -1,0 +1,212 @@
+package dev.ridethrough.sql;
+
+import dev.ridethrough.core.plan.AggregationPlan;
+import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.ErrorBudget;
+import dev.ridethrough.core.plan.Expression;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.Measure;
+import dev.ridethrough.core.plan.OutputPlan;
+import dev.ridethrough.core.plan.OutputPlan.SortKey;
+import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.core.plan.WindowSpec;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Writes a plan's operators as text, in the order in which records pass them. */
+public final class PlanExplainer {
+  private final JobPlan plan;
+  private final List<Column> logColumns;
+  private final StringBuilder text = new StringBuilder();
+
+  private PlanExplainer(JobPlan plan) {
+    this.plan = plan;
+    this.logColumns = plan.listLogColumns();
+  }
+
+  /** Returns lines of text, each with its line break. */
+  public static String explainPlan(JobPlan plan) {
+    PlanExplainer explainer = new PlanExplainer(plan);
+    explainer.explainSource();
+    for (int index = 0; index < plan.aggregations().size(); index++) {
+      explainer.explainAggregation(index);
+    }
+    plan.queries().forEach(explainer::explainQuery);
+    return explainer.text.toString();
+  }
+
+  private void explainSource() {
+    SourcePlan source = plan.source();
+    text.append("Job ").append(plan.name()).append('\n');
+    addProperty("backup", Settings.formatChoice(plan.recovery().backupMode()));
+    addProperty("pane", Settings.formatMillis(plan.paneMillis()));
+    addProperty("merge", "at most %d inputs per merger".formatted(plan.layout().mergeFanIn()));
+    if (plan.resultSink() != null) {
+      addProperty("sink", "Kafka topic " + plan.resultSink().topic());
+    }
+    addHeading("Source " + source.name());
+    if (source.kafka() != null) {
+      addProperty("input", "Kafka topic " + source.kafka().topic());
+    }
+    addProperty(
+        "columns", joinItems(source.columns(), column -> column.name() + " " + column.type()));
+    addProperty(
+        "event time",
+        "%s, watermark delay %s"
+            .formatted(
+                getColumnName(source.eventTimeIndex()),
+                Settings.formatMillis(source.watermarkDelayMillis())));
+    plan.derivedColumns().forEach(derived -> addProperty("compute", derived.column().name()));
+    addProperty(
+        "partition",
+        "by %s into %d partitions, stored in %d log partitions"
+            .formatted(
+                getColumnName(source.partitionKeyIndex()),
+                plan.layout().partitionCount(),
+                plan.layout().logPartitionCount()));
+  }
+
+  private void explainAggregation(int index) {
+    AggregationPlan aggregation = plan.aggregations().get(index);
+    addHeading("Aggregation %d <- %s".formatted(index, plan.source().name()));
+    if (aggregation.filterColumnIndex() != null) {
+      addProperty("filter", getColumnName(aggregation.filterColumnIndex()));
+    }
+    addProperty("group", joinItems(aggregation.groupColumnIndexes(), this::getColumnName));
+    addProperty("member", joinItems(aggregation.memberColumnIndexes(), this::getColumnName));
+    addProperty("measures", joinItems(aggregation.measures(), this::formatMeasure));
+  }
+
+  private void explainQuery(QueryPlan query) {
+    OutputPlan output = query.output();
+    addHeading(
+        "Query %s <- %s"
+            .formatted(
+                query.name(),
+                joinItems(
+                    query.reductions(),
+                    reduction -> "aggregation " + reduction.aggregationIndex())));
+    addProperty("window", formatWindow(query.window()));
+    query.reductions().forEach(reduction -> addProperty("merge", formatReduction(reduction)));
+    if (output.having() != null) {
+      addProperty("having", formatOutput(query, output.having()));
+    }
+    if (output.ranking() != null) {
+      addProperty(
+          "rank",
+          "first %d by %s"
+              .formatted(
+                  output.ranking().limit(),
+                  joinItems(output.ranking().sortKeys(), key -> formatSortKey(query, key))));
+    }
+    addProperty("key", formatColumns(query, output.keyColumns(), output.keyExpressions()));
+    addProperty("row", formatColumns(query, output.rowColumns(), output.rowExpressions()));
+    addProperty("budget", formatBudget(query.errorBudget()));
+  }
+
+  private String formatReduction(Reduction reduction) {
+    return switch (reduction) {
+      case Reduction.AllKeys _ -> "every key of each partition";
+      case Reduction.DistinctCount distinct ->
+          (distinct.partitionLocal()
+                  ? "each partition's "
+                  : "the member sets of all partitions, for ")
+              + formatValue(distinct, 0);
+      case Reduction.TopMembers top ->
+          "each partition's first %d members by %s"
+              .formatted(top.limit(), formatValue(top, top.measureIndex()));
+    };
+  }
+
+  private String formatColumns(QueryPlan query, List<Column> columns, List<Expression> values) {
+    return joinItems(
+        IntStream.range(0, columns.size()).boxed().toList(),
+        index -> {
+          Column column = columns.get(index);
+          String value = formatOutput(query, values.get(index));
+          return column.name()
+              + " "
+              + column.type()
+              + (value.equals(column.name()) ? "" : " = " + value);
+        });
+  }
+
+  private String formatSortKey(QueryPlan query, SortKey key) {
+    return formatOutput(query, key.expression()) + (key.descending() ? " DESC" : " ASC");
+  }
+
+  private String formatOutput(QueryPlan query, Expression expression) {
+    return ExpressionFormatter.formatExpression(
+        expression, index -> formatInput(query, query.output().inputs().get(index)));
+  }
+
+  private String formatInput(QueryPlan query, OutputPlan.Input input) {
+    Reduction reduction = query.reductions().get(input.reductionIndex());
+    AggregationPlan aggregation = plan.aggregations().get(reduction.aggregationIndex());
+    return switch (input.kind()) {
+      case WINDOW_START, WINDOW_END, ROW_NUMBER, RANKED_VALUE ->
+          Settings.formatChoice(input.kind());
+      case VALUE -> formatValue(reduction, input.index());
+      case KEY ->
+          getColumnName(
+              Stream.concat(
+                      aggregation.groupColumnIndexes().stream(),
+                      aggregation.memberColumnIndexes().stream())
+                  .toList()
+                  .get(input.index()));
+    };
+  }
+
+  private String formatValue(Reduction reduction, int valueIndex) {
+    AggregationPlan aggregation = plan.aggregations().get(reduction.aggregationIndex());
+    return reduction instanceof Reduction.DistinctCount
+        ? "COUNT(DISTINCT %s)"
+            .formatted(getColumnName(aggregation.memberColumnIndexes().getFirst()))
+        : formatMeasure(aggregation.measures().get(valueIndex));
+  }
+
+  private String formatMeasure(Measure measure) {
+    Integer columnIndex = measure.columnIndex();
+    return "%s(%s)"
+        .formatted(measure.kind(), columnIndex == null ? "*" : getColumnName(columnIndex));
+  }
+
+  private static String formatWindow(WindowSpec window) {
+    String size = Settings.formatMillis(window.sizeMillis());
+    return window.sizeMillis() == window.slideMillis()
+        ? "tumbling, " + size
+        : "hopping, %s every %s".formatted(size, Settings.formatMillis(window.slideMillis()));
+  }
+
+  private static String formatBudget(ErrorBudget budget) {
+    return budget.allowsError()
+        ? "relative %s%%, absolute %s"
+            .formatted(
+                budget.relative().movePointRight(2).toPlainString(),
+                budget.absolute().toPlainString())
+        : "exact results only";
+  }
+
+  private String getColumnName(int logColumnIndex) {
+    return logColumns.get(logColumnIndex).name();
+  }
+
+  private static <T> String joinItems(List<T> items, Function<T, String> formatter) {
+    return items.stream().map(formatter).collect(Collectors.joining(", "));
+  }
+
+  private void addHeading(String heading) {
+    text.append('\n').append(heading).append('\n');
+  }
+
+  private void addProperty(String name, String value) {
+    if (!value.isEmpty()) {
+      text.append("  %-12s%s\n".formatted(name, value));
+    }
+  }
+}
