@@ -140,9 +140,10 @@ final class SourceSection {
 
   private static char readSeparator(YamlValue value) {
     String text = value.readText();
-    if (!text.matches("[\\t \\p{Punct}&&[^\"]]")) {
+    if (!text.matches("[\\t \\p{Punct}&&[^\".-]]")) {
       throw value.createError(
-          "'%s' is not one ASCII punctuation character, a space or \"\\t\"".formatted(text));
+          "'%s' is not one ASCII punctuation character (except \" . -), a space or \"\\t\""
+              .formatted(text));
     }
     return text.charAt(0);
   }

@@ -1,0 +1,140 @@
+package dev.ridethrough.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.result.Interval;
+import dev.ridethrough.core.result.ReducedTable;
+import dev.ridethrough.core.result.ResultBuilder;
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.WindowResult;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Gives the result builder tables with chosen bounds. Rows are shown as {@code value[bounds]}. */
+class ApproximateResultTest {
+  private static final String SUMS =
+      "SELECT id, SUM(amount) AS s FROM $WINDOW GROUP BY window_end, id";
+  private static final String TOP_TWO =
+      " QUALIFY ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY s DESC) <= 2";
+
+  private static ReducedTable.Row createRow(long id, long lower, long upper) {
+    return new ReducedTable.Row(
+        List.of(id), List.of(new Interval(BigInteger.valueOf(lower), BigInteger.valueOf(upper))));
+  }
+
+  private static ReducedTable createTable(ReducedTable.Row... rows) {
+    return new ReducedTable(List.of(rows), Map.of(), Set.of());
+  }
+
+  private static ReducedTable addUnlistedBound(ReducedTable table, long bound) {
+    return new ReducedTable(table.rows(), Map.of(List.of(), BigInteger.valueOf(bound)), Set.of());
+  }
+
+  private static WindowResult buildResult(String budget, String sql, ReducedTable table) {
+    String jobFile = JobFiles.formatJobFile(sql) + "error_budget: " + budget;
+    return new ResultBuilder(JobFiles.planFile(jobFile), 0)
+        .buildResult(10_000, 10_500, false, List.of(table));
+  }
+
+  private static List<String> formatGroups(WindowResult result) {
+    return result.groups().stream()
+        .map(group -> group.key() + " " + group.rows().stream().map(row -> formatRow(row)).toList())
+        .toList();
+  }
+
+  private static String formatRow(WindowResult.Row row) {
+    WindowResult.Bounds bounds = row.bounds().getLast();
+    return "%s[%s,%s]".formatted(row.values(), bounds.lower(), bounds.upper());
+  }
+
+  @Test
+  void withholdsOnlyGroupsOutsideBudget() {
+    ReducedTable table =
+        createTable(
+            createRow(4, -1, 1),
+            createRow(3, 1000, 1021),
+            createRow(2, 1000, 1020),
+            createRow(1, -1020, -1000));
+
+    WindowResult result =
+        buildResult("1%", SUMS, new ReducedTable(table.rows(), Map.of(), Set.of(List.of(5L))));
+
+    assertThat(result.status()).isEqualTo(ResultStatus.APPROXIMATE);
+    assertThat(formatGroups(result))
+        .containsExactly(
+            "[1] [[-1010][-1020,-1000]]", "[2] [[1010][1000,1020]]", "[3] []", "[4] []", "[5] []");
+  }
+
+  @Test
+  void servesSumNearZeroUnderAbsoluteBudget() {
+    assertThat(formatGroups(buildResult("{absolute: 1}", SUMS, createTable(createRow(4, -1, 1)))))
+        .containsExactly("[4] [[0][-1,1]]");
+  }
+
+  @Test
+  void servesNothingWithoutBudgetOrServableGroup() {
+    for (WindowResult result :
+        List.of(
+            buildResult("0", SUMS, createTable(createRow(1, 5, 5))),
+            buildResult("1%", SUMS, createTable(createRow(1, 5, 50))))) {
+      assertThat(result.status()).isEqualTo(ResultStatus.UNAVAILABLE);
+      assertThat(result.groups()).isEmpty();
+      assertThat(result.reason()).contains("error budget");
+    }
+  }
+
+  @Test
+  void withholdsWindowIfHavingIsUndecided() {
+    ReducedTable table = createTable(createRow(1, 2000, 2001), createRow(2, 1000, 1001));
+
+    assertThat(buildResult("1%", SUMS + " HAVING s > 1000", table).status())
+        .isEqualTo(ResultStatus.UNAVAILABLE);
+    assertThat(formatGroups(buildResult("1%", SUMS + " HAVING s > 1001", table)))
+        .containsExactly("[1] [[2000][2000,2001]]");
+    assertThat(buildResult("1%", SUMS + " HAVING s > 2001", table).status())
+        .isEqualTo(ResultStatus.EXACT);
+  }
+
+  @Test
+  void widensRankedRowsToTrueValueAtTheirPosition() {
+    ReducedTable table = createTable(createRow(1, 1004, 1004), createRow(2, 1000, 1010));
+
+    assertThat(formatGroups(buildResult("1%", SUMS + TOP_TWO, addUnlistedBound(table, 1012))))
+        .containsExactly("[] [[1, 1008][1004,1012], [2, 1006][1000,1012]]");
+    assertThat(formatGroups(buildResult("1%", SUMS + TOP_TWO, table)))
+        .containsExactly("[] [[1, 1007][1004,1010], [2, 1005][1000,1010]]");
+  }
+
+  @Test
+  void mirrorsBoundsOfAscendingRanking() {
+    ReducedTable table = createTable(createRow(1, 1000, 1004), createRow(2, 2000, 2002));
+
+    WindowResult result =
+        buildResult("1%", SUMS + TOP_TWO.replace("DESC", "ASC"), addUnlistedBound(table, 1990));
+
+    assertThat(formatGroups(result))
+        .containsExactly("[] [[1, 1002][1000,1004], [2, 1996][1990,2002]]");
+  }
+
+  @Test
+  void withholdsRankingIfUnlistedMemberCouldChangeIt() {
+    ReducedTable full = createTable(createRow(1, 2000, 2000), createRow(2, 1000, 1000));
+    ReducedTable incomplete = createTable(createRow(1, 2000, 2000));
+
+    assertThat(buildResult("1%", SUMS + TOP_TWO, addUnlistedBound(full, 1100)).groups()).isEmpty();
+    assertThat(buildResult("1%", SUMS + TOP_TWO, addUnlistedBound(incomplete, 0)).groups())
+        .isEmpty();
+  }
+
+  @Test
+  void servesRankingIfUndecidedMemberCannotReachIt() {
+    ReducedTable table =
+        createTable(createRow(1, 2000, 2000), createRow(2, 1000, 1000), createRow(3, 0, 20));
+
+    assertThat(formatGroups(buildResult("1%", SUMS + " HAVING s > 10" + TOP_TWO, table)))
+        .containsExactly("[] [[1, 2000][2000,2000], [2, 1000][1000,1000]]");
+  }
+}
