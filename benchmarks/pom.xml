@@ -15,5 +15,10 @@
       <artifactId>ridethrough-verification</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.ridethrough</groupId>
+      <artifactId>ridethrough-sql</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -22,6 +22,9 @@ record RankingForecast(
    */
   private static final double TOP_RATE_QUANTILE = 0.75;
 
+  /** A group's top rate counts as at most this multiple of its cut-off, for the same reason. */
+  private static final double MAX_TOP_RATIO = 4;
+
   static RankingForecast fromSnapshot(
       Snapshot snapshot, Reduction.TopMembers ranking, Completeness completeness) {
     TopSelection selection = new TopSelection(snapshot.table(), ranking);
@@ -47,11 +50,14 @@ record RankingForecast(
                     group -> Math.max(firstScores[group], estimate.firstScores()[group]));
               });
       double typicalTopScore = computeQuantile(firstScores, TOP_RATE_QUANTILE);
-      Arrays.setAll(cutOffs, group -> cutOffs[group] * completeness.getGrowthFactor());
+
       Arrays.setAll(
           maxGains,
           group ->
-              Math.max(typicalTopScore, firstScores[group]) * completeness.getRemainingRatio());
+              Math.max(
+                      typicalTopScore, Math.min(firstScores[group], MAX_TOP_RATIO * cutOffs[group]))
+                  * completeness.getRemainingRatio());
+      Arrays.setAll(cutOffs, group -> cutOffs[group] * completeness.getGrowthFactor());
     }
     return new RankingForecast(ranking, selection.getSlots(), cutOffs, maxGains);
   }

@@ -1,0 +1,120 @@
+package dev.ridethrough.benchmarks.operator;
+
+import dev.ridethrough.core.operator.AggregationState;
+import dev.ridethrough.core.operator.Completeness;
+import dev.ridethrough.core.operator.PartialMerger;
+import dev.ridethrough.core.operator.ScaleHints;
+import dev.ridethrough.core.operator.Segment;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.Reduction;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One aggregation's state in every partition. A {@code Segment[]} is indexed by partition. */
+final class PartitionedAggregation {
+  private final JobPlan plan;
+  private final int aggregationIndex;
+  private final AggregationState[] states;
+
+  PartitionedAggregation(JobPlan plan, int aggregationIndex) {
+    this.plan = plan;
+    this.aggregationIndex = aggregationIndex;
+    states = new AggregationState[plan.layout().partitionCount()];
+    Arrays.setAll(states, partition -> new AggregationState(plan, aggregationIndex, partition));
+  }
+
+  static List<PartitionedAggregation> createAggregations(JobPlan plan) {
+    return IntStream.range(0, plan.aggregations().size())
+        .mapToObj(index -> new PartitionedAggregation(plan, index))
+        .toList();
+  }
+
+  static void addSegments(Segment[] targets, Segment[] sources) {
+    for (int partition = 0; partition < targets.length; partition++) {
+      targets[partition].addSegment(sources[partition]);
+    }
+  }
+
+  int getIndex() {
+    return aggregationIndex;
+  }
+
+  boolean hasMembers() {
+    return !plan.aggregations().get(aggregationIndex).memberColumnIndexes().isEmpty();
+  }
+
+  AggregationState getState(int partition) {
+    return states[partition];
+  }
+
+  IntStream listPartitions() {
+    return IntStream.range(0, states.length);
+  }
+
+  /** Returns the reductions of this aggregation, which the windows of both sizes share. */
+  List<Reduction> listReductions() {
+    return plan.queries().stream()
+        .flatMap(query -> query.reductions().stream())
+        .filter(reduction -> reduction.aggregationIndex() == aggregationIndex)
+        .distinct()
+        .toList();
+  }
+
+  Segment[] createSegments() {
+    return Arrays.stream(states).map(AggregationState::createSegment).toArray(Segment[]::new);
+  }
+
+  List<byte[]> encodePartials(Reduction reduction, List<Segment[]> parts) {
+    return listPartitions()
+        .mapToObj(
+            partition ->
+                states[partition].encodePartial(
+                    reduction, parts.stream().map(part -> part[partition]).toList()))
+        .toList();
+  }
+
+  PartialMerger mergePartials(Reduction reduction, List<byte[]> partials) {
+    PartialMerger merger = new PartialMerger(plan, reduction);
+    partials.forEach(merger::addPartial);
+    return merger;
+  }
+
+  ScaleHints computeHints(Segment[] window, long windowMillis) {
+    List<PartialMerger> mergers =
+        listReductions().stream()
+            .map(
+                reduction ->
+                    mergePartials(reduction, encodePartials(reduction, List.<Segment[]>of(window))))
+            .toList();
+    byte[] bytes =
+        ScaleHints.fromMergers(plan, aggregationIndex, windowMillis, mergers).encodeHints();
+    return ScaleHints.decodeHints(plan, aggregationIndex, bytes);
+  }
+
+  /** Returns the completeness that spends the job's whole error budget on all partitions. */
+  Completeness createCompleteness(
+      long coveredMillis, long windowMillis, boolean omitsLightKeys, @Nullable ScaleHints hints) {
+    double relativeError = plan.queries().getFirst().errorBudget().relative().doubleValue();
+    return new Completeness(
+        listReductions(),
+        relativeError,
+        0,
+        states.length,
+        coveredMillis,
+        windowMillis,
+        omitsLightKeys,
+        hints);
+  }
+
+  /** Encodes backups for standbys that hold every key. */
+  List<byte[]> encodeBackups(Segment[] segments, Completeness completeness) {
+    return listPartitions()
+        .mapToObj(
+            partition ->
+                states[partition].encodeBackup(
+                    List.of(segments[partition]), states[partition].getKeyCount(), completeness))
+        .toList();
+  }
+}
