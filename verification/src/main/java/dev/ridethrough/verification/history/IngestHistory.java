@@ -21,7 +21,7 @@ public final class IngestHistory {
     /** The second at which the run of answered sequences, and so the watermark, last advanced. */
     private int advancedSecond;
 
-    /** Batches sent up to this time may be late, because the producer may have lost its hold. */
+    /** Batches sent before this time may be late, because the producer may have lost its hold. */
     private long timedOutUntilMillis;
   }
 
@@ -113,7 +113,7 @@ public final class IngestHistory {
   private void checkReasons(BatchOutcome outcome, ProducerProgress producer) {
     for (String reason : outcome.rejectionReasons()) {
       if (reason.equals("late")) {
-        if (outcome.sentAtMillis() > producer.timedOutUntilMillis) {
+        if (outcome.sentAtMillis() >= producer.timedOutUntilMillis) {
           reportViolation(Promise.HELD_RECORD_IS_ON_TIME, outcome);
         }
       } else if (!(reason.equals("future") && clockFaultInjected)) {

@@ -1,0 +1,63 @@
+package dev.ridethrough.verification.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.verification.job.Query;
+import dev.ridethrough.verification.job.QueryKind;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class DelayCheckerTest {
+  private static final long END_MILLIS = 100_000;
+  private static final FaultPeriod LOSS = new FaultPeriod("loss", 99_000, 99_000, 120_000, false);
+
+  @Test
+  void limitsNormalDelayToTwoSeconds() {
+    assertThat(checkWindow(2_000, 2_000)).isEmpty();
+    assertThat(checkWindow(2_001, 2_001)).containsExactly(Promise.NORMAL_DELAY);
+  }
+
+  @Test
+  void doesNotExcuseDelayAfterRecovery() {
+    assertThat(checkWindow(3_000, 3_000, new FaultPeriod("earlier", 0, 0, 99_999, false)))
+        .containsExactly(Promise.NORMAL_DELAY);
+  }
+
+  @Test
+  void limitsRecoveryDelayToFifteenSeconds() {
+    assertThat(checkWindow(15_000, 20_000, LOSS)).isEmpty();
+    assertThat(checkWindow(15_001, 20_000, LOSS)).containsExactly(Promise.RECOVERY_DELAY);
+  }
+
+  @Test
+  void countsDelayFromEndOfIngestOutage() {
+    FaultPeriod outage = new FaultPeriod("outage", 99_000, 130_000, 140_000, true);
+    assertThat(checkWindow(55_000, 55_000, outage)).isEmpty();
+    assertThat(checkWindow(55_001, 55_001, outage)).containsExactly(Promise.RECOVERY_DELAY);
+  }
+
+  @Test
+  void limitsTimeToExactToFiveMinutes() {
+    assertThat(checkWindow(1_000, 300_001, LOSS)).containsExactly(Promise.EXACT_RESULT_FOLLOWS);
+  }
+
+  private static Set<Promise> checkWindow(
+      long firstDelayMillis, long exactDelayMillis, FaultPeriod... faults) {
+    OptionalLong firstAtMillis = OptionalLong.of(END_MILLIS + firstDelayMillis);
+    WindowTiming timing =
+        new WindowTiming(
+            new Query(QueryKind.FEEDER_LOAD, 10_000),
+            END_MILLIS,
+            firstAtMillis,
+            firstAtMillis,
+            OptionalLong.of(END_MILLIS + exactDelayMillis),
+            false,
+            0,
+            0);
+    Violations violations = new Violations(_ -> {});
+    new DelayChecker(List.of(timing), List.of(faults)).checkDelays(violations);
+    return violations.getCounts().keySet();
+  }
+}
