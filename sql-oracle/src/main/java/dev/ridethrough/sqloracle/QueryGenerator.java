@@ -106,9 +106,12 @@ final class QueryGenerator {
             .formatted(
                 appendItems(keys.size(), index -> keys.get(index).reference() + " AS k" + index),
                 filter == null ? "TRUE" : filter.reference());
+    // H2 2.4.240 sizes a group's state by the SELECT list, and reads past its end if a FILTER
+    // skips an aggregate. The padding has one item for each aggregate that a query can have.
+    String padding = ", 0".repeat(10);
     return "SELECT constant_key%s%s FROM (%s) GROUP BY constant_key%s%s%s"
         .formatted(
-            keyList,
+            padding + keyList,
             appendItems(values.size(), index -> values.get(index).reference() + " AS v" + index),
             rows,
             keyList,
