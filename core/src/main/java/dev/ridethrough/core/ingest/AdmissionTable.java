@@ -22,6 +22,9 @@ final class AdmissionTable {
   /** The longest time for which an attempt holds closes, in case its caller never returns. */
   private static final long ATTEMPT_TIMEOUT_MILLIS = 60_000;
 
+  /** A new leader's clock may be this far behind the last append time that the fold has seen. */
+  private static final long CLOCK_STEP_MARGIN_MILLIS = 30_000;
+
   private static final int MAX_ATTEMPT_COUNT = 8_192;
 
   /** {@code holdMillis} is at or before the first pane that the attempt stores. */
@@ -64,14 +67,14 @@ final class AdmissionTable {
       idleTimeMillis = environment.clock().getMonotonicMillis() + IDLE_TIMEOUT_MILLIS;
     }
     waitingCount++;
-    // A row that looks future needs a barrier: for the current clock, and for an earlier answer.
+    // A row that may be future needs a barrier: for the current clock, and for an earlier answer.
     long barrierSequence = writer.getNextSequence();
     conditions.awaitCondition(
         "the ledger, before anything was stored",
         () ->
             writer.getFoldedSequence() >= requiredSequence
                 && (!hasRows || isRegistered())
-                && (extent.maxTimeMillis() <= getFutureLimitMillis()
+                && (extent.maxTimeMillis() <= getFutureLimitMillis() - CLOCK_STEP_MARGIN_MILLIS
                     || writer.getFoldedSequence() >= barrierSequence),
         () -> {
           waitingCount--;

@@ -20,6 +20,9 @@ final class JobIngest implements LedgerReader.Listener {
   /** After a longer pause of this process, the other gateways may have closed panes without it. */
   private static final long PAUSE_MILLIS = 500;
 
+  /** Appends linger for this long after two requests have overlapped. */
+  private static final long BATCHING_MILLIS = 50;
+
   private static final long SLOW_CHECK_INTERVAL_MILLIS = 100;
 
   private final NodeEnvironment environment;
@@ -33,6 +36,7 @@ final class JobIngest implements LedgerReader.Listener {
   private final RejectedLog rejectedLog;
   private long workTimeMillis;
   private long slowCheckTimeMillis;
+  private long batchingEndMillis = Long.MIN_VALUE;
 
   JobIngest(NodeEnvironment environment, ControlClient controlClient, JobState job) {
     this.environment = environment;
@@ -140,8 +144,7 @@ final class JobIngest implements LedgerReader.Listener {
     if (!batch.rejectedRecords().isEmpty()) {
       rejectedLog.markGrown();
     }
-    Log.AppendMode mode =
-        admissions.getAttemptCount() > 1 ? Log.AppendMode.BATCHED : Log.AppendMode.IMMEDIATE;
+    Log.AppendMode mode = selectAppendMode(batch);
     Runnable successHandler =
         () -> {
           admissions.removeAttempt(admission.attemptId());
@@ -198,6 +201,16 @@ final class JobIngest implements LedgerReader.Listener {
   void handleDeletion(IngestRefusedException cause) {
     reader.closeCursor();
     conditions.failPermanently(cause);
+  }
+
+  /** A client that sends one request at a time gains nothing from a linger, so it has none. */
+  private Log.AppendMode selectAppendMode(PreparedBatch batch) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (!batch.blocks().isEmpty()
+        && (admissions.getAttemptCount() > 1 || writer.hasUnappliedRows())) {
+      batchingEndMillis = nowMillis + BATCHING_MILLIS;
+    }
+    return nowMillis < batchingEndMillis ? Log.AppendMode.BATCHED : Log.AppendMode.IMMEDIATE;
   }
 
   private <T> Callback<T> renewOnFailure(BatchRequest request, Callback<T> callback) {

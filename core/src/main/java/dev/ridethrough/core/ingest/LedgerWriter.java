@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,6 +93,16 @@ final class LedgerWriter {
 
   boolean hasCommands() {
     return !queue.isEmpty();
+  }
+
+  /** Returns whether a commit of stored rows is queued or in flight. */
+  boolean hasUnappliedRows() {
+    List<Submission> sent = unfoldedEntry == null ? List.of() : unfoldedEntry.submissions;
+    return Stream.concat(queue.stream(), sent.stream())
+        .anyMatch(
+            submission ->
+                submission.command instanceof LedgerCommand.Commit commit
+                    && commit.storedPanes().hasAny());
   }
 
   boolean hasRenewals() {

@@ -1,0 +1,184 @@
+package dev.ridethrough.simulation.ingest;
+
+import static dev.ridethrough.core.block.Rejection.Reason.FUTURE;
+import static dev.ridethrough.core.block.Rejection.Reason.INVALID;
+import static dev.ridethrough.core.block.Rejection.Reason.LATE;
+import static dev.ridethrough.simulation.ingest.IngestFixture.HISTORY_MILLIS;
+import static dev.ridethrough.simulation.ingest.IngestFixture.JOB_ID;
+import static dev.ridethrough.simulation.ingest.IngestFixture.createHeaders;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.block.Rejection;
+import dev.ridethrough.core.cluster.ControlRecord;
+import dev.ridethrough.core.ingest.IngestRefusedException;
+import dev.ridethrough.core.ingest.IngestReply;
+import dev.ridethrough.core.ingest.IngestStatus;
+import dev.ridethrough.core.ingest.RejectedPage;
+import dev.ridethrough.core.ingest.RejectedRecord;
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.simulation.environment.StoredPartition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class AcknowledgementTest {
+  private final IngestFixture fixture = new IngestFixture();
+
+  @Test
+  void repeatsAnAnswerAfterItsWindowClosedAndItsFutureRowBecameCurrent() {
+    fixture.postHistory(null, 11, 12);
+    long futureMillis = fixture.scheduler.getEpochMillis() + 70_000;
+    IngestFixture.Batch batch =
+        fixture.createBatch(
+            createHeaders("a", 0), HISTORY_MILLIS, HISTORY_MILLIS + 13_000, futureMillis, -1);
+    IngestReply reply = fixture.postBatch(0, batch);
+    assertThat(reply.rejections())
+        .extracting(Rejection::reason)
+        .containsExactly(LATE, FUTURE, INVALID);
+    fixture.awaitResult(fixture.closeWindows(0, HISTORY_MILLIS + 60_000));
+    fixture.getGateway(1).killProcess();
+    fixture.scheduler.runFor(30_000);
+    fixture.startGateway(1);
+    fixture.scheduler.runFor(500);
+
+    assertThat(fixture.postBatch(1, batch)).isEqualTo(reply);
+    assertThat(fixture.listCountedKeys()).hasSize(3);
+    assertThat(readRejectedPage(0).records())
+        .extracting(RejectedRecord::index)
+        .containsExactly(0, 2, 3);
+  }
+
+  @Test
+  void waitsForARequestInFlightBeforeClosing() {
+    fixture.postHistory(null, 1);
+    Runnable endOutage = fixture.cluster.getBroker().addOutage(p -> p.topic().endsWith("input"));
+    CompletableFuture<IngestReply> reply =
+        fixture.sendBatch(0, fixture.createBatch(null, HISTORY_MILLIS));
+    fixture.scheduler.runFor(50);
+    CompletableFuture<IngestStatus> close = fixture.closeWindows(1, HISTORY_MILLIS + 10_000);
+    fixture.scheduler.runFor(4_000);
+    assertThat(close).isNotDone();
+    endOutage.run();
+    assertThat(fixture.awaitResult(reply).acceptedCount()).isEqualTo(1);
+    assertThat(fixture.runAndGetSealed(500)).isEqualTo(HISTORY_MILLIS + 10_000);
+    assertThat(fixture.listCountedKeys()).hasSize(2);
+  }
+
+  @Test
+  void answersUnknownFromAStaleGatewayAndThenDefinitely() {
+    fixture.postHistory(null, 1);
+    fixture.getGateway(0).getLog().setBlockedReads(Set.of(Log.ReadClass.CONTROL));
+    fixture.awaitResult(fixture.closeWindows(1, HISTORY_MILLIS + 10_000));
+    IngestFixture.Batch batch =
+        fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS, HISTORY_MILLIS + 10_000);
+    CompletableFuture<IngestReply> attempt = fixture.sendBatch(0, batch);
+    fixture.scheduler.runFor(500);
+    fixture.getGateway(0).getLog().setBlockedReads(Set.of());
+    fixture.scheduler.runFor(2_000);
+    assertThat(attempt.exceptionNow()).isNotInstanceOf(IngestRefusedException.class);
+    assertThat(fixture.postBatch(0, batch).rejections())
+        .extracting(Rejection::reason)
+        .containsExactly(LATE);
+    assertThat(fixture.listCountedKeys()).contains(batch.firstKey() + 1);
+  }
+
+  @Test
+  void sealsForAGatewayThatDiesAfterItsClose() {
+    fixture.postHistory(null, 1);
+    fixture
+        .cluster
+        .getBroker()
+        .addOutage(p -> p.topic().endsWith("input") && fixture.getGateway(0).isAlive());
+    fixture.awaitResult(fixture.closeWindows(0, HISTORY_MILLIS + 10_000));
+    fixture.getGateway(0).killProcess();
+    assertThat(fixture.runAndGetSealed(1_500)).isEqualTo(HISTORY_MILLIS + 10_000);
+    assertThat(
+            fixture
+                .getGateway(1)
+                .getAgent()
+                .control()
+                .getState()
+                .findJob(JOB_ID)
+                .getClosedTimeMillis())
+        .isEqualTo(HISTORY_MILLIS + 10_000);
+  }
+
+  @Test
+  void restoresAnswersAndProducersFromATrimmedLedger() {
+    List<IngestFixture.Batch> batches = new ArrayList<>();
+    for (int index = 0; index < 900; index++) {
+      long timeMillis = HISTORY_MILLIS + index * 1_000L;
+      batches.add(fixture.createBatch(createHeaders("a", index), timeMillis, timeMillis));
+      fixture.postBatch(0, batches.getLast());
+      fixture.scheduler.runFor(990);
+    }
+    StoredPartition ledger = fixture.cluster.getBroker().findPartition(Topics.getLedger(JOB_ID));
+    assertThat(ledger.getOffsetRange().startOffset()).isPositive();
+    fixture.startGateway(2);
+    fixture.scheduler.runFor(1_000);
+    assertThat(fixture.getStatus(2)).isEqualTo(fixture.getStatus(0));
+    assertThat(fixture.postBatch(2, batches.get(305)).acceptedCount()).isEqualTo(2);
+    assertThat(fixture.listCountedKeys()).hasSize(1_800).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void pagesRejectedRecords() {
+    fixture.postRows(null, LongStream.range(-2_500, 0).toArray());
+    List<RejectedRecord> records = new ArrayList<>();
+    for (Long offset = 0L; offset != null; ) {
+      RejectedPage page = readRejectedPage(offset);
+      assertThat(page.records().size()).isLessThan(2_000);
+      records.addAll(page.records());
+      offset = page.nextOffset();
+    }
+    assertThat(records).hasSize(2_500).allMatch(record -> record.message().contains("1970"));
+  }
+
+  @Test
+  void servesOnlyTheHolderNearTheLogLimitAndKeepsARefusedProducersHold() {
+    IngestFixture small = new IngestFixture(1, IngestFixture.planJob("max_log_size: 1MiB", 10));
+    small.postHeartbeat("holder", HISTORY_MILLIS);
+    long[] times =
+        new SplittableRandom(1)
+            .longs(10_000, HISTORY_MILLIS + 5_000, HISTORY_MILLIS + 9_000)
+            .toArray();
+    CompletableFuture<IngestReply> attempt;
+    IngestFixture.Batch batch;
+    long sequence = 0;
+    do {
+      batch = small.createBatch(createHeaders("other", sequence++), times);
+      attempt = small.sendBatch(0, batch);
+      small.scheduler.runUntil(attempt::isDone, 1_000);
+    } while (!attempt.isCompletedExceptionally());
+    assertThat(attempt.exceptionNow()).isInstanceOf(IngestRefusedException.class);
+    assertThat(small.postHistory(createHeaders("holder", 0), 1, 2)).isEmpty();
+    for (int retry = 0; retry < 20; retry++) {
+      small.sendBatch(0, batch);
+      small.scheduler.runFor(1_000);
+    }
+    assertThat(small.getStatus(0).producers())
+        .extracting(IngestStatus.Producer::state)
+        .containsExactly(IngestStatus.HoldState.TIMED_OUT, IngestStatus.HoldState.ACTIVE);
+  }
+
+  @Test
+  void refusesBatchesOfADeletedJob() {
+    fixture.appendControlRecord(new ControlRecord.JobDeleted(JOB_ID));
+    CompletableFuture<IngestReply> attempt =
+        fixture.sendBatch(0, fixture.createBatch(null, HISTORY_MILLIS));
+    fixture.scheduler.runFor(100);
+    assertThat(attempt.exceptionNow()).hasMessageContaining("does not exist");
+  }
+
+  private RejectedPage readRejectedPage(long offset) {
+    return fixture.awaitResult(
+        fixture.callGateway(
+            1,
+            (gateway, callback) -> gateway.service().readRejectedPage(JOB_ID, offset, callback)));
+  }
+}

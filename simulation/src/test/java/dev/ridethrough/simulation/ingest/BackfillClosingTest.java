@@ -1,0 +1,138 @@
+package dev.ridethrough.simulation.ingest;
+
+import static dev.ridethrough.core.block.Rejection.Reason.LATE;
+import static dev.ridethrough.simulation.ingest.IngestFixture.HISTORY_MILLIS;
+import static dev.ridethrough.simulation.ingest.IngestFixture.createHeaders;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.ingest.IngestStatus;
+import dev.ridethrough.core.ingest.ProducerHeaders;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BackfillClosingTest {
+  private final IngestFixture fixture = new IngestFixture();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void closesInOrderInputByEventTimeWithoutRejectingIt(boolean isNamed) {
+    for (int batch = 0; batch < 20; batch++) {
+      ProducerHeaders headers = isNamed ? createHeaders("a", batch) : null;
+      assertThat(fixture.postHistory(headers, LongStream.range(batch * 7, batch * 7 + 7).toArray()))
+          .isEmpty();
+    }
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 130_000);
+    assertThat(fixture.listCountedKeys()).hasSize(140);
+    assertThat(fixture.postHistory(null, 129, 130)).containsExactly(LATE);
+  }
+
+  @Test
+  void closesSparseOneRecordBatches() {
+    LongStream.range(0, 5).forEach(hour -> fixture.postHistory(null, hour * 3_600 + 1));
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 3 * 3_600_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {30, 3_600, 86_400})
+  void ignoresOneRecordWithAWrongClock(long wrongSeconds) {
+    IngestFixture.Batch lone =
+        fixture.createBatch(createHeaders("b", 0), HISTORY_MILLIS + wrongSeconds * 1_000);
+    fixture.postBatch(0, lone);
+    fixture.postBatch(1, lone);
+    fixture.scheduler.runFor(2_000);
+    assertThat(fixture.postHistory(null, 1, 2, 3)).isEmpty();
+    assertThat(fixture.postHistory(null, 4, wrongSeconds, 5)).isEmpty();
+    assertThat(fixture.postHistory(null, 6)).isEmpty();
+    assertThat(fixture.postHistory(null, wrongSeconds)).isEmpty();
+    fixture.scheduler.runFor(5_000);
+    assertThat(fixture.postHistory(null, 7)).isEmpty();
+    assertThat(fixture.runAndGetSealed(30_000)).isLessThanOrEqualTo(HISTORY_MILLIS);
+    assertThat(fixture.getStatus(0).mode()).isEqualTo(IngestStatus.Mode.BACKFILL);
+  }
+
+  @Test
+  void countsALoneNearbyRecordOnceInputHasStopped() {
+    fixture.postHistory(null, 1, 2, 3, 11);
+    assertThat(fixture.runAndGetSealed(9_000)).isEqualTo(HISTORY_MILLIS);
+    assertThat(fixture.runAndGetSealed(2_000)).isEqualTo(HISTORY_MILLIS + 10_000);
+  }
+
+  @Test
+  void rejectsARowOnlyAfterAWindowThatHoldsItHasClosed() {
+    IngestFixture mixed = new IngestFixture(1, IngestFixture.planJob("", 4, 6));
+    mixed.awaitResult(mixed.closeWindows(0, HISTORY_MILLIS + 11_000));
+    assertThat(mixed.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 8_000);
+    assertThat(mixed.postHistory(null, 7)).containsExactly(LATE);
+    assertThat(mixed.postHistory(null, 8)).isEmpty();
+  }
+
+  @Test
+  void holdsWindowsForAMissingSequence() {
+    fixture.postHistory(createHeaders("a", 0), 1, 2);
+    fixture.postHistory(createHeaders("a", 2), 31, 32);
+    assertThat(fixture.runAndGetSealed(5_000)).isEqualTo(HISTORY_MILLIS);
+    assertThat(fixture.getStatus(1).holdingProducer()).isEqualTo("a");
+    assertThat(fixture.postHistory(createHeaders("a", 1), 3, 4)).isEmpty();
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 30_000);
+  }
+
+  @Test
+  void followsAProducerThatRestartsAtSequenceZero() {
+    IntStream.range(0, 5).forEach(i -> fixture.postHistory(createHeaders("a", i), i, i));
+    fixture.postHistory(createHeaders("a", 1), 21, 22);
+    assertThat(fixture.postHistory(createHeaders("a", 0), 5, 6)).isEmpty();
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 20_000);
+    assertThat(fixture.listCountedKeys()).hasSize(14);
+  }
+
+  @Test
+  void followsARunThatDoesNotStartAtZeroAfterOneTimeout() {
+    fixture.postHistory(createHeaders("a", 7), 1, 2);
+    fixture.scheduler.runFor(11_000);
+    fixture.postHistory(createHeaders("a", 8), 21, 22);
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 20_000);
+  }
+
+  @Test
+  void releasesWindowsWhenTheHolderIsDeleted() {
+    fixture.postHeartbeat("slow", HISTORY_MILLIS + 12_000);
+    fixture.postHistory(null, 13, 41, 42);
+    assertThat(fixture.runAndGetSealed(1_000)).isEqualTo(HISTORY_MILLIS + 10_000);
+    fixture.<IngestStatus>callGateway(
+        1,
+        (gateway, callback) ->
+            gateway.service().deleteProducer(IngestFixture.JOB_ID, "slow", callback));
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 40_000);
+  }
+
+  @Test
+  void releasesWindowsWhenAWatermarkStandsStillDespiteHeartbeats() {
+    fixture.postHeartbeat("slow", HISTORY_MILLIS);
+    fixture.postHistory(null, 1, 41, 42);
+    assertThat(fixture.runAndGetSealed(9_500)).isEqualTo(HISTORY_MILLIS);
+    fixture.postHeartbeat("slow", HISTORY_MILLIS);
+    assertThat(fixture.runAndGetSealed(1_200)).isEqualTo(HISTORY_MILLIS + 40_000);
+  }
+
+  @Test
+  void ignoresAProducerThatIsBehindClosedWindows() {
+    fixture.postHistory(null, 21, 22);
+    assertThat(fixture.postHistory(createHeaders("backlog", 0), 1, 2)).containsExactly(LATE, LATE);
+    fixture.postHistory(null, 41, 42);
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 40_000);
+    assertThat(fixture.getStatus(0).producers().getFirst().state())
+        .isEqualTo(IngestStatus.HoldState.BEHIND);
+  }
+
+  @Test
+  void appendsNothingWhileIdle() {
+    fixture.postHistory(createHeaders("a", 0), 1, 21, 22);
+    fixture.scheduler.runFor(12_000);
+    long appendCount = fixture.getAppendCount();
+    fixture.scheduler.runFor(60_000);
+    assertThat(fixture.getAppendCount()).isEqualTo(appendCount);
+  }
+}

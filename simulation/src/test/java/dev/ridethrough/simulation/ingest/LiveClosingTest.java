@@ -1,0 +1,134 @@
+package dev.ridethrough.simulation.ingest;
+
+import static dev.ridethrough.core.block.Rejection.Reason.FUTURE;
+import static dev.ridethrough.simulation.environment.Scheduler.START_EPOCH_MILLIS;
+import static dev.ridethrough.simulation.ingest.IngestFixture.createHeaders;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.block.Rejection;
+import dev.ridethrough.core.block.Seal;
+import dev.ridethrough.core.ingest.IngestReply;
+import dev.ridethrough.core.ingest.IngestStatus;
+import dev.ridethrough.core.ingest.ProducerHeaders;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.simulation.environment.StoredPartition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LiveClosingTest {
+  private static final long WINDOW_END_MILLIS = START_EPOCH_MILLIS + 10_000;
+
+  private final IngestFixture fixture = new IngestFixture();
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void sealsOnceAfterTheDelayWhenInputStops(int rowCount) {
+    postCurrentRows(null, rowCount);
+    assertThat(runUntilAndGetSealed(WINDOW_END_MILLIS + 499)).isLessThan(WINDOW_END_MILLIS);
+    assertThat(runUntilAndGetSealed(WINDOW_END_MILLIS + 560)).isEqualTo(WINDOW_END_MILLIS);
+    fixture.scheduler.runFor(5_000);
+    assertThat(fixture.listInputRecords(0))
+        .filteredOn(record -> record instanceof Seal seal && seal.timeMillis() == WINDOW_END_MILLIS)
+        .hasSize(1);
+    assertThat(fixture.getStatus(1).mode()).isEqualTo(IngestStatus.Mode.LIVE);
+  }
+
+  @Test
+  void closesNoWindowBeforeItsEndOnRequest() {
+    fixture.awaitResult(fixture.closeWindows(0, Long.MAX_VALUE));
+    fixture.postHeartbeat("ahead", Long.MAX_VALUE);
+    assertThat(fixture.getStatus(0).holdingProducer()).isNull();
+    assertThat(runUntilAndGetSealed(WINDOW_END_MILLIS + 499)).isEqualTo(START_EPOCH_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, 3_600_000})
+  void ignoresAGatewayWithAWrongClock(long skewMillis) {
+    fixture.getGateway(0).getClock().setSkewMillis(skewMillis);
+    long nowMillis = fixture.scheduler.getEpochMillis();
+    assertThat(fixture.postRows(null, nowMillis, nowMillis, nowMillis + 59_000, nowMillis + 61_000))
+        .containsExactly(FUTURE);
+    assertThat(runUntilAndGetSealed(WINDOW_END_MILLIS + 499)).isLessThan(WINDOW_END_MILLIS);
+    assertThat(runUntilAndGetSealed(WINDOW_END_MILLIS + 800)).isEqualTo(WINDOW_END_MILLIS);
+  }
+
+  @Test
+  void closesNothingEarlyWhenTheLeadersClockJumpsAhead() {
+    postCurrentRows(null, 2);
+    fixture.cluster.getBroker().getClock().setSkewMillis(3_600_000);
+    assertThat(postCurrentRows(null, 2)).isEmpty();
+    assertThat(runUntilAndGetSealed(WINDOW_END_MILLIS + 499)).isLessThan(WINDOW_END_MILLIS);
+    fixture.cluster.getBroker().getClock().setSkewMillis(0);
+    assertThat(runUntilAndGetSealed(WINDOW_END_MILLIS + 800)).isEqualTo(WINDOW_END_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"input", "ledger", "ridethrough"})
+  void keepsARetriedBatchOnTimeThroughAnOutage(String topicPart) {
+    postCurrentRows(createHeaders("a", 0), 2);
+    IngestFixture.Batch batch =
+        fixture.createBatch(createHeaders("a", 1), fixture.scheduler.getEpochMillis());
+    fixture.scheduler.scheduleMillis(
+        40_000, fixture.cluster.getBroker().addOutage(p -> p.topic().contains(topicPart)));
+    CompletableFuture<IngestReply> attempt;
+    do {
+      attempt = fixture.sendBatch(1, batch);
+      fixture.scheduler.runUntil(attempt::isDone, 60_000);
+    } while (attempt.isCompletedExceptionally());
+    assertThat(attempt.join().acceptedCount()).isEqualTo(1);
+    assertThat(fixture.listCountedKeys()).hasSize(3);
+  }
+
+  @Test
+  void keepsABacklogOnTimeThroughARestartOfAllGateways() {
+    postCurrentRows(createHeaders("a", 0), 2);
+    long backlogMillis = fixture.scheduler.getEpochMillis();
+    fixture.scheduler.runFor(8_000);
+    List.of(0, 1).forEach(index -> fixture.getGateway(index).killProcess());
+    fixture.scheduler.runFor(60_000);
+    List.of(0, 1).forEach(fixture::startGateway);
+    fixture.scheduler.runFor(8_000);
+    assertThat(fixture.postRows(createHeaders("a", 1), backlogMillis)).isEmpty();
+  }
+
+  @Test
+  void closesWithoutAFrozenGateway() {
+    postCurrentRows(null, 2);
+    fixture.getGateway(0).pauseProcess(60_000);
+    assertThat(runUntilAndGetSealed(WINDOW_END_MILLIS + 2_000)).isEqualTo(WINDOW_END_MILLIS);
+    assertThat(runUntilAndGetSealed(WINDOW_END_MILLIS + 10_560))
+        .isEqualTo(WINDOW_END_MILLIS + 10_000);
+  }
+
+  @Test
+  void answersEveryRequestDefinitelyAroundACloseAndGroupsCommits() {
+    List<CompletableFuture<IngestReply>> replies = new ArrayList<>();
+    for (int index = 0; index < 6_000; index++) {
+      long timeMillis = fixture.scheduler.getEpochMillis() - 490 - index % 20;
+      replies.add(fixture.sendBatch(index % 2, fixture.createBatch(null, timeMillis)));
+      fixture.scheduler.runFor(2);
+    }
+    fixture.scheduler.runFor(1_000);
+    assertThat(fixture.listCountedKeys())
+        .hasSize(replies.stream().mapToInt(reply -> reply.resultNow().acceptedCount()).sum());
+    StoredPartition ledger =
+        fixture.cluster.getBroker().findPartition(Topics.getLedger(IngestFixture.JOB_ID));
+    assertThat(ledger.getOffsetRange().endOffset()).isLessThan(2 * 12 * 25);
+  }
+
+  private List<Rejection.Reason> postCurrentRows(@Nullable ProducerHeaders producer, int rowCount) {
+    long[] times = new long[rowCount];
+    Arrays.fill(times, fixture.scheduler.getEpochMillis() + 500);
+    return fixture.postRows(producer, times);
+  }
+
+  private long runUntilAndGetSealed(long epochMillis) {
+    return fixture.runAndGetSealed(epochMillis - fixture.scheduler.getEpochMillis());
+  }
+}
