@@ -1,0 +1,94 @@
+package dev.ridethrough.verification.ingest;
+
+import static dev.ridethrough.verification.ingest.CountingJob.CSV_HEADER;
+import static dev.ridethrough.verification.ingest.CountingJob.HISTORY_MILLIS;
+import static dev.ridethrough.verification.ingest.CountingJob.createHeaders;
+import static dev.ridethrough.verification.ingest.CountingJob.formatCsv;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.verification.Waits;
+import dev.ridethrough.verification.cluster.ClusterOptions;
+import dev.ridethrough.verification.cluster.LocalCluster;
+import dev.ridethrough.verification.http.ApiResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** One gateway with the smallest heap that the launcher gives. */
+class IngestOverloadIT {
+  private static final int MAX_BODY_BYTES = 64 << 20;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster =
+        LocalCluster.startCluster(
+            ClusterOptions.ofSize(1, 1, 1, 1)
+                .withExtraArguments("--gateway-java-options=-Xmx512m"));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void refusesAFloodAndCountsItsRetriesOnce() throws InterruptedException, ExecutionException {
+    int producerCount = 40;
+    int rowCount = 300_000;
+    byte[] body =
+        formatCsv(LongStream.generate(() -> HISTORY_MILLIS).limit(rowCount).toArray())
+            .getBytes(StandardCharsets.UTF_8);
+    AtomicInteger refusalCount = new AtomicInteger();
+    try (CountingJob job = CountingJob.submitJob(cluster.getGateway(0), "flood");
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Integer>> refusals =
+          IntStream.range(0, producerCount)
+              .mapToObj(index -> executor.submit(() -> postUntilAccepted(job, body, "p" + index)))
+              .toList();
+      for (Future<Integer> producerRefusals : refusals) {
+        refusalCount.addAndGet(producerRefusals.get());
+      }
+      assertThat(refusalCount).hasPositiveValue();
+      job.closeWindows(HISTORY_MILLIS + 2_000);
+      assertThat(job.waitForRowCount(HISTORY_MILLIS)).isEqualTo((long) producerCount * rowCount);
+    }
+  }
+
+  @Test
+  void acceptsTheLargestBodyAndSurvivesOneOfTinyRecords() {
+    String record = "1,%d,1\n".formatted(HISTORY_MILLIS);
+    int rowCount = (MAX_BODY_BYTES - CSV_HEADER.length()) / record.length();
+    try (CountingJob job = CountingJob.submitJob(cluster.getGateway(0), "large")) {
+      assertThat(job.postCsv(CSV_HEADER + "x\n".repeat(MAX_BODY_BYTES / 2 - 16)).status())
+          .isIn(400, 413);
+      job.postCsv(CSV_HEADER + record.repeat(rowCount)).requireStatus(200);
+      job.closeWindows(HISTORY_MILLIS + 2_000);
+      assertThat(job.waitForRowCount(HISTORY_MILLIS)).isEqualTo(rowCount);
+    }
+  }
+
+  /** Returns the number of refusals. */
+  private static int postUntilAccepted(CountingJob job, byte[] body, String producerId) {
+    for (int refusalCount = 0; ; refusalCount++) {
+      ApiResponse response =
+          job.gateway()
+              .sendPost(job.getPath("/records"), "text/csv", body, createHeaders(producerId, 0));
+      if (response.status() == 200) {
+        return refusalCount;
+      }
+      response.requireStatus(429);
+      Waits.sleepFor(Duration.ofSeconds(Long.parseLong(response.getHeader("Retry-After"))));
+    }
+  }
+}
