@@ -6,8 +6,8 @@ import java.util.function.BooleanSupplier;
 
 /** The simulated time, the queue of future events, and the only source of randomness. */
 public final class Scheduler {
-  /** The true time at the start of every simulation: 2027-01-06T18:00:00Z. */
-  public static final long START_EPOCH_MILLIS = 1_799_258_400_000L;
+  /** The true time at the start of every simulation: 2027-01-06T17:59:50Z. */
+  public static final long START_EPOCH_MILLIS = 1_799_258_390_000L;
 
   private record Event(long timeMicros, long sequence, Runnable action)
       implements Comparable<Event> {

@@ -5,7 +5,7 @@ import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.TopicSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -17,11 +17,12 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedBroker {
   private final Scheduler scheduler;
   private final SimulatedClock clock;
-  private final Map<String, List<StoredPartition>> topics = new HashMap<>();
+  private final Map<String, List<StoredPartition>> topics = new LinkedHashMap<>();
   private final List<Predicate<LogPartition>> outages = new ArrayList<>();
   private final List<BiConsumer<LogPartition, LogRecord>> appendListeners = new ArrayList<>();
   private LinkConditions conditions = LinkConditions.HEALTHY;
   private double staleReadProbability;
+  private boolean replayBlocked;
 
   SimulatedBroker(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -43,6 +44,11 @@ public final class SimulatedBroker {
     staleReadProbability = probability;
   }
 
+  /** Stalls the replay of every worker, so that restored state stays in use. */
+  public void setReplayBlocked(boolean blocked) {
+    replayBlocked = blocked;
+  }
+
   /** Stalls the matching partitions, as a leader election does, until the result is run. */
   public Runnable addOutage(Predicate<LogPartition> affectsPartition) {
     outages.add(affectsPartition);
@@ -52,6 +58,17 @@ public final class SimulatedBroker {
   /** Calls {@code listener} with each record at the moment it becomes durable. */
   public void addAppendListener(BiConsumer<LogPartition, LogRecord> listener) {
     appendListeners.add(listener);
+  }
+
+  public List<LogPartition> listPartitions() {
+    List<LogPartition> partitions = new ArrayList<>();
+    topics.forEach(
+        (topic, stored) -> {
+          for (int index = 0; index < stored.size(); index++) {
+            partitions.add(new LogPartition(topic, index));
+          }
+        });
+    return partitions;
   }
 
   public @Nullable StoredPartition findPartition(LogPartition partition) {
@@ -73,6 +90,10 @@ public final class SimulatedBroker {
 
   LinkConditions getConditions() {
     return conditions;
+  }
+
+  boolean isReplayBlocked() {
+    return replayBlocked;
   }
 
   boolean drawStaleRead() {

@@ -6,9 +6,15 @@ import dev.ridethrough.core.node.Clock;
 public final class SimulatedClock implements Clock {
   private static final long MAX_ORIGIN_NANOS = 1L << 55;
 
+  /** Work takes no simulated time, so these stalls are what ends an agent's time slices early. */
+  private static final long STALL_NANOS = 5_000_000;
+
+  private static final long READS_PER_STALL = 401;
+
   private final Scheduler scheduler;
   private final long originNanos;
   private long skewMillis;
+  private long readCount;
 
   SimulatedClock(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -27,6 +33,8 @@ public final class SimulatedClock implements Clock {
 
   @Override
   public long getNanos() {
-    return originNanos + scheduler.getNowMicros() * 1_000;
+    return originNanos
+        + scheduler.getNowMicros() * 1_000
+        + ++readCount / READS_PER_STALL * STALL_NANOS;
   }
 }

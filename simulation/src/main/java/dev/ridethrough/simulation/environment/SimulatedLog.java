@@ -6,6 +6,7 @@ import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeIdentity;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
@@ -66,13 +67,15 @@ public final class SimulatedLog implements Log {
 
   @Override
   public LogCursor openCursor(LogPartition partition, long offset, ReadClass readClass) {
+    boolean replaysInput =
+        readClass == ReadClass.REPLAY && process.getIdentity().role() == NodeIdentity.Role.WORKER;
     return new SimulatedCursor(
         scheduler,
         broker,
         process,
         partition,
         offset,
-        () -> blockedReadClasses.contains(readClass));
+        () -> blockedReadClasses.contains(readClass) || (replaysInput && broker.isReplayBlocked()));
   }
 
   @Override
@@ -104,6 +107,7 @@ public final class SimulatedLog implements Log {
     callCluster(() -> broker.findTopicBytes(topic), callback);
   }
 
+  @Override
   public void getUsableBytes(Callback<Long> callback) {
     callCluster(() -> Long.MAX_VALUE, callback);
   }

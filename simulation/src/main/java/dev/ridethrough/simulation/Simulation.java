@@ -1,0 +1,172 @@
+package dev.ridethrough.simulation;
+
+import static dev.ridethrough.simulation.check.ViolationException.checkPromise;
+
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.simulation.check.RunReport;
+import dev.ridethrough.simulation.client.JobDriver;
+import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.simulation.fault.FaultInjector;
+import dev.ridethrough.simulation.fault.FaultProfile;
+import dev.ridethrough.simulation.fault.Fleet;
+import dev.ridethrough.simulation.fault.Machine;
+import dev.ridethrough.simulation.workload.JobSpec;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seed: a random cluster runs random jobs under random faults, while the clients check every
+ * reply. Then the faults end, and everything must become exact within the time that P3 allows.
+ */
+public final class Simulation {
+  private static final long PROGRESS_TIMEOUT_MILLIS = 300_000;
+  private static final long PROGRESS_CHECK_INTERVAL_MILLIS = 200;
+  private static final int LARGEST_WORKER_COUNT = 1_000;
+  private static final int RACK_SIZE = 20;
+  private static final int MAX_TRACED_RECORD_BYTES = 300;
+
+  /**
+   * The outcome of one seed.
+   *
+   * @param failure a broken promise, or an exception of the product; null if the seed passed
+   */
+  public record Outcome(
+      long seed,
+      int workerCount,
+      long traceHash,
+      Map<RunReport.Counter, Long> counts,
+      @Nullable Throwable failure) {}
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final RunReport report;
+  private final int workerCount;
+  private final Fleet fleet;
+  private final List<JobDriver> jobs = new ArrayList<>();
+
+  private Simulation(long seed, @Nullable Integer fixedWorkerCount, @Nullable PrintWriter trace) {
+    cluster = new SimulatedCluster(seed);
+    scheduler = cluster.getScheduler();
+    random = scheduler.getRandom().split();
+    report = new RunReport(scheduler, trace);
+    workerCount = fixedWorkerCount == null ? drawWorkerCount() : fixedWorkerCount;
+    int rackCount = Math.max(workerCount / RACK_SIZE, random.nextInt(1, 5));
+    fleet = new Fleet(cluster, rackCount, random.nextInt(1, 4), workerCount);
+    report.traceEvent(() -> "%s in %d racks".formatted(fleet.listMachines(), rackCount));
+    cluster.getBroker().addAppendListener(this::traceControlRecord);
+  }
+
+  /** Runs {@code seed}, with a random number of workers unless {@code workerCount} is given. */
+  public static Outcome runSeed(
+      long seed, @Nullable Integer workerCount, @Nullable PrintWriter trace) {
+    Simulation simulation = new Simulation(seed, workerCount, trace);
+    Throwable failure = null;
+    try {
+      simulation.runFaults();
+      simulation.checkProgress();
+    } catch (RuntimeException | AssertionError | StackOverflowError cause) {
+      failure = cause;
+    }
+    RunReport report = simulation.report;
+    report.addCount(
+        RunReport.Counter.SIMULATED_SECOND, simulation.scheduler.getElapsedMillis() / 1_000);
+    return new Outcome(
+        seed,
+        simulation.workerCount,
+        simulation.scheduler.getTraceHash(),
+        report.getCounts(),
+        failure);
+  }
+
+  private int drawWorkerCount() {
+    if (random.nextInt(20_000) == 0) {
+      return LARGEST_WORKER_COUNT;
+    }
+    return random.nextInt(200) == 0 ? random.nextInt(10, 80) : random.nextInt(1, 7);
+  }
+
+  private void runFaults() {
+    FaultProfile profile = FaultProfile.drawProfile(random);
+
+    report.traceEvent(profile::toString);
+    // A job usually finds its workers, and otherwise they join while it runs.
+    scheduler.runFor(profile.workersOnly() || random.nextInt(4) > 0 ? 200 : 0);
+    startJob("first", profile);
+    if (random.nextInt(8) == 0) {
+      JobDriver job = startJob("second", profile);
+      if (random.nextBoolean()) {
+        scheduler.scheduleMillis(random.nextLong(profile.durationMillis()), job::replaceJob);
+      }
+    }
+    scheduler.runFor(random.nextLong(3_000));
+    FaultInjector injector = new FaultInjector(cluster, fleet, profile, report);
+    injector.startFaults();
+    scheduler.runFor(profile.durationMillis());
+    injector.stopFaults();
+  }
+
+  private JobDriver startJob(String name, FaultProfile profile) {
+    JobSpec spec = JobSpec.drawJob(name, workerCount, profile.holdsReplay(), random);
+    report.traceEvent(spec::yaml);
+    jobs.add(
+        new JobDriver(
+            new JobDriver.Setup(
+                cluster, fleet, report, spec, workerCount, profile.maxDelayMillis())));
+    return jobs.getLast();
+  }
+
+  private void checkProgress() {
+    long deadlineMillis = scheduler.getElapsedMillis() + PROGRESS_TIMEOUT_MILLIS;
+    for (String task = findOutstandingTask(); task != null; task = findOutstandingTask()) {
+      checkPromise(
+          scheduler.getElapsedMillis() < deadlineMillis,
+          "progress: %d ms after the last fault, %s",
+          PROGRESS_TIMEOUT_MILLIS,
+          task);
+      scheduler.runFor(PROGRESS_CHECK_INTERVAL_MILLIS);
+    }
+  }
+
+  private @Nullable String findOutstandingTask() {
+    String task = null;
+    for (JobDriver job : jobs) {
+      String jobTask = job.continueShutdown();
+      task = task == null ? jobTask : task;
+    }
+    if (task != null) {
+      return task;
+    }
+    for (Machine<?> machine : fleet.listMachines()) {
+      if (!machine.getMember().isReady()) {
+        return machine + " is not a member";
+      }
+    }
+    for (JobState job : fleet.getClusterState().listJobs()) {
+      if (job.listRecoveries().stream().anyMatch(recovery -> recovery.endMillis() == null)) {
+        return "a recovery has not ended: " + job.listRecoveries().getLast();
+      }
+    }
+    return null;
+  }
+
+  private void traceControlRecord(LogPartition partition, LogRecord record) {
+    if (partition.equals(Topics.CONTROL)) {
+      int length = Math.min(record.value().length - 1, MAX_TRACED_RECORD_BYTES);
+      report.traceEvent(
+          () ->
+              record.offset()
+                  + " "
+                  + new String(record.value(), 1, length, StandardCharsets.UTF_8));
+    }
+  }
+}

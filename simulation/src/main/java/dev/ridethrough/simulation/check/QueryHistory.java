@@ -1,0 +1,175 @@
+package dev.ridethrough.simulation.check;
+
+import static dev.ridethrough.simulation.check.ViolationException.checkPromise;
+
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.serving.ServedResult;
+import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.workload.JobSpec;
+import dev.ridethrough.simulation.workload.QuerySpec;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Every version of one query's windows that any client has received, checked against P2 to P4. */
+public final class QueryHistory {
+  private record Version(ServedResult served, WindowResult result, long firstSeenMicros) {}
+
+  private final Scheduler scheduler;
+  private final RunReport report;
+  private final JobSpec job;
+  private final int queryIndex;
+  private final QuerySpec query;
+  private final CountedRows rows;
+  private final @Nullable Long maxDelayMillis;
+  private final NavigableMap<Long, NavigableMap<Long, Version>> versionsByEnd = new TreeMap<>();
+
+  /** {@code maxDelayMillis} limits the time from a close to the first version, if it is given. */
+  public QueryHistory(
+      Scheduler scheduler,
+      RunReport report,
+      JobSpec job,
+      int queryIndex,
+      CountedRows rows,
+      @Nullable Long maxDelayMillis) {
+    this.scheduler = scheduler;
+    this.report = report;
+    this.job = job;
+    this.queryIndex = queryIndex;
+    this.query = job.queries().get(queryIndex);
+    this.rows = rows;
+    this.maxDelayMillis = maxDelayMillis;
+  }
+
+  /** Checks a version that answers a request, or a stream, begun at {@code requestMicros}. */
+  public void addResult(ServedResult served, long requestMicros) {
+    long endMillis = served.version().windowEndMillis();
+    long number = served.version().version();
+    NavigableMap<Long, Version> versions =
+        versionsByEnd.computeIfAbsent(endMillis, _ -> new TreeMap<>());
+    checkPromise(
+        !wasSeenBefore(versions.tailMap(number, false), requestMicros),
+        "P3: %s was served after a newer version",
+        formatVersion(endMillis, number));
+    Version known = versions.get(number);
+    if (known == null) {
+      addVersion(versions, number, served);
+    } else {
+      checkPromise(
+          hasSameRecords(known.served(), served) || known.result().equals(served.decodeResult()),
+          "P3: %s has two contents",
+          formatVersion(endMillis, number));
+    }
+  }
+
+  /** Checks a page that has to contain every window with {@code fromEnd <= end < toEnd}. */
+  public void addPage(List<ServedResult> page, long fromEnd, long toEnd, long requestMicros) {
+    SortedSet<Long> ends = new TreeSet<>();
+    for (ServedResult served : page) {
+      addResult(served, requestMicros);
+      ends.add(served.version().windowEndMillis());
+    }
+    versionsByEnd
+        .subMap(fromEnd, toEnd)
+        .forEach(
+            (endMillis, versions) ->
+                checkPromise(
+                    ends.contains(endMillis)
+                        || job.expiresResults()
+                        || !wasSeenBefore(versions, requestMicros),
+                    "P3: a page omits %s",
+                    formatVersion(endMillis, versions.lastKey())));
+  }
+
+  /** Returns the windows that need an exact version: those with a group, or with any version. */
+  public SortedSet<Long> listRequiredEnds() {
+    SortedSet<Long> ends = new TreeSet<>();
+    for (long timeMillis : rows.listTimes()) {
+      for (long end = query.getLastEnd(timeMillis); end > timeMillis; end -= query.slideMillis()) {
+        ends.add(end);
+      }
+    }
+    ends.removeIf(endMillis -> evaluateWindow(endMillis).isEmpty());
+    ends.addAll(versionsByEnd.keySet());
+    return ends;
+  }
+
+  private void addVersion(NavigableMap<Long, Version> versions, long number, ServedResult served) {
+    WindowResult result = served.decodeResult();
+    String name = formatVersion(result.windowEndMillis(), number);
+    report.traceEvent(() -> name + " is " + result.status());
+    report.addCount(countResult(result), 1);
+    if (result.status() == ResultStatus.UNAVAILABLE) {
+      checkPromise(
+          result.groups().isEmpty() && result.reason() != null, "P2: %s is %s", name, result);
+    } else {
+      checkPromise(
+          result.windowEndMillis() <= rows.getSealedMillis(), "P1: %s precedes its seal", name);
+      new ValueChecker(job, query, name)
+          .checkResult(result, evaluateWindow(result.windowEndMillis()));
+    }
+    long delayMillis = scheduler.getEpochMillis() - result.closedAtMillis();
+    checkPromise(
+        maxDelayMillis == null || !versions.isEmpty() || delayMillis <= maxDelayMillis,
+        "P4: %s came %d ms after the close, and the limit is %d ms",
+        name,
+        delayMillis,
+        maxDelayMillis);
+    versions.put(number, new Version(served, result, scheduler.getNowMicros()));
+    WindowResult older = null;
+    for (Version version : versions.values()) {
+      checkPromise(
+          older == null || isImprovement(older, version.result()),
+          "P3: near %s, %s follows %s",
+          name,
+          version.result(),
+          older);
+      older = version.result();
+    }
+  }
+
+  private static boolean isImprovement(WindowResult older, WindowResult newer) {
+    Map<Object, ResultStatus> statuses = new HashMap<>();
+    newer.groups().forEach(group -> statuses.put(group.key(), group.status()));
+    return older.status() != ResultStatus.EXACT
+        && older.status().compareTo(newer.status()) <= 0
+        && older.groups().stream()
+            .allMatch(
+                group ->
+                    group.status().compareTo(statuses.getOrDefault(group.key(), group.status()))
+                        <= 0);
+  }
+
+  private static RunReport.Counter countResult(WindowResult result) {
+    return switch (result.status()) {
+      case EXACT -> RunReport.Counter.EXACT_VERSION;
+      case APPROXIMATE -> RunReport.Counter.APPROXIMATE_VERSION;
+      case UNAVAILABLE -> RunReport.Counter.UNAVAILABLE_VERSION;
+    };
+  }
+
+  private Map<List<@Nullable Object>, List<Oracle.ExpectedRow>> evaluateWindow(long endMillis) {
+    return Oracle.evaluateQuery(
+        query, job.amountScale(), rows.listRows(endMillis - query.sizeMillis(), endMillis));
+  }
+
+  private static boolean wasSeenBefore(Map<Long, Version> versions, long timeMicros) {
+    return versions.values().stream().anyMatch(version -> version.firstSeenMicros() < timeMicros);
+  }
+
+  private static boolean hasSameRecords(ServedResult first, ServedResult second) {
+    return first.version().equals(second.version())
+        && Arrays.deepEquals(first.records().toArray(), second.records().toArray());
+  }
+
+  private String formatVersion(long endMillis, long number) {
+    return job.name() + " query_" + queryIndex + " end=" + endMillis + " version=" + number;
+  }
+}

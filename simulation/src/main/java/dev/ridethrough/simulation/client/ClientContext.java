@@ -1,0 +1,67 @@
+package dev.ridethrough.simulation.client;
+
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.simulation.check.RunReport;
+import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.fault.Fleet;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** What the clients of one submission of a job share. */
+final class ClientContext {
+  private static final long MAX_RETRY_DELAY_MILLIS = 500;
+
+  final Scheduler scheduler;
+  final RunReport report;
+  private final Fleet fleet;
+  private boolean cancelled;
+
+  ClientContext(Scheduler scheduler, Fleet fleet, RunReport report) {
+    this.scheduler = scheduler;
+    this.fleet = fleet;
+    this.report = report;
+  }
+
+  /** Stops the clients. Responses to their requests in flight are still checked. */
+  void cancelClients() {
+    cancelled = true;
+  }
+
+  /** Returns the finished window ends, as far as the first gateway has folded the control topic. */
+  TimeRanges getFinishedEnds(UUID jobId, int queryIndex) {
+    JobState job = fleet.getClusterState().findJob(jobId);
+    return job == null ? TimeRanges.EMPTY : job.getFinishedEnds(queryIndex);
+  }
+
+  GatewayConnection openConnection() {
+    return GatewayConnection.connectToAnyGateway(scheduler, fleet);
+  }
+
+  /** Runs {@code action} after a random delay, unless the clients are cancelled by then. */
+  void scheduleWithin(long maxDelayMillis, Runnable action) {
+    scheduler.scheduleMillis(
+        1 + scheduler.getRandom().nextLong(maxDelayMillis),
+        () -> {
+          if (!cancelled) {
+            action.run();
+          }
+        });
+  }
+
+  void scheduleRetry(Runnable action) {
+    scheduleWithin(MAX_RETRY_DELAY_MILLIS, action);
+  }
+
+  /** Sends {@code request} to random gateways until it succeeds. */
+  <T> void repeatRequest(BiConsumer<GatewayNode, Callback<T>> request, Consumer<T> successHandler) {
+    openConnection()
+        .sendRequest(
+            request,
+            Callback.of(
+                successHandler, _ -> scheduleRetry(() -> repeatRequest(request, successHandler))));
+  }
+}

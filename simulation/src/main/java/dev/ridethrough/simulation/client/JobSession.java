@@ -1,0 +1,108 @@
+package dev.ridethrough.simulation.client;
+
+import dev.ridethrough.core.ingest.IngestStatus;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.serving.QueryHandle;
+import dev.ridethrough.simulation.check.CountedRows;
+import dev.ridethrough.simulation.check.QueryHistory;
+import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.workload.JobSpec;
+import dev.ridethrough.simulation.workload.RowGenerator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The producers, pollers and subscribers of one submission of a job. */
+final class JobSession {
+  private final ClientContext context;
+  private final UUID jobId;
+  private final JobSpec spec;
+  private final CountedRows countedRows;
+  private final boolean closesByClock;
+  private final List<SimulatedProducer> producers = new ArrayList<>();
+  private final List<SimulatedSubscriber> subscribers = new ArrayList<>();
+  private long requestedCloseMillis;
+
+  /** For each query, the windows whose exact version its subscriber still lacks. */
+  private final List<SortedSet<Long>> missingEnds = new ArrayList<>();
+
+  JobSession(ClientContext context, JobDriver.Setup setup, UUID jobId, JobPlan plan) {
+    this.context = context;
+    this.jobId = jobId;
+    this.spec = setup.spec();
+    countedRows = new CountedRows(setup.cluster().getBroker(), jobId, plan);
+    RowGenerator generator = new RowGenerator(context.scheduler, spec, setup.workerCount());
+    for (int index = context.scheduler.getRandom().nextInt(3); index >= 0; index--) {
+      producers.add(new SimulatedProducer(context, jobId, plan, generator, countedRows));
+    }
+    closesByClock = generator.isLive() && context.scheduler.drawBoolean(0.3);
+    Long maxDelayMillis = generator.isLive() ? setup.maxDelayMillis() : null;
+    for (int index = 0; index < spec.queries().size(); index++) {
+      QueryHandle query = new QueryHandle(jobId, plan, index);
+      QueryHistory history =
+          new QueryHistory(
+              context.scheduler, context.report, spec, index, countedRows, maxDelayMillis);
+      subscribers.add(new SimulatedSubscriber(context, query, history));
+      subscribers.getLast().openStream();
+      new SimulatedPoller(context, query, history).schedulePoll();
+    }
+  }
+
+  /**
+   * Ends the input and closes its windows, one step for each call. Returns what is still
+   * outstanding, or null once every subscriber has the exact version of every window.
+   */
+  @Nullable String continueShutdown() {
+    producers.forEach(SimulatedProducer::stopProducing);
+    if (producers.stream().anyMatch(SimulatedProducer::hasPendingBatches)) {
+      return "a batch has no definite reply";
+    }
+    if (missingEnds.isEmpty()) {
+      long lastEndMillis = findLastEnd();
+      if (countedRows.getSealedMillis() < lastEndMillis) {
+        requestClose(lastEndMillis);
+        return "the input is not sealed up to " + lastEndMillis;
+      }
+      subscribers.forEach(each -> missingEnds.add(each.getHistory().listRequiredEnds()));
+    }
+    for (int index = 0; index < subscribers.size(); index++) {
+      missingEnds.get(index).removeIf(subscribers.get(index)::hasExactVersion);
+      if (spec.expiresResults()) {
+        // A result can expire before the subscriber reaches it.
+        missingEnds.get(index).removeIf(context.getFinishedEnds(jobId, index)::containsTime);
+      }
+    }
+    return missingEnds.stream().allMatch(SortedSet::isEmpty)
+        ? null
+        : "these window ends of each query are not exact: " + missingEnds;
+  }
+
+  private long findLastEnd() {
+    long lastTimeMillis = countedRows.getLastTimeMillis();
+    return spec.queries().stream()
+        .mapToLong(query -> query.getLastEnd(lastTimeMillis))
+        .max()
+        .orElseThrow();
+  }
+
+  /** No window closes before its end by the clock, so an earlier request would have no effect. */
+  private void requestClose(long timeMillis) {
+    if (context.scheduler.getEpochMillis() <= timeMillis || requestedCloseMillis >= timeMillis) {
+      return;
+    }
+    requestedCloseMillis = timeMillis;
+    if (!closesByClock || !isLive()) {
+      context.<IngestStatus>repeatRequest(
+          (gateway, callback) ->
+              gateway.getIngestService().closeWindows(jobId, timeMillis, callback),
+          _ -> {});
+    }
+  }
+
+  /** A job whose input has been too sparse to move its watermark is still a backfill. */
+  private boolean isLive() {
+    return countedRows.getSealedMillis() > Scheduler.START_EPOCH_MILLIS;
+  }
+}

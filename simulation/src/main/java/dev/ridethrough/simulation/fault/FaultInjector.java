@@ -1,0 +1,276 @@
+package dev.ridethrough.simulation.fault;
+
+import dev.ridethrough.core.log.Log.ReadClass;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.simulation.check.RunReport;
+import dev.ridethrough.simulation.environment.LinkConditions;
+import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.environment.SimulatedBroker;
+import dev.ridethrough.simulation.environment.SimulatedClock;
+import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.simulation.environment.SimulatedProcess;
+import dev.ridethrough.simulation.environment.StoredPartition;
+import dev.ridethrough.simulation.workload.Draws;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/** Starts random faults, which may overlap, and ends each after a random time. */
+public final class FaultInjector {
+
+  private static final int BURST_RECORD_COUNT = 2_100;
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final SimulatedBroker broker;
+  private final RandomGenerator random;
+  private final Fleet fleet;
+  private final FaultProfile profile;
+  private final RunReport report;
+  private final List<Runnable> repairs = new ArrayList<>();
+  private boolean stopped;
+  private boolean draining;
+
+  public FaultInjector(
+      SimulatedCluster cluster, Fleet fleet, FaultProfile profile, RunReport report) {
+    this.cluster = cluster;
+    this.scheduler = cluster.getScheduler();
+    this.broker = cluster.getBroker();
+    this.random = scheduler.getRandom().split();
+    this.fleet = fleet;
+    this.profile = profile;
+    this.report = report;
+  }
+
+  public void startFaults() {
+    broker.setReplayBlocked(profile.holdsReplay());
+    scheduleNextFault();
+  }
+
+  private void scheduleNextFault() {
+    scheduler.scheduleMillis(
+        random.nextLong(2 * profile.meanGapMillis()),
+        () -> {
+          if (!stopped) {
+            injectFault(Draws.drawFromList(random, profile.kinds()));
+            scheduleNextFault();
+          }
+        });
+  }
+
+  /** Repairs every fault. Messages and appends that are already delayed still arrive. */
+  public void stopFaults() {
+    report.traceEvent(() -> "faults end");
+    stopped = true;
+    broker.setReplayBlocked(false);
+    repairs.forEach(Runnable::run);
+    repairs.clear();
+  }
+
+  private void injectFault(FaultKind kind) {
+    long durationMillis =
+        random.nextBoolean()
+            ? Draws.drawLogUniform(random, profile.maxFaultMillis())
+            : random.nextLong(profile.maxFaultMillis());
+    List<Machine<?>> victims = drawVictims();
+    report.addCount(RunReport.Counter.FAULT, 1);
+    report.traceEvent(() -> "%s for %d ms, victims=%s".formatted(kind, durationMillis, victims));
+    Runnable repair = startFault(kind, victims, durationMillis);
+    repairs.add(repair);
+    scheduler.scheduleMillis(
+        durationMillis,
+        () -> {
+          if (repairs.remove(repair)) {
+            repair.run();
+          }
+        });
+  }
+
+  /** Returns the action that ends the fault. */
+  private Runnable startFault(FaultKind kind, List<Machine<?>> victims, long durationMillis) {
+    return switch (kind) {
+      case KILL -> endProcesses(victims, SimulatedProcess::killProcess);
+      case POWER_LOSS -> endProcesses(victims, SimulatedProcess::cutPower);
+      case PAUSE ->
+          changeProcesses(
+              victims, each -> each.pauseProcess(durationMillis), SimulatedProcess::resumeProcess);
+      case ZOMBIE -> createZombie(victims.getFirst(), durationMillis);
+      case DRAIN -> drainWorker(Draws.drawFromList(random, fleet.listWorkers()));
+      case NEW_WORKER -> runWithoutRepair(fleet::addWorker);
+      case PARTITION -> partitionNetwork(victims);
+      case UNRELIABLE_NETWORK -> degradeLink(cluster.getNetwork()::setConditions);
+      case UNRELIABLE_LOG -> degradeLink(broker::setConditions);
+      case LOG_OUTAGE -> startOutage();
+      case LOG_DISCONNECTION -> disconnectFromLog(victims);
+      case STALE_LEADER -> serveStaleReads();
+      case REPLAY_STALL -> blockLog(fleet.listWorkers(), false, Set.of(ReadClass.REPLAY));
+      case CLOCK_JUMP ->
+          changeProcesses(
+              victims,
+              each -> skewClock(each.getClock(), 86_400_000),
+              each -> each.getClock().setSkewMillis(0));
+      case BROKER_CLOCK_JUMP -> skewClock(broker.getClock(), 120_000);
+      case LATE_DUPLICATES -> runWithoutRepair(this::appendDuplicates);
+    };
+  }
+
+  /** Returns one node, two nodes, a rack, or all. */
+  private List<Machine<?>> drawVictims() {
+    List<Machine<?>> candidates =
+        profile.workersOnly() || random.nextInt(3) == 0
+            ? fleet.listWorkers()
+            : fleet.listMachines();
+    Machine<?> first = Draws.drawFromList(random, candidates);
+    String rack = first.getProcess().getIdentity().rack();
+    return switch (random.nextInt(12)) {
+      case 0 -> List.copyOf(candidates);
+      case 1, 2, 3 ->
+          candidates.stream()
+              .filter(machine -> machine.getProcess().getIdentity().rack().equals(rack))
+              .toList();
+      case 4, 5 -> List.of(first, Draws.drawFromList(random, candidates));
+      default -> List.of(first);
+    };
+  }
+
+  private static Runnable endProcesses(
+      List<Machine<?>> victims, Consumer<SimulatedProcess<?>> termination) {
+    victims.forEach(machine -> termination.accept(machine.getProcess()));
+    return () -> victims.forEach(Machine::restartIfDead);
+  }
+
+  private static Runnable changeProcesses(
+      List<Machine<?>> victims,
+      Consumer<SimulatedProcess<?>> change,
+      Consumer<SimulatedProcess<?>> reversal) {
+    List<SimulatedProcess<?>> processes = new ArrayList<>();
+    victims.forEach(machine -> processes.add(machine.getProcess()));
+    processes.forEach(change);
+    return () -> processes.forEach(reversal);
+  }
+
+  private Runnable createZombie(Machine<?> machine, long durationMillis) {
+    SimulatedProcess<?> zombie = machine.getProcess();
+    zombie.pauseProcess(random.nextLong(durationMillis + 1));
+    machine.startProcess();
+    return zombie::cutPower;
+  }
+
+  /** Drains one worker at a time, and never the only one, as a rolling restart does. */
+  private Runnable drainWorker(Machine<?> machine) {
+    if (!draining && fleet.listWorkers().size() > 1) {
+      draining = true;
+      machine.getMember().startDrain();
+      restartWhenDrained(machine, machine.getProcess());
+    }
+    return () -> {};
+  }
+
+  private void restartWhenDrained(Machine<?> machine, SimulatedProcess<?> process) {
+    if (machine.getProcess() != process || !process.isAlive()) {
+      draining = false;
+    } else if (machine.getMember().isDrained()) {
+      draining = false;
+      process.killProcess();
+      machine.startProcess();
+    } else {
+      scheduler.scheduleMillis(50, () -> restartWhenDrained(machine, process));
+    }
+  }
+
+  private Runnable partitionNetwork(List<Machine<?>> victims) {
+    Set<String> side = victims.stream().map(Machine::toString).collect(Collectors.toSet());
+    boolean blocksOutbound = random.nextBoolean();
+    boolean blocksInbound = !blocksOutbound || random.nextBoolean();
+    return cluster
+        .getNetwork()
+        .addPartition(
+            (sender, receiver) ->
+                side.contains(sender.id())
+                    ? blocksOutbound && !side.contains(receiver.id())
+                    : blocksInbound && side.contains(receiver.id()));
+  }
+
+  private Runnable degradeLink(Consumer<LinkConditions> link) {
+    link.accept(
+        new LinkConditions(
+            Draws.drawElement(random, 0.0, 0.02, 0.3),
+            Draws.drawElement(random, 0.0, 0.05, 0.4),
+            Draws.drawElement(random, 0.01, 0.1, 0.6),
+            Draws.drawElement(random, 50, 1_000, 12_000)));
+    return () -> link.accept(LinkConditions.HEALTHY);
+  }
+
+  private Runnable startOutage() {
+    int salt = random.nextInt();
+    int modulus = random.nextInt(1, 4);
+    return broker.addOutage(
+        partition ->
+            Math.floorMod(partition.topic().hashCode() + partition.index() + salt, modulus) == 0);
+  }
+
+  private Runnable disconnectFromLog(List<Machine<?>> victims) {
+    Set<ReadClass> readClasses = EnumSet.allOf(ReadClass.class);
+    if (random.nextBoolean()) {
+      readClasses.removeIf(_ -> random.nextBoolean());
+    }
+    return blockLog(victims, random.nextBoolean(), readClasses);
+  }
+
+  private static Runnable blockLog(
+      List<Machine<?>> victims, boolean blocksRequests, Set<ReadClass> readClasses) {
+    return changeProcesses(
+        victims,
+        process -> {
+          process.getLog().setRequestsBlocked(blocksRequests);
+          process.getLog().setBlockedReads(readClasses);
+        },
+        process -> {
+          process.getLog().setRequestsBlocked(false);
+          process.getLog().setBlockedReads(Set.of());
+        });
+  }
+
+  private Runnable serveStaleReads() {
+    broker.setStaleReadProbability(Draws.drawElement(random, 0.05, 0.5));
+    return () -> broker.setStaleReadProbability(0);
+  }
+
+  private Runnable skewClock(SimulatedClock clock, long maxSkewMillis) {
+    long skewMillis = Draws.drawLogUniform(random, maxSkewMillis / 1_000) * 1_000;
+    clock.setSkewMillis(random.nextBoolean() ? skewMillis : -skewMillis);
+    return () -> clock.setSkewMillis(0);
+  }
+
+  /** A burst repeats the smallest record, so that it takes little time to read. */
+  private void appendDuplicates() {
+    for (LogPartition partition : broker.listPartitions()) {
+      StoredPartition stored = Objects.requireNonNull(broker.findPartition(partition));
+      List<LogRecord> copies = new ArrayList<>();
+      long endOffset = stored.getOffsetRange().endOffset();
+      while (endOffset > 0 && random.nextInt(4) > 0) {
+        copies.add(stored.getRecord(random.nextLong(endOffset)));
+      }
+      if (!copies.isEmpty() && random.nextInt(20) == 0) {
+        LogRecord smallest =
+            Collections.min(copies, Comparator.comparingInt(record -> record.value().length));
+        copies.addAll(Collections.nCopies(BURST_RECORD_COUNT, smallest));
+      }
+      copies.forEach(
+          record -> broker.appendRecord(partition, record.timestampMillis(), record.value()));
+    }
+  }
+
+  private static Runnable runWithoutRepair(Runnable action) {
+    action.run();
+    return () -> {};
+  }
+}

@@ -1,0 +1,71 @@
+package dev.ridethrough.simulation.fault;
+
+import dev.ridethrough.core.cluster.ClusterState;
+import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.worker.WorkerNode;
+import dev.ridethrough.simulation.environment.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The production workers and gateways of one simulation, dealt round-robin to the racks. */
+public final class Fleet {
+  private final SimulatedCluster cluster;
+  private final int rackCount;
+  private final List<Machine<?>> machines = new ArrayList<>();
+  private final List<Machine<?>> workers = new ArrayList<>();
+  private final List<Machine<GatewayNode>> gateways = new ArrayList<>();
+
+  public Fleet(SimulatedCluster cluster, int rackCount, int gatewayCount, int workerCount) {
+    this.cluster = cluster;
+    this.rackCount = rackCount;
+    for (int index = 0; index < gatewayCount; index++) {
+      gateways.add(
+          new Machine<>(
+              cluster,
+              Role.GATEWAY,
+              "gateway-" + index,
+              getRack(index),
+              GatewayNode::new,
+              GatewayNode::getMember));
+    }
+    machines.addAll(gateways);
+    for (int index = 0; index < workerCount; index++) {
+      addWorker();
+    }
+  }
+
+  public List<Machine<?>> listMachines() {
+    return machines;
+  }
+
+  public List<Machine<GatewayNode>> listGateways() {
+    return gateways;
+  }
+
+  /** Returns the first gateway's fold of the control topic. */
+  public ClusterState getClusterState() {
+    return gateways.getFirst().getMember().getControlClient().getState();
+  }
+
+  List<Machine<?>> listWorkers() {
+    return workers;
+  }
+
+  void addWorker() {
+    int index = workers.size();
+    workers.add(
+        new Machine<>(
+            cluster,
+            Role.WORKER,
+            "worker-" + index,
+            getRack(index),
+            WorkerNode::new,
+            WorkerNode::getMember));
+    machines.add(workers.getLast());
+  }
+
+  private String getRack(int index) {
+    return "rack-" + index % rackCount;
+  }
+}

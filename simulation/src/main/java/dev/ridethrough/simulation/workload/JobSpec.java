@@ -1,0 +1,142 @@
+package dev.ridethrough.simulation.workload;
+
+import dev.ridethrough.simulation.workload.QuerySpec.Aggregate;
+import dev.ridethrough.simulation.workload.Row.Field;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * A random job: its job file, and what the oracle needs to know about it.
+ *
+ * @param favorsApproximation whether the job and its input are drawn so that backups are frequent
+ *     and lossy
+ * @param expiresResults whether the retention of results is shorter than the simulation
+ */
+public record JobSpec(
+    String name,
+    String yaml,
+    boolean favorsApproximation,
+    boolean expiresResults,
+    boolean hasTextItems,
+    int amountScale,
+    BigDecimal relativeBudget,
+    BigDecimal absoluteBudget,
+    List<QuerySpec> queries) {
+  private static final String TEMPLATE =
+      """
+      name: %s
+      source:
+        name: events
+        columns: {row_id: BIGINT, item: %s, area: INT, tag: VARCHAR, ts: TIMESTAMP, amount: '%s'}
+        partition_key: item
+        event_time: ts
+        watermark_delay: %dms
+        producer_timeout: %ds
+        partitions: %d
+        log_partitions: %d
+      error_budget: {relative: %s%%, absolute: %d}
+      backup: {mode: %s, interval: %dms}
+      merge: {fan_in: %d}
+      """;
+
+  public static JobSpec drawJob(
+      String name, int workerCount, boolean favorsApproximation, RandomGenerator random) {
+    boolean hasTextItems = random.nextInt(4) == 0;
+    int amountScale = random.nextInt(4) == 0 ? 2 : 0;
+    int partitionCount = 1 + random.nextInt(2 * workerCount + 2);
+    String relativePercent =
+        favorsApproximation
+            ? Draws.drawElement(random, "2", "10", "50")
+            : Draws.drawElement(random, "0", "0", "0.5", "2", "10", "50");
+    int absoluteBudget = Draws.drawElement(random, 0, 0, 0, 3, 1_000);
+    int watermarkDelayMillis = Draws.drawElement(random, 0, 200, 500, 1_500);
+    int producerTimeoutSeconds = Draws.drawElement(random, 1, 3, 10);
+    int backupIntervalMillis =
+        favorsApproximation ? 250 : Draws.drawElement(random, 200, 1_000, 3_000);
+    String backupMode =
+        favorsApproximation
+            ? Draws.drawElement(random, "adaptive", "fixed_interval")
+            : drawBackupMode(random);
+    int fanIn = workerCount > 100 ? 64 : Draws.drawElement(random, 2, 3, 64, 64);
+    StringBuilder yaml =
+        new StringBuilder(
+            TEMPLATE.formatted(
+                name,
+                hasTextItems ? "VARCHAR" : "BIGINT",
+                amountScale == 0 ? "BIGINT" : "DECIMAL(18,2)",
+                watermarkDelayMillis,
+                producerTimeoutSeconds,
+                partitionCount,
+                1 + random.nextInt(Math.min(partitionCount, 3 + workerCount / 30)),
+                relativePercent,
+                absoluteBudget,
+                backupMode,
+                backupIntervalMillis,
+                fanIn));
+    if (random.nextInt(3) == 0 || (favorsApproximation && backupMode.equals("adaptive"))) {
+      int rowsPerSecond = favorsApproximation ? 200 : Draws.drawElement(random, 200, 1_000, 5_000);
+      yaml.append("replay: {max_records_per_second: %d}\n".formatted(rowsPerSecond));
+    }
+    boolean expiresResults = random.nextInt(8) == 0;
+    yaml.append(expiresResults ? "results: {retention: 3s}\n" : "").append("queries:\n");
+    List<QuerySpec> queries = new ArrayList<>();
+    int paneSeconds = Draws.drawElement(random, 1, 1, 2);
+    for (int index = random.nextInt(3); index >= 0; index--) {
+      QuerySpec query = drawQuery(paneSeconds * 1_000L, favorsApproximation, random);
+      yaml.append("  query_%d:\n    sql: %s\n".formatted(queries.size(), query.formatSql()));
+      queries.add(query);
+    }
+    return new JobSpec(
+        name,
+        yaml.toString(),
+        favorsApproximation,
+        expiresResults,
+        hasTextItems,
+        amountScale,
+        new BigDecimal(relativePercent).movePointLeft(2),
+        BigDecimal.valueOf(absoluteBudget),
+        List.copyOf(queries));
+  }
+
+  private static String drawBackupMode(RandomGenerator random) {
+    return random.nextBoolean()
+        ? "adaptive"
+        : Draws.drawElement(random, "full", "none", "fixed_interval", "fixed_divergence");
+  }
+
+  private static QuerySpec drawQuery(
+      long paneMillis, boolean favorsLongWindows, RandomGenerator random) {
+    boolean hopping = random.nextInt(4) == 0;
+    long slideMillis =
+        paneMillis
+            * (hopping ? 1 : Draws.drawElement(random, 1, favorsLongWindows ? 4 : 1, 2, 3, 5));
+    long sizeMillis = slideMillis * (hopping ? random.nextInt(2, 5) : 1);
+    boolean ranked = random.nextInt(5) < 2;
+    Field member = random.nextInt(4) == 0 ? Field.TAG : Field.ITEM;
+    List<Field> groupFields = new ArrayList<>();
+    if (random.nextInt(4) > 0) {
+      groupFields.add(Field.AREA);
+    }
+    if (!ranked && random.nextInt(4) == 0) {
+      groupFields.add(Draws.drawElement(random, Field.TAG, Field.ITEM));
+    }
+    List<Aggregate> aggregates = new ArrayList<>();
+    int functionCount = ranked ? Aggregate.DISTINCT_ITEMS.ordinal() : Aggregate.values().length;
+    do {
+      aggregates.add(
+          random.nextInt(3) == 0
+              ? Aggregate.SUM
+              : Aggregate.values()[random.nextInt(functionCount)]);
+    } while (random.nextInt(4) == 0);
+    return new QuerySpec(
+        sizeMillis,
+        slideMillis,
+        random.nextInt(8) == 0,
+        List.copyOf(groupFields),
+        List.copyOf(aggregates),
+        random.nextInt(12) == 0 ? random.nextInt(2, 5) : 1,
+        ranked ? new QuerySpec.Ranking(member, random.nextInt(4) > 0, random.nextInt(1, 6)) : null);
+  }
+}

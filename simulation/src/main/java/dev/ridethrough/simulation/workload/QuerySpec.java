@@ -1,0 +1,84 @@
+package dev.ridethrough.simulation.workload;
+
+import dev.ridethrough.simulation.workload.Row.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query in a form that the oracle evaluates directly, and that the product receives as SQL.
+ *
+ * @param positiveOnly whether the query has {@code WHERE amount > 0}
+ * @param minRowCount above 1, the query has {@code HAVING COUNT(*) >= minRowCount}
+ */
+public record QuerySpec(
+    long sizeMillis,
+    long slideMillis,
+    boolean positiveOnly,
+    List<Field> groupFields,
+    List<Aggregate> aggregates,
+    int minRowCount,
+    @Nullable Ranking ranking) {
+  /** An aggregate function with its argument. */
+  public enum Aggregate {
+    SUM("SUM(amount)"),
+    MIN("MIN(amount)"),
+    MAX("MAX(amount)"),
+    COUNT_ROWS("COUNT(*)"),
+    COUNT_AMOUNTS("COUNT(amount)"),
+    DISTINCT_ITEMS("COUNT(DISTINCT item)"),
+    DISTINCT_TAGS("COUNT(DISTINCT tag)");
+
+    private final String sql;
+
+    Aggregate(String sql) {
+      this.sql = sql;
+    }
+  }
+
+  /** The first {@code limit} values of {@code member} in each group, by the first aggregate. */
+  public record Ranking(Field member, boolean descending, int limit) {}
+
+  /** Returns the end of the last window that contains {@code timeMillis}. */
+  public long getLastEnd(long timeMillis) {
+    return timeMillis / slideMillis * slideMillis + sizeMillis;
+  }
+
+  String formatSql() {
+    List<String> partitionColumns = new ArrayList<>(List.of("window_start", "window_end"));
+    groupFields.forEach(field -> partitionColumns.add(formatField(field)));
+    String partitionList = String.join(", ", partitionColumns);
+    String groupList =
+        ranking == null ? partitionList : partitionList + ", " + formatField(ranking.member());
+    StringBuilder sql = new StringBuilder("SELECT ").append(groupList);
+    for (int index = 0; index < aggregates.size(); index++) {
+      sql.append(", %s AS value_%d".formatted(aggregates.get(index).sql, index));
+    }
+    sql.append(" FROM TABLE(").append(formatWindow()).append(')');
+    sql.append(positiveOnly ? " WHERE amount > 0" : "").append(" GROUP BY ").append(groupList);
+    sql.append(minRowCount > 1 ? " HAVING COUNT(*) >= " + minRowCount : "");
+    if (ranking != null) {
+      sql.append(
+          " QUALIFY ROW_NUMBER() OVER (PARTITION BY %s ORDER BY %s %s) <= %d"
+              .formatted(
+                  partitionList,
+                  aggregates.getFirst().sql,
+                  ranking.descending() ? "DESC" : "ASC",
+                  ranking.limit()));
+    }
+    return sql.toString();
+  }
+
+  private String formatWindow() {
+    String size = "INTERVAL '%d' SECOND".formatted(sizeMillis / 1_000);
+    return sizeMillis == slideMillis
+        ? "TUMBLE(TABLE events, DESCRIPTOR(ts), %s)".formatted(size)
+        : "HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '%d' SECOND, %s)"
+            .formatted(slideMillis / 1_000, size);
+  }
+
+  private static String formatField(Field field) {
+    return field.name().toLowerCase(Locale.ROOT);
+  }
+}

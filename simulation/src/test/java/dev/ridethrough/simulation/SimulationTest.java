@@ -1,0 +1,67 @@
+package dev.ridethrough.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.simulation.Simulation.Outcome;
+import dev.ridethrough.simulation.check.RunReport.Counter;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class SimulationTest {
+  @Test
+  void keepsPromisesInFixedSeedsThatExerciseEveryOutcome() {
+    List<Outcome> outcomes =
+        LongStream.range(0, 200)
+            .parallel()
+            .mapToObj(seed -> Simulation.runSeed(seed, null, null))
+            .toList();
+
+    outcomes.forEach(SimulationTest::assertPassed);
+    for (Counter counter : Counter.values()) {
+      assertThat(outcomes).as("%s", counter).anyMatch(each -> each.counts().containsKey(counter));
+    }
+  }
+
+  @Test
+  void keepsPromisesWithOneHundredWorkers() {
+    assertPassed(Simulation.runSeed(1, 100, null));
+  }
+
+  @Test
+  void repeatsEveryMessageAndRecordForSameSeed() {
+    for (long seed = 1_000; seed < 1_020; seed++) {
+      assertThat(Simulation.runSeed(seed, null, null).traceHash())
+          .as("--seed %d", seed)
+          .isEqualTo(Simulation.runSeed(seed, null, null).traceHash())
+          .isNotEqualTo(Simulation.runSeed(0, 1, null).traceHash());
+    }
+  }
+
+  @Test
+  void printsTraceAndThenSummary() {
+    StringWriter output = new StringWriter();
+
+    int exitCode =
+        new CommandLine(new SimulationCommand())
+            .setOut(new PrintWriter(output))
+            .execute("--seed", "3");
+
+    JsonNode summary = JsonMapper.shared().readTree(output.toString().lines().toList().getLast());
+    assertThat(exitCode).isZero();
+    assertThat(output.toString()).contains("node_joined", "faults end");
+    assertThat(summary.get("violation_count").asInt()).isZero();
+    assertThat(summary.get("seed_count").asInt()).isEqualTo(1);
+  }
+
+  private static void assertPassed(Outcome outcome) {
+    if (outcome.failure() != null) {
+      throw new AssertionError("--seed %d failed".formatted(outcome.seed()), outcome.failure());
+    }
+  }
+}
