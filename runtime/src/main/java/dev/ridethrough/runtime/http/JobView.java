@@ -28,6 +28,7 @@ record JobView(
     @Nullable Instant closedUntil,
     @Nullable String holdingProducer,
     List<IngestStatus.Producer> producers,
+    @Nullable Double inputRowsPerSecond,
     @Nullable Long lagMillis,
     @Nullable Long replayBacklogMillis,
     int partitionCount,
@@ -118,6 +119,7 @@ record JobView(
         ingest == null ? null : ingest.closedUntil(),
         ingest == null ? null : ingest.holdingProducer(),
         ingest == null ? List.of() : ingest.producers(),
+        partitions.stream().map(JobView::findInputRate).reduce(Double::sum).orElse(null),
         partitions.stream()
             .map(partition -> computeLagMillis(job, partition))
             .max(Long::compare)
@@ -158,6 +160,14 @@ record JobView(
 
   private static IntStream streamPartitions(JobState job) {
     return IntStream.range(0, job.getPlan().layout().partitionCount());
+  }
+
+  /** Every operator of a partition reads the same rows. */
+  private static double findInputRate(PartitionStatus partition) {
+    return partition.operators().stream()
+        .mapToDouble(operator -> operator.inputs().inputRowsPerSecond())
+        .max()
+        .orElse(0);
   }
 
   /** A partition that has read no seal yet has no position in event time, and counts as 0. */

@@ -1,0 +1,159 @@
+import { createPlaceholder, createShape, getElement, renderChildren } from "./dom.js";
+import { formatDigits, formatPercent, formatTime } from "./format.js";
+
+const MARGIN = { left: 58, right: 10, top: 8, bottom: 22 };
+const BOUNDS_PLOT_HEIGHT = 64;
+const PLOT_GAP = 34;
+const MIN_WINDOW_COUNT = 12;
+const MIN_TICK_SPACING = 84;
+const AXIS_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 5 });
+
+/**
+ * Draws one value of one group over time. A bound of 0.5% is a thin band on that scale, so a second
+ * plot magnifies each bound against the budget, and shows where the exact value fell within it.
+ */
+export function renderChart(feed, columnName, rowIndex) {
+  const { clientWidth: width, clientHeight: height } = getElement("chart");
+  const points = [...feed.history.values()]
+    .sort((left, right) => left.startMillis - right.startMillis)
+    .map((entry) => createPoint(entry, columnName, rowIndex));
+  renderChildren("chart", { points, width, height, pinned: feed.pinnedStartMillis }, () =>
+    points.some((point) => point.value !== null)
+      ? createChart(feed, points, width, height)
+      : createPlaceholder(columnName ? "No value to plot yet" : "This query has no numeric column"));
+}
+
+function createPoint({ startMillis, status, group, superseded }, columnName, rowIndex) {
+  const row = group?.rows[rowIndex];
+  const boundedRow = status === "approximate" ? row : superseded?.rows[rowIndex];
+  const bounds = boundedRow?.bounds?.[columnName];
+  return {
+    startMillis,
+    status,
+    value: row?.[columnName] ?? null,
+    estimate: bounds ? { value: boundedRow[columnName], bounds } : null,
+  };
+}
+
+function createChart(feed, points, width, height) {
+  const slideMillis = feed.query.window_slide_millis;
+  const lastStartMillis = points.at(-1).startMillis;
+  const windowCount = Math.max(MIN_WINDOW_COUNT, (lastStartMillis - points[0].startMillis) / slideMillis + 1);
+  const right = width - MARGIN.right;
+  const step = (right - MARGIN.left) / windowCount;
+  const getX = (startMillis) => right - ((lastStartMillis - startMillis) / slideMillis + 0.5) * step;
+  const bottom = height - MARGIN.bottom;
+  const layout = { right, step, getX, slideMillis };
+  const tickMillis = Math.ceil(MIN_TICK_SPACING / step) * slideMillis;
+  const timeLabels = [];
+  for (let start = lastStartMillis - slideMillis; getX(start) > MARGIN.left + 20; start -= tickMillis) {
+    const attributes = { x: getX(start), y: height - 5, "text-anchor": "middle" };
+    timeLabels.push(createShape("text", attributes, formatTime(start + feed.query.window_size_millis)));
+  }
+  return createShape(
+    "svg",
+    { width, height, role: "img", "aria-label": "The selected group's value by window end" },
+    createValuePlot(points, layout, MARGIN.top, bottom - BOUNDS_PLOT_HEIGHT - PLOT_GAP),
+    createBoundsPlot(points, layout, bottom - BOUNDS_PLOT_HEIGHT, bottom, feed.query.error_budget.relative),
+    timeLabels,
+    points.map((point) => createWindowTarget(feed, point, layout, bottom)),
+  );
+}
+
+/** Returns round values, evenly spaced, that enclose `values`. */
+function listTicks(values) {
+  const [min, max] = [Math.min(...values), Math.max(...values)];
+  const range = max - min || Math.abs(max) / 10 || 1;
+  const magnitude = 10 ** Math.floor(Math.log10(range / 4));
+  const step = magnitude * [1, 2, 5, 10].find((factor) => magnitude * factor >= range / 4);
+  const first = Math.ceil(min / step) - 1;
+  return Array.from({ length: Math.max(2, Math.floor(max / step) + 2 - first) }, (_, index) => (first + index) * step);
+}
+
+function createGridLine(layout, y, text, className = "grid") {
+  return [
+    createShape("line", { class: className, x1: MARGIN.left, x2: layout.right, y1: y, y2: y }),
+    createShape("text", { x: MARGIN.left - 8, y: y + 4, "text-anchor": "end" }, text),
+  ];
+}
+
+function createBand(point, layout, upperY, lowerY) {
+  return createShape("rect", {
+    class: point.status === "approximate" ? "band" : "band superseded",
+    x: layout.getX(point.startMillis) - layout.step * 0.4,
+    width: layout.step * 0.8,
+    y: upperY,
+    height: Math.max(1, lowerY - upperY),
+  });
+}
+
+function createMarker(point, layout, y) {
+  return createShape("circle", { class: `point ${point.status}`, cx: layout.getX(point.startMillis), cy: y, r: 3 });
+}
+
+function createValuePlot(points, layout, top, bottom) {
+  const plotted = points.filter((point) => point.value !== null);
+  const ticks = listTicks(plotted.flatMap((point) => [point.value, ...(point.estimate?.bounds ?? [])]).map(Number));
+  const getY = (value) => bottom - ((value - ticks[0]) / (ticks.at(-1) - ticks[0] || 1)) * (bottom - top);
+  const formatPosition = (point) => `${layout.getX(point.startMillis)} ${getY(point.value)}`;
+  const lines = plotted.slice(1).map((point, index) => {
+    const previous = plotted[index];
+    const status = previous.status === "exact" ? point.status : previous.status;
+    return (
+      point.startMillis - previous.startMillis === layout.slideMillis &&
+      createShape("path", { class: `line ${status}`, d: `M${formatPosition(previous)} L${formatPosition(point)}` })
+    );
+  });
+  return [
+    ticks.map((tick) => createGridLine(layout, getY(tick), AXIS_FORMAT.format(tick))),
+    plotted
+      .filter((point) => point.status === "approximate" && point.estimate)
+      .map((point) => createBand(point, layout, getY(point.estimate.bounds[1]), getY(point.estimate.bounds[0]))),
+    lines,
+    plotted.map((point) => createMarker(point, layout, getY(point.value))),
+  ];
+}
+
+function createBoundsPlot(points, layout, top, bottom, relativeBudget) {
+  const getOffset = (estimate, value) => (value - estimate.value) / (Math.abs(estimate.value) || 1);
+  const plotted = points.filter((point) => point.value !== null);
+  const offsets = plotted.flatMap(({ estimate }) => estimate?.bounds.map((bound) => Math.abs(getOffset(estimate, bound))) ?? []);
+  const scale = Math.max(relativeBudget, ...offsets) || 1;
+  const getY = (offset) => (top + bottom) / 2 - ((offset / scale) * (bottom - top)) / 2;
+  const title = relativeBudget > 0 ? `Bounds against the error budget of ${formatPercent(relativeBudget)}` : "Bounds";
+  return [
+    createShape("text", { x: MARGIN.left, y: top - 8 }, title),
+    createGridLine(layout, getY(0), "0"),
+    relativeBudget > 0 && [
+      createGridLine(layout, getY(relativeBudget), `+${formatPercent(relativeBudget)}`, "budget"),
+      createGridLine(layout, getY(-relativeBudget), `−${formatPercent(relativeBudget)}`, "budget"),
+    ],
+    plotted.map((point) => {
+      const { estimate } = point;
+      const getValueY = (value) => getY(estimate ? getOffset(estimate, value) : 0);
+      return [
+        estimate && createBand(point, layout, getValueY(estimate.bounds[1]), getValueY(estimate.bounds[0])),
+        createMarker(point, layout, getValueY(point.value)),
+      ];
+    }),
+  ];
+}
+
+function createWindowTarget(feed, point, layout, bottom) {
+  const endMillis = point.startMillis + feed.query.window_size_millis;
+  const lines = [`${formatTime(point.startMillis)} to ${formatTime(endMillis)} UTC`];
+  lines.push(point.value === null ? "no value" : `${formatDigits(point.value)} (${point.status})`);
+  if (point.estimate) {
+    const [lower, upper] = point.estimate.bounds.map(formatDigits);
+    lines.push(`${point.status === "exact" ? "first served as" : "certainly"} between ${lower} and ${upper}`);
+  }
+  const attributes = {
+    class: `window ${point.status} ${point.startMillis === feed.pinnedStartMillis ? "pinned" : ""}`,
+    x: layout.getX(point.startMillis) - layout.step / 2,
+    width: layout.step,
+    y: MARGIN.top,
+    height: bottom - MARGIN.top,
+    onClick: () => feed.pinWindow(point.startMillis),
+  };
+  return createShape("rect", attributes, createShape("title", {}, lines.join("\n")));
+}

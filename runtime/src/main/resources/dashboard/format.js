@@ -1,0 +1,32 @@
+const COMPACT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+const PERCENT_FORMAT = new Intl.NumberFormat("en", { style: "percent", maximumSignificantDigits: 2 });
+
+export const formatCompact = (number) => COMPACT_FORMAT.format(number);
+export const formatPercent = (fraction) => PERCENT_FORMAT.format(fraction);
+export const formatTime = (time) => new Date(time).toISOString().slice(11, 19);
+export const formatDate = (time) => new Date(time).toISOString().slice(0, 10);
+export const formatCount = (count, noun) => `${formatDigits(count)} ${noun}${count === 1 ? "" : "s"}`;
+export const formatValue = (value) => (value === null ? "NULL" : String(value));
+
+/** Separates the thousands of a decimal string, without converting it to a double. */
+export function formatDigits(value) {
+  return formatValue(value).replace(/^-?\d+/, (digits) => digits.replace(/\B(?=(\d{3})+$)/g, ","));
+}
+
+function formatInUnits(amount, units) {
+  const [name, size] = units.findLast(([, unitSize]) => amount >= unitSize) ?? units[0];
+  return `${Number((amount / size).toFixed(amount < 10 * size && size > 1 ? 1 : 0))} ${name}`;
+}
+
+export function formatDuration(millis) {
+  return formatInUnits(millis, [["ms", 1], ["s", 1e3], ["min", 6e4], ["h", 36e5], ["d", 864e5]]);
+}
+
+export function formatBytes(byteCount) {
+  return formatInUnits(byteCount, [["B", 1], ["kB", 1e3], ["MB", 1e6], ["GB", 1e9], ["TB", 1e12]]);
+}
+
+export function formatKey(key) {
+  const entries = Object.entries(key).map(([name, value]) => `${name} ${formatValue(value)}`);
+  return entries.join(", ") || "all rows";
+}

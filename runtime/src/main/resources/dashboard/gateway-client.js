@@ -1,0 +1,96 @@
+const TOKEN_STORAGE_KEY = "ridethrough.token";
+
+/** A stream sends a keep-alive every 2 s, so a longer silence means that the gateway is gone. */
+const SILENCE_TIMEOUT_MILLIS = 4000;
+
+const JSON_STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+
+export const sleep = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
+
+/** Parses JSON with every number as a string, since a double cannot hold a 64-bit ID. */
+export function parseResultJson(text) {
+  return JSON.parse(text.replace(JSON_STRING_OR_NUMBER, (token) => (token[0] === '"' ? token : `"${token}"`)));
+}
+
+export class ApiError extends Error {
+  constructor(status, detail) {
+    super(detail);
+    this.status = status;
+  }
+}
+
+/** Calls one gateway at a time, and moves to the next when that one fails. */
+export class GatewayClient {
+  #baseUrls = [new URL(".", location.href).href];
+  #index = 0;
+
+  /** Aborts the requests to the gateway in use when the client leaves it. */
+  #connection = new AbortController();
+
+  setToken(token) {
+    sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
+  }
+
+  /** Keeps the page's own origin, which may be a proxy, and the gateway in use. */
+  updateGateways(cluster) {
+    const currentUrl = this.#baseUrls[this.#index];
+    const otherUrls = cluster.nodes
+      .filter((node) => node.role === "gateway" && node.status === "active" && node.id !== cluster.gateway)
+      .map((node) => `${node.url}/`);
+    this.#baseUrls = [...new Set([currentUrl, ...otherUrls, new URL(".", location.href).href])];
+    this.#index = 0;
+  }
+
+  async fetchJson(path, { parse = JSON.parse, signal } = {}) {
+    let text = "";
+    await this.#readBody(path, signal, () => {}, (chunk) => (text += chunk));
+    return parse(text);
+  }
+
+  /** Reads Server-Sent Events until the stream ends. EventSource could not send a token. */
+  async readEvents(path, signal, handleOpen, handleData) {
+    let partialLine = "";
+    await this.#readBody(path, signal, handleOpen, (chunk) => {
+      const lines = chunk.split("\n");
+      lines[0] = partialLine + lines[0];
+      partialLine = lines.pop();
+      for (const line of lines) {
+        if (line.startsWith("data: ")) handleData(line.slice("data: ".length));
+      }
+    });
+  }
+
+  async #readBody(path, signal, handleOpen, handleChunk) {
+    const connection = this.#connection;
+    const leaveGateway = () => this.#leaveGateway(connection);
+    let timer = setTimeout(leaveGateway, SILENCE_TIMEOUT_MILLIS);
+    try {
+      const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
+      const response = await fetch(this.#baseUrls[this.#index] + path, {
+        headers: token ? { Authorization: `Bearer ${token}` } : {},
+        signal: AbortSignal.any([connection.signal, signal].filter(Boolean)),
+      });
+      if (!response.ok) throw new ApiError(response.status, (await response.json()).detail);
+      handleOpen();
+      const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+      for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+        handleChunk(chunk.value);
+        clearTimeout(timer);
+        timer = setTimeout(leaveGateway, SILENCE_TIMEOUT_MILLIS);
+      }
+    } catch (error) {
+      if (!signal?.aborted && !(error.status < 429)) leaveGateway();
+      throw error;
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  #leaveGateway(connection) {
+    if (connection === this.#connection) {
+      this.#index = (this.#index + 1) % this.#baseUrls.length;
+      this.#connection = new AbortController();
+      connection.abort(new Error("the gateway does not answer"));
+    }
+  }
+}

@@ -1,0 +1,96 @@
+import { createElement, createLabel, renderChildren } from "./dom.js";
+import { formatCompact, formatCount, formatDate, formatDuration, formatTime } from "./format.js";
+
+/** The promised result delay, and one polling interval. */
+const STALE_MARGIN_MILLIS = 3000;
+
+/** Returns whether the result that follows the window ending at `windowEnd` is overdue. */
+export function isStale(job, query, windowEnd, nowMillis) {
+  const dueMillis = Date.parse(windowEnd) + query.window_slide_millis + job.source.watermark_delay_millis;
+  return job.mode === "live" && nowMillis > dueMillis + STALE_MARGIN_MILLIS;
+}
+
+function getQueryStatus(job, query, nowMillis) {
+  if (!query.latest) return "neutral";
+  return isStale(job, query, query.latest.window_end, nowMillis) ? "stale" : query.latest.status;
+}
+
+/** Returns [status, title, text] for each condition that a viewer of the results must know. */
+export function listJobAlerts(job, nowMillis) {
+  const listNames = (status) =>
+    job.queries.filter((query) => getQueryStatus(job, query, nowMillis) === status).map((query) => query.name).join(", ");
+  const staleCause = job.holding_producer
+    ? `Producer ${job.holding_producer} is holding the window open.`
+    : "Either no records arrived, or the workers are late.";
+  const inexactCount = job.queries.reduce((sum, query) => sum + query.inexact_window_count, 0);
+  const alerts = [
+    job.state === "waiting" && ["unavailable", "No worker", `${formatCount(job.unassigned_partition_count, "partition")} without a worker.`],
+    listNames("unavailable") && ["unavailable", "Unavailable", `${listNames("unavailable")}: the newest window has no result within the error budget yet.`],
+    listNames("stale") && ["stale", "Stale", `${listNames("stale")}: the next result is overdue. ${staleCause}`],
+    listNames("approximate") && ["approximate", "Approximate", `${listNames("approximate")}: served within certain bounds while replay computes the exact values.`],
+  ].filter(Boolean);
+  if (alerts.length > 0) return alerts;
+  if (inexactCount > 0 || job.state === "recovering") {
+    return [["approximate", "Recovering", `The newest results are exact. Replay is running, with ${formatCount(inexactCount, "older result")} not exact yet.`]];
+  }
+  return job.queries.some((query) => query.latest)
+    ? [["exact", "Exact", "Every published result is exact and final."]]
+    : [["neutral", "Waiting", "No window with records has closed yet."]];
+}
+
+export function renderAlerts(alerts) {
+  renderChildren("alerts", alerts, () =>
+    alerts.map(([status, title, text]) =>
+      createElement("div", { class: `alert ${status}` }, createElement("strong", {}, title), text)));
+}
+
+export function renderQueryTabs(job, selectedName, nowMillis, selectQuery) {
+  const tabs = job.queries.map((query) => ({
+    name: query.name,
+    selected: query.name === selectedName,
+    status: getQueryStatus(job, query, nowMillis),
+    window: formatDuration(query.window_size_millis) +
+      (query.window_slide_millis === query.window_size_millis ? "" : ` by ${formatDuration(query.window_slide_millis)}`),
+  }));
+  renderChildren("queries", tabs, () =>
+    tabs.map((tab) =>
+      createElement(
+        "button",
+        { "aria-current": tab.selected, title: tab.name, onClick: () => selectQuery(tab.name) },
+        createElement("strong", { class: "truncate" }, tab.name),
+        createElement(
+          "div",
+          {},
+          createElement("span", { class: "muted" }, tab.window),
+          tab.status === "neutral" ? createLabel("neutral", "no result yet") : createLabel(tab.status),
+        ),
+      )));
+}
+
+export function renderIndicators(job, query, cluster) {
+  const formatOptional = (value, format) => (value === null || value === undefined ? "–" : format(value));
+  const workers = cluster.nodes.filter((node) => node.role === "worker" && node.status !== "left");
+  const failedCount = workers.filter((node) => node.status === "failed").length;
+  const latest = job.mode === "live" ? query.latest : null;
+  const delayMillis = latest && Date.parse(latest.published_at) - Date.parse(latest.window_end);
+  const indicators = [
+    ["Watermark", formatOptional(job.watermark, formatTime),
+      job.holding_producer ? `held by ${job.holding_producer}` : formatOptional(job.watermark, (time) => `${formatDate(time)} UTC`)],
+    ["Result delay", formatOptional(delayMillis, formatDuration), "window end to current version"],
+    ["Input", formatOptional(job.input_rows_per_second, (rate) => `${formatCompact(Math.round(rate))}/s`), `rows, in ${formatCount(job.partition_count, "partition")}`],
+    ["Lag", formatOptional(job.lag_millis, formatDuration), "of the slowest partition"],
+    ["Replay backlog", formatOptional(job.replay_backlog_millis, formatDuration), "of event time", job.replay_backlog_millis > 0 && "approximate"],
+    ["Workers", `${workers.length - failedCount} of ${workers.length}`,
+      job.unprotected_partition_count > 0 ? `${formatCount(job.unprotected_partition_count, "partition")} without a standby` : "every partition has a standby",
+      failedCount > 0 && "unavailable"],
+  ];
+  renderChildren("indicators", indicators, () =>
+    indicators.map(([name, value, note, status]) =>
+      createElement(
+        "div",
+        { class: `card ${status || ""}` },
+        createElement("div", { class: "muted" }, name),
+        createElement("div", { class: "value" }, value),
+        createElement("div", { class: "muted truncate", title: note }, note),
+      )));
+}

@@ -1,0 +1,146 @@
+import { parseResultJson, sleep } from "./gateway-client.js";
+
+export const HISTORY_WINDOW_COUNT = 36;
+const RECONNECT_DELAY_MILLIS = 500;
+
+export const getGroupId = (key) => JSON.stringify(Object.values(key));
+
+/**
+ * One query's results: every group of the displayed window, and the history of one group. Versions
+ * arrive by stream and by request in any order, and the larger version of a window wins.
+ */
+export class ResultFeed {
+  /** The newest window's result, or the pinned window's. */
+  displayed = null;
+  selectedKey = null;
+  pinnedStartMillis = null;
+  connected = false;
+
+  /** By window start: {startMillis, version, status, group, superseded}. */
+  history = new Map();
+
+  #client;
+  #path;
+  #notifyChange;
+  #lifetime = new AbortController();
+  #stream = new AbortController();
+
+  constructor(client, jobName, query, notifyChange) {
+    this.query = query;
+    this.#client = client;
+    this.#path = `v1/jobs/${encodeURIComponent(jobName)}/queries/${encodeURIComponent(query.name)}/results`;
+    this.#notifyChange = notifyChange;
+    this.#followStream();
+  }
+
+  close() {
+    this.#lifetime.abort();
+  }
+
+  selectGroup(key) {
+    this.selectedKey = key;
+    this.history = new Map();
+    this.#addToHistory(this.displayed);
+    this.#runLoad(() => this.#loadHistory());
+  }
+
+  /** Displays the window that starts at `startMillis`, or with null the newest one. */
+  pinWindow(startMillis) {
+    this.pinnedStartMillis = startMillis;
+    this.#runLoad(() => this.#loadDisplayed());
+  }
+
+  /** Loads after the stream has opened, so that no version falls between the two. */
+  async #followStream() {
+    const handleOpen = () =>
+      this.#runLoad(async () => {
+        await this.#loadDisplayed();
+        this.connected = true;
+        await this.#loadHistory();
+      });
+    while (!this.#lifetime.signal.aborted) {
+      this.#stream = new AbortController();
+      const signal = AbortSignal.any([this.#lifetime.signal, this.#stream.signal]);
+      await this.#client
+        .readEvents(`${this.#path}/stream`, signal, handleOpen, (data) => this.#addResult(parseResultJson(data)))
+        .catch(console.debug);
+      this.connected = false;
+      await sleep(RECONNECT_DELAY_MILLIS);
+    }
+  }
+
+  /** A failed load restarts the stream, whose opening repeats every load. */
+  #runLoad(load) {
+    const stream = this.#stream;
+    this.#notifyChange();
+    load().then(this.#notifyChange, () => stream.abort());
+  }
+
+  #fetchResults(suffix) {
+    return this.#client.fetchJson(this.#path + suffix, { parse: parseResultJson, signal: this.#lifetime.signal });
+  }
+
+  async #loadDisplayed() {
+    const startMillis = this.pinnedStartMillis;
+    if (startMillis !== null) {
+      const page = await this.#fetchResults(`?from=${startMillis}&to=${startMillis + 1}`);
+      page.results.forEach((result) => this.#addResult(result));
+      return;
+    }
+    try {
+      this.#addResult(await this.#fetchResults("/latest"));
+    } catch (error) {
+      if (error.status !== 404) throw error;
+    }
+  }
+
+  async #loadHistory() {
+    const key = this.selectedKey;
+    if (key === null) return;
+    const parameters = new URLSearchParams(Object.entries(key).map(([name, value]) => [`key.${name}`, value ?? ""]));
+    const latest = await this.#fetchResults(`/latest?${parameters}`);
+    parameters.set("from", this.#getHistoryStart(Date.parse(latest.window_start)));
+    for (let suffix = `?${parameters}`; suffix !== null; ) {
+      const page = await this.#fetchResults(suffix);
+      if (key !== this.selectedKey) return;
+      page.results.forEach((result) => this.#addToHistory(result));
+      suffix = page.next && `?cursor=${page.next}`;
+    }
+  }
+
+  #getHistoryStart(newestStartMillis) {
+    return newestStartMillis - (HISTORY_WINDOW_COUNT - 1) * this.query.window_slide_millis;
+  }
+
+  #addResult(result) {
+    const startMillis = Date.parse(result.window_start);
+    const displayedStartMillis = this.displayed ? Date.parse(this.displayed.window_start) : -Infinity;
+    const replacesDisplayed =
+      startMillis === displayedStartMillis
+        ? Number(result.version) > Number(this.displayed.version)
+        : startMillis === this.pinnedStartMillis || (this.pinnedStartMillis === null && startMillis > displayedStartMillis);
+    if (replacesDisplayed) this.displayed = result;
+    this.#addToHistory(result);
+    this.#notifyChange();
+  }
+
+  #addToHistory(result) {
+    if (this.selectedKey === null) return;
+    const startMillis = Date.parse(result.window_start);
+    const previous = this.history.get(startMillis);
+    if (previous && previous.version >= Number(result.version)) return;
+    const groupId = getGroupId(this.selectedKey);
+    const group = result.groups.find((candidate) => getGroupId(candidate.key) === groupId);
+    this.history.set(startMillis, {
+      startMillis,
+      version: Number(result.version),
+      status: group?.status ?? (result.status === "unavailable" ? "unavailable" : "neutral"),
+      group,
+      superseded: previous?.status === "approximate" ? previous.group : undefined,
+    });
+    const firstStartMillis = this.#getHistoryStart(Math.max(...this.history.keys()));
+    for (const oldStartMillis of this.history.keys()) {
+      if (oldStartMillis < firstStartMillis) this.history.delete(oldStartMillis);
+    }
+  }
+}
