@@ -4,8 +4,12 @@ import dev.ridethrough.cli.broker.BrokerCommand;
 import dev.ridethrough.cli.cluster.ClusterCommand;
 import dev.ridethrough.cli.config.CredentialsCommand;
 import dev.ridethrough.cli.config.OptionDefaults;
+import dev.ridethrough.cli.job.IngestCommand;
+import dev.ridethrough.cli.job.JobCommand;
+import dev.ridethrough.cli.job.ResultsCommand;
 import dev.ridethrough.cli.node.GatewayCommand;
 import dev.ridethrough.cli.node.WorkerCommand;
+import dev.ridethrough.client.ClientException;
 import dev.ridethrough.generator.GenerateCommand;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.Endpoint;
@@ -29,6 +33,9 @@ import picocli.CommandLine.ScopeType;
       GatewayCommand.class,
       WorkerCommand.class,
       CredentialsCommand.class,
+      JobCommand.class,
+      IngestCommand.class,
+      ResultsCommand.class,
       GenerateCommand.class,
       CommandLine.HelpCommand.class,
     })
@@ -54,7 +61,7 @@ public final class RidethroughCommand {
   /** Prints a user's error as one line. Any other exception keeps its stack trace. */
   private static int reportException(Exception exception, CommandLine command, ParseResult parsed)
       throws Exception {
-    if (exception instanceof ConfigurationException) {
+    if (exception instanceof ConfigurationException || exception instanceof ClientException) {
       command.getErr().println("error: " + exception.getMessage());
       return CommandLine.ExitCode.SOFTWARE;
     }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -39,7 +40,7 @@ public final class RidethroughClient {
     boolean conflictsWithOwnAttempt =
         response.statusCode() == 409
             && response.followsUnknownAttempt()
-            && getJobFile(job).equals(jobFileText);
+            && getJobFile(job).text().equals(jobFileText);
     if (!conflictsWithOwnAttempt) {
       response.requireSuccess();
     }
@@ -53,8 +54,11 @@ public final class RidethroughClient {
     return getJson(ApiRequest.formatJobPath(job));
   }
 
-  public String getJobFile(String job) {
-    return sendGet(ApiRequest.formatJobPath(job) + "/file").requireSuccess().body();
+  /** Needs the ingest right. With the read right, use "definition" in the job's status. */
+  public JobFile getJobFile(String job) {
+    JsonNode json = getJson(ApiRequest.formatJobPath(job) + "/definition");
+    return new JobFile(
+        UUID.fromString(json.path("id").asString()), json.path("definition").asString());
   }
 
   /** Deletes a job with its input and results. */

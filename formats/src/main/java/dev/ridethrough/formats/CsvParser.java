@@ -85,7 +85,7 @@ final class CsvParser {
           && header.contains(separator)
           && Arrays.stream(header.split(Pattern.quote(separator)))
               .anyMatch(name -> names.findColumn(name) != ColumnNames.UNDECLARED)) {
-        return "its separator appears to be \"%1$s\", not \"%2$s\": set source.separator to \"%1$s\""
+        return "its separator appears to be \"%1$s\", not \"%2$s\": set source.csv_separator to \"%1$s\""
             .formatted(separator, declared)
             .replace("\t", "\\t");
       }

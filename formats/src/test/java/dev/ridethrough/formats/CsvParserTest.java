@@ -80,7 +80,7 @@ class CsvParserTest {
       textBlock =
           """
           id,ts,count,price,name         | missing the column flag
-          id;ts;count;price;name;flag    | set source.separator to ";"
+          id;ts;count;price;name;flag    | set source.csv_separator to ";"
           id,ts,count,price,name,flag,ID | column id twice
           Monthly report                 | remove any title
           """)

@@ -27,6 +27,7 @@ final class AccessFilter implements Filter {
   private static final Pattern PUBLIC_PATH =
       Pattern.compile("/|/healthz|/readyz|/openapi\\.yaml|/assets/[a-z-]+\\.[a-z]+");
   private static final Pattern RECORDS_PATH = Pattern.compile("/v1/jobs/[^/]+/records");
+  private static final Pattern DEFINITION_PATH = Pattern.compile("/v1/jobs/[^/]+/definition");
   private static final Pattern PRODUCER_PATH = Pattern.compile("/v1/jobs/[^/]+/producers/.+");
 
   /** Names that no foreign DNS server resolves. */
@@ -122,7 +123,7 @@ final class AccessFilter implements Filter {
 
   private static AccessRight findRequiredRight(Method method, String path) {
     if (method.equals(Method.GET)) {
-      return AccessRight.READ;
+      return DEFINITION_PATH.matcher(path).matches() ? AccessRight.INGEST : AccessRight.READ;
     }
     boolean ingests =
         (method.equals(Method.POST) && RECORDS_PATH.matcher(path).matches())

@@ -59,6 +59,7 @@ final class JobRoutes implements HttpService {
         .get("/", this::listJobs)
         .get("/{job}", this::sendStatus)
         .get("/{job}/partitions", this::sendPartitions)
+        .get("/{job}/definition", this::sendDefinition)
         .delete("/{job}", this::deleteJob);
   }
 
@@ -117,6 +118,14 @@ final class JobRoutes implements HttpService {
   private void sendPartitions(ServerRequest request, ServerResponse response) {
     List<PartitionStatus> reports = readReports(request, (_, partitions) -> partitions);
     JsonResponses.sendJson(response, Status.OK_200, Map.of("partitions", reports));
+  }
+
+  /** Tells a producer how its records will be read, without granting it the read right. */
+  private void sendDefinition(ServerRequest request, ServerResponse response) {
+    String jobName = request.path().pathParameters().get("job");
+    JobState job = caller.callAgent(callback -> gateway.findJob(jobName, callback));
+    JsonResponses.sendJson(
+        response, Status.OK_200, Map.of("id", job.getId(), "definition", job.getSourceText()));
   }
 
   private void deleteJob(ServerRequest request, ServerResponse response) {

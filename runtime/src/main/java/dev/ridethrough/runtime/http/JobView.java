@@ -5,9 +5,11 @@ import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.cluster.Recovery;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.ingest.IngestStatus;
+import dev.ridethrough.core.merge.WindowEnds;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.RecoveryPlan;
+import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.status.PartitionStatus;
 import java.time.Instant;
 import java.util.List;
@@ -26,6 +28,7 @@ record JobView(
     IngestStatus.@Nullable Mode mode,
     @Nullable Instant watermark,
     @Nullable Instant closedUntil,
+    @Nullable Instant exactUntil,
     @Nullable String holdingProducer,
     List<IngestStatus.Producer> producers,
     @Nullable Double inputRowsPerSecond,
@@ -117,6 +120,7 @@ record JobView(
         ingest == null ? null : ingest.mode(),
         ingest == null ? null : ingest.watermark(),
         ingest == null ? null : ingest.closedUntil(),
+        findExactUntil(job),
         ingest == null ? null : ingest.holdingProducer(),
         ingest == null ? List.of() : ingest.producers(),
         partitions.stream().map(JobView::findInputRate).reduce(Double::sum).orElse(null),
@@ -139,6 +143,17 @@ record JobView(
         QueryView.describeQueries(plan, gateway.getResultService().summarizeQueries(job.getId())),
         streamPartitions(job).mapToObj(index -> PartitionView.fromJob(job, index)).toList(),
         job.getSourceText());
+  }
+
+  /** Returns the time up to which every window has its exact result, or has no records. */
+  private static @Nullable Instant findExactUntil(JobState job) {
+    long timeMillis = job.getClosedTimeMillis();
+    for (int index = 0; index < job.getPlan().queries().size(); index++) {
+      WindowSpec window = job.getPlan().queries().get(index).window();
+      long pendingEndMillis = WindowEnds.findFirstAbsentEnd(window, job.getFinishedEnds(index));
+      timeMillis = Math.min(timeMillis, pendingEndMillis - job.getPlan().paneMillis());
+    }
+    return timeMillis > 0 ? Instant.ofEpochMilli(timeMillis) : null;
   }
 
   static State getState(JobState job) {

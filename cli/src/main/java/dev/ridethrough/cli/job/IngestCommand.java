@@ -1,0 +1,206 @@
+package dev.ridethrough.cli.job;
+
+import dev.ridethrough.cli.load.FileLoader;
+import dev.ridethrough.cli.load.InputFile;
+import dev.ridethrough.cli.load.PreparedInput;
+import dev.ridethrough.cli.load.RejectionSummary;
+import dev.ridethrough.client.JobFile;
+import dev.ridethrough.client.RidethroughClient;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.formats.InputFormat;
+import dev.ridethrough.runtime.config.ConfigurationException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** Loads files into a job. */
+@Command(
+    name = "ingest",
+    description = {
+      "Load files in any order of event time. Running it again resumes, and counts nothing twice.",
+      "The exit status is 3 if some records were rejected and the others loaded."
+    })
+public final class IngestCommand implements Callable<Integer> {
+  private static final int REJECTIONS_EXIT_CODE = 3;
+  private static final Duration RESULT_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  @Parameters(index = "0", paramLabel = "JOB")
+  private String job;
+
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "Files, optionally gzipped, or - for standard input. They are sorted together.")
+  private List<Path> paths;
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description = "csv, ndjson, json or arrow. Default: by extension.")
+  private @Nullable InputFormat format;
+
+  @Option(
+      names = "--close-windows",
+      description =
+          "Afterwards, close every window that holds a loaded record and wait for its result."
+              + " Records sent later for those windows are late.")
+  private boolean closeWindows;
+
+  @Option(names = "--dry-run", description = "Report the invalid records, and send nothing.")
+  private boolean dryRun;
+
+  @Option(
+      names = "--allow-overlap",
+      description = "Load a changed file although its earlier version covered the same period.")
+  private boolean allowOverlap;
+
+  @Option(
+      names = "--list-limit",
+      paramLabel = "N",
+      description = "How many rejected records to list for each reason, at most 1000.")
+  private int listLimit = 10;
+
+  @Option(
+      names = "--state-dir",
+      paramLabel = "DIR",
+      defaultValue = "${env:XDG_STATE_HOME:-${sys:user.home}/.local/state}/ridethrough/ingest",
+      description = "Where the progress of each load is kept.")
+  private Path stateDirectory;
+
+  @Option(
+      names = "--temp-dir",
+      paramLabel = "DIR",
+      defaultValue = "${env:TMPDIR:-${sys:java.io.tmpdir}}",
+      description = "Where large input is sorted.")
+  private Path temporaryDirectory;
+
+  @Mixin private GatewayOptions gateways;
+
+  private final PrintWriter output = TextTable.openStandardOutput();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    List<InputFile> files = paths.stream().map(path -> InputFile.fromPath(path, format)).toList();
+    if (paths.stream().map(path -> path.toAbsolutePath().normalize()).distinct().count()
+        < paths.size()) {
+      throw new ConfigurationException("a file is listed twice, and would be counted twice");
+    }
+    JobFile jobFile = gateways.createClient().getJobFile(job);
+    JobPlan plan = JobCommand.planJob("job=" + job, jobFile.text());
+    try (PreparedInput input = new PreparedInput(plan, temporaryDirectory)) {
+      input.readFiles(files);
+      if (dryRun) {
+        output.printf(Locale.ROOT, "%,d records are valid.%n", input.getEventTimes().getCount());
+        return printRejections(input.getInvalidSummary(), files);
+      }
+      RidethroughClient client = gateways.createClient(_ -> {});
+      FileLoader loader =
+          new FileLoader(
+              client, job, input, files, stateDirectory.resolve(jobFile.id().toString()));
+      if (!allowOverlap) {
+        loader.checkOverlap();
+      }
+      FileLoader.Report report = loader.loadInput();
+      printAcceptedCount(report);
+      int exitCode = printRejections(report.rejections(), files);
+      if (report.progress().acceptedCount() > 0) {
+        finishWindows(client, plan, report.progress().acceptedRange().endMillis() - 1);
+      }
+      return exitCode;
+    } catch (IOException | UncheckedIOException cause) {
+      throw new ConfigurationException("the load failed: " + cause, cause);
+    } finally {
+      output.flush();
+    }
+  }
+
+  private void printAcceptedCount(FileLoader.Report report) {
+    output.printf(Locale.ROOT, "Accepted %,d records", report.progress().acceptedCount());
+    if (report.resumedCount() > 0) {
+      output.printf(Locale.ROOT, ", %,d of them in an earlier run", report.resumedCount());
+    }
+    output.println(".");
+  }
+
+  /** Returns the exit code. */
+  private int printRejections(RejectionSummary summary, List<InputFile> files) {
+    for (Map.Entry<String, Long> entry : summary.counts().entrySet()) {
+      String reason = entry.getKey();
+      output.printf(Locale.ROOT, "%,d %s:%n", entry.getValue(), reason);
+      List<RejectionSummary.Example> examples =
+          summary.examples().stream()
+              .filter(example -> example.reason().equals(reason))
+              .limit(Math.max(0, listLimit))
+              .toList();
+      for (RejectionSummary.Example example : examples) {
+        InputFile file = files.get(Math.min(example.fileIndex(), files.size() - 1));
+        String unit = file.format() == InputFormat.ARROW ? "record" : "line";
+        output.println(
+            TextTable.escapeText(
+                "  %s, %s %d: %s".formatted(file.path(), unit, example.line(), example.message())));
+      }
+      if (examples.size() < entry.getValue()) {
+        output.printf(Locale.ROOT, "  and %,d more%n", entry.getValue() - examples.size());
+      }
+    }
+    if (summary.counts().containsKey("late")) {
+      output.println(
+          "Late records were not added by this load. Give files of one period in one command.");
+    }
+    return summary.counts().isEmpty() ? 0 : REJECTIONS_EXIT_CODE;
+  }
+
+  private void finishWindows(RidethroughClient client, JobPlan plan, long lastTimeMillis)
+      throws InterruptedException {
+    Instant end =
+        Instant.ofEpochMilli(
+            plan.queries().stream()
+                .mapToLong(query -> query.window().getLastEnd(lastTimeMillis))
+                .max()
+                .orElseThrow());
+    if (!closeWindows) {
+      output.printf(
+          "The last windows, up to %s, close when later records arrive. If none will, run this"
+              + " command again with --close-windows.%n",
+          end);
+      return;
+    }
+    output.flush();
+    boolean endsInFuture = end.isAfter(Instant.now());
+    client.closeWindows(job, end);
+    if (endsInFuture) {
+      output.printf("Windows that end after now, up to %s, close by the clock.%n", end);
+      return;
+    }
+    Instant deadline = Instant.now().plus(RESULT_TIMEOUT);
+    while (getExactUntil(client).isBefore(end)) {
+      if (Instant.now().isAfter(deadline)) {
+        throw new ConfigurationException(
+            "the windows are closed, but not exact after %d minutes; see `job status %s`"
+                .formatted(RESULT_TIMEOUT.toMinutes(), job));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    output.printf("Every window up to %s is closed and exact.%n", end);
+  }
+
+  private Instant getExactUntil(RidethroughClient client) {
+    JsonNode exactUntil = client.getJobStatus(job).path("exact_until");
+    return exactUntil.isString() ? Instant.parse(exactUntil.asString()) : Instant.EPOCH;
+  }
+}

@@ -1,0 +1,169 @@
+package dev.ridethrough.cli.job;
+
+import java.io.PrintWriter;
+import java.text.NumberFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+
+/** Prints the reply of {@code GET /v1/jobs/{job}} for a person to read. */
+record StatusPrinter(PrintWriter output, JsonNode status) {
+  private static final int MAX_LISTED_RECOVERIES = 5;
+
+  static String joinStrings(JsonNode array) {
+    return array.valueStream().map(JsonNode::asString).collect(Collectors.joining(", "));
+  }
+
+  void printStatus() {
+    printField("Job", formatText(status, "name"));
+    printField("State", formatText(status, "state") + ", " + formatText(status, "mode"));
+    printField("Watermark", formatText(status, "watermark"));
+    printField("Held by", formatText(status, "holding_producer"));
+    printField("Closed until", formatText(status, "closed_until"));
+    printField("Exact until", formatText(status, "exact_until"));
+    printField("Lag", formatMillis(status.path("lag_millis")));
+    printField("To replay", formatMillis(status.path("replay_backlog_millis")));
+    printField(
+        "Partitions",
+        "%s (%s without a worker, %s without a standby)"
+            .formatted(
+                formatText(status, "partition_count"),
+                formatText(status, "unassigned_partition_count"),
+                formatText(status, "unprotected_partition_count")));
+    printField("Backup mode", formatText(status, "backup_mode"));
+    printQueries();
+    printRecoveries();
+    status.path("operators").forEach(this::printOperator);
+    output.flush();
+  }
+
+  private void printQueries() {
+    output.println();
+    TextTable table =
+        new TextTable(output, List.of("QUERY", "WINDOWS", "NOT EXACT", "LATEST END", "STATUS"));
+    for (JsonNode query : status.path("queries")) {
+      table.addRow(
+          List.of(
+              formatText(query, "name"),
+              formatText(query, "window_count"),
+              formatText(query, "inexact_window_count"),
+              formatText(query.path("latest"), "window_end"),
+              formatText(query.path("latest"), "status")));
+    }
+    table.flushRows();
+  }
+
+  private void printRecoveries() {
+    JsonNode recoveries = status.path("recoveries");
+    if (recoveries.isEmpty()) {
+      return;
+    }
+    output.println();
+    TextTable table = new TextTable(output, List.of("RECOVERY START", "END", "LOST WORKERS"));
+    recoveries
+        .valueStream()
+        .skip(Math.max(0, recoveries.size() - MAX_LISTED_RECOVERIES))
+        .forEach(
+            recovery ->
+                table.addRow(
+                    List.of(
+                        formatText(recovery, "started_at"),
+                        formatText(recovery, "ended_at"),
+                        joinStrings(recovery.path("workers")))));
+    table.flushRows();
+  }
+
+  private void printOperator(JsonNode operator) {
+    output.println();
+    printField(
+        "Operator", formatText(operator, "name") + " for " + joinStrings(operator.path("queries")));
+    for (JsonNode policy : operator.path("policies")) {
+      printField(
+          "  Policy",
+          "%s on %s of %s instances"
+              .formatted(
+                  describePolicy(policy),
+                  formatText(policy, "instance_count"),
+                  formatText(operator, "instance_count")));
+    }
+    JsonNode policy = operator.path("policy");
+    printField(
+        "  Most at risk",
+        "%s, interval %s, error up to %s"
+            .formatted(
+                describePolicy(policy),
+                formatMillis(policy.path("interval_millis")),
+                formatPercent(policy.path("relative_error"))));
+    printInputs(operator.path("inputs"));
+    JsonNode cost = operator.path("cost");
+    printField(
+        "  Cost",
+        "%s backups, %s bytes, %s CPU seconds"
+            .formatted(
+                formatNumber(cost.path("backup_count")),
+                formatNumber(cost.path("backup_bytes")),
+                formatNumber(cost.path("cpu_seconds"))));
+    JsonNode risk = operator.path("if_rack_fails");
+    printField(
+        "  Rack loss",
+        "result delay %s, error %s"
+            .formatted(
+                formatMillis(risk.path("delay_millis")),
+                formatPercent(risk.path("relative_error"))));
+  }
+
+  private void printInputs(JsonNode inputs) {
+    printField(
+        "  Load",
+        "%s rows/s, %s keys, rate ratio %s, replay at %s rows/s"
+            .formatted(
+                formatNumber(inputs.path("input_rows_per_second")),
+                formatNumber(inputs.path("key_count")),
+                formatNumber(inputs.path("rate_ratio")),
+                formatNumber(inputs.path("replay_rows_per_second"))));
+    printField(
+        "  Position",
+        "merge levels %s, fan-in %s, error budget %s, window %s elapsed"
+            .formatted(
+                formatText(inputs, "merge_levels"),
+                formatText(inputs, "fan_in"),
+                formatPercent(inputs.path("relative_error_budget")),
+                formatPercent(inputs.path("window_phase"))));
+  }
+
+  private void printField(String label, String value) {
+    output.printf("%-15s %s%n", label, TextTable.escapeText(value));
+  }
+
+  private static String describePolicy(JsonNode policy) {
+    String frequency = formatText(policy, "frequency");
+    return frequency.equals("never")
+        ? "no backup"
+        : "%s backup, %s"
+            .formatted(formatText(policy, "completeness"), frequency)
+            .replace('_', ' ');
+  }
+
+  private static String formatText(JsonNode object, String field) {
+    return object.hasNonNull(field) ? object.path(field).asString() : "-";
+  }
+
+  private static String formatMillis(JsonNode millis) {
+    return millis.isNumber() ? formatNumber(millis.asDouble() / 1000) + " s" : "-";
+  }
+
+  private static String formatPercent(JsonNode fraction) {
+    return formatNumber(100 * fraction.asDouble(0)) + "%";
+  }
+
+  private static String formatNumber(JsonNode number) {
+    return formatNumber(number.asDouble(0));
+  }
+
+  private static String formatNumber(double number) {
+    NumberFormat format = NumberFormat.getInstance(Locale.ROOT);
+    format.setMaximumFractionDigits(number < 1 ? 3 : number < 100 ? 1 : 0);
+    return format.format(number);
+  }
+}

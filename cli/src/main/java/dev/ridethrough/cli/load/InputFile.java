@@ -1,0 +1,63 @@
+package dev.ridethrough.cli.load;
+
+import dev.ridethrough.formats.InputFormat;
+import dev.ridethrough.runtime.config.ConfigurationException;
+import java.io.FileInputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.function.LongConsumer;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** A file to load, or standard input if {@code path} is "-". A name ending in .gz is gzip. */
+public record InputFile(Path path, InputFormat format) {
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  /** Takes the format from the extension if {@code declaredFormat} is null. */
+  public static InputFile fromPath(Path path, @Nullable InputFormat declaredFormat) {
+    if (declaredFormat != null) {
+      return new InputFile(path, declaredFormat);
+    }
+    String name = path.toString().toLowerCase(Locale.ROOT).replaceFirst("\\.gz$", "");
+    return new InputFile(
+        path,
+        switch (name.substring(name.lastIndexOf('.') + 1)) {
+          case "csv", "tsv", "txt" -> InputFormat.CSV;
+          case "ndjson", "jsonl" -> InputFormat.NDJSON;
+          case "json" -> InputFormat.JSON;
+          case "arrow", "arrows" -> InputFormat.ARROW;
+          default ->
+              throw new ConfigurationException(
+                  "file=%s has no known extension; set --format to csv, ndjson, json or arrow"
+                      .formatted(path));
+        });
+  }
+
+  /** Returns 0 for standard input and pipes. */
+  long getByteCount() {
+    return isStandardInput() ? 0 : path.toFile().length();
+  }
+
+  /** {@code byteCounter} is told how many bytes each read takes from the file. */
+  InputStream openStream(LongConsumer byteCounter) throws IOException {
+    InputStream counted =
+        new FilterInputStream(isStandardInput() ? System.in : new FileInputStream(path.toFile())) {
+          @Override
+          public int read(byte[] target, int offset, int length) throws IOException {
+            int count = in.read(target, offset, length);
+            byteCounter.accept(Math.max(0, count));
+            return count;
+          }
+        };
+    return path.toString().toLowerCase(Locale.ROOT).endsWith(".gz")
+        ? new GZIPInputStream(counted, BUFFER_BYTES)
+        : counted;
+  }
+
+  private boolean isStandardInput() {
+    return path.toString().equals("-");
+  }
+}

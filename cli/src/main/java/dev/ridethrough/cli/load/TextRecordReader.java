@@ -1,0 +1,182 @@
+package dev.ridethrough.cli.load;
+
+import dev.ridethrough.core.block.Rejection;
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.formats.BatchParser;
+import dev.ridethrough.formats.InputFormat;
+import dev.ridethrough.formats.MalformedBatchException;
+import dev.ridethrough.formats.ParsedText;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Divides a text file into records in bounded memory, with the parser that gateways use. */
+final class TextRecordReader {
+  private static final int CHUNK_BYTES = 4 << 20;
+
+  /** The parser decides where a record ends from fewer bytes after it than this. */
+  private static final int LOOKAHEAD_BYTES = 512 << 10;
+
+  private static final JsonMapper MAPPER = new JsonMapper();
+
+  /** Receives each record in file order, with the cause if it is invalid. */
+  interface RecordSink {
+    void acceptRecord(FileRecord record, @Nullable String error) throws IOException;
+  }
+
+  private final SourcePlan source;
+  private final int fileIndex;
+  private final RecordSink sink;
+  private byte[] header = new byte[0];
+
+  /** The line number at {@link #countedPosition} of the current chunk. */
+  private long line = 1;
+
+  private int countedPosition;
+
+  TextRecordReader(SourcePlan source, int fileIndex, RecordSink sink) {
+    this.source = source;
+    this.fileIndex = fileIndex;
+    this.sink = sink;
+  }
+
+  /** Returns the CSV header line with a line end, which is empty for other formats. */
+  byte[] getHeader() {
+    return header;
+  }
+
+  /** Reads CSV or NDJSON. Each chunk is the header, the previous chunk's tail, and new bytes. */
+  void readLines(InputStream input, InputFormat format) throws IOException {
+    ByteArrayOutputStream pending = new ByteArrayOutputStream();
+    boolean reachedEnd = false;
+    while (!reachedEnd) {
+      if (pending.size() >= CHUNK_BYTES) {
+        throw new MalformedBatchException(
+            "the record at line %d exceeds %d bytes".formatted(line, CHUNK_BYTES));
+      }
+      byte[] newBytes = input.readNBytes(CHUNK_BYTES);
+      reachedEnd = newBytes.length < CHUNK_BYTES;
+      pending.writeBytes(newBytes);
+      byte[] chunk = pending.toByteArray();
+      int tailStart = readChunk(chunk, format, reachedEnd);
+      pending.reset();
+      pending.writeBytes(header);
+      pending.write(chunk, tailStart, chunk.length - tailStart);
+      countedPosition = header.length;
+    }
+  }
+
+  /** Reads a JSON array, or a sequence of objects, and passes each record on as one line. */
+  void readJson(InputStream input) throws IOException {
+    ByteArrayOutputStream chunk = new ByteArrayOutputStream();
+    List<Long> lines = new ArrayList<>();
+    try (JsonParser parser = MAPPER.createParser(input)) {
+      while (parser.nextToken() != null) {
+        boolean isArray = parser.currentToken() == JsonToken.START_ARRAY;
+        if (parser.currentToken() == JsonToken.END_ARRAY
+            || (isArray && parser.streamReadContext().getParent().inRoot())) {
+          continue;
+        }
+        lines.add((long) parser.currentTokenLocation().getLineNr());
+        copyValue(parser, chunk);
+        if (chunk.size() >= CHUNK_BYTES) {
+          flushJsonRecords(chunk, lines);
+        }
+      }
+    } catch (JacksonException cause) {
+      throw new MalformedBatchException(
+          "it is not valid JSON%s: %s"
+              .formatted(
+                  cause.getLocation() == null ? "" : " at line " + cause.getLocation().getLineNr(),
+                  cause.getOriginalMessage()));
+    }
+    flushJsonRecords(chunk, lines);
+  }
+
+  /** Passes on the records that are certainly whole, and returns the index of the first other. */
+  private int readChunk(byte[] chunk, InputFormat format, boolean isLast) throws IOException {
+    ParsedText parsed = BatchParser.parseText(format, chunk, source);
+    if (header.length == 0 && format == InputFormat.CSV && parsed.headerEnd() > 0) {
+      header = Arrays.copyOf(chunk, parsed.headerEnd() + 1);
+      header[parsed.headerEnd()] = '\n';
+    }
+    int rowCount = parsed.batch().getRowCount();
+    int wholeCount = rowCount;
+    int limit = isLast ? chunk.length : chunk.length - LOOKAHEAD_BYTES;
+    while (wholeCount > 0 && parsed.recordEnds().getInt(wholeCount - 1) > limit) {
+      wholeCount--;
+    }
+    emitRecords(
+        parsed, chunk, wholeCount, row -> countLines(chunk, parsed.recordStarts().getInt(row)));
+    int tailStart = wholeCount < rowCount ? parsed.recordStarts().getInt(wholeCount) : limit;
+    countLines(chunk, tailStart);
+    return tailStart;
+  }
+
+  /** Returns the line number at {@code position}, which must not decrease within a chunk. */
+  private long countLines(byte[] chunk, int position) {
+    for (; countedPosition < position; countedPosition++) {
+      byte value = chunk[countedPosition];
+      boolean precedesLineFeed =
+          value == '\r' && countedPosition + 1 < chunk.length && chunk[countedPosition + 1] == '\n';
+      if (value == '\n' || (value == '\r' && !precedesLineFeed)) {
+        line++;
+      }
+    }
+    return line;
+  }
+
+  /** Copies numbers as text, so that none is reformatted or rounded. */
+  private void copyValue(JsonParser parser, ByteArrayOutputStream target) {
+    int startSize = target.size();
+    try (JsonGenerator generator = MAPPER.createGenerator(target)) {
+      do {
+        if (parser.currentToken().isNumeric()) {
+          generator.writeNumber(parser.getString());
+        } else {
+          generator.copyCurrentEvent(parser);
+        }
+        if (target.size() - startSize > CHUNK_BYTES) {
+          throw new MalformedBatchException(
+              "a record exceeds %d bytes; the file must be an array of flat objects"
+                  .formatted(CHUNK_BYTES));
+        }
+      } while (!generator.streamWriteContext().inRoot() && parser.nextToken() != null);
+    }
+    target.write('\n');
+  }
+
+  private void flushJsonRecords(ByteArrayOutputStream chunk, List<Long> lines) throws IOException {
+    byte[] bytes = chunk.toByteArray();
+    emitRecords(
+        BatchParser.parseText(InputFormat.NDJSON, bytes, source), bytes, lines.size(), lines::get);
+    chunk.reset();
+    lines.clear();
+  }
+
+  private void emitRecords(ParsedText parsed, byte[] bytes, int rowCount, IntToLongFunction lines)
+      throws IOException {
+    RowBatch batch = parsed.batch();
+    Iterator<Rejection> rejections = batch.listRejections().iterator();
+    for (int row = 0; row < rowCount; row++) {
+      byte[] text =
+          Arrays.copyOfRange(
+              bytes, parsed.recordStarts().getInt(row), parsed.recordEnds().getInt(row));
+      sink.acceptRecord(
+          new FileRecord(batch.getEventTimeMillis(row), fileIndex, lines.applyAsLong(row), text),
+          batch.isRejected(row) ? rejections.next().message() : null);
+    }
+  }
+}
