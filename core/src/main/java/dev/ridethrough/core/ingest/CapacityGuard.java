@@ -43,6 +43,10 @@ final class CapacityGuard {
     appendedBytes += byteCount;
   }
 
+  boolean isNearLimit() {
+    return logBytes >= maxLogBytes * SOFT_LIMIT_SHARE;
+  }
+
   /** Returns why a request with records must be refused, or null if it may proceed. */
   @Nullable String findRefusal(LedgerState state, @Nullable String producerId, long clockMillis) {
     pollIfDue();
@@ -53,9 +57,7 @@ final class CapacityGuard {
       return "a broker has %d bytes of free disk space, below the reserve of %d bytes"
           .formatted(usableBytes, reserveBytes);
     }
-    if (logBytes >= maxLogBytes
-        || (logBytes >= maxLogBytes * SOFT_LIMIT_SHARE
-            && !isHolder(state, producerId, clockMillis))) {
+    if (logBytes >= maxLogBytes || (isNearLimit() && !isHolder(state, producerId, clockMillis))) {
       return ("the input log holds %d bytes of at most %d; it shrinks once its oldest windows"
               + " have closed and have exact results")
           .formatted(logBytes, maxLogBytes);

@@ -34,6 +34,7 @@ public final class IngestService implements Agent {
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
   private final Map<UUID, JobIngest> jobs = new LinkedHashMap<>();
+  private List<NodeIdentity> memberGateways = List.of();
   private long clusterVersion;
 
   public IngestService(NodeEnvironment environment, ControlClient controlClient) {
@@ -155,15 +156,20 @@ public final class IngestService implements Agent {
     callJob(jobId, callback, job -> job.updateSource(checkpoint, callback));
   }
 
+  /** Shows in every gateway's status why the source cannot be read; null clears it. Best effort. */
+  public void setSourceError(UUID jobId, @Nullable String message) {
+    findJob(jobId).ifPresent(job -> job.setSourceError(message));
+  }
+
   public void readRejectedPage(UUID jobId, long startOffset, Callback<RejectedPage> callback) {
     callJob(jobId, callback, job -> job.readRejectedPage(startOffset, callback));
   }
 
   /** Returns the jobs whose Kafka source this gateway should read. A second reader is harmless. */
   public List<JobState> listAssignedSources() {
-    ClusterState state = controlClient.getState();
-    return state.listJobs().stream()
-        .filter(job -> job.getPlan().source().kafka() != null && isSourceReader(state, job))
+    updateJobs();
+    return controlClient.getState().listJobs().stream()
+        .filter(job -> job.getPlan().source().kafka() != null && isSourceReader(job))
         .toList();
   }
 
@@ -181,11 +187,8 @@ public final class IngestService implements Agent {
   }
 
   /** Rendezvous hashing moves a source only when its reader leaves or a gateway joins. */
-  private boolean isSourceReader(ClusterState state, JobState job) {
-    return state.listNodes().stream()
-        .filter(node -> node.status() == NodeState.Status.ACTIVE)
-        .map(NodeState::identity)
-        .filter(node -> node.role() == NodeIdentity.Role.GATEWAY)
+  private boolean isSourceReader(JobState job) {
+    return memberGateways.stream()
         .max(
             Comparator.comparingLong(
                 node -> Hashing.xxh3_64().hashCharsToLong(node.id() + job.getId())))
@@ -215,6 +218,7 @@ public final class IngestService implements Agent {
       return;
     }
     clusterVersion = state.getVersion();
+    updateGateways(state);
     for (JobState job : state.listJobs()) {
       jobs.computeIfAbsent(job.getId(), _ -> new JobIngest(environment, controlClient, job));
     }
@@ -223,6 +227,20 @@ public final class IngestService implements Agent {
         Objects.requireNonNull(jobs.remove(jobId)).handleDeletion(createNotFound(jobId.toString()));
       }
     }
+  }
+
+  private void updateGateways(ClusterState state) {
+    for (NodeIdentity gateway : memberGateways) {
+      if (!state.isMember(gateway)) {
+        jobs.values().forEach(job -> job.handleGatewayDeparture(gateway.incarnation()));
+      }
+    }
+    memberGateways =
+        state.listNodes().stream()
+            .filter(NodeState::hasMembership)
+            .map(NodeState::identity)
+            .filter(node -> node.role() == NodeIdentity.Role.GATEWAY)
+            .toList();
   }
 
   private static IngestRefusedException createNotFound(String job) {

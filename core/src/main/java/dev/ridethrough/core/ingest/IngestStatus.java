@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param watermark null until the job has one
  * @param closedUntil every window that ends by this time has closed; null before the first close
  * @param holdingProducer the producer or source topic that limits the watermark, if any does
+ * @param sourceError why the Kafka source cannot be read, if it cannot
  */
 public record IngestStatus(
     Mode mode,
     @Nullable Instant watermark,
     @Nullable Instant closedUntil,
     @Nullable String holdingProducer,
+    @Nullable String sourceError,
     List<Producer> producers) {
   /** Whether windows close by event time alone, or by the clock. */
   public enum Mode {
@@ -41,6 +43,7 @@ public record IngestStatus(
         convertTime(Math.max(state.getClosingMillis(), watermark.computeWatermark(clockMillis))),
         convertTime(state.getClosedMillis()),
         watermark.findHolderName(clockMillis),
+        state.getSourceError(),
         state.getProducers().listProducers().stream()
             .map(producer -> describeProducer(producer, state.getClosingMillis()))
             .toList());

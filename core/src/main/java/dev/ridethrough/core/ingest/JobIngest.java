@@ -187,7 +187,8 @@ final class JobIngest implements LedgerReader.Listener {
 
   SourceProgress getSourceProgress() {
     JobWatermark watermark = getState().getWatermark();
-    return new SourceProgress(watermark.getSource(), watermark.isLive(), estimateClockMillis());
+    return new SourceProgress(
+        watermark.getSource(), watermark.isLive(), capacity.isNearLimit(), estimateClockMillis());
   }
 
   IngestStatus getStatus() {
@@ -196,6 +197,18 @@ final class JobIngest implements LedgerReader.Listener {
 
   void readRejectedPage(long startOffset, Callback<RejectedPage> callback) {
     rejectedLog.readPage(startOffset, callback);
+  }
+
+  void handleGatewayDeparture(long writerId) {
+    if (writerId != writer.getWriterId() && getState().getWriters().isAdmitting(writerId)) {
+      submitCommand(new LedgerCommand.RemoveWriter(writerId), _ -> {}, _ -> {});
+    }
+  }
+
+  void setSourceError(@Nullable String message) {
+    if (!Objects.equals(message, getState().getSourceError()) && !writer.hasCommands()) {
+      submitCommand(new LedgerCommand.SetSourceError(message), _ -> {}, _ -> {});
+    }
   }
 
   void handleDeletion(IngestRefusedException cause) {

@@ -6,7 +6,9 @@ import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.ingest.LedgerCommand.Commit;
 import dev.ridethrough.core.ingest.LedgerCommand.DeleteProducer;
 import dev.ridethrough.core.ingest.LedgerCommand.ForceClose;
+import dev.ridethrough.core.ingest.LedgerCommand.RemoveWriter;
 import dev.ridethrough.core.ingest.LedgerCommand.RenewProducer;
+import dev.ridethrough.core.ingest.LedgerCommand.SetSourceError;
 import dev.ridethrough.core.ingest.LedgerCommand.UpdateSource;
 import dev.ridethrough.core.ingest.LedgerRecord.Entry;
 import dev.ridethrough.core.ingest.LedgerRecord.Snapshot;
@@ -22,6 +24,8 @@ final class LedgerCodec {
   private static final int DELETE_PRODUCER_TAG = 3;
   private static final int FORCE_CLOSE_TAG = 4;
   private static final int UPDATE_SOURCE_TAG = 5;
+  private static final int REMOVE_WRITER_TAG = 6;
+  private static final int SET_SOURCE_ERROR_TAG = 7;
 
   private LedgerCodec() {}
 
@@ -75,6 +79,11 @@ final class LedgerCodec {
       case DeleteProducer(String id) -> writer.writeByte(DELETE_PRODUCER_TAG).writeString(id);
       case ForceClose(long timeMillis) ->
           writer.writeByte(FORCE_CLOSE_TAG).writeSignedVarLong(timeMillis);
+      case RemoveWriter(long writerId) -> writer.writeByte(REMOVE_WRITER_TAG).writeLong(writerId);
+      case SetSourceError error ->
+          writer
+              .writeByte(SET_SOURCE_ERROR_TAG)
+              .writeOptional(error.message(), writer::writeString);
       case UpdateSource(SourceCheckpoint checkpoint) ->
           checkpoint.writeTo(writer.writeByte(UPDATE_SOURCE_TAG));
     }
@@ -94,6 +103,8 @@ final class LedgerCodec {
       case RENEW_PRODUCER_TAG -> new RenewProducer(reader.readString());
       case DELETE_PRODUCER_TAG -> new DeleteProducer(reader.readString());
       case FORCE_CLOSE_TAG -> new ForceClose(reader.readSignedVarLong());
+      case REMOVE_WRITER_TAG -> new RemoveWriter(reader.readLong());
+      case SET_SOURCE_ERROR_TAG -> new SetSourceError(reader.readOptional(reader::readString));
       case UPDATE_SOURCE_TAG -> new UpdateSource(SourceCheckpoint.readFrom(reader));
       default -> throw new FormatException("ledger command has unknown tag=" + tag);
     };

@@ -41,5 +41,11 @@ sealed interface LedgerCommand {
   /** Closes the windows that end by {@code timeMillis} and by the clock, whoever holds them. */
   record ForceClose(long timeMillis) implements LedgerCommand {}
 
+  /** Stops closes from waiting for a gateway that has left the cluster or failed. */
+  record RemoveWriter(long writerId) implements LedgerCommand {}
+
+  /** Records why the Kafka source cannot be read; null clears the error. */
+  record SetSourceError(@Nullable String message) implements LedgerCommand {}
+
   record UpdateSource(SourceCheckpoint checkpoint) implements LedgerCommand {}
 }

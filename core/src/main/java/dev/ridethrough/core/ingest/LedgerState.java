@@ -6,9 +6,12 @@ import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.ingest.LedgerCommand.Commit;
 import dev.ridethrough.core.ingest.LedgerCommand.DeleteProducer;
 import dev.ridethrough.core.ingest.LedgerCommand.ForceClose;
+import dev.ridethrough.core.ingest.LedgerCommand.RemoveWriter;
 import dev.ridethrough.core.ingest.LedgerCommand.RenewProducer;
+import dev.ridethrough.core.ingest.LedgerCommand.SetSourceError;
 import dev.ridethrough.core.ingest.LedgerCommand.UpdateSource;
 import dev.ridethrough.core.plan.JobPlan;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deterministic fold of a job's ledger, which every gateway computes.
@@ -30,6 +33,7 @@ final class LedgerState {
   private final JobWatermark watermark;
   private ClosedInput closedInput = ClosedInput.INITIAL;
   private long closingMillis;
+  private @Nullable String sourceError;
 
   LedgerState(JobPlan plan) {
     this.plan = plan;
@@ -45,6 +49,7 @@ final class LedgerState {
     state.producers.readFrom(reader);
     state.watermark.readFrom(reader);
     state.closedInput = ClosedInput.readFrom(reader);
+    state.sourceError = reader.readOptional(reader::readString);
     state.closingMillis = reader.readVarLong();
     state.producers.updateHolder(state.closingMillis);
     return state;
@@ -57,6 +62,7 @@ final class LedgerState {
     producers.writeTo(writer);
     watermark.writeTo(writer);
     closedInput.writeTo(writer);
+    writer.writeOptional(sourceError, writer::writeString);
     return writer.writeVarLong(closingMillis).toByteArray();
   }
 
@@ -108,6 +114,10 @@ final class LedgerState {
     return closedInput;
   }
 
+  @Nullable String getSourceError() {
+    return sourceError;
+  }
+
   LedgerTime getTime() {
     return time;
   }
@@ -143,6 +153,13 @@ final class LedgerState {
         watermark.forceWatermark(forcedMillis);
         closingMillis = Math.max(closingMillis, plan.getLastWindowEnd(forcedMillis));
       }
+      case RemoveWriter(long writerId) -> {
+        // The producers that were using the gateway need time to find another.
+        if (writers.stopAdmitting(writerId)) {
+          producers.restartTimeouts();
+        }
+      }
+      case SetSourceError error -> sourceError = error.message();
       case UpdateSource(SourceCheckpoint checkpoint) -> watermark.updateSource(checkpoint);
     }
   }

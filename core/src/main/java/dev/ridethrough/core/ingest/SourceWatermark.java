@@ -59,16 +59,28 @@ public final class SourceWatermark {
   }
 
   public long computeWatermark(boolean isLive) {
-    long timeMillis =
-        partitions.stream()
-            .mapToLong(
-                partition ->
-                    Math.max(
-                        partition.tracker.getReachedMillis(),
-                        isIdle(partition, isLive) ? partition.caughtUpMillis : 0))
-            .min()
-            .orElse(0);
-    return Math.max(0, timeMillis - source.watermarkDelayMillis());
+    return Math.max(0, computeMinTime(isLive) - source.watermarkDelayMillis());
+  }
+
+  /**
+   * Returns whether to leave a partition unread. Near the log's size limit only the slowest ones
+   * are read, because the others' messages cannot leave the log before those have caught up.
+   */
+  public boolean shouldPause(int partitionIndex, SourceProgress progress) {
+    return progress.isLogNearLimit()
+        && partitions.get(partitionIndex).tracker.getReachedMillis()
+            > computeMinTime(progress.isLive());
+  }
+
+  private long computeMinTime(boolean isLive) {
+    return partitions.stream()
+        .mapToLong(
+            partition ->
+                Math.max(
+                    partition.tracker.getReachedMillis(),
+                    isIdle(partition, isLive) ? partition.caughtUpMillis : 0))
+        .min()
+        .orElse(0);
   }
 
   private boolean isIdle(Partition partition, boolean isLive) {

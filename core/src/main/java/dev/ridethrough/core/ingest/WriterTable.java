@@ -65,6 +65,16 @@ final class WriterTable {
     return writer != null && writer.isAdmitting;
   }
 
+  /** Returns whether the writer was admitting. Its next entry may register it again. */
+  boolean stopAdmitting(long writerId) {
+    Writer writer = writers.get(writerId);
+    if (writer == null || !writer.isAdmitting) {
+      return false;
+    }
+    writer.isAdmitting = false;
+    return true;
+  }
+
   /** Returns the time up to which the writer lets panes close. */
   long getDrainedMillis(long writerId) {
     Writer writer = writers.get(writerId);

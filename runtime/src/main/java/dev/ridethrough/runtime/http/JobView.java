@@ -30,6 +30,7 @@ record JobView(
     @Nullable Instant closedUntil,
     @Nullable Instant exactUntil,
     @Nullable String holdingProducer,
+    @Nullable String sourceError,
     List<IngestStatus.Producer> producers,
     @Nullable Double inputRowsPerSecond,
     @Nullable Long lagMillis,
@@ -122,6 +123,7 @@ record JobView(
         ingest == null ? null : ingest.closedUntil(),
         findExactUntil(job),
         ingest == null ? null : ingest.holdingProducer(),
+        ingest == null ? null : ingest.sourceError(),
         ingest == null ? List.of() : ingest.producers(),
         partitions.stream().map(JobView::findInputRate).reduce(Double::sum).orElse(null),
         partitions.stream()

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -48,7 +49,7 @@ final class SourceConsumer implements AutoCloseable {
   int updatePartitions() {
     int partitionCount = consumer.partitionsFor(topic).size();
     if (partitionCount == 0) {
-      throw new UnknownTopicOrPartitionException("topic=%s does not exist".formatted(topic));
+      throw new UnknownTopicOrPartitionException("the topic does not exist");
     }
     if (partitionCount > partitions.size()) {
       partitions =
@@ -69,7 +70,10 @@ final class SourceConsumer implements AutoCloseable {
   /**
    * Returns the next messages after {@code previousRanges}; a new partition starts at its start.
    */
-  Messages readAfter(List<OffsetRange> previousRanges) {
+  Messages readAfter(List<OffsetRange> previousRanges, IntPredicate isPaused) {
+    consumer.resume(partitions);
+    consumer.pause(
+        partitions.stream().filter(partition -> isPaused.test(partition.partition())).toList());
     seekPartitions(previousRanges.stream().map(OffsetRange::endOffset).toList());
     List<List<ConsumerRecord<byte[], byte[]>>> records = createRecordLists(partitions.size());
     long deadlineNanos = System.nanoTime() + BATCH_DURATION.toNanos();
@@ -96,6 +100,7 @@ final class SourceConsumer implements AutoCloseable {
 
   /** Returns the messages that the topic retains in {@code ranges}. */
   Messages readRanges(List<OffsetRange> ranges) {
+    consumer.resume(partitions);
     seekPartitions(ranges.stream().map(OffsetRange::startOffset).toList());
     List<List<ConsumerRecord<byte[], byte[]>>> records = createRecordLists(ranges.size());
     while (pauseFinishedPartitions(ranges)) {
@@ -107,7 +112,6 @@ final class SourceConsumer implements AutoCloseable {
         }
       }
     }
-    consumer.resume(partitions);
     return new Messages(ranges, records);
   }
 

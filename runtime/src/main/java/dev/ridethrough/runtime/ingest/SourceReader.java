@@ -88,7 +88,9 @@ final class SourceReader {
   private void ingestNextBatch(SourceProgress progress) {
     SourceCheckpoint previous = progress.checkpoint();
     List<Long> endOffsets = consumer.fetchEndOffsets();
-    SourceConsumer.Messages messages = consumer.readAfter(previous.ranges());
+    SourceConsumer.Messages messages =
+        consumer.readAfter(
+            previous.ranges(), partition -> watermark.shouldPause(partition, progress));
     ParsedBatch batch = parseMessages(messages, progress);
     for (int partition = 0; partition < endOffsets.size(); partition++) {
       if (!batch.summaries.containsKey(partition)

@@ -2,6 +2,7 @@ package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.ingest.IngestService;
+import dev.ridethrough.core.ingest.IngestStatus;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.http.ProblemException;
@@ -17,6 +18,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,14 +78,27 @@ final class SourceSupervisor {
       SourceReader reader = new SourceReader(client, counters, job, consumer);
       while (assignedJobIds.contains(job.getId())) {
         reader.runCycle();
+        reportError(job, null);
       }
     } catch (RuntimeException e) {
-      LOGGER.warn(
-          "job={} cannot read topic={}: {}", job.getPlan().name(), endpoint.topic(), e.toString());
+      reportError(job, "cannot read topic=%s: %.500s".formatted(endpoint.topic(), e.getMessage()));
       LockSupport.parkNanos(RESTART_DELAY.toNanos());
     } finally {
       runningJobIds.remove(job.getId());
     }
+  }
+
+  /** Logs an error only when it changes, because a missing topic fails at every restart. */
+  private void reportError(JobState job, @Nullable String message) {
+    client.runService(
+        service -> {
+          String previous =
+              service.findStatus(job.getId()).map(IngestStatus::sourceError).orElse(null);
+          if (message != null && !message.equals(previous)) {
+            LOGGER.warn("job={} {}", job.getPlan().name(), message);
+          }
+          service.setSourceError(job.getId(), message);
+        });
   }
 
   /** The node's credentials are not presented to another cluster. */

@@ -8,6 +8,7 @@ import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.block.Seal;
+import dev.ridethrough.core.cluster.ClusterMember;
 import dev.ridethrough.core.cluster.ControlClient;
 import dev.ridethrough.core.cluster.ControlRecord;
 import dev.ridethrough.core.ingest.BatchRequest;
@@ -72,10 +73,14 @@ final class IngestFixture {
             GROUP BY window_start, window_end
       """;
 
-  record Gateway(ControlClient control, IngestService service) implements Agent {
+  record Gateway(ClusterMember member, IngestService service) implements Agent {
+    ControlClient control() {
+      return member.getControlClient();
+    }
+
     @Override
     public int doWork() {
-      return control.doWork() + service.doWork();
+      return member.doWork() + service.doWork();
     }
   }
 
@@ -97,7 +102,10 @@ final class IngestFixture {
     this.plan = plan;
     cluster = new SimulatedCluster(seed);
     scheduler = cluster.getScheduler();
-    cluster.getBroker().addAppendListener((_, _) -> appendCount++);
+    cluster
+        .getBroker()
+        .addAppendListener(
+            (partition, _) -> appendCount += partition.equals(Topics.CONTROL) ? 0 : 1);
     SimulatedLog log = startGateway(0).getLog();
     startGateway(1);
     List<TopicSpec> topics = Topics.listJobTopics(JOB_ID, plan.layout().logPartitionCount());
@@ -127,8 +135,8 @@ final class IngestFixture {
             NodeIdentity.Role.GATEWAY,
             "rack-" + index,
             environment -> {
-              ControlClient control = new ControlClient(environment);
-              return new Gateway(control, new IngestService(environment, control));
+              ClusterMember member = new ClusterMember(environment);
+              return new Gateway(member, new IngestService(environment, member.getControlClient()));
             });
     gateways.put(index, process);
     return process;
@@ -221,6 +229,7 @@ final class IngestFixture {
         .orElseThrow();
   }
 
+  /** Returns the number of appends to the job's topics. */
   long getAppendCount() {
     return appendCount;
   }

@@ -98,8 +98,16 @@ class LiveClosingTest {
   }
 
   @Test
-  void closesWithoutAFrozenGateway() {
+  void closesOnTimeAfterAGatewayHasFailed() {
     postCurrentRows(null, 2);
+    fixture.getGateway(0).killProcess();
+    assertThat(runUntilAndGetSealed(WINDOW_END_MILLIS + 560)).isEqualTo(WINDOW_END_MILLIS);
+  }
+
+  @Test
+  void closesWithoutAGatewayThatHasJustFrozen() {
+    postCurrentRows(null, 2);
+    runUntilAndGetSealed(WINDOW_END_MILLIS + 490);
     fixture.getGateway(0).pauseProcess(60_000);
     assertThat(runUntilAndGetSealed(WINDOW_END_MILLIS + 2_000)).isEqualTo(WINDOW_END_MILLIS);
     assertThat(runUntilAndGetSealed(WINDOW_END_MILLIS + 10_560))

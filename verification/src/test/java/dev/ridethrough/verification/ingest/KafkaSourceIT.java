@@ -69,10 +69,13 @@ class KafkaSourceIT {
 
   @Test
   void countsEachMessageOnceWhileGatewaysFail() throws Exception {
-    createTopic("live");
     String source =
         "kafka: {topic: live, bootstrap_servers: \"%s\"}".formatted(cluster.getBootstrapServers());
     try (CountingJob job = CountingJob.submitJob(cluster.getGateway(0), "live", source)) {
+      Waits.waitUntil("a source error", TIMEOUT, () -> job.getStatus().hasNonNull("source_error"));
+      createTopic("live");
+      Waits.waitUntil(
+          "no source error", TIMEOUT, () -> !job.getStatus().hasNonNull("source_error"));
       CompletableFuture<Void> faults =
           CompletableFuture.runAsync(KafkaSourceIT::injectGatewayFaults);
       long messageCount = 0;
