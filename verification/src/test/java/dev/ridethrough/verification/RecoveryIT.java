@@ -26,7 +26,7 @@ class RecoveryIT {
   static void startCluster() {
     OPTIONS.workerCount = 3;
     OPTIONS.workload.meterCount = 100_000;
-    OPTIONS.workload.feederCount = 3_000;
+    OPTIONS.workload.feederCount = 300;
     OPTIONS.workload.districtCount = 4;
     OPTIONS.workload.rate = 20_000;
     OPTIONS.workload.producerCount = 2;

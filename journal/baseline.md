@@ -1,0 +1,24 @@
+# The baseline
+
+Later versions are measured against commit `5b456c6`, the first on which the whole job was run end to end.
+
+`benchmarks/run gridwell`: 9M meters, 2M readings/s as Arrow, 3 brokers, 2 gateways and 6 workers in 3 racks, on one
+32-core AMD EPYC virtual machine. The two workers of one rack were killed 1 s before the end of a whole 5-minute window.
+This is one run, and builds and other test clusters shared the machine (load average about 100 at the loss), so the
+delays and the CPU figure are probably worse than on an idle machine.
+
+| figure | value |
+| --- | --- |
+| `readings_per_second` | 2,000,546 |
+| `readings_per_cpu_second` | 765,913 (brokers 1.21 cores, gateways 0.60, workers 0.80) |
+| `normal_delay_p99_ms` | 1,897 (median 821) |
+| `recovery_delay_max_ms` | 2,675 |
+| `time_to_exact_max_ms` | 27,834 |
+| `unavailable_group_count` | 0 |
+| acknowledgement p99 and maximum | 404 ms and 2,260 ms |
+| log bytes and backup bytes per reading | 13.45 and 0.099 |
+| `violation_count` | 1 |
+
+The violation is one 10-second window that arrived after 2,001 ms, against the limit of 2,000, with no fault active.
+All 120 versions of 117 windows, over 728M readings, had correct values and bounds. The three 5-minute results were
+approximate first and exact later.
