@@ -1,0 +1,33 @@
+# Reading a user's topic exactly once
+
+## Problem
+
+A gateway can die, or freeze and return, between storing messages and recording their offsets. Workers
+deduplicate by batch ID, so the next reader must repeat exactly the same batch. What a consumer's poll
+returns is not repeatable.
+
+## Options
+
+Only the last was built.
+
+| option | why not |
+| --- | --- |
+| Kafka transactions over the input topic and the offsets | An open transaction of a frozen gateway blocks committed reads of every input partition until it is fenced, and the offsets may be in another cluster. |
+| Batches aligned to fixed offset multiples | A slow topic never fills one, so results wait. |
+| The source offset in every row, deduplicated by workers | More bytes and more work for every row on the hot path. |
+| One named producer and one batch for each source partition | Appends grow with source partitions times log partitions, and a named producer times out, which would make a backlog late. |
+| **Fix the ranges of all partitions in the ledger, then ingest them** | Chosen. One ledger round trip more for each batch of up to 100 ms or 8 MiB. |
+
+## Decision
+
+The ledger holds one checkpoint, replaced by compare-and-set on its version. The version gives the batch
+ID. Writing the next checkpoint states that the previous batch was answered, and carries the watermark.
+Which gateway reads is therefore only a matter of efficiency.
+
+The per-partition event times are not in the checkpoint. A new reader starts at 0, which holds
+everything until it has seen each partition or found it idle. That costs about a second after a takeover.
+
+A partition is idle only against end offsets that were fetched after its silence began. Silence alone
+would treat a broker outage as idleness, and reject the backlog afterwards.
+
+One gateway reads the whole topic, one batch at a time, which limits a source's rate.

@@ -1,0 +1,40 @@
+# Event time that one wrong clock cannot move
+
+## Problem
+
+A backfill closes windows by event time alone, and a closed window rejects its rows for good. With the
+largest event time as the watermark, one meter whose clock says "today" ends a backfill of last year and
+turns the job live. Yet an in-order file must close its windows as it goes, also when it arrives one record
+at a time, has one key, or has hours between records.
+
+## Options
+
+These were compared on the cases in `BackfillClosingTest`, by reasoning; only the last was built.
+
+| option | fails on |
+| --- | --- |
+| A high percentile of each batch | One-record batches. It also trails a long in-order batch by a share of its span, so the last windows stay open. |
+| The second largest time ever seen | Two wrong records anywhere in a backfill, however far apart. |
+| Two distinct keys must agree | A job with one sensor never closes. |
+| Limit each step to a few windows | Sparse data falls further behind with every record, and a wrong record still closes a few windows. |
+| **Two records agree, and they are near each other in the stream** | Chosen. Fails on two consecutive wrong records. |
+
+## Decision
+
+Within a batch, the second largest time counts, after leaving out rows above a limit: the 90th percentile
+of 64 sampled rows, plus a minute or half the sample's spread. So scattered wrong records do not support
+each other. Times above the limit count if the batch ends with two of them, which is how in-order input
+looks after a gap. Across batches, the smaller of two consecutive batches' leading times counts. A hash
+of the body keeps a retry from supporting itself.
+
+That rule trails by one record, which three cases cannot accept:
+
+- A live producer that sends a record every few seconds would delay every result by that interval. If
+  its previous record matched the clock, the next one counts up to the clock.
+- A live job with a single record would never close. The same record could be the wrong clock at the
+  start of a backfill, so the decision waits until its window is due.
+- The last record of a backfill. It counts after `producer_timeout` without input, if it is within a
+  minute. At once would let a clock that is 30 s fast close three 10 s windows.
+
+Where a doubt remains the window stays open, because `POST /watermark` can close it and nothing can
+reopen it.
