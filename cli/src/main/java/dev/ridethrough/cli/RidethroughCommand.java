@@ -4,6 +4,7 @@ import dev.ridethrough.cli.broker.BrokerCommand;
 import dev.ridethrough.cli.cluster.ClusterCommand;
 import dev.ridethrough.cli.config.CredentialsCommand;
 import dev.ridethrough.cli.config.OptionDefaults;
+import dev.ridethrough.cli.demo.DemoCommand;
 import dev.ridethrough.cli.job.IngestCommand;
 import dev.ridethrough.cli.job.JobCommand;
 import dev.ridethrough.cli.job.ResultsCommand;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       BrokerCommand.class,
       GatewayCommand.class,

@@ -92,8 +92,7 @@ public final class ClusterCommand {
       name = "stop",
       description = "Stops all nodes at once, paused ones too. No data is lost.")
   void stopNodes(@Mixin DirectoryOption directoryOption) throws InterruptedException {
-    ClusterDirectory directory = directoryOption.openDirectory();
-    new ClusterLauncher(directory).killNodes(directory.readDescriptor().nodes());
+    new ClusterLauncher(directoryOption.openDirectory()).shutDownCluster();
     System.out.println("All nodes have stopped.");
   }
 

@@ -27,10 +27,23 @@ public final class ClusterLauncher {
 
   private static final int OUTPUT_LINE_COUNT = 10;
 
-  private final ClusterDirectory directory;
+  /** Whether the nodes share this process's group, and so the signals that are sent to it. */
+  public enum Lifetime {
+    ATTACHED,
+    DETACHED
+  }
 
-  public ClusterLauncher(ClusterDirectory directory) {
+  private final ClusterDirectory directory;
+  private final Lifetime lifetime;
+  private boolean shutDown;
+
+  ClusterLauncher(ClusterDirectory directory) {
+    this(directory, Lifetime.DETACHED);
+  }
+
+  public ClusterLauncher(ClusterDirectory directory, Lifetime lifetime) {
     this.directory = directory;
+    this.lifetime = lifetime;
   }
 
   /**
@@ -102,6 +115,12 @@ public final class ClusterLauncher {
     }
   }
 
+  /** Kills all nodes. No other thread can start one through this launcher afterwards. */
+  public synchronized void shutDownCluster() throws InterruptedException {
+    shutDown = true;
+    killNodes(directory.readDescriptor().nodes());
+  }
+
   /** Lets {@code nodes} hand over their work and exit, and kills those that do not. */
   void drainNodes(List<NodeEntry> nodes) throws InterruptedException {
     List<ProcessHandle> processes =
@@ -131,7 +150,10 @@ public final class ClusterLauncher {
   }
 
   /** Returns nothing if a concurrent command has started the node. */
-  private Optional<Process> spawnNode(NodeEntry node, List<Process> processes) {
+  private synchronized Optional<Process> spawnNode(NodeEntry node, List<Process> processes) {
+    if (shutDown) {
+      throw new ConfigurationException("the cluster is stopping");
+    }
     int previousCount = processes.size();
     directory.updateDescriptor(
         stored -> {
@@ -139,7 +161,7 @@ public final class ClusterLauncher {
           if (NodeProcesses.findProcess(cluster.requireNode(node.id())).isPresent()) {
             return cluster;
           }
-          Process process = NodeProcesses.spawnProcess(directory, cluster, node);
+          Process process = NodeProcesses.spawnProcess(directory, cluster, node, lifetime);
           processes.add(process);
           return cluster.mapNodes(
               entry -> entry.id().equals(node.id()) ? entry.withPid(process.pid()) : entry);

@@ -1,5 +1,6 @@
 package dev.ridethrough.cli.cluster;
 
+import dev.ridethrough.cli.cluster.ClusterLauncher.Lifetime;
 import dev.ridethrough.cli.config.LoggingConfigurator;
 import java.io.File;
 import java.io.IOException;
@@ -20,11 +21,15 @@ final class NodeProcesses {
 
   private NodeProcesses() {}
 
-  /** Starts a process that outlives this one and its terminal. It inherits the environment. */
+  /** Starts the node with this process's environment. Each launcher in between calls exec. */
   static Process spawnProcess(
-      ClusterDirectory directory, ClusterDescriptor cluster, NodeEntry node) {
+      ClusterDirectory directory, ClusterDescriptor cluster, NodeEntry node, Lifetime lifetime) {
+    List<String> command = buildCommand(directory, cluster, node);
+    if (lifetime == Lifetime.DETACHED) {
+      command.addFirst(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
+    }
     ProcessBuilder builder =
-        new ProcessBuilder(buildCommand(directory, cluster, node))
+        new ProcessBuilder(command)
             .redirectInput(new File("/dev/null"))
             .redirectOutput(Redirect.appendTo(directory.getOutputFile(node).toFile()))
             .redirectErrorStream(true);
@@ -86,7 +91,6 @@ final class NodeProcesses {
       ClusterDirectory directory, ClusterDescriptor cluster, NodeEntry node) {
     LaunchSettings settings = cluster.settings();
     List<String> command = new ArrayList<>();
-    command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
     command.add(Installation.getHome().resolve("bin", "ridethrough").toString());
     command.add(node.role().getCommandName());
     command.add(formatDataOption(node));

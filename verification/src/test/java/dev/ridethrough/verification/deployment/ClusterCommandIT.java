@@ -1,0 +1,97 @@
+package dev.ridethrough.verification.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.verification.Waits;
+import dev.ridethrough.verification.cluster.ClusterOptions;
+import dev.ridethrough.verification.cluster.Commands;
+import dev.ridethrough.verification.cluster.LocalCluster;
+import dev.ridethrough.verification.cluster.Node;
+import dev.ridethrough.verification.cluster.PortRange;
+import dev.ridethrough.verification.http.ApiClient;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The lifecycle of a cluster's processes. */
+class ClusterCommandIT {
+  @Test
+  void restartsNodeByNodeWithoutFailover() {
+    try (LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.DEFAULT)) {
+      CountingJob job = new CountingJob();
+      cluster.getGateway(0).submitJob(CountingJob.YAML).requireStatus(201);
+      job.sendBatch(cluster.getGateway(0));
+      List<Node> oldNodes = cluster.listNodes();
+
+      cluster.runClusterCommand("restart", List.of(), Map.of()).requireSuccess();
+
+      assertThat(oldNodes).noneMatch(Node::isAlive);
+      assertThat(cluster.getGateway(0).getJobStatus(CountingJob.NAME).get("recoveries")).isEmpty();
+      job.sendBatch(cluster.getGateway(1));
+      job.closeWindow(cluster.getGateway(1));
+      job.assertCountedOnce(cluster.getGateway(0));
+
+      cluster.pauseNodes(cluster.listRackNodes("rack-1"));
+      String status = cluster.runClusterCommand("status", List.of(), Map.of()).stdout();
+      assertThat(status).containsPattern("worker-1 +rack-1 +\\d+ +paused");
+      cluster.stopAllNodes();
+      assertThat(cluster.listNodes()).noneMatch(Node::isAlive);
+    }
+  }
+
+  @Test
+  void checksAndUsesExternalKafkaOfOneBroker(@TempDir Path directory) throws Exception {
+    try (LocalCluster kafka = LocalCluster.startCluster(ClusterOptions.ofSize(0, 1, 0, 1));
+        PortRange ports = PortRange.reserveRange();
+        Admin admin = Admin.create(Map.of("bootstrap.servers", kafka.getBootstrapServers()))) {
+      String bootstrapOption = "--bootstrap-servers=" + kafka.getBootstrapServers();
+      admin.createTopics(List.of(new NewTopic("ridethrough.control", 1, (short) 1))).all().get();
+
+      Commands.Result refused =
+          Commands.runCli("worker", "--listen=127.0.0.1:" + ports.getBasePort(), bootstrapOption);
+      assertThat(refused.exitCode()).isEqualTo(1);
+      assertThat(refused.stderr()).containsPattern("topic ridethrough.control has .*but requires");
+
+      admin.deleteTopics(List.of("ridethrough.control")).all().get();
+      List<String> joinArguments =
+          List.of(
+              "--host=127.0.0.1",
+              "--rack=rack-0",
+              "--gateways=1",
+              "--base-port=" + ports.getBasePort(),
+              bootstrapOption);
+      try (Machine machine = new Machine(directory.resolve("machine"), joinArguments)) {
+        machine.joinCluster();
+        Waits.waitUntil("the nodes", Duration.ofMinutes(1), machine::isReady);
+        ApiClient gateway = new ApiClient(machine.getUrl("gateway"));
+        CountingJob job = new CountingJob();
+        gateway.submitJob(CountingJob.YAML).requireStatus(201);
+        job.sendBatch(gateway);
+        job.closeWindow(gateway);
+        job.assertCountedOnce(gateway);
+      }
+    }
+  }
+
+  @Test
+  void namesOccupiedPort(@TempDir Path directory) throws Exception {
+    try (PortRange ports = PortRange.reserveRange();
+        ServerSocket occupant =
+            new ServerSocket(ports.getBasePort() + 10, 1, InetAddress.getLoopbackAddress())) {
+      Commands.Result result =
+          Commands.runCli(
+              "cluster", "start", "--data-dir=" + directory, "--base-port=" + ports.getBasePort());
+
+      assertThat(result.exitCode()).isEqualTo(1);
+      assertThat(result.stderr())
+          .contains("gateway-0 cannot listen on 127.0.0.1:" + occupant.getLocalPort());
+    }
+  }
+}
