@@ -13,6 +13,8 @@ public record MachineSize(int coreCount, long memoryMib) {
   /** Keeps object references compressed. */
   private static final long MAX_WORKER_HEAP_MIB = 24 << 10;
 
+  private static final int MAX_NODES_PER_CORE = 3;
+
   public static MachineSize measureMachine() {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     return new MachineSize(
@@ -20,10 +22,11 @@ public record MachineSize(int coreCount, long memoryMib) {
   }
 
   /**
-   * Returns the JVM options of one of {@code nodeCount} nodes. The maximum heaps add up to at most
-   * about three quarters of the memory: a half for workers, and an eighth for each other role.
+   * Returns the JVM options of the role's nodes. The maximum heaps add up to at most about three
+   * quarters of the memory: a half for workers, and an eighth for each other role.
    */
-  List<String> chooseJavaOptions(NodeRole role, int nodeCount) {
+  List<String> chooseJavaOptions(NodeRole role, ClusterDescriptor cluster) {
+    int nodeCount = cluster.listNodes(role).size();
     long heapMib =
         switch (role) {
           case BROKER -> Math.clamp(memoryMib / 8 / nodeCount, 384L, 2048L);
@@ -40,6 +43,11 @@ public record MachineSize(int coreCount, long memoryMib) {
       }
     } else {
       options.add("-XX:ActiveProcessorCount=" + sharedCoreCount);
+    }
+    // Where JVMs far outnumber the cores, the optimizing compiler costs more CPU than it saves.
+    boolean crowded = cluster.nodes().size() > MAX_NODES_PER_CORE * coreCount;
+    if (crowded && (role == NodeRole.WORKER || coreCount <= 2)) {
+      options.add("-XX:TieredStopAtLevel=1");
     }
     return options;
   }

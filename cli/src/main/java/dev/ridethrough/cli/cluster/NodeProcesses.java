@@ -33,9 +33,7 @@ final class NodeProcesses {
             .redirectInput(new File("/dev/null"))
             .redirectOutput(Redirect.appendTo(directory.getOutputFile(node).toFile()))
             .redirectErrorStream(true);
-    List<String> sizeOptions =
-        MachineSize.measureMachine()
-            .chooseJavaOptions(node.role(), cluster.listNodes(node.role()).size());
+    List<String> sizeOptions = MachineSize.measureMachine().chooseJavaOptions(node.role(), cluster);
     String roleName = node.role().getCommandName();
     Map<String, String> environment = builder.environment();
     environment.merge(

@@ -40,6 +40,7 @@ public final class DemoCommand implements Callable<Integer> {
   private static final long READINGS_PER_SECOND_PER_CORE = 10_000;
   private static final long MAX_DEFAULT_RATE = 400_000;
   private static final double METERS_PER_READING_PER_SECOND = 4.5;
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration MIN_KILL_INTERVAL = Duration.ofSeconds(10);
 
   @Option(
@@ -75,7 +76,8 @@ public final class DemoCommand implements Callable<Integer> {
     System.out.println("Starting 3 brokers, 2 gateways and 3 workers in 3 racks...");
     DemoCluster cluster = DemoCluster.startCluster(basePort);
     List<URI> gatewayUrls = cluster.listGatewayUrls();
-    RidethroughClient client = new RidethroughClient(new ClientOptions(gatewayUrls));
+    RidethroughClient client =
+        new RidethroughClient(new ClientOptions(gatewayUrls).setRequestTimeout(REQUEST_TIMEOUT));
     client.submitJob(JOB, readJobFile());
     Subscriber subscriber = client.createSubscriber(new ResultSelection(JOB, PRINTED_QUERY));
 

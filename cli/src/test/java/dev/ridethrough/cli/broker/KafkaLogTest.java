@@ -1,0 +1,182 @@
+package dev.ridethrough.cli.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.log.Log.AppendMode;
+import dev.ridethrough.core.log.Log.OffsetRange;
+import dev.ridethrough.core.log.Log.ReadClass;
+import dev.ridethrough.core.log.LogCursor;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.log.TopicSpec;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.runtime.config.Endpoint;
+import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.kafka.KafkaClientSettings;
+import dev.ridethrough.runtime.kafka.KafkaLog;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The contract of the log, on one real broker in this process. */
+@Timeout(120)
+class KafkaLogTest {
+  private static final Semaphore WAKE_UPS = new Semaphore(0);
+
+  @TempDir private static Path dataDirectory;
+  private static KafkaServer server;
+  private static KafkaLog log;
+
+  @BeforeAll
+  static void startBroker() throws Exception {
+    Endpoint endpoint = findFreeEndpoint();
+    NodeConfig node =
+        new NodeConfig("b", "r", endpoint, endpoint, 0, endpoint.toString(), null, null);
+    BrokerTopology topology = new BrokerTopology(List.of(endpoint));
+    BrokerDisk disk = new BrokerDisk(dataDirectory);
+    disk.formatLog(topology, 0, true);
+    server =
+        new KafkaServer(
+            BrokerSettings.createKafkaConfig(node, topology, disk.getLogDirectory()), true);
+    server.startServer();
+    log = new KafkaLog(KafkaClientSettings.fromNodeConfig(node), Runnable::run, WAKE_UPS::release);
+  }
+
+  @AfterAll
+  static void stopBroker() {
+    log.close();
+    server.stopServer();
+  }
+
+  @Test
+  void feedsSeveralCursorsOfOnePartitionBeyondTheirPrefetch() throws Exception {
+    LogPartition partition = createTopic();
+    int recordCount = 40;
+    LongStream.range(0, recordCount)
+        .mapToObj(_ -> appendRecord(partition, 0, new byte[KafkaLog.MAX_RECORD_BYTES]))
+        .toList()
+        .forEach(CompletableFuture::join);
+    LogCursor unread = log.openCursor(partition, 0, ReadClass.LIVE);
+    LogCursor late = log.openCursor(partition, 30, ReadClass.LIVE);
+
+    for (long offset = 30; offset < recordCount; offset++) {
+      assertThat(takeRecord(late).offset()).isEqualTo(offset);
+    }
+    for (long offset = 0; offset < recordCount; offset++) {
+      assertThat(takeRecord(unread).offset()).isEqualTo(offset);
+    }
+    unread.close();
+    assertThat(takeRecord(log.openCursor(partition, 5, ReadClass.LIVE)).offset()).isEqualTo(5);
+    assertThat(KafkaLogTest.<Long>awaitCall(done -> log.getTopicBytes(partition.topic(), done)))
+        .isGreaterThan((long) recordCount * KafkaLog.MAX_RECORD_BYTES);
+  }
+
+  @Test
+  void findsOffsetsAndSkipsTrimmedRecords() throws Exception {
+    LogPartition partition = createTopic();
+    for (long timestampMillis : new long[] {100, 300, 200, 400}) {
+      appendRecord(partition, timestampMillis, new byte[1]).join();
+    }
+    assertThat(findOffset(partition, 200)).isEqualTo(1);
+
+    assertThat(KafkaLogTest.<Long>awaitCall(done -> log.trimBefore(partition, 2, done)))
+        .isEqualTo(2);
+
+    assertThat(findOffset(partition, 500)).isEqualTo(2);
+    assertThat(KafkaLogTest.<OffsetRange>awaitCall(done -> log.getOffsetRange(partition, done)))
+        .isEqualTo(new OffsetRange(2, 4));
+    LogRecord first = takeRecord(log.openCursor(partition, 0, ReadClass.REPLAY));
+    assertThat(List.of(first.offset(), first.timestampMillis())).containsExactly(2L, 200L);
+  }
+
+  @Test
+  void neverReturnsRecordBeforeCursorThatStartsBeyondTheEnd() throws Exception {
+    LogPartition partition = createTopic();
+    appendRecord(partition, 0, new byte[1]).join();
+    LogCursor cursor = log.openCursor(partition, 3, ReadClass.CONTROL);
+    for (int index = 0; index < 3; index++) {
+      appendRecord(partition, 0, new byte[1]).join();
+    }
+    assertThat(takeRecord(cursor).offset()).isEqualTo(3);
+  }
+
+  @Test
+  void failsAppendToDeletedTopicAndServesTheOthers() throws Exception {
+    LogPartition deleted = createTopic();
+    LogPartition kept = createTopic();
+    LogCursor deletedCursor = log.openCursor(deleted, 0, ReadClass.CONTROL);
+    List<String> names = List.of(deleted.topic(), "never-created");
+    assertThat(KafkaLogTest.<Integer>awaitCall(done -> log.deleteTopics(names, done))).isEqualTo(1);
+
+    CompletableFuture<Long> failedAppend =
+        appendRecord(new LogPartition("never-created", 0), 0, new byte[1]);
+    assertThat(appendRecord(kept, 0, new byte[1]).join()).isZero();
+    assertThat(takeRecord(log.openCursor(kept, 0, ReadClass.CONTROL)).offset()).isZero();
+    assertThat(failedAppend.handle((_, failure) -> failure).join()).isNotNull();
+    deletedCursor.close();
+  }
+
+  private static LogPartition createTopic() {
+    List<TopicSpec> topics = List.of(new TopicSpec(UUID.randomUUID().toString(), 2, false));
+    assertThat(KafkaLogTest.<Integer>awaitCall(done -> log.createTopics(topics, done))).isOne();
+    assertThat(KafkaLogTest.<Integer>awaitCall(done -> log.createTopics(topics, done))).isZero();
+    return new LogPartition(topics.getFirst().name(), 1);
+  }
+
+  private static CompletableFuture<Long> appendRecord(
+      LogPartition partition, long timestampMillis, byte[] value) {
+    return startCall(
+        done -> log.appendRecord(partition, timestampMillis, value, AppendMode.BATCHED, done));
+  }
+
+  private static long findOffset(LogPartition partition, long timestampMillis) {
+    return KafkaLogTest.<Long>awaitCall(done -> log.findOffset(partition, timestampMillis, done));
+  }
+
+  private static LogRecord takeRecord(LogCursor cursor) throws InterruptedException {
+    LogRecord record = cursor.pollRecord();
+    while (record == null) {
+      WAKE_UPS.acquire();
+      record = cursor.pollRecord();
+    }
+    return record;
+  }
+
+  private static <T> T awaitCall(Consumer<Callback<T>> call) {
+    return startCall(call).join();
+  }
+
+  private static <T> CompletableFuture<T> startCall(Consumer<Callback<T>> call) {
+    CompletableFuture<T> outcome = new CompletableFuture<>();
+    call.accept(Callback.of(outcome::complete, outcome::completeExceptionally));
+    return outcome;
+  }
+
+  /** Returns a port whose controller port is free too. */
+  private static Endpoint findFreeEndpoint() throws IOException {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    while (true) {
+      try (ServerSocket socket = new ServerSocket(0, 1, loopback)) {
+        Endpoint endpoint = new Endpoint(loopback.getHostAddress(), socket.getLocalPort());
+        new ServerSocket(BrokerTopology.getControllerEndpoint(endpoint).port(), 1, loopback)
+            .close();
+        return endpoint;
+      } catch (BindException _) {
+        // The next attempt gets another port.
+      }
+    }
+  }
+}

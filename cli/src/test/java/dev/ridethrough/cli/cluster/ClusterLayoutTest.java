@@ -1,0 +1,74 @@
+package dev.ridethrough.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterLayoutTest {
+  @Test
+  void dealsEachRoleToRacksAndAssignsDistinctPorts() {
+    ClusterDescriptor cluster = createCluster(5, 200);
+
+    assertThat(cluster.listNodes(NodeRole.BROKER))
+        .extracting(NodeEntry::rack)
+        .containsExactly("rack-0", "rack-1", "rack-2", "rack-0", "rack-1");
+    assertThat(cluster.requireNode("worker-4").rack()).isEqualTo("rack-1");
+    assertThat(cluster.nodes().stream().flatMap(node -> node.listEndpoints().stream()))
+        .hasSize(5 * 3 + 202 * 2)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void keepsExistingNodesWhenGrowing() {
+    ClusterDescriptor small = createCluster(3, 2);
+    ClusterDescriptor grown =
+        new ClusterLayout(small).growRole(NodeRole.WORKER, 4).buildDescriptor();
+
+    assertThat(grown.nodes()).containsAll(small.nodes()).hasSize(small.nodes().size() + 2);
+  }
+
+  @Test
+  void readsDescriptorOfMovedDirectoryAndRefusesOtherVersion(@TempDir Path parent)
+      throws Exception {
+    ClusterDirectory.createDirectory(parent.resolve("old"))
+        .updateDescriptor(_ -> createCluster(3, 3));
+    Path moved = Files.move(parent.resolve("old"), parent.resolve("new")).toRealPath();
+
+    assertThat(
+            ClusterDirectory.openDirectory(moved)
+                .readDescriptor()
+                .requireNode("broker-1")
+                .dataDir())
+        .isEqualTo(moved.resolve("broker-1").toString());
+
+    Files.writeString(moved.resolve("cluster.json"), "{\"format_version\": 2}");
+    assertThatThrownBy(ClusterDirectory.openDirectory(moved)::readDescriptor)
+        .hasMessageContaining("format_version=2");
+  }
+
+  @Test
+  void sizesHeapsToMachineAndNodeCount() {
+    ClusterDescriptor crowded = createCluster(3, 200);
+    List<String> options =
+        new MachineSize(32, 128 << 10).chooseJavaOptions(NodeRole.WORKER, crowded);
+    assertThat(options).contains("-Xmx327m", "-XX:-UseTransparentHugePages");
+
+    assertThat(new MachineSize(32, 128 << 10).chooseJavaOptions(NodeRole.BROKER, crowded))
+        .doesNotContain("-XX:TieredStopAtLevel=1");
+    assertThat(new MachineSize(2, 4 << 10).chooseJavaOptions(NodeRole.BROKER, createCluster(3, 3)))
+        .contains("-Xmx384m", "-XX:TieredStopAtLevel=1");
+  }
+
+  private static ClusterDescriptor createCluster(int brokerCount, int workerCount) {
+    return new ClusterLayout(
+            ClusterLayout.createLocalCluster(3, brokerCount, 8100, LaunchSettings.LOOPBACK))
+        .growRole(NodeRole.GATEWAY, 2)
+        .growRole(NodeRole.WORKER, workerCount)
+        .buildDescriptor();
+  }
+}

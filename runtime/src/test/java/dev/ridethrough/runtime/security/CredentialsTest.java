@@ -1,0 +1,75 @@
+package dev.ridethrough.runtime.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ridethrough.runtime.config.ConfigurationException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CredentialsTest {
+  @TempDir private static Path parentDirectory;
+  private static Path directory;
+
+  @BeforeAll
+  static void createCredentials() throws Exception {
+    directory = parentDirectory.resolve("credentials");
+    CredentialsGenerator.createCredentials(directory, List.of("*.example.com", "192.0.2.7"));
+  }
+
+  @Test
+  void grantsEachTokenItsRights() throws Exception {
+    Credentials credentials = Credentials.loadCredentials(directory);
+
+    assertThat(credentials.resolveRights(readHeader("ingest"))).containsExactly(AccessRight.INGEST);
+    assertThat(credentials.resolveRights(readHeader("read"))).containsExactly(AccessRight.READ);
+    assertThat(credentials.resolveRights(readHeader("admin"))).containsOnly(AccessRight.values());
+    assertThat(credentials.resolveRights(readHeader("admin") + "0")).isEmpty();
+    assertThat(credentials.resolveRights("Bearer ")).isEmpty();
+    assertThat(credentials.resolveRights(null)).isEmpty();
+  }
+
+  @Test
+  void certifiesHostsAndDiscardsCaKey() throws Exception {
+    KeyStore store =
+        KeyStore.getInstance(
+            directory.resolve(Credentials.KEY_STORE_FILE).toFile(),
+            Credentials.KEY_STORE_PASSWORD.toCharArray());
+    var certificate = (X509Certificate) store.getCertificate(Credentials.NODE_ALIAS);
+
+    assertThat(certificate.getSubjectAlternativeNames())
+        .<Object>extracting(List::getLast)
+        .containsOnly("localhost", "127.0.0.1", "*.example.com", "192.0.2.7");
+    assertThat(store.isCertificateEntry(Credentials.CA_ALIAS)).isTrue();
+  }
+
+  @Test
+  void restrictsSecretsToOwner() throws Exception {
+    for (String name : List.of(".", "node.p12", "admin.token", "read.token", "ingest.token")) {
+      assertThat(
+              PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(name))))
+          .endsWith("------");
+    }
+  }
+
+  @Test
+  void refusesExistingDirectoryAndInvalidHost() {
+    assertThatThrownBy(() -> CredentialsGenerator.createCredentials(directory, List.of()))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("exists already");
+    Path other = parentDirectory.resolve("other");
+    assertThatThrownBy(() -> CredentialsGenerator.createCredentials(other, List.of("a b")))
+        .hasMessageContaining("host=a b");
+  }
+
+  private static String readHeader(String right) throws Exception {
+    return "Bearer " + Files.readString(directory.resolve(right + ".token")).strip();
+  }
+}
