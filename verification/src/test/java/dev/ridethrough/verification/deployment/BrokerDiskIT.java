@@ -62,8 +62,9 @@ class BrokerDiskIT {
             new NumberedTopic(Machine.formatBootstrapServers(ports.getBasePort()));
         topic.appendNumbers();
 
-        // The copy is newer than anything that the lagging broker has seen.
-        lagging.signalNode("broker", "-STOP");
+        // The copy is newer than anything that the lagging broker has seen. A paused one would
+        // learn more from its socket buffers.
+        lagging.stopNodes();
         Path copy = directory.resolve("copy");
         restored.signalNode("broker", "-STOP");
         Commands.runChecked("cp", "-a", restored.directory().toString(), copy.toString());
@@ -74,7 +75,7 @@ class BrokerDiskIT {
         Directories.deleteTree(restored.directory());
         Files.move(copy, restored.directory());
 
-        lagging.signalNode("broker", "-CONT");
+        lagging.joinCluster();
         restored.joinCluster();
         String refusal =
             "[%s] have yet to vouch".formatted(witness.getUrl("broker").getAuthority());
