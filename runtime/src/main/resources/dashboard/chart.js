@@ -3,7 +3,8 @@ import { formatDigits, formatPercent, formatTime } from "./format.js";
 
 const MARGIN = { left: 58, right: 10, top: 8, bottom: 22 };
 const BOUNDS_PLOT_HEIGHT = 64;
-const PLOT_GAP = 34;
+const PLOT_GAP = 40;
+const MIN_CHART_SIZE = 240;
 const MIN_WINDOW_COUNT = 12;
 const MIN_TICK_SPACING = 84;
 const AXIS_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 5 });
@@ -13,7 +14,8 @@ const AXIS_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSi
  * plot magnifies each bound against the budget, and shows where the exact value fell within it.
  */
 export function renderChart(feed, columnName, rowIndex) {
-  const { clientWidth: width, clientHeight: height } = getElement("chart");
+  const width = Math.max(MIN_CHART_SIZE, getElement("chart").clientWidth);
+  const height = Math.max(MIN_CHART_SIZE, getElement("chart").clientHeight);
   const points = [...feed.history.values()]
     .sort((left, right) => left.startMillis - right.startMillis)
     .map((entry) => createPoint(entry, columnName, rowIndex));

@@ -4,6 +4,7 @@ import { getGroupId } from "./result-feed.js";
 
 const ROW_HEIGHT_PIXELS = 26;
 const OVERSCAN_ROW_COUNT = 6;
+const MAX_COLUMN_CHARACTERS = 48;
 
 const holdsNumbers = (column) => /^(INT|BIGINT|DECIMAL)/.test(column.type);
 const isMeasure = (query, column) => query.value_columns.includes(column.name) && holdsNumbers(column);
@@ -36,16 +37,17 @@ export function renderGroups(feed, { groups, maxMagnitude }, columnName, selectG
   const firstIndex = Math.max(0, Math.min(groups.length - 1, Math.floor(viewport.scrollTop / ROW_HEIGHT_PIXELS)) - OVERSCAN_ROW_COUNT);
   const visibleCount = Math.ceil(viewport.clientHeight / ROW_HEIGHT_PIXELS) + 2 * OVERSCAN_ROW_COUNT;
   const visibleGroups = groups.slice(firstIndex, firstIndex + visibleCount);
-  const wideNames = findWideColumns([...visibleGroups.map((group) => group.key)]);
+  const columns = [...query.key_columns, ...rowColumns];
+  const widths = measureColumns(query, columns, visibleGroups.map((group) => ({ ...group.rows[0], ...group.key })));
   const selectedId = feed.selectedKey && getGroupId(feed.selectedKey);
   const emptyText = displayed ? (displayed.reason ?? "No groups") : "No window has a result yet";
   const style = getElement("group-rows").style;
   style.height = `${groups.length * ROW_HEIGHT_PIXELS}px`;
   style.paddingTop = `${firstIndex * ROW_HEIGHT_PIXELS}px`;
   getElement("group-count").textContent = formatCount(groups.length, "group");
-  renderChildren("group-header", [query.key_columns, rowColumns, wideNames], () => [
-    ...createCells(query, [...query.key_columns, ...rowColumns], wideNames, (column) =>
-      query.ranking_limit && column.name === columnName ? `first ${column.name}` : column.name),
+  renderChildren("group-header", [...widths], () => [
+    ...createCells(query, columns, widths, (column) =>
+      query.ranking_limit && column.name === columnName ? "rank 1" : column.name),
     createElement("span", { class: "status" }, "status"),
   ]);
   renderChildren("group-rows", [query.name, visibleGroups, selectedId, columnName, maxMagnitude, emptyText], () =>
@@ -56,8 +58,8 @@ export function renderGroups(feed, { groups, maxMagnitude }, columnName, selectG
             { status: group.status, row: group.rows[0], columnName, maxMagnitude },
             getGroupId(group.key) === selectedId,
             () => selectGroup(group.key),
-            createCells(query, query.key_columns, wideNames, (column) => formatValue(group.key[column.name])),
-            createValueCells(query, rowColumns, wideNames, group.rows[0]),
+            createValueCells(query, query.key_columns, widths, group.key),
+            createValueCells(query, rowColumns, widths, group.rows[0]),
           )));
 }
 
@@ -66,13 +68,13 @@ export function renderRanking(query, group, columnName, selectedRowIndex, select
     if (!group?.rows.length) {
       return createPlaceholder(group ? "This ranking cannot be served within the error budget yet" : "No ranking in this window");
     }
-    const wideNames = findWideColumns(group.rows);
+    const widths = measureColumns(query, query.row_columns, group.rows);
     const maxMagnitude = group.rows.reduce((max, row) => Math.max(max, getMagnitude(row, columnName)), 0);
     const header = createElement(
       "div",
       { class: "table-row table-header" },
       createElement("span", { class: "rank" }, "#"),
-      createCells(query, query.row_columns, wideNames, (column) => column.name),
+      createCells(query, query.row_columns, widths, (column) => column.name),
       createElement("span", { class: "status" }, "status"),
     );
     const rows = group.rows.map((row, rowIndex) =>
@@ -81,30 +83,35 @@ export function renderRanking(query, group, columnName, selectedRowIndex, select
         rowIndex === selectedRowIndex,
         () => selectRow(rowIndex),
         createElement("span", { class: "rank" }, String(rowIndex + 1)),
-        createValueCells(query, query.row_columns, wideNames, row),
+        createValueCells(query, query.row_columns, widths, row),
       ));
     return [header, ...rows];
   });
 }
 
-/** Returns the columns that need the width of a 64-bit ID. */
-function findWideColumns(rows) {
-  const entries = rows.flatMap((row) => Object.entries(row));
-  return [...new Set(entries.filter(([, value]) => typeof value === "string" && value.length > 12).map(([name]) => name))];
+function formatCell(query, column, values) {
+  if (!values) return "–";
+  return isMeasure(query, column) ? formatDigits(values[column.name]) : formatValue(values[column.name]);
 }
 
-function createCells(query, columns, wideNames, getText) {
+/** Returns the length of each column's longest text, by name. */
+function measureColumns(query, columns, rows) {
+  const measureColumn = (column) =>
+    rows.reduce((max, row) => Math.max(max, formatCell(query, column, row).length), column.name.length);
+  return new Map(columns.map((column) => [column.name, Math.min(MAX_COLUMN_CHARACTERS, measureColumn(column))]));
+}
+
+/** Text may be truncated, but a number never is. */
+function createCells(query, columns, widths, getText) {
   return columns.map((column) => {
-    const className = `truncate ${isMeasure(query, column) ? "number" : ""} ${wideNames.includes(column.name) ? "wide" : ""}`;
-    return createElement("span", { class: className, title: getText(column) }, getText(column));
+    const style = { flex: `1 ${holdsNumbers(column) ? 0 : 1} ${widths.get(column.name) + 1}ch` };
+    const attributes = { class: `truncate ${isMeasure(query, column) ? "number" : ""}`, style, title: getText(column) };
+    return createElement("span", attributes, getText(column));
   });
 }
 
-function createValueCells(query, columns, wideNames, row) {
-  return createCells(query, columns, wideNames, (column) => {
-    if (!row) return "–";
-    return isMeasure(query, column) ? formatDigits(row[column.name]) : formatValue(row[column.name]);
-  });
+function createValueCells(query, columns, widths, values) {
+  return createCells(query, columns, widths, (column) => formatCell(query, column, values));
 }
 
 function createRow({ status, row, columnName, maxMagnitude }, selected, onClick, ...cells) {

@@ -145,7 +145,9 @@ public final class GatewayNode implements Agent {
   @Override
   public int doWork() {
     int workCount = member.doWork();
-    openJobs();
+    if (controlClient.isReady()) {
+      openJobs();
+    }
     workCount += ingestService.doWork() + resultService.doWork() + statusClient.doWork();
     List.copyOf(submissions).forEach(submission -> submission.doWork(this::hasStarted));
     submissions.removeIf(JobSubmission::isDone);
@@ -160,9 +162,10 @@ public final class GatewayNode implements Agent {
         continueWith(callback, _ -> topicCleaner.deleteTopics(jobId, topicsCallback)));
   }
 
+  /** Requires a passed barrier, which a request's may be before the control client's own. */
   private void openJobs() {
     ClusterState state = controlClient.getState();
-    if (!controlClient.isReady() || state.getVersion() == openedStateVersion) {
+    if (state.getVersion() == openedStateVersion) {
       return;
     }
     openedStateVersion = state.getVersion();

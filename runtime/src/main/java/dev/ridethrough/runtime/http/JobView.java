@@ -4,6 +4,7 @@ import dev.ridethrough.core.cluster.Assignment;
 import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.cluster.Recovery;
 import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.ingest.ClosedInput;
 import dev.ridethrough.core.ingest.IngestStatus;
 import dev.ridethrough.core.merge.WindowEnds;
 import dev.ridethrough.core.node.NodeIdentity;
@@ -126,9 +127,14 @@ record JobView(
         ingest == null ? null : ingest.sourceError(),
         ingest == null ? List.of() : ingest.producers(),
         partitions.stream().map(JobView::findInputRate).reduce(Double::sum).orElse(null),
-        partitions.stream()
-            .map(partition -> computeLagMillis(job, partition))
-            .max(Long::compare)
+        gateway
+            .getIngestService()
+            .findClosedInput(job.getId())
+            .flatMap(
+                input ->
+                    partitions.stream()
+                        .map(partition -> computeLagMillis(input, partition))
+                        .max(Long::compare))
             .orElse(null),
         partitions.stream()
             .map(PartitionStatus::replayBacklogMillis)
@@ -187,10 +193,11 @@ record JobView(
         .orElse(0);
   }
 
-  /** A partition that has read no seal yet has no position in event time, and counts as 0. */
-  private static long computeLagMillis(JobState job, PartitionStatus partition) {
-    return partition.sealedTimeMillis() <= 0
+  /** Returns the age of the oldest close that the partition has not reported as processed. */
+  private static long computeLagMillis(ClosedInput input, PartitionStatus partition) {
+    long sealedTimeMillis = Math.max(0, partition.sealedTimeMillis());
+    return sealedTimeMillis >= input.closedTimeMillis()
         ? 0
-        : Math.max(0, job.getClosedTimeMillis() - partition.sealedTimeMillis());
+        : Math.max(0, System.currentTimeMillis() - input.getClosedAtMillis(sealedTimeMillis + 1));
   }
 }
