@@ -1,5 +1,6 @@
 package dev.ridethrough.benchmarks;
 
+import dev.ridethrough.benchmarks.operator.OperatorBenchmarks;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -18,6 +19,7 @@ import picocli.CommandLine.ScopeType;
       FanInScenario.class,
       LongReplayScenario.class,
       TradeScenario.class,
+      OperatorBenchmarks.class,
     })
 public final class BenchmarksCommand {
   private BenchmarksCommand() {}

@@ -11,6 +11,7 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.result.ReducedTable;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -25,7 +26,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Times one thread that owns every partition of the Gridwell job, pane by pane, and then its
- * backups and a takeover. Prints the median of each stage as one JSON line.
+ * backups and a takeover. Prints the median of each stage's thread CPU time as one JSON line.
  */
 @Command(name = "speed", description = "Times the fold, the close, backups and a takeover.")
 final class OperatorBenchmark implements Callable<Integer> {
@@ -235,9 +236,10 @@ final class OperatorBenchmark implements Callable<Integer> {
   }
 
   private void recordTime(String name, double divisor, Runnable stage) {
-    long startNanos = System.nanoTime();
+    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     stage.run();
-    recordSample(name, (System.nanoTime() - startNanos) / divisor);
+    long endNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    recordSample(name, (endNanos - startNanos) / divisor);
   }
 
   private void recordSample(String name, double value) {

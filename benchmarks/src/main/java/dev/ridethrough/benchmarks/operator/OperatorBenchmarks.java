@@ -1,20 +1,10 @@
 package dev.ridethrough.benchmarks.operator;
 
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
-/** The entry point of {@code benchmarks/operators}. */
+/** The benchmarks that run the operators in one process, without a cluster. */
 @Command(
     name = "operators",
-    subcommands = {
-      OperatorBenchmark.class,
-      AvailabilityBenchmark.class,
-      CommandLine.HelpCommand.class
-    })
-public final class OperatorBenchmarks {
-  private OperatorBenchmarks() {}
-
-  public static void main(String[] arguments) {
-    System.exit(new CommandLine(new OperatorBenchmarks()).execute(arguments));
-  }
-}
+    description = "Measures the operators without a cluster.",
+    subcommands = {OperatorBenchmark.class, AvailabilityBenchmark.class})
+public final class OperatorBenchmarks {}

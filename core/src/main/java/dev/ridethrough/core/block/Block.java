@@ -50,6 +50,19 @@ public final class Block implements InputRecord {
     }
   }
 
+  /** Creates a slice of a {@link RowQueue}: some rows and columns of partition 0, and no header. */
+  Block(byte[] bytes, List<Column> schema, int[] firstRows, PackedColumn[] columns) {
+    this.bytes = bytes;
+    this.schema = schema;
+    this.firstRows = firstRows;
+    this.columns = columns;
+    eventTimeIndex = 0;
+    blockId = 0;
+    paneStartMillis = 0;
+    admittedUntilMillis = Long.MAX_VALUE;
+    firstPartition = 0;
+  }
+
   /** Returns the ID that every copy of this block shares, and no other block of its partitions. */
   public long getBlockId() {
     return blockId;
@@ -148,6 +161,10 @@ public final class Block implements InputRecord {
     ByteReader reader = new ByteReader(selection);
     reader.skipBytes(InputRecordCodec.PREFIX_BYTES);
     return new Block(reader, selection, schema, eventTimeIndex);
+  }
+
+  PackedColumn getPackedColumn(int column) {
+    return columns[column];
   }
 
   private ColumnVector copyColumn(int column) {

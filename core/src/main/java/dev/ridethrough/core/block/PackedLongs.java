@@ -56,14 +56,45 @@ record PackedLongs(byte[] bytes, int offset, long base, int bitWidth) {
     return new PackedLongs(bytes, offset, base, bitWidth);
   }
 
+  /**
+   * Writes {@code count} values less {@code subtrahend}, without unpacking them. {@code firstIndex}
+   * must be a multiple of 8, so that it starts at a byte.
+   */
+  void copyValues(ByteWriter writer, int firstIndex, int count, long subtrahend) {
+    writer.writeSignedVarLong(base - subtrahend).writeByte(bitWidth);
+    writer.writeRawBytes(
+        bytes,
+        offset + firstIndex / Byte.SIZE * bitWidth,
+        Math.ceilDiv(count * bitWidth, Byte.SIZE));
+  }
+
   long getValue(int index) {
     return base + (loadBits(index * bitWidth) & getMask());
   }
 
   void readValues(int firstIndex, int count, long[] target, int targetOffset) {
+    if (bitWidth == Long.SIZE) {
+      int start = offset + firstIndex * Long.BYTES;
+      for (int index = 0; index < count; index++) {
+        target[targetOffset + index] =
+            base + (long) LONG_VIEW.get(bytes, start + index * Long.BYTES);
+      }
+      return;
+    }
     long mask = getMask();
     int bitPosition = firstIndex * bitWidth;
-    for (int index = 0; index < count; index++) {
+    int index = 0;
+    if (4 * bitWidth <= MAX_UNALIGNED_WIDTH) {
+      for (; index < count - 3; index += 4) {
+        long bits = loadBits(bitPosition);
+        target[targetOffset + index] = base + (bits & mask);
+        target[targetOffset + index + 1] = base + (bits >>> bitWidth & mask);
+        target[targetOffset + index + 2] = base + (bits >>> 2 * bitWidth & mask);
+        target[targetOffset + index + 3] = base + (bits >>> 3 * bitWidth & mask);
+        bitPosition += 4 * bitWidth;
+      }
+    }
+    for (; index < count; index++) {
       target[targetOffset + index] = base + (loadBits(bitPosition) & mask);
       bitPosition += bitWidth;
     }

@@ -101,6 +101,16 @@ public final class ByteWriter {
     return this;
   }
 
+  /** Returns the backing array, whose first {@link #getLength} bytes are valid until a write. */
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
+  /** Discards the content and keeps the capacity. */
+  public void clearBytes() {
+    length = 0;
+  }
+
   public byte[] toByteArray() {
     return Arrays.copyOf(buffer, length);
   }

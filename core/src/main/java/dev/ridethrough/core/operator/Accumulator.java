@@ -88,11 +88,11 @@ final class Accumulator {
     }
   }
 
-  /** Adds each row of {@code input} in {@code [fromRow, toRow)} to {@code slots[row]}. */
-  void addRows(int[] slots, LongVector input, int fromRow, int toRow) {
+  /** Adds each row of {@code input} to {@code slots[row]}. */
+  void addRows(int[] slots, LongVector input, int rowCount) {
     long[] inputValues = input.getValues();
     if (!additive || input.hasNulls()) {
-      for (int row = fromRow; row < toRow; row++) {
+      for (int row = 0; row < rowCount; row++) {
         if (!input.isNull(row)) {
           addValue(slots[row], inputValues[row]);
         }
@@ -100,18 +100,28 @@ final class Accumulator {
       return;
     }
     long[] sums = lows;
-    long[] words = nonNullSlots.getWords(sums.length);
-    for (int row = fromRow; row < toRow; row++) {
-      int slot = slots[row];
-      addLow(sums, slot, inputValues[row]);
-      words[slot >>> 6] |= 1L << slot;
+    for (int row = 0; row < rowCount; row++) {
+      addLow(sums, slots[row], inputValues[row]);
     }
+    nonNullSlots.setBits(slots, rowCount, sums.length);
   }
 
   /** Adds slot {@code sourceSlots[i]} of {@code source} to {@code targetSlots[i]}, for each i. */
   void addSlots(int[] targetSlots, Accumulator source, int[] sourceSlots) {
+    if (!additive || source.hasCarries()) {
+      for (int index = 0; index < sourceSlots.length; index++) {
+        addSlot(targetSlots[index], source, sourceSlots[index]);
+      }
+      return;
+    }
+    long[] sums = lows;
+    long[] words = nonNullSlots.getWords(sums.length);
+    long[] sourceWords = source.nonNullSlots.getWords(source.lows.length);
     for (int index = 0; index < sourceSlots.length; index++) {
-      addSlot(targetSlots[index], source, sourceSlots[index]);
+      int slot = targetSlots[index];
+      int sourceSlot = sourceSlots[index];
+      addLow(sums, slot, source.lows[sourceSlot]);
+      words[slot >>> 6] |= (sourceWords[sourceSlot >>> 6] >>> sourceSlot & 1) << slot;
     }
   }
 
@@ -133,11 +143,20 @@ final class Accumulator {
   /** Returns an accumulator whose slot {@code i} is a copy of {@code slots[i]}. */
   Accumulator selectSlots(int[] slots) {
     Accumulator selection = new Accumulator(kind);
-    selection.lows = new long[slots.length];
-    long[] words = selection.nonNullSlots.getWords(slots.length);
+    long[] selectedLows = new long[slots.length];
+    long[] words = nonNullSlots.getWords(lows.length);
+    long allNonNull = 1;
     for (int index = 0; index < slots.length; index++) {
-      selection.lows[index] = lows[slots[index]];
-      words[index >>> 6] |= (isNull(slots[index]) ? 0L : 1L) << index;
+      int slot = slots[index];
+      selectedLows[index] = lows[slot];
+      allNonNull &= words[slot >>> 6] >>> slot;
+    }
+    selection.lows = selectedLows;
+    selection.nonNullSlots.setRange(0, slots.length);
+    for (int index = 0; allNonNull == 0 && index < slots.length; index++) {
+      if (isNull(slots[index])) {
+        selection.nonNullSlots.clearBit(index);
+      }
     }
     for (int index = 0; carries != null && index < slots.length; index++) {
       selection.setCarry(index, carries[slots[index]]);

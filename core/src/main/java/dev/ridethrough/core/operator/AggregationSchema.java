@@ -1,11 +1,13 @@
 package dev.ridethrough.core.operator;
 
+import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.plan.AggregationPlan;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Measure;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** An aggregation's plan with the types of its columns. */
 record AggregationSchema(
@@ -44,6 +46,23 @@ record AggregationSchema(
   boolean isNumeric(int measureIndex) {
     ColumnType.Kind kind = measureTypes.get(measureIndex).kind();
     return kind != ColumnType.Kind.TIMESTAMP && kind != ColumnType.Kind.BOOLEAN;
+  }
+
+  /** Returns the log columns that the aggregation reads. */
+  int[] listInputColumns() {
+    return Stream.of(
+            Stream.ofNullable(plan.filterColumnIndex()),
+            plan.groupColumnIndexes().stream(),
+            plan.memberColumnIndexes().stream(),
+            plan.measures().stream().flatMap(measure -> Stream.ofNullable(measure.columnIndex())))
+        .flatMapToInt(columns -> columns.mapToInt(Integer::intValue))
+        .distinct()
+        .toArray();
+  }
+
+  boolean acceptsRow(Block block, int row) {
+    Integer column = plan.filterColumnIndex();
+    return column == null || (!block.isNull(column, row) && block.getLong(column, row) != 0);
   }
 
   RowSet createGroupRows() {

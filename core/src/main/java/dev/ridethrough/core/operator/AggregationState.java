@@ -22,7 +22,7 @@ public final class AggregationState {
   private static final int MIN_COMPACTION_KEY_COUNT = 64;
 
   private final AggregationSchema schema;
-  private final int partition;
+
   private final RowBuffer buffer;
   private KeyDictionary dictionary;
 
@@ -30,10 +30,10 @@ public final class AggregationState {
   private int workingSetSize;
 
   public AggregationState(JobPlan plan, int aggregationIndex, int partition) {
-    this.partition = partition;
+
     schema = AggregationSchema.fromPlan(plan, aggregationIndex);
     dictionary = new KeyDictionary(schema);
-    buffer = new RowBuffer(this);
+    buffer = new RowBuffer(this, plan.listLogColumns(), partition);
   }
 
   /** Returns whether a backup decodes to an exact segment. */
@@ -136,7 +136,7 @@ public final class AggregationState {
   }
 
   boolean bufferRows(Segment segment, Block block) {
-    return buffer.addRows(segment, block, partition);
+    return buffer.addRows(segment, block);
   }
 
   void foldBufferedRows() {

@@ -25,14 +25,14 @@ final class BackupDecoder {
     int[] valuePositions = IntegerCodec.readIndexes(reader, keyIds.length);
     int[] keyGroups = dictionary.listGroupIds(keyIds);
     IdNumbering numbering = new IdNumbering(dictionary.getGroupCount(), keyIds.length);
-    numbering.resolveIds(keyGroups, 0, keyGroups.length);
+    numbering.resolveIds(keyGroups, keyGroups.length);
     int[] groupIds = numbering.listIds();
     @Nullable Omission[] omissions = Omission.readOmissions(reader, groupIds.length, kinds.size());
     int[][] shifts = new int[kinds.size()][];
     Arrays.setAll(
         shifts, _ -> IntegerCodec.readInts(reader, groupIds.length, RoundingPolicy.MAX_SHIFT + 1));
     MeasureColumn[] values = MeasureColumn.readColumns(reader, kinds, valuePositions.length);
-    int[] valueGroups = IntMapping.selectValues(keyGroups, valuePositions);
+    int[] valueGroups = IntMapping.selectAscending(keyGroups, valuePositions);
     for (int index = 0; index < values.length; index++) {
       values[index].dequantizeBounds(valueGroups, shifts[index]);
     }
@@ -46,7 +46,7 @@ final class BackupDecoder {
     if (!segment.getOmissions().isEmpty()) {
       Snapshot.addOmittedBounds(values, valueGroups, omissions, -1);
     }
-    int[] valueKeyIds = IntMapping.selectValues(keyIds, valuePositions);
+    int[] valueKeyIds = IntMapping.selectAscending(keyIds, valuePositions);
     if (valueKeyIds.length < keyIds.length) {
       // A member without a kept value stores 0, which is not NULL.
       segment.addEntries(keyIds, MeasureColumn.createZeros(kinds, keyIds.length), exact);

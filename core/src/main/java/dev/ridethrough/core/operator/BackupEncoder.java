@@ -2,6 +2,7 @@ package dev.ridethrough.core.operator;
 
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.Reduction;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -36,7 +37,7 @@ final class BackupEncoder {
     OmissionPolicy.Selection selection =
         new OmissionPolicy(snapshot, completeness, forecasts).selectMembers(heldKeyCount);
     int[] listedSlots = selection.listedSlots();
-    int[] valueSlots = IntMapping.selectValues(listedSlots, selection.valuePositions());
+    int[] valueSlots = IntMapping.selectAscending(listedSlots, selection.valuePositions());
     int[] valueGroups = IntMapping.selectValues(table.groupOfSlot(), valueSlots);
     int[][] shifts =
         chooseShifts(new RoundingPolicy(snapshot, completeness, forecasts), table, valueGroups);
@@ -80,7 +81,7 @@ final class BackupEncoder {
     int position = Arrays.binarySearch(keyIds, heldKeyCount);
     int heldCount = position >= 0 ? position : -position - 1;
     writer.writeVarLong(heldKeyCount);
-    IntegerCodec.writeIndexes(writer, Arrays.copyOf(keyIds, heldCount));
+    IntegerCodec.writeIndexes(writer, IntArrays.trim(keyIds, heldCount));
     dictionary.writeKeys(writer, Arrays.copyOfRange(keyIds, heldCount, keyIds.length));
   }
 }

@@ -18,7 +18,9 @@ final class BitVector {
 
   /** Returns the backing array, grown to hold at least {@code bitCount} bits. */
   long[] getWords(int bitCount) {
-    words = Capacity.ensureLength(words, Math.ceilDiv(bitCount, Long.SIZE));
+    if (bitCount > (long) Long.SIZE * words.length) {
+      words = Capacity.ensureLength(words, Math.ceilDiv(bitCount, Long.SIZE));
+    }
     return words;
   }
 
@@ -28,6 +30,14 @@ final class BitVector {
 
   void setBit(int index) {
     getWords(index + 1)[index >>> 6] |= 1L << index;
+  }
+
+  /** Sets {@code indexes[0..count)}, which are below {@code bitCount}. */
+  void setBits(int[] indexes, int count, int bitCount) {
+    long[] target = getWords(bitCount);
+    for (int position = 0; position < count; position++) {
+      target[indexes[position] >>> 6] |= 1L << indexes[position];
+    }
   }
 
   void clearBit(int index) {
@@ -48,6 +58,12 @@ final class BitVector {
     }
     for (int index = 0; index < other.words.length; index++) {
       words[index] |= other.words[index];
+    }
+  }
+
+  void removeAll(BitVector other) {
+    for (int index = 0; index < Math.min(words.length, other.words.length); index++) {
+      words[index] &= ~other.words[index];
     }
   }
 

@@ -39,9 +39,9 @@ final class IdNumbering {
     return ids.size() - 1;
   }
 
-  /** Replaces each ID in {@code values[fromIndex..toIndex)} with its number. */
-  void resolveIds(int[] values, int fromIndex, int toIndex) {
-    for (int index = fromIndex; index < toIndex; index++) {
+  /** Replaces each ID in {@code values[0..count)} with its number. */
+  void resolveIds(int[] values, int count) {
+    for (int index = 0; index < count; index++) {
       values[index] = resolveId(values[index]);
     }
   }

@@ -4,6 +4,7 @@ import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -79,24 +80,22 @@ final class IntegerCodec {
 
   /** Writes strictly ascending indexes as the lengths of alternating absent and present runs. */
   static void writeIndexes(ByteWriter writer, int[] indexes) {
-    int runCount = 0;
-    for (int position = 0, nextIndex = -1; position < indexes.length; position++) {
-      runCount += indexes[position] == nextIndex ? 0 : 1;
-      nextIndex = indexes[position] + 1;
-    }
-    long[] gaps = new long[runCount];
-    long[] extraLengths = new long[runCount];
-    for (int position = 0, run = -1, nextIndex = -1; position < indexes.length; position++) {
-      if (indexes[position] == nextIndex) {
-        extraLengths[run]++;
-      } else {
-        gaps[++run] = indexes[position] - nextIndex - 1;
+    LongArrayList gaps = new LongArrayList();
+    LongArrayList extraLengths = new LongArrayList();
+    for (int start = 0, nextIndex = -1; start < indexes.length; ) {
+      int end = start + 1;
+      while (end < indexes.length && indexes[end] - end == indexes[start] - start) {
+        end++;
       }
-      nextIndex = indexes[position] + 1;
+      gaps.add(indexes[start] - nextIndex - 1);
+      extraLengths.add(end - start - 1);
+      nextIndex = indexes[end - 1] + 1;
+      start = end;
     }
+    int runCount = gaps.size();
     writer.writeVarLong(indexes.length).writeVarLong(runCount);
-    writeLongs(writer, gaps, runCount);
-    writeLongs(writer, extraLengths, runCount);
+    writeLongs(writer, gaps.elements(), runCount);
+    writeLongs(writer, extraLengths.elements(), runCount);
   }
 
   /** Reads strictly ascending indexes that must be below {@code limit}. */
@@ -156,15 +155,19 @@ final class IntegerCodec {
   private static long[] packMantissas(long[] values, int count, long bitCount) {
     long[] words = allocateWords(bitCount);
     long position = 0;
+    long pendingWord = 0;
     for (int index = 0; index < count; index++) {
       long magnitude = values[index] ^ values[index] >> 63;
       int width = 63 - Long.numberOfLeadingZeros(magnitude | 1);
       long mantissa = magnitude & (1L << width) - 1;
-      int wordIndex = (int) (position >>> 6);
-      words[wordIndex] |= mantissa << position;
-      words[wordIndex + 1] = mantissa >>> 1 >>> ~position;
+      pendingWord |= mantissa << position;
+      words[(int) (position >>> 6)] = pendingWord;
+      // All ones while the word has room, so that moving to the next word needs no branch.
+      long keepMask = (position & 63) + width - Long.SIZE >> 63;
+      pendingWord = pendingWord & keepMask | mantissa >>> 1 >>> ~position;
       position += width;
     }
+    words[(int) (position >>> 6)] = pendingWord;
     return words;
   }
 

@@ -41,14 +41,19 @@ final class KeyDictionary {
         : keyIds.clone();
   }
 
-  /** Stores the ID of each row's key in {@code keyIds}, and overwrites {@code hashes}. */
-  void resolveKeys(RowSet groupRows, RowSet memberRows, int[] keyIds, int[] hashes) {
+  /** Stores the ID of each row's key in {@code keyIds}, inserting the keys that are absent. */
+  void resolveKeys(RowSet groupRows, RowSet memberRows, int[] keyIds) {
     if (schema.hasMembers()) {
-      groups.resolveKeys(groupRows, memberRows.getGroupIds(), hashes);
-      members.resolveKeys(memberRows, keyIds, hashes);
+      groups.resolveKeys(groupRows, memberRows.getGroupIds());
+      members.resolveKeys(memberRows, keyIds);
     } else {
-      groups.resolveKeys(groupRows, keyIds, hashes);
+      groups.resolveKeys(groupRows, keyIds);
     }
+  }
+
+  void prefetchKeys(Prefetcher prefetcher) {
+    groups.prefetchKeys(prefetcher);
+    members.prefetchKeys(prefetcher);
   }
 
   /** Writes keys in a form that refers to no ID of this dictionary. */
@@ -59,7 +64,7 @@ final class KeyDictionary {
     }
     RowSet memberRows = getMemberKeys().selectRows(keyIds);
     IdNumbering numbering = new IdNumbering(getGroupCount(), keyIds.length);
-    numbering.resolveIds(memberRows.getGroupIds(), 0, keyIds.length);
+    numbering.resolveIds(memberRows.getGroupIds(), keyIds.length);
     getGroupKeys().selectRows(numbering.listIds()).writeRows(writer);
     memberRows.writeRows(writer);
   }

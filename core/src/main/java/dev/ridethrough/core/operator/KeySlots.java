@@ -61,15 +61,25 @@ final class KeySlots {
     }
   }
 
-  /** Adds rows {@code [fromRow, toRow)}, and overwrites their {@code keyIds}. */
-  void addRows(int[] keyIds, LongVector[] inputs, int fromRow, int toRow, int keyCount) {
-    chooseLayout(toRow - fromRow, keyCount);
-    assignSlots(keyIds, fromRow, toRow, keyCount);
+  /** Prepares for calls of {@link #addRows} with {@code rowCount} rows in all. */
+  void prepareRows(int rowCount, int keyCount, Prefetcher prefetcher) {
+    chooseLayout(rowCount, keyCount);
+    if (isDense() && Prefetcher.isWorthwhile(rowCount, keyCount)) {
+      ensureCapacity(keyCount);
+      for (MeasureColumn measure : measures) {
+        prefetcher.loadArray(measure.getLower().getLows(), keyCount);
+      }
+    }
+  }
+
+  /** Adds rows, and overwrites their {@code keyIds}. */
+  void addRows(int[] keyIds, LongVector[] inputs, int rowCount, int keyCount) {
+    assignSlots(keyIds, rowCount, keyCount);
     for (int index = 0; index < measures.length; index++) {
-      measures[index].addRows(keyIds, inputs[index], fromRow, toRow);
+      measures[index].addRows(keyIds, inputs[index], rowCount);
     }
     if (inputs.length == 0 || inputs[0].hasNulls()) {
-      markPresent(keyIds, fromRow, toRow);
+      presentSlots.setBits(keyIds, rowCount, slotCount);
     }
   }
 
@@ -126,19 +136,19 @@ final class KeySlots {
   }
 
   private void addSlots(int[] keyIds, MeasureColumn[] source, int[] sourceSlots, int keyCount) {
-    assignSlots(keyIds, 0, keyIds.length, keyCount);
-    markPresent(keyIds, 0, keyIds.length);
+    assignSlots(keyIds, keyIds.length, keyCount);
+    presentSlots.setBits(keyIds, keyIds.length, slotCount);
     for (int index = 0; index < measures.length; index++) {
       measures[index].addSlots(keyIds, source[index], sourceSlots);
     }
   }
 
   /** Replaces key IDs with their slots. */
-  private void assignSlots(int[] keyIds, int fromIndex, int toIndex, int keyCount) {
+  private void assignSlots(int[] keyIds, int count, int keyCount) {
     if (sparseSlots == null) {
       ensureCapacity(keyCount);
     } else {
-      sparseSlots.resolveIds(keyIds, fromIndex, toIndex);
+      sparseSlots.resolveIds(keyIds, count);
       ensureCapacity(sparseSlots.getCount());
     }
   }
@@ -147,13 +157,6 @@ final class KeySlots {
     slotCount = Math.max(slotCount, requiredSlotCount);
     for (MeasureColumn measure : measures) {
       measure.ensureCapacity(slotCount);
-    }
-  }
-
-  private void markPresent(int[] slots, int fromIndex, int toIndex) {
-    long[] words = presentSlots.getWords(slotCount);
-    for (int index = fromIndex; index < toIndex; index++) {
-      words[slots[index] >>> 6] |= 1L << slots[index];
     }
   }
 }

@@ -14,12 +14,26 @@ final class KeyTable {
   static final int ABSENT = -1;
 
   private static final int MIN_INDEX_BITS = 4;
-  private static final int REHASH_BATCH_SIZE = 4096;
+  private static final int BATCH_SIZE = 4096;
+  private static final int MAX_DIRECT_OVERHEAD = 8;
 
   private final RowSet keys;
   private int[] index = IntArrays.EMPTY_ARRAY;
   private int indexBits;
   private int indexedCount;
+
+  /** The bitwise OR of the group IDs of all indexed keys and all probes. */
+  private int groupIdBits;
+
+  /** By key, {@code id + 1} or 0: a cache for keys that are one small non-negative number. */
+  private int[] directIds = IntArrays.EMPTY_ARRAY;
+
+  private boolean hitsDirectIds;
+
+  /** Scratch arrays for batches of at most {@link #BATCH_SIZE} rows. */
+  private int[] retainedHashes = IntArrays.EMPTY_ARRAY;
+
+  private int[] retainedRows = IntArrays.EMPTY_ARRAY;
 
   /** Takes ownership of {@code keys}, whose rows must be distinct. */
   KeyTable(RowSet keys) {
@@ -39,35 +53,84 @@ final class KeyTable {
   /** Returns the ID of each row of {@code probes}, inserting the keys that are absent. */
   int[] resolveKeys(RowSet probes) {
     int[] ids = new int[probes.getRowCount()];
-    resolveKeys(probes, ids, new int[ids.length]);
+    resolveKeys(probes, ids);
     return ids;
   }
 
-  /** Stores the IDs in {@code ids}, and overwrites {@code hashes}. */
-  void resolveKeys(RowSet probes, int[] ids, int[] hashes) {
-    lookUpKeys(probes, ids, hashes, true);
+  /** Stores the IDs in {@code ids}. */
+  void resolveKeys(RowSet probes, int[] ids) {
+    long[] values = probes.getPlainValues();
+    hitsDirectIds = values != null && findDirectIds(values, probes.getRowCount(), ids);
+    if (!hitsDirectIds) {
+      lookUpKeys(probes, ids, true);
+      if (values != null) {
+        storeDirectIds(values, probes.getRowCount(), ids);
+      }
+    }
   }
 
   /** Returns the ID of each row of {@code probes}, or {@link #ABSENT}. */
   int[] findKeys(RowSet probes) {
     int[] ids = new int[probes.getRowCount()];
-    lookUpKeys(probes, ids, new int[ids.length], false);
+    lookUpKeys(probes, ids, false);
     return ids;
   }
 
-  long getRetainedBytes() {
-    return keys.getRetainedBytes() + (long) Integer.BYTES * index.length;
+  void prefetchKeys(Prefetcher prefetcher) {
+    prefetcher.loadArray(directIds, directIds.length);
+    if (!hitsDirectIds) {
+      prefetcher.loadArray(index, index.length);
+      keys.prefetchColumns(prefetcher);
+    }
   }
 
-  private void lookUpKeys(RowSet probes, int[] ids, int[] hashes, boolean inserts) {
+  long getRetainedBytes() {
+    return keys.getRetainedBytes()
+        + (long) Integer.BYTES * (index.length + directIds.length + 2 * retainedHashes.length);
+  }
+
+  /** Returns false at the first value that {@link #directIds} lacks. */
+  private boolean findDirectIds(long[] values, int count, int[] ids) {
+    int[] entries = directIds;
+    for (int row = 0; row < count; row++) {
+      long value = values[row];
+      if (value < 0 || value >= entries.length || entries[(int) value] == 0) {
+        return false;
+      }
+      ids[row] = entries[(int) value] - 1;
+    }
+    return true;
+  }
+
+  private void storeDirectIds(long[] values, int count, int[] ids) {
+    long limit = MAX_DIRECT_OVERHEAD * (keys.getRowCount() + 64L);
+    for (int row = 0; row < count && values[row] >= 0 && values[row] < limit; row++) {
+      if (values[row] >= directIds.length) {
+        directIds = Capacity.ensureLength(directIds, (int) values[row] + 1);
+      }
+      directIds[(int) values[row]] = ids[row] + 1;
+    }
+  }
+
+  private void lookUpKeys(RowSet probes, int[] ids, boolean inserts) {
     int count = probes.getRowCount();
     if (count == 0) {
       return;
     }
     updateIndex();
+    if (count <= BATCH_SIZE) {
+      retainedHashes = Capacity.ensureLength(retainedHashes, count);
+      retainedRows = Capacity.ensureLength(retainedRows, count);
+    }
+    int[] hashes = count <= BATCH_SIZE ? retainedHashes : new int[count];
     probes.computeHashes(0, count, hashes);
-    findCandidates(hashes, count, ids);
-    keys.rejectDifferentRows(probes, ids);
+    findCandidates(hashes, count, ids, count <= BATCH_SIZE ? retainedRows : new int[count]);
+    keys.rejectDifferentColumns(probes, ids);
+    groupIdBits |= probes.mergeGroupIdBits(0);
+    // While every group ID fits in the spare hash bits, a candidate is in the right group.
+    if (groupIdBits >>> -indexBits != 0) {
+      keys.rejectDifferentGroups(probes, ids);
+    }
     for (int row = 0; row < count; row++) {
       if (ids[row] == ABSENT) {
         ids[row] = lookUpKey(probes, row, hashes[row], inserts);
@@ -75,22 +138,40 @@ final class KeyTable {
     }
   }
 
-  /** Stores, for each hash, the ID of the first entry with the same hash bits, or ABSENT. */
-  private void findCandidates(int[] hashes, int count, int[] ids) {
+  /**
+   * Stores, for each hash, the ID of the first entry with the same hash bits, or ABSENT. Each round
+   * advances the unfinished rows by one entry, so that no branch depends on a loaded entry.
+   */
+  private void findCandidates(int[] hashes, int count, int[] ids, int[] pendingRows) {
     int[] entries = index;
     int bits = indexBits;
     int mask = entries.length - 1;
     for (int row = 0; row < count; row++) {
       ids[row] = entries[hashes[row] >>> -bits & mask];
     }
+    int pendingCount = 0;
     for (int row = 0; row < count; row++) {
       int entry = ids[row];
-      int tag = hashes[row] << bits;
-      for (int position = hashes[row] >>> -bits; entry != 0 && (entry & ~mask) != tag; ) {
-        entry = entries[++position & mask];
-      }
       ids[row] = (entry & mask) - 1;
+      pendingRows[pendingCount] = row;
+      pendingCount += countCollision(entry, hashes[row], bits, mask);
     }
+    for (int distance = 1; pendingCount > 0; distance++) {
+      int roundCount = pendingCount;
+      pendingCount = 0;
+      for (int position = 0; position < roundCount; position++) {
+        int row = pendingRows[position];
+        int entry = entries[(hashes[row] >>> -bits) + distance & mask];
+        ids[row] = (entry & mask) - 1;
+        pendingRows[pendingCount] = row;
+        pendingCount += countCollision(entry, hashes[row], bits, mask);
+      }
+    }
+  }
+
+  /** Returns 1 if the entry is occupied and has other hash bits, and otherwise 0. */
+  private static int countCollision(int entry, int hash, int bits, int mask) {
+    return (-((entry ^ hash << bits) >>> bits) & -(entry & mask)) >>> 31;
   }
 
   private int lookUpKey(RowSet probes, int row, int hash, boolean inserts) {
@@ -130,7 +211,8 @@ final class KeyTable {
       indexedCount = 0;
     }
     if (indexedCount < keys.getRowCount()) {
-      int[] hashes = new int[Math.min(keys.getRowCount() - indexedCount, REHASH_BATCH_SIZE)];
+      groupIdBits |= keys.mergeGroupIdBits(indexedCount);
+      int[] hashes = new int[Math.min(keys.getRowCount() - indexedCount, BATCH_SIZE)];
       while (indexedCount < keys.getRowCount()) {
         indexKeys(hashes, Math.min(keys.getRowCount() - indexedCount, hashes.length));
       }

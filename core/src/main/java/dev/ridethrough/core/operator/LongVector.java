@@ -67,6 +67,20 @@ final class LongVector extends ValueVector {
   }
 
   @Override
+  void appendValues(ValueVector source, int[] sourceRows, int targetRow) {
+    values = Capacity.ensureLength(values, targetRow + sourceRows.length);
+    long[] sourceValues = ((LongVector) source).values;
+    for (int index = 0; index < sourceRows.length; index++) {
+      values[targetRow + index] = sourceValues[sourceRows[index]];
+    }
+  }
+
+  @Override
+  void prefetchValues(Prefetcher prefetcher, int count) {
+    prefetcher.loadArray(values, count);
+  }
+
+  @Override
   int compareValues(int row, ValueVector other, int otherRow) {
     return Long.compare(values[row], ((LongVector) other).values[otherRow]);
   }

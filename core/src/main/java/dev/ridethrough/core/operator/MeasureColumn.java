@@ -146,10 +146,10 @@ final class MeasureColumn {
     }
   }
 
-  void addRows(int[] slots, LongVector input, int fromRow, int toRow) {
-    lower.addRows(slots, input, fromRow, toRow);
+  void addRows(int[] slots, LongVector input, int rowCount) {
+    lower.addRows(slots, input, rowCount);
     if (!isExact()) {
-      upper.addRows(slots, input, fromRow, toRow);
+      upper.addRows(slots, input, rowCount);
     }
   }
 

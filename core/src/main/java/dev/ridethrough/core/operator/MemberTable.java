@@ -1,5 +1,6 @@
 package dev.ridethrough.core.operator;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,24 @@ record MemberTable(
       }
     }
     return counts;
+  }
+
+  /**
+   * Returns the present slots whose {@code values[slot] ^ complement} reaches their group's
+   * minimum.
+   */
+  int[] listSlotsAbove(long[] values, long complement, long[] minScores) {
+    IntArrayList slots = new IntArrayList();
+    long[] words = presentSlots.getWords(slotCount);
+    for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+      for (long word = words[wordIndex]; word != 0; word &= word - 1) {
+        int slot = wordIndex << 6 | Long.numberOfTrailingZeros(word);
+        if ((values[slot] ^ complement) >= minScores[groupOfSlot[slot]]) {
+          slots.add(slot);
+        }
+      }
+    }
+    return slots.toIntArray();
   }
 
   boolean isNullMember(int slot) {

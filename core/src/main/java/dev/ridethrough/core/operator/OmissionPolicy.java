@@ -1,7 +1,6 @@
 package dev.ridethrough.core.operator;
 
 import dev.ridethrough.core.plan.Reduction;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
@@ -46,30 +45,47 @@ final class OmissionPolicy {
       return new Selection(slots, IntMapping.createIdentity(slots.length), snapshot.omissions());
     }
     BitVector keptSlots = findKeptSlots(slots);
-    boolean countsMembers =
-        completeness.reductions().stream().anyMatch(Reduction.DistinctCount.class::isInstance);
-    int firstUnlistedKeyId = countsMembers ? heldKeyCount : 0;
     int[] memberCounts = table.countNonNullMembers();
-    long[] allowances = computeAllowances(memberCounts, countsMembers);
     int[] unlistedCounts = new int[table.groupCount()];
-    IntArrayList listedSlots = new IntArrayList(slots.length);
-    IntArrayList valuePositions = new IntArrayList();
-    for (int slot : slots) {
-      if (keptSlots.isSet(slot)) {
-        valuePositions.add(listedSlots.size());
-      } else if (table.getKeyId(slot) >= firstUnlistedKeyId && !table.isNullMember(slot)) {
-        int group = table.groupOfSlot()[slot];
-        if (unlistedCounts[group] < allowances[group]) {
-          unlistedCounts[group]++;
-          continue;
-        }
-      }
-      listedSlots.add(slot);
+    int[] listedSlots = listMembers(slots, keptSlots, heldKeyCount, memberCounts, unlistedCounts);
+    int[] valuePositions = new int[keptSlots.countBits()];
+    long[] keptWords = keptSlots.getWords(table.slotCount());
+    for (int position = 0, count = 0; count < valuePositions.length; position++) {
+      int slot = listedSlots[position];
+      valuePositions[count] = position;
+      count += (int) (keptWords[slot >>> 6] >>> slot & 1);
     }
     return new Selection(
-        listedSlots.toIntArray(),
-        valuePositions.toIntArray(),
-        certifyGroups(slots, keptSlots, memberCounts, unlistedCounts));
+        listedSlots, valuePositions, certifyGroups(keptSlots, memberCounts, unlistedCounts));
+  }
+
+  /** Returns the slots that stay listed, and counts the others in {@code unlistedCounts}. */
+  private int[] listMembers(
+      int[] slots,
+      BitVector keptSlots,
+      int heldKeyCount,
+      int[] memberCounts,
+      int[] unlistedCounts) {
+    boolean countsMembers =
+        completeness.reductions().stream().anyMatch(Reduction.DistinctCount.class::isInstance);
+    // A distinct count lists every key that the standby holds, which costs less than a bit.
+    int listedCount = countsMembers ? slots.length : 0;
+    while (listedCount > 0 && table.getKeyId(slots[listedCount - 1]) >= heldKeyCount) {
+      listedCount--;
+    }
+    long[] allowances = computeAllowances(memberCounts, countsMembers);
+    for (int position = listedCount; position < slots.length; position++) {
+      int slot = slots[position];
+      int group = table.groupOfSlot()[slot];
+      if (unlistedCounts[group] < allowances[group]
+          && !keptSlots.isSet(slot)
+          && !table.isNullMember(slot)) {
+        unlistedCounts[group]++;
+      } else {
+        slots[listedCount++] = slot;
+      }
+    }
+    return IntArrays.trim(slots, listedCount);
   }
 
   /** A certificate can describe only additive values that are not NULL and fit in a long. */
@@ -90,8 +106,7 @@ final class OmissionPolicy {
   /** Returns the members that may reach a ranking, or whose values are too large to omit. */
   private BitVector findKeptSlots(int[] slots) {
     BitVector keptSlots = new BitVector();
-    long[] words = keptSlots.getWords(table.slotCount());
-    int[] groupOfSlot = table.groupOfSlot();
+
     for (RankingForecast forecast : forecasts) {
       boolean descending = forecast.ranking().descending();
       long[] values =
@@ -100,10 +115,7 @@ final class OmissionPolicy {
       long[] minScores = new long[table.groupCount()];
 
       Arrays.setAll(minScores, group -> forecast.computeMinScore(group));
-      for (int slot : slots) {
-        words[slot >>> 6] |=
-            ((values[slot] ^ complement) >= minScores[groupOfSlot[slot]] ? 1L : 0L) << slot;
-      }
+      Arrays.stream(table.listSlotsAbove(values, complement, minScores)).forEach(keptSlots::setBit);
       Arrays.stream(forecast.selectedSlots()).forEach(keptSlots::setBit);
     }
     for (MeasureColumn measure : table.measures()) {
@@ -141,33 +153,46 @@ final class OmissionPolicy {
   }
 
   private @Nullable Omission[] certifyGroups(
-      int[] slots, BitVector keptSlots, int[] memberCounts, int[] unlistedCounts) {
-    int measureCount = table.measures().length;
-    long[][] lowerBounds = new long[table.groupCount()][measureCount];
-    long[][] upperBounds = new long[table.groupCount()][measureCount];
-    boolean[] hasOmittedValues = new boolean[table.groupCount()];
-    for (int index = 0; index < measureCount; index++) {
-      long[] lowers = table.measures()[index].getLower().getLows();
-      long[] uppers = table.measures()[index].getUpper().getLows();
-      for (int slot : slots) {
-        if (!keptSlots.isSet(slot)) {
-          int group = table.groupOfSlot()[slot];
-          hasOmittedValues[group] = true;
-          lowerBounds[group][index] = Math.min(lowerBounds[group][index], lowers[slot]);
-          upperBounds[group][index] = Math.max(upperBounds[group][index], uppers[slot]);
-        }
-      }
-    }
+      BitVector keptSlots, int[] memberCounts, int[] unlistedCounts) {
+    BitVector lightSlots = new BitVector();
+    lightSlots.addAll(table.presentSlots());
+    lightSlots.removeAll(keptSlots);
+    int[] slots = lightSlots.listIndexes();
+    long[][] bounds = new long[table.measures().length][];
+    Arrays.setAll(bounds, index -> computeBounds(table.measures()[index], slots));
     @Nullable Omission[] omissions = snapshot.omissions().clone();
     for (int group = 0; group < omissions.length; group++) {
-      if (hasOmittedValues[group] || unlistedCounts[group] > 0) {
-        Omission omission =
-            new Omission(
-                unlistedCounts[group], memberCounts[group], lowerBounds[group], upperBounds[group]);
+      Omission omission =
+          new Omission(
+              unlistedCounts[group],
+              memberCounts[group],
+              new long[bounds.length],
+              new long[bounds.length]);
+      boolean losesInformation = unlistedCounts[group] > 0;
+      for (int index = 0; index < bounds.length; index++) {
+        omission.lowerBounds()[index] = bounds[index][2 * group];
+        omission.upperBounds()[index] = bounds[index][2 * group + 1];
+        losesInformation |= bounds[index][2 * group] != bounds[index][2 * group + 1];
+      }
+      if (losesInformation) {
         omissions[group] =
             omissions[group] == null ? omission : omission.includeOmission(omissions[group]);
       }
     }
     return omissions;
+  }
+
+  /** Returns, for each group, the lower and then the upper bound of 0 and its given slots. */
+  private long[] computeBounds(MeasureColumn measure, int[] slots) {
+    long[] bounds = new long[2 * table.groupCount()];
+    long[] lowers = measure.getLower().getLows();
+    long[] uppers = measure.getUpper().getLows();
+    int[] groupOfSlot = table.groupOfSlot();
+    for (int slot : slots) {
+      int index = 2 * groupOfSlot[slot];
+      bounds[index] = Math.min(bounds[index], lowers[slot]);
+      bounds[index + 1] = Math.max(bounds[index + 1], uppers[slot]);
+    }
+    return bounds;
   }
 }

@@ -74,45 +74,58 @@ final class RowSet {
   }
 
   void appendRows(RowSet source) {
-    for (int row = 0; row < source.rowCount; row++) {
-      appendRow(source, row);
-    }
+    appendRows(source, IntMapping.createIdentity(source.rowCount));
   }
 
   /** Returns a copy of the given rows. */
   RowSet selectRows(int[] rows) {
     RowSet selection = new RowSet(types, grouped);
-    for (int row : rows) {
-      selection.appendRow(this, row);
-    }
+    selection.appendRows(this, rows);
     return selection;
   }
 
-  /** Stores the hash of each row from {@code firstRow} on in {@code hashes[0..count)}. */
+  /**
+   * Stores the hash of each row from {@code firstRow} on in {@code hashes[0..count)}. The group ID
+   * is added last, times an odd number: if two rows have equal columns and their hashes have equal
+   * low {@code n} bits, so do their group IDs.
+   */
   void computeHashes(int firstRow, int count, int[] hashes) {
-    if (grouped) {
-      System.arraycopy(groupIds, firstRow, hashes, 0, count);
-    } else {
-      Arrays.fill(hashes, 0, count, 0);
-    }
+    Arrays.fill(hashes, 0, count, 0);
     for (ValueVector column : columns) {
       column.mixHashes(firstRow, count, hashes);
     }
+    if (grouped) {
+      for (int index = 0; index < count; index++) {
+        hashes[index] += groupIds[firstRow + index] * 0x9E3779B9;
+      }
+    }
   }
 
-  /** Sets {@code ids[row]} to {@link KeyTable#ABSENT} unless that row equals the probe's row. */
-  void rejectDifferentRows(RowSet probes, int[] ids) {
+  /** Sets {@code ids[row]} to {@link KeyTable#ABSENT} unless that row has the probe's columns. */
+  void rejectDifferentColumns(RowSet probes, int[] ids) {
     for (int index = 0; index < columns.length; index++) {
       columns[index].rejectDifferentRows(probes.columns[index], probes.rowCount, ids);
     }
-    if (grouped) {
-      for (int row = 0; row < probes.rowCount; row++) {
-        int id = ids[row];
-        if (id != KeyTable.ABSENT && groupIds[id] != probes.groupIds[row]) {
-          ids[row] = KeyTable.ABSENT;
-        }
+  }
+
+  /** Sets {@code ids[row]} to {@link KeyTable#ABSENT} unless that row has the probe's group. */
+  void rejectDifferentGroups(RowSet probes, int[] ids) {
+    for (int row = 0; grouped && row < probes.rowCount; row++) {
+      if (ids[row] != KeyTable.ABSENT && groupIds[ids[row]] != probes.groupIds[row]) {
+        ids[row] = KeyTable.ABSENT;
       }
     }
+  }
+
+  /** Returns the bitwise OR of the group IDs of the rows from {@code firstRow} on. */
+  int mergeGroupIdBits(int firstRow) {
+    int bits = 0;
+    if (grouped) {
+      for (int row = firstRow; row < rowCount; row++) {
+        bits |= groupIds[row];
+      }
+    }
+    return bits;
   }
 
   boolean equalsRow(int row, RowSet other, int otherRow) {
@@ -162,18 +175,36 @@ final class RowSet {
     return this;
   }
 
-  /** Returns the total length of the VARCHAR values. */
-  long countTextBytes() {
-    long byteCount = 0;
+  void prefetchColumns(Prefetcher prefetcher) {
     for (ValueVector column : columns) {
-      byteCount += column instanceof TextVector text ? text.getByteCount(rowCount) : 0;
+      column.prefetchValues(prefetcher, rowCount);
     }
-    return byteCount;
+  }
+
+  /** Returns the values if a row is one number and none is NULL, and otherwise null. */
+  long @Nullable [] getPlainValues() {
+    return !grouped
+            && columns.length == 1
+            && columns[0] instanceof LongVector vector
+            && !vector.hasNulls()
+        ? vector.getValues()
+        : null;
   }
 
   long getRetainedBytes() {
     return (long) Integer.BYTES * groupIds.length
         + Arrays.stream(columns).mapToLong(ValueVector::getRetainedBytes).sum();
+  }
+
+  private void appendRows(RowSet source, int[] sourceRows) {
+    int firstRow = rowCount;
+    for (int index = 0; index < columns.length; index++) {
+      columns[index].appendRows(source.columns[index], sourceRows, firstRow);
+    }
+    addRowCount(sourceRows.length);
+    for (int index = 0; grouped && index < sourceRows.length; index++) {
+      groupIds[firstRow + index] = source.groupIds[sourceRows[index]];
+    }
   }
 
   private void addRowCount(int count) {

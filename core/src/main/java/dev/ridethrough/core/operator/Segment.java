@@ -19,6 +19,9 @@ public final class Segment {
   private boolean exact = true;
   private boolean released;
 
+  /** Reset when the first of these rows is folded. */
+  private int bufferedRowCount;
+
   Segment(AggregationState state) {
     this.state = state;
     slots = new KeySlots(state.getSchema().measureKinds());
@@ -90,11 +93,21 @@ public final class Segment {
     return omissionsByGroupId;
   }
 
-  /** Called by the row buffer. It overwrites {@code keyIds[fromRow..toRow)}. */
-  void foldRows(int[] keyIds, LongVector[] inputs, int fromRow, int toRow) {
-    if (!released) {
-      slots.addRows(keyIds, inputs, fromRow, toRow, state.getDictionary().getKeyCount());
+  void countBufferedRows(int rowCount) {
+    bufferedRowCount += rowCount;
+  }
+
+  /** Adds buffered rows, and overwrites their {@code keyIds}. */
+  void foldRows(int[] keyIds, LongVector[] inputs, int rowCount, Prefetcher prefetcher) {
+    if (released) {
+      return;
     }
+    int keyCount = state.getDictionary().getKeyCount();
+    if (bufferedRowCount > 0) {
+      slots.prepareRows(bufferedRowCount, keyCount, prefetcher);
+      bufferedRowCount = 0;
+    }
+    slots.addRows(keyIds, inputs, rowCount, keyCount);
   }
 
   /** Adds decoded entries, in the stored form, and overwrites {@code keyIds}. */

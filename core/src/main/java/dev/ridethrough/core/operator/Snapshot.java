@@ -36,7 +36,7 @@ record Snapshot(
     } else {
       IdNumbering numbering = new IdNumbering(dictionary.getGroupCount(), keyIds.length);
       groupOfSlot = dictionary.listGroupIds(keyIds);
-      numbering.resolveIds(groupOfSlot, 0, groupOfSlot.length);
+      numbering.resolveIds(groupOfSlot, groupOfSlot.length);
       groupIds = numbering.listIds();
     }
     MemberTable table =

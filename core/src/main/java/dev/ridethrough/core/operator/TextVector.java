@@ -5,15 +5,23 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** A VARCHAR column: concatenated UTF-8 bytes, and the offset at which each row starts. */
 final class TextVector extends ValueVector {
   private static final Hasher64 HASHER = Hashing.wyhashFinal4();
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private byte[] bytes = {};
   private int[] offsets = {0};
+
+  /** Keeps the compiler from removing the loads of {@link #loadRows}. */
+  private int checksum;
 
   @Override
   void appendBlockRows(Block block, int column, int firstRow, int count, int targetRow) {
@@ -45,8 +53,10 @@ final class TextVector extends ValueVector {
 
   @Override
   void rejectDifferentValues(ValueVector probes, int count, int[] ids) {
+    TextVector text = (TextVector) probes;
+    loadRows(ids, count);
     for (int row = 0; row < count; row++) {
-      if (ids[row] != KeyTable.ABSENT && compareValues(ids[row], probes, row) != 0) {
+      if (ids[row] != KeyTable.ABSENT && !equalsValue(ids[row], text, row)) {
         ids[row] = KeyTable.ABSENT;
       }
     }
@@ -58,6 +68,25 @@ final class TextVector extends ValueVector {
     offsets = Capacity.ensureLength(offsets, targetRow + 2);
     appendBytes(text.bytes, text.offsets[sourceRow], text.getLength(sourceRow), offsets[targetRow]);
     offsets[targetRow + 1] = offsets[targetRow] + text.getLength(sourceRow);
+  }
+
+  @Override
+  void appendValues(ValueVector source, int[] sourceRows, int targetRow) {
+    int byteCount = offsets[targetRow];
+    for (int row : sourceRows) {
+      byteCount = Math.addExact(byteCount, ((TextVector) source).getLength(row));
+    }
+    bytes = Capacity.ensureLength(bytes, byteCount);
+    offsets = Capacity.ensureLength(offsets, targetRow + sourceRows.length + 1);
+    for (int index = 0; index < sourceRows.length; index++) {
+      appendValue(source, sourceRows[index], targetRow + index);
+    }
+  }
+
+  @Override
+  void prefetchValues(Prefetcher prefetcher, int count) {
+    prefetcher.loadArray(offsets, count);
+    prefetcher.loadArray(bytes, offsets[count]);
   }
 
   @Override
@@ -101,8 +130,33 @@ final class TextVector extends ValueVector {
     return bytes.length + (long) Integer.BYTES * offsets.length;
   }
 
-  int getByteCount(int rowCount) {
-    return offsets[rowCount];
+  /** Loads the first byte of each row in a loop short enough for the cache misses to overlap. */
+  private void loadRows(int[] ids, int count) {
+    int sum = 0;
+    for (int row = 0; row < count && bytes.length > 0; row++) {
+      sum += bytes[Math.min(offsets[Math.max(ids[row], 0)], bytes.length - 1)];
+    }
+    checksum += sum;
+  }
+
+  /** Compares 8 bytes at a time; the last word overlaps the one before it. */
+  private boolean equalsValue(int row, TextVector other, int otherRow) {
+    int length = getLength(row);
+    if (length != other.getLength(otherRow) || length < Long.BYTES) {
+      return compareValues(row, other, otherRow) == 0;
+    }
+    int start = offsets[row];
+    int otherStart = other.offsets[otherRow];
+    int last = length - Long.BYTES;
+    long difference =
+        (long) LONG_VIEW.get(bytes, start + last)
+            ^ (long) LONG_VIEW.get(other.bytes, otherStart + last);
+    for (int offset = 0; offset < last; offset += Long.BYTES) {
+      difference |=
+          (long) LONG_VIEW.get(bytes, start + offset)
+              ^ (long) LONG_VIEW.get(other.bytes, otherStart + offset);
+    }
+    return difference == 0;
   }
 
   private int getLength(int row) {

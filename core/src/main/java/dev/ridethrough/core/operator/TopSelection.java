@@ -2,11 +2,10 @@ package dev.ridethrough.core.operator;
 
 import dev.ridethrough.core.plan.Reduction;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
 
 /**
  * The first {@code limit} members of each group by their pessimistic bound. Each group has a binary
- * heap with its last member at the root; most slots are rejected by one comparison with that root.
+ * heap of {@link TopCandidates} with its last member at the root.
  *
  * <p>A <em>score</em> is a value, complemented if the ranking ascends, so that higher is better.
  */
@@ -25,14 +24,20 @@ final class TopSelection {
     this.table = table;
     descending = ranking.descending();
     values = table.measures()[ranking.measureIndex()].getPessimistic(descending);
-    int[] counts = table.countSlots();
-    starts = new int[counts.length + 1];
-    for (int group = 0; group < counts.length; group++) {
-      starts[group + 1] = starts[group] + Math.min(counts[group], ranking.limit());
+    int[] candidates = TopCandidates.listCandidates(table, values, ranking);
+    int[] groupOfSlot = table.groupOfSlot();
+    starts = new int[table.groupCount() + 1];
+    for (int slot : candidates) {
+      starts[groupOfSlot[slot] + 1]++;
     }
-    slots = new int[starts[counts.length]];
-    sizes = new int[counts.length];
-    selectSlots();
+    for (int group = 0; group < table.groupCount(); group++) {
+      starts[group + 1] = starts[group] + Math.min(starts[group + 1], ranking.limit());
+    }
+    slots = new int[starts[table.groupCount()]];
+    sizes = new int[table.groupCount()];
+    for (int slot : candidates) {
+      offerSlot(groupOfSlot[slot], slot);
+    }
   }
 
   /** Returns the selected slots, in order of group. */
@@ -73,43 +78,17 @@ final class TopSelection {
     return descending ? values.estimateValue(slot) : -values.estimateValue(slot);
   }
 
-  private void selectSlots() {
-    long[] minScores = new long[sizes.length];
-    Arrays.fill(minScores, Long.MIN_VALUE);
-    long[] lows = values.getLows();
-    long complement = descending ? 0 : -1;
-    int[] groupOfSlot = table.groupOfSlot();
-    long[] words = table.presentSlots().getWords(table.slotCount());
-    for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
-      for (long word = words[wordIndex]; word != 0; word &= word - 1) {
-        int slot = wordIndex << 6 | Long.numberOfTrailingZeros(word);
-        int group = groupOfSlot[slot];
-        if ((lows[slot] ^ complement) >= minScores[group] && offerSlot(group, slot)) {
-          int lastSlot = slots[starts[group]];
-          if (!values.hasCarries() && !values.isNull(lastSlot)) {
-            minScores[group] = lows[lastSlot] ^ complement;
-          }
-        }
-      }
-    }
-  }
-
-  /** Returns whether the group's heap is full. */
-  private boolean offerSlot(int group, int slot) {
+  private void offerSlot(int group, int slot) {
     int start = starts[group];
     int capacity = starts[group + 1] - start;
     if (sizes[group] < capacity) {
       slots[start + sizes[group]++] = slot;
-      if (sizes[group] < capacity) {
-        return false;
-      }
-      for (int node = capacity / 2 - 1; node >= 0; node--) {
+      for (int node = capacity / 2 - 1; sizes[group] == capacity && node >= 0; node--) {
         siftDown(start, capacity, node, slots[start + node]);
       }
     } else if (compareRanks(slot, slots[start]) < 0) {
       siftDown(start, capacity, 0, slot);
     }
-    return true;
   }
 
   private void siftDown(int start, int size, int firstNode, int slot) {
@@ -129,6 +108,12 @@ final class TopSelection {
 
   /** Returns a negative number if {@code left} ranks before {@code right}. */
   private int compareRanks(int left, int right) {
+    long leftLow = values.getLows()[left];
+    long rightLow = values.getLows()[right];
+    // A NULL slot stores 0.
+    if (leftLow != rightLow && leftLow != 0 && rightLow != 0 && !values.hasCarries()) {
+      return leftLow > rightLow == descending ? -1 : 1;
+    }
     int order = Boolean.compare(values.isNull(left), values.isNull(right));
     if (order == 0) {
       order = values.compareSlots(left, values, right) * (descending ? -1 : 1);

@@ -32,6 +32,10 @@ abstract sealed class ValueVector permits LongVector, TextVector {
 
   abstract void appendValue(ValueVector source, int sourceRow, int targetRow);
 
+  abstract void appendValues(ValueVector source, int[] sourceRows, int targetRow);
+
+  abstract void prefetchValues(Prefetcher prefetcher, int count);
+
   abstract int compareValues(int row, ValueVector other, int otherRow);
 
   abstract Object getStoredValue(int row);
@@ -65,6 +69,15 @@ abstract sealed class ValueVector permits LongVector, TextVector {
     appendValue(source, sourceRow, targetRow);
     if (source.isNull(sourceRow)) {
       setNull(targetRow);
+    }
+  }
+
+  final void appendRows(ValueVector source, int[] sourceRows, int targetRow) {
+    appendValues(source, sourceRows, targetRow);
+    for (int index = 0; source.hasNulls() && index < sourceRows.length; index++) {
+      if (source.isNull(sourceRows[index])) {
+        setNull(targetRow + index);
+      }
     }
   }
 

@@ -1,0 +1,43 @@
+package dev.ridethrough.core.operator;
+
+/**
+ * Brings arrays into the cache by loading one element of each line. Sequential loads run at memory
+ * bandwidth, which is several times cheaper than the random misses that they replace.
+ */
+final class Prefetcher {
+  private static final int LINE_BYTES = 64;
+
+  /** Above this many keys for each row, most prefetched lines would not be used. */
+  private static final int MAX_KEYS_PER_ROW = 16;
+
+  /** Receives every loaded value, so that the compiler cannot remove the loads. */
+  private long checksum;
+
+  static boolean isWorthwhile(int rowCount, int keyCount) {
+    return rowCount >= keyCount / MAX_KEYS_PER_ROW;
+  }
+
+  void loadArray(long[] array, int length) {
+    long sum = 0;
+    for (int index = 0; index < length; index += LINE_BYTES / Long.BYTES) {
+      sum += array[index];
+    }
+    checksum += sum;
+  }
+
+  void loadArray(int[] array, int length) {
+    int sum = 0;
+    for (int index = 0; index < length; index += LINE_BYTES / Integer.BYTES) {
+      sum += array[index];
+    }
+    checksum += sum;
+  }
+
+  void loadArray(byte[] array, int length) {
+    int sum = 0;
+    for (int index = 0; index < length; index += LINE_BYTES) {
+      sum += array[index];
+    }
+    checksum += sum;
+  }
+}
