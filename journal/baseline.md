@@ -4,7 +4,7 @@ Later versions are measured against commit `5b456c6`, the first on which the who
 
 `benchmarks/run gridwell`: 9M meters, 2M readings/s as Arrow, 3 brokers, 2 gateways and 6 workers in 3 racks, on one
 32-core AMD EPYC virtual machine. The two workers of one rack were killed 1 s before the end of a whole 5-minute window.
-This is one run, and builds and other test clusters shared the machine (load average about 100 at the loss), so the
+This is one run, and builds, other test clusters and seven microbenchmark JVMs shared the machine (load average about 100 at the loss), so the
 delays and the CPU figure are probably worse than on an idle machine.
 
 | figure | value |

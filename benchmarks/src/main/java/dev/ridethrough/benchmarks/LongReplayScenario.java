@@ -64,7 +64,13 @@ final class LongReplayScenario extends Scenario {
       report.put("readings_per_second", options.workload.rate);
       report.put("outage_ms", launchMillis - lossMillis);
       report.put("worker_start_ms", returnMillis - launchMillis);
-      report.put("live_on_time_after_ms", findFirstPunctualEnd(timings, run) - returnMillis);
+      long lastLateEndMillis = findLastLateEnd(timings);
+      // Every window that ends later than this after the return was on time.
+      report.put("live_on_time_after_ms", Math.max(0, lastLateEndMillis - returnMillis));
+      report.put(
+          "first_on_time_window_end_ms",
+          run.getShape().findShortWindowEnd(Math.max(lastLateEndMillis + 1, returnMillis))
+              - returnMillis);
       report.put(
           "live_delay_p99_ms",
           DelayChecker.computeUsableDelays(
@@ -74,16 +80,13 @@ final class LongReplayScenario extends Scenario {
     }
   }
 
-  /** Returns the first window end from which on no window was late. */
-  private static long findFirstPunctualEnd(List<WindowTiming> timings, CheckedRun run) {
-    long lastLateEndMillis =
-        timings.stream()
-            .filter(
-                timing ->
-                    timing.usableAtMillis().orElse(Long.MAX_VALUE)
-                        > timing.endMillis() + DelayChecker.NORMAL_LIMIT_MILLIS)
-            .mapToLong(WindowTiming::endMillis)
-            .reduce(run.getWorkload().startMillis(), Math::max);
-    return run.getShape().findShortWindowEnd(lastLateEndMillis + 1);
+  private static long findLastLateEnd(List<WindowTiming> timings) {
+    return timings.stream()
+        .filter(
+            timing ->
+                timing.usableAtMillis().orElse(Long.MAX_VALUE)
+                    > timing.endMillis() + DelayChecker.NORMAL_LIMIT_MILLIS)
+        .mapToLong(WindowTiming::endMillis)
+        .reduce(0, Math::max);
   }
 }

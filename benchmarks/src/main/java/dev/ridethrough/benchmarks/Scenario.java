@@ -1,10 +1,14 @@
 package dev.ridethrough.benchmarks;
 
+import dev.ridethrough.generator.DurationConverter;
+import dev.ridethrough.generator.RateProfile;
+import dev.ridethrough.verification.run.CheckedRun;
 import dev.ridethrough.verification.run.Progress;
 import dev.ridethrough.verification.run.Testbed;
 import dev.ridethrough.verification.run.TestbedOptions;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -12,12 +16,23 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** A benchmark on a new local cluster. It prints its configuration and its figures as JSON. */
 abstract class Scenario implements Callable<Integer> {
+  private static final String WARM_UP_JOB = "warm_up";
+
   @Mixin final TestbedOptions options = new TestbedOptions();
   @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--warm-up",
+      converter = DurationConverter.class,
+      description =
+          "Load on a throwaway job first, for the JIT compilers. Its values are checked, its delays"
+              + " are not.")
+  private Duration warmUp = Duration.ofSeconds(40);
 
   /** Returns the figures, {@code violation_count} among them. */
   abstract Map<String, @Nullable Object> runScenario(Testbed testbed);
@@ -31,10 +46,38 @@ abstract class Scenario implements Callable<Integer> {
     report.put("gateway_count", options.gatewayCount);
     report.put("broker_count", options.brokerCount);
     report.put("long_window_ms", options.job.createShape().longWindowMillis());
+    report.put("warm_up_ms", warmUp.toMillis());
     try (Testbed testbed = new Testbed(options)) {
+      long warmUpViolationCount = warmUp.isPositive() ? runWarmUp(testbed) : 0;
       report.putAll(runScenario(testbed));
+      report.merge("violation_count", warmUpViolationCount, (a, b) -> (Long) a + (Long) b);
     }
     return Progress.printReport(report);
+  }
+
+  /** Ramps from a tenth of the rate to all of it in the first half. Returns the violation count. */
+  private long runWarmUp(Testbed testbed) {
+    Duration longWindow = options.job.longWindow;
+    options.job.longWindow = options.job.shortWindow.multipliedBy(2);
+    testbed.submitJob(WARM_UP_JOB);
+    long startMillis = Testbed.getNextStartMillis();
+    long endMillis = options.job.createShape().findShortWindowEnd(startMillis + warmUp.toMillis());
+    long rate = options.workload.rate;
+    RateProfile ramp =
+        new RateProfile(
+            rate / 10.0,
+            rate,
+            startMillis,
+            Math.ceilDiv(warmUp.toMillis(), 2),
+            endMillis - startMillis,
+            Long.MAX_VALUE);
+    try (CheckedRun run = testbed.startRun(WARM_UP_JOB, startMillis, endMillis, ramp)) {
+      return run.finishRun(Testbed.RECOVERY_TIMEOUT, false).violations().countViolations();
+    } finally {
+      options.job.longWindow = longWindow;
+      testbed.getCluster().getGateway(0).deleteJob(WARM_UP_JOB);
+      Progress.printLine("the warm-up has ended");
+    }
   }
 
   /** Returns the quotient to four significant digits, or null if the divisor is 0. */

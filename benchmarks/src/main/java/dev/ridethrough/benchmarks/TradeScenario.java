@@ -79,8 +79,6 @@ final class TradeScenario extends Scenario {
     Map<String, Map<String, @Nullable Object>> saturationReports = new LinkedHashMap<>();
     Map<String, Map<String, @Nullable Object>> liveReports = new LinkedHashMap<>();
     if (saturationSpan.isPositive()) {
-      // Unreported, so that the first mode does not pay for the JIT compiler.
-      runSaturation(testbed, "warm_up", options.job.shortWindow);
       for (Mode mode : modes) {
         selectMode(mode, budgetPercent);
         saturationReports.put(
@@ -138,7 +136,9 @@ final class TradeScenario extends Scenario {
               endMillis - span.toMillis(),
               endMillis,
               RateProfile.ofConstantRate(options.workload.rate))) {
-        Waits.pollCondition(Duration.ofMinutes(20), () -> run.isExactThrough(endMillis));
+        run.finishLoad();
+        testbed.getCluster().getGateway(0).postWatermark(jobName, endMillis).requireStatus(200);
+        Waits.pollCondition(Testbed.RECOVERY_TIMEOUT, () -> run.isExactThrough(endMillis));
         Sample last = monitor.takeSample();
         Map<String, @Nullable Object> report = new LinkedHashMap<>();
         report.put(

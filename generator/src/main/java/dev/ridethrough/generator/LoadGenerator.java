@@ -100,14 +100,22 @@ public final class LoadGenerator implements AutoCloseable {
           });
     }
     inFlightPermits.acquire(MAX_IN_FLIGHT_COUNT);
-    producer.sendHeartbeat(workload.getIntervalStartMillis(batchCount));
-    producer.unregisterProducer();
+    long endMillis = workload.getIntervalStartMillis(batchCount);
+    producer.sendHeartbeat(endMillis);
+    // In a backfill no clock closes the last window, so the final watermark must stay in effect.
+    if (!isBackfill(endMillis)) {
+      producer.unregisterProducer();
+    }
+  }
+
+  private static boolean isBackfill(long timeMillis) {
+    return timeMillis < System.currentTimeMillis() - BACKFILL_AGE_MILLIS;
   }
 
   private void waitUntilDue(long sequence, long originMillis) throws InterruptedException {
     long endMillis = workload.getIntervalStartMillis(sequence + 1);
     long dueMillis = endMillis;
-    if (endMillis < System.currentTimeMillis() - BACKFILL_AGE_MILLIS) {
+    if (isBackfill(endMillis)) {
       dueMillis = originMillis + (long) ((endMillis - workload.startMillis()) / speed);
       while (producers.stream()
           .anyMatch(other -> other.getNextSequence() < sequence - MAX_LEAD_COUNT)) {
