@@ -32,6 +32,8 @@ final class FanInScenario extends Scenario {
     options.workerCount = 10;
     options.rackCount = 10;
     options.workload.solarPercent = 30;
+    // With more feeders, a partition's sums are so small that backups keep them exact.
+    options.workload.feederCount = 1_000;
     options.job.longWindow = Duration.ofMinutes(1);
     options.job.defaultSettings.put("source.partitions", "200");
     options.job.defaultSettings.put("merge.fan_in", "200");
@@ -69,9 +71,7 @@ final class FanInScenario extends Scenario {
   private Map<String, @Nullable Object> runPhase(
       Testbed testbed, String jobName, boolean losesBothRacks) {
     LocalCluster cluster = testbed.getCluster();
-    WindowPlan window =
-        WindowPlan.chooseWindow(
-            options.job.createShape(), losesBothRacks ? FIRST_LOSS_LEAD_MILLIS : 5_000);
+    WindowPlan window = WindowPlan.chooseSecondWindow(options.job.createShape());
     try (CheckedRun run =
         window.startRun(testbed, jobName, RateProfile.ofConstantRate(options.workload.rate))) {
       if (losesBothRacks) {

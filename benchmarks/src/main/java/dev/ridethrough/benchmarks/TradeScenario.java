@@ -64,6 +64,13 @@ final class TradeScenario extends Scenario {
       description = "Event time of the backfill. 0s leaves out the saturation runs.")
   private Duration saturationSpan = Duration.ofSeconds(40);
 
+  @Option(
+      names = "--second-window",
+      description =
+          "Measure each live job's second long window, in which the controller knows the first"
+              + " one's results.")
+  private boolean usesSecondWindow;
+
   private final Map<Mode, Double> backupBytesPerReading = new HashMap<>();
 
   TradeScenario() {
@@ -154,7 +161,10 @@ final class TradeScenario extends Scenario {
     LocalCluster cluster = testbed.getCluster();
     confineWorkers(cluster);
     WindowPlan window =
-        WindowPlan.chooseWindow(options.job.createShape(), options.job.longWindow.toMillis() / 4);
+        usesSecondWindow
+            ? WindowPlan.chooseSecondWindow(options.job.createShape())
+            : WindowPlan.chooseWindow(
+                options.job.createShape(), options.job.longWindow.toMillis() / 4);
     Waits.sleepUntil(window.startMillis() - 3_000);
     try (UsageMonitor monitor = new UsageMonitor(cluster)) {
       Sample first = monitor.takeSample();
@@ -163,10 +173,16 @@ final class TradeScenario extends Scenario {
               testbed,
               "live_" + mode.getName(),
               RateProfile.ofConstantRate(options.workload.rate))) {
+        long firstCount = 0;
+        if (usesSecondWindow) {
+          Waits.sleepUntil(window.endMillis() - options.job.longWindow.toMillis());
+          first = monitor.takeSample();
+          firstCount = run.getIngestHistory().getAcceptedCount();
+        }
         Sample caughtUp = monitor.takeSample();
         Waits.sleepUntil(window.endMillis() - 1_500);
         Sample last = monitor.takeSample();
-        long readingCount = run.getIngestHistory().getAcceptedCount();
+        long readingCount = run.getIngestHistory().getAcceptedCount() - firstCount;
         List<Node> victims = cluster.listRackWorkers("rack-0");
         NodeLoss loss =
             NodeLoss.injectLoss(testbed, run, victims, false, window.endMillis() - 1_000);

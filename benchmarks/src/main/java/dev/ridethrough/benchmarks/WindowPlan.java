@@ -9,8 +9,9 @@ import dev.ridethrough.verification.run.Testbed;
 import java.time.Instant;
 
 /**
- * One whole long window for a run. If it has already begun, the producers first send its past as a
- * backlog, which leaves the same state and saves waiting for the next window.
+ * The start of a run, and the end of its measured long window. If the first window has already
+ * begun, the producers first send its past as a backlog, which leaves the same state and saves
+ * waiting for the next window.
  */
 record WindowPlan(long startMillis, long endMillis) {
   /**
@@ -24,12 +25,19 @@ record WindowPlan(long startMillis, long endMillis) {
     if (nowMillis + backlogMillis + liveMillis > endMillis) {
       endMillis += shape.longWindowMillis();
     }
-    Progress.printLine("the measured window ends at " + Instant.ofEpochMilli(endMillis));
+
     return new WindowPlan(endMillis - shape.longWindowMillis(), endMillis);
+  }
+
+  /** Chooses a window after one more whole one, from whose results the controller can learn. */
+  static WindowPlan chooseSecondWindow(JobShape shape) {
+    WindowPlan first = chooseWindow(shape, 0);
+    return new WindowPlan(first.startMillis, first.endMillis + shape.longWindowMillis());
   }
 
   /** Submits the job, starts the load, and returns when it has reached the clock. */
   CheckedRun startRun(Testbed testbed, String jobName, RateProfile rateProfile) {
+    Progress.printLine("the measured window ends at " + Instant.ofEpochMilli(endMillis));
     Waits.sleepUntil(startMillis - 3_000);
     testbed.submitJob(jobName);
     CheckedRun run = testbed.startRun(jobName, startMillis, Long.MAX_VALUE, rateProfile);

@@ -26,10 +26,12 @@ class RecoveryIT {
   static void startCluster() {
     OPTIONS.workerCount = 3;
     OPTIONS.workload.meterCount = 100_000;
-    OPTIONS.workload.feederCount = 300;
+    OPTIONS.workload.feederCount = 100;
     OPTIONS.workload.districtCount = 4;
     OPTIONS.workload.rate = 20_000;
     OPTIONS.workload.producerCount = 2;
+    // Few partitions make the sums large enough to be rounded in backups.
+    OPTIONS.job.settings.put("source.partitions", "6");
     OPTIONS.job.shortWindow = Duration.ofSeconds(2);
     testbed = new Testbed(OPTIONS);
   }
@@ -41,9 +43,10 @@ class RecoveryIT {
 
   @Test
   void servesApproximateThenExactVersionsWhileReplayIsHeldBack() {
-    OPTIONS.job.longWindow = Duration.ofSeconds(20);
-    OPTIONS.job.defaultSettings.put("replay.max_records_per_second", "10000");
+    OPTIONS.job.longWindow = Duration.ofSeconds(10);
+    OPTIONS.job.defaultSettings.put("replay.max_records_per_second", "2000");
     try (CheckedRun run = testbed.startLiveRun("held_back")) {
+      // Signed sums are rounded only once an earlier window has shown their magnitudes.
       long endMillis = run.getShape().findLongWindowEnd(run.getWorkload().startMillis() + 15_000);
       Waits.sleepUntil(endMillis - 1_000);
       testbed.getCluster().killNode("worker-0");
@@ -53,7 +56,7 @@ class RecoveryIT {
       assertThat(report.violations().getCounts()).isEmpty();
       assertThat(report.delays().timings())
           .filteredOn(
-              timing -> timing.endMillis() == endMillis && timing.query().windowMillis() == 20_000)
+              timing -> timing.endMillis() == endMillis && timing.query().windowMillis() == 10_000)
           .allMatch(timing -> timing.exactAtMillis().isPresent())
           .filteredOn(WindowTiming::hadApproximateVersion)
           .extracting(timing -> timing.query().kind())

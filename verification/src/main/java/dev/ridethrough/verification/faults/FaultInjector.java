@@ -118,8 +118,12 @@ final class FaultInjector {
 
   /** A node may exit on a full disk, as Kafka does, but must start again once there is space. */
   private void fillDisk(List<Node> victims, Duration duration) {
+    Node victim = victims.getFirst();
+    // Workers and gateways write only their logs, and may have nothing to log.
     holdFault(
-        () -> processFaults.fillDisk(victims.getFirst()), duration, processFaults::clearFaults);
+        () -> processFaults.fillDisk(victim),
+        duration,
+        () -> processFaults.clearFaults(victim.role() == Role.BROKER));
     cluster.killNodes(victims);
     cluster.startNodes(victims);
   }
@@ -131,7 +135,7 @@ final class FaultInjector {
     holdFault(
         () -> processFaults.shiftClock(victim, offsetSeconds),
         duration,
-        processFaults::clearFaults);
+        () -> processFaults.clearFaults(true));
   }
 
   private void replaceDisk(Node victim, Duration duration) {

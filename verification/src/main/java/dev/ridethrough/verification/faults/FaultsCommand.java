@@ -66,15 +66,17 @@ public final class FaultsCommand implements Callable<Integer> {
 
   public FaultsCommand() {
     options.workload.meterCount = 200_000;
-    options.workload.feederCount = 300;
+    options.workload.feederCount = 100;
     options.workload.districtCount = 20;
     options.workload.rate = 50_000;
     options.workload.producerCount = 4;
     options.workload.formats = List.of(BatchFormat.values());
     options.job.shortWindow = Duration.ofSeconds(2);
-    options.job.longWindow = Duration.ofSeconds(20);
+    options.job.longWindow = Duration.ofSeconds(12);
+    // Few partitions and feeders make sums large enough to be rounded in backups.
+    options.job.defaultSettings.put("source.partitions", "24");
     // Slow enough that approximate versions appear, and that faults strike during replay.
-    options.job.defaultSettings.put("replay.max_records_per_second", "50000");
+    options.job.defaultSettings.put("replay.max_records_per_second", "10000");
     options.pollInterval = Duration.ofMillis(20);
   }
 
@@ -129,6 +131,15 @@ public final class FaultsCommand implements Callable<Integer> {
     }
   }
 
+  /** Two faults in three begin within 2 s before a long window's end, when replay has no time. */
+  private long chooseStartMillis(Random random) {
+    long earliestMillis = System.currentTimeMillis() + 3_000 + random.nextInt(2_000);
+    return random.nextInt(3) == 0
+        ? earliestMillis
+        : options.job.createShape().findLongWindowEnd(earliestMillis + 2_000)
+            - random.nextInt(2_000);
+  }
+
   /** Draws without replacement, so that every fault occurs before any occurs twice. */
   private void injectFaults(FaultInjector injector, List<Fault> faults, Random random) {
     long deadlineMillis = System.currentTimeMillis() + duration.toMillis();
@@ -138,7 +149,7 @@ public final class FaultsCommand implements Callable<Integer> {
         remaining.addAll(faults);
         Collections.shuffle(remaining, random);
       }
-      Waits.sleepFor(Duration.ofMillis(3_000 + random.nextInt(4_000)));
+      Waits.sleepUntil(chooseStartMillis(random));
       Fault fault = remaining.removeLast();
       int percent = random.nextInt(4) == 0 ? 100 : 10 + random.nextInt(31);
       faultCounts.merge(fault.getName(), 1, Integer::sum);

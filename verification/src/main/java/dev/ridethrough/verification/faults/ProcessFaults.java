@@ -11,7 +11,7 @@ import java.nio.file.StandardOpenOption;
 
 /** Gives one process a wrong clock or a full disk, through the control file of fault_shim.c. */
 record ProcessFaults(Path controlFile) {
-  static final int CONTROL_BYTES = 3 * Long.BYTES;
+  static final int CONTROL_BYTES = 4 * Long.BYTES;
 
   void shiftClock(Node node, long offsetSeconds) {
     writeControl(node.pid(), offsetSeconds, false);
@@ -21,8 +21,18 @@ record ProcessFaults(Path controlFile) {
     writeControl(node.pid(), 0, true);
   }
 
-  void clearFaults() {
-    writeControl(0, 0, false);
+  /** Throws AssertionError if {@code expectsEffect} and the fault has changed no system call. */
+  void clearFaults(boolean expectsEffect) {
+    try {
+      byte[] control = Files.readAllBytes(controlFile);
+      writeControl(0, 0, false);
+      if (expectsEffect && ByteBuffer.wrap(control).getLong(3 * Long.BYTES) == 0) {
+        throw new AssertionError(
+            "the clock or disk fault had no effect; is fault_shim.c preloaded?");
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   private void writeControl(long pid, long clockOffsetSeconds, boolean diskFull) {

@@ -23,9 +23,10 @@ struct control {
   int64_t pid;
   int64_t clock_offset_seconds;
   int64_t disk_full;
+  int64_t took_effect;
 };
 
-static const volatile struct control *control;
+static volatile struct control *control;
 static pid_t own_pid;
 
 /* Resolved on first use, because other libraries' constructors may run before this one's. */
@@ -37,9 +38,9 @@ static pid_t own_pid;
 
 __attribute__((constructor)) static void map_control_file(void) {
   const char *path = getenv("FAULT_CONTROL_FILE");
-  int descriptor = path ? open(path, O_RDONLY) : -1;
+  int descriptor = path ? open(path, O_RDWR) : -1;
   if (descriptor >= 0) {
-    void *mapping = mmap(NULL, sizeof(struct control), PROT_READ, MAP_SHARED, descriptor, 0);
+    void *mapping = mmap(NULL, sizeof(struct control), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
     control = mapping == MAP_FAILED ? NULL : mapping;
     close(descriptor);
   }
@@ -51,6 +52,7 @@ static int is_target(void) { return control && control->pid == own_pid; }
 static int fail_write(int descriptor) {
   struct stat status;
   if (is_target() && control->disk_full && fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode)) {
+    control->took_effect = 1;
     errno = ENOSPC;
     return 1;
   }
@@ -59,7 +61,8 @@ static int fail_write(int descriptor) {
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
   int result = NEXT(clock_gettime)(clock, time);
-  if (result == 0 && clock == CLOCK_REALTIME && is_target()) {
+  if (result == 0 && clock == CLOCK_REALTIME && is_target() && control->clock_offset_seconds) {
+    control->took_effect = 1;
     time->tv_sec += control->clock_offset_seconds;
   }
   return result;
