@@ -28,6 +28,12 @@
     </dependency>
     <dependency>
       <groupId>dev.ridethrough</groupId>
+      <artifactId>ridethrough-client</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.ridethrough</groupId>
       <artifactId>ridethrough-sql-oracle</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

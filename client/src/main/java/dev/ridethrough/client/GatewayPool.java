@@ -1,5 +1,7 @@
 package dev.ridethrough.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -37,7 +39,7 @@ final class GatewayPool {
   private static final int MAX_TIMEOUT_DOUBLINGS = 4;
 
   /** {@code followsUnknownAttempt} says that an earlier attempt may have taken effect. */
-  record Response(int statusCode, String body, boolean followsUnknownAttempt) {
+  record Response(int statusCode, HttpHeaders headers, String body, boolean followsUnknownAttempt) {
     /** Throws the gateway's explanation unless the status is 2xx. */
     Response requireSuccess() {
       if (statusCode / 100 != 2) {
@@ -73,19 +75,32 @@ final class GatewayPool {
     boolean followsUnknownAttempt = false;
     while (true) {
       try {
-        HttpResponse<String> response =
-            attempts.awaitFuture(
-                attempts.startAttempt(request, HttpResponse.BodyHandlers.ofString()));
+        Response response = fetchResponse(attempts, request, followsUnknownAttempt);
         if (!isRetriable(response.statusCode())) {
-          return new Response(response.statusCode(), response.body(), followsUnknownAttempt);
+          return response;
         }
         followsUnknownAttempt |= response.statusCode() != 429;
-        attempts.recordRefusal(response.statusCode(), response.headers(), response.body());
+        attempts.recordRefusal(response);
       } catch (IOException cause) {
         followsUnknownAttempt |= !(cause instanceof ConnectException);
         attempts.recordFailure(cause);
       }
     }
+  }
+
+  private static Response fetchResponse(
+      Attempts attempts, ApiRequest request, boolean followsUnknownAttempt) throws IOException {
+    CompletableFuture<Response> result = new CompletableFuture<>();
+    return attempts.runAttempt(
+        request,
+        info ->
+            HttpResponse.BodySubscribers.mapping(
+                HttpResponse.BodySubscribers.ofString(UTF_8),
+                body ->
+                    result.complete(
+                        new Response(
+                            info.statusCode(), info.headers(), body, followsUnknownAttempt))),
+        result);
   }
 
   static boolean isRetriable(int statusCode) {
@@ -99,8 +114,26 @@ final class GatewayPool {
     private int failureCount;
     private int timeoutCount;
 
-    <T> CompletableFuture<HttpResponse<T>> startAttempt(
-        ApiRequest request, HttpResponse.BodyHandler<T> bodyHandler) {
+    /**
+     * Sends the request, and waits for {@code bodyHandler} to complete {@code result}. The future
+     * of sendAsync completes on the common pool, which blocked callers of a producer may exhaust,
+     * and HttpRequest's own timeout does not cover a response body.
+     */
+    <T, B> T runAttempt(
+        ApiRequest request, HttpResponse.BodyHandler<B> bodyHandler, CompletableFuture<T> result)
+        throws IOException {
+      CompletableFuture<?> exchange = httpClient.sendAsync(buildRequest(request), bodyHandler);
+      try {
+        awaitFuture(CompletableFuture.anyOf(result, exchange));
+        return result.join();
+      } finally {
+        if (!result.isDone()) {
+          exchange.cancel(true);
+        }
+      }
+    }
+
+    private HttpRequest buildRequest(ApiRequest request) {
       gatewayIndex = currentIndex.get();
       String baseUrl = urls.get(gatewayIndex).toString().replaceFirst("/+$", "");
       HttpRequest.Builder builder =
@@ -110,15 +143,14 @@ final class GatewayPool {
       if (token != null) {
         builder.header("Authorization", "Bearer " + token);
       }
-      return httpClient.sendAsync(builder.build(), bodyHandler);
+      return builder.build();
     }
 
-    /** Waits here, because HttpRequest's own timeout does not cover a response body. */
-    <T> T awaitFuture(CompletableFuture<T> future) throws IOException {
+    private void awaitFuture(CompletableFuture<?> future) throws IOException {
       int doublingCount = Math.min(timeoutCount / urls.size(), MAX_TIMEOUT_DOUBLINGS);
       long timeoutMillis = requestTimeout.toMillis() << doublingCount;
       try {
-        return future.get(timeoutMillis, TimeUnit.MILLISECONDS);
+        future.get(timeoutMillis, TimeUnit.MILLISECONDS);
       } catch (TimeoutException cause) {
         timeoutCount++;
         throw new HttpTimeoutException("no response within " + timeoutMillis + " ms");
@@ -126,8 +158,6 @@ final class GatewayPool {
         throw cause.getCause() instanceof IOException failure ? failure : new IOException(cause);
       } catch (InterruptedException cause) {
         throw ClientException.fromInterrupt(cause);
-      } finally {
-        future.cancel(true);
       }
     }
 
@@ -138,12 +168,13 @@ final class GatewayPool {
     }
 
     /** Waits as long as a 429 asks. After another status the next gateway may do better at once. */
-    void recordRefusal(int statusCode, HttpHeaders headers, String body) {
-      String retryAfter = headers.firstValue("Retry-After").orElse("");
+    void recordRefusal(Response response) {
+      int statusCode = response.statusCode();
+      String retryAfter = response.headers().firstValue("Retry-After").orElse("");
       long delaySeconds =
           statusCode == 429 && retryAfter.matches("\\d{1,9}") ? Long.parseLong(retryAfter) : 0;
       prepareRetry(
-          describeProblem(statusCode, body),
+          describeProblem(statusCode, response.body()),
           Math.min(delaySeconds, MAX_RETRY_AFTER_SECONDS) * 1000,
           null);
     }

@@ -128,21 +128,13 @@ public final class Subscriber implements AutoCloseable {
             lastEventId == null ? Map.of() : Map.of("Last-Event-ID", lastEventId),
             new byte[0]);
     CompletableFuture<HttpResponse.ResponseInfo> headers = new CompletableFuture<>();
-    CompletableFuture<?> exchange =
-        attempts.startAttempt(
-            request,
-            response -> {
-              headers.complete(response);
-              return HttpResponse.BodySubscribers.fromLineSubscriber(target);
-            });
-    try {
-      attempts.awaitFuture(CompletableFuture.anyOf(headers, exchange));
-      return headers.join();
-    } finally {
-      if (!headers.isDone()) {
-        exchange.cancel(true);
-      }
-    }
+    return attempts.runAttempt(
+        request,
+        response -> {
+          headers.complete(response);
+          return HttpResponse.BodySubscribers.fromLineSubscriber(target);
+        },
+        headers);
   }
 
   private void handleRefusal(HttpResponse.ResponseInfo response) {
@@ -153,10 +145,12 @@ public final class Subscriber implements AutoCloseable {
             .map(Optional::orElseThrow)
             .collect(Collectors.joining());
     lines.closeStream();
+    GatewayPool.Response refusal =
+        new GatewayPool.Response(response.statusCode(), response.headers(), body, false);
     if (GatewayPool.isRetriable(response.statusCode())) {
-      attempts.recordRefusal(response.statusCode(), response.headers(), body);
+      attempts.recordRefusal(refusal);
     } else {
-      new GatewayPool.Response(response.statusCode(), body, false).requireSuccess();
+      refusal.requireSuccess();
     }
   }
 }

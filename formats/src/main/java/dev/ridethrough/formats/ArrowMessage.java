@@ -7,7 +7,7 @@ import org.apache.arrow.flatbuf.Message;
 
 /** One message of an Arrow IPC stream: its metadata, and a little-endian view of its body. */
 record ArrowMessage(Message metadata, ByteBuffer body) {
-  private static final int CONTINUATION_MARKER = -1;
+  static final int CONTINUATION_MARKER = -1;
 
   /** Reads the message at the position of {@code stream}, or nothing at the end of the stream. */
   static Optional<ArrowMessage> readMessage(ByteBuffer stream) {

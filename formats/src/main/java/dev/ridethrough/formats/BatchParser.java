@@ -4,12 +4,15 @@ import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.SourcePlan;
 import java.util.List;
+import tools.jackson.core.JacksonException;
 
 /**
  * Parses request bodies to the source columns of a job. A bad record is rejected in the returned
  * batch; an error that concerns the whole body is a {@link MalformedBatchException}. Thread-safe.
  */
 public final class BatchParser {
+  private static final int MAX_SYNTAX_MESSAGE_LENGTH = 200;
+
   private BatchParser() {}
 
   public static boolean supportsContentType(String contentType) {
@@ -38,6 +41,13 @@ public final class BatchParser {
       case JSON -> new JsonBatchParser(body, source).parseArray();
       case ARROW -> throw new IllegalArgumentException("format=ARROW is not text");
     };
+  }
+
+  /** Returns Jackson's message without its advice on Jackson's own settings. */
+  public static String describeJsonError(JacksonException cause) {
+    String advice = " \\(start marker|: enable| \\(not recognized|\n";
+    String message = cause.getOriginalMessage().split(advice, 2)[0];
+    return message.substring(0, Math.min(message.length(), MAX_SYNTAX_MESSAGE_LENGTH));
   }
 
   /** Parses one JSON object from each message. Row {@code i} is message {@code i}. */

@@ -66,7 +66,7 @@ final class JsonBatchParser {
     try {
       return addRecord(start, records.parseElement(body, start));
     } catch (JacksonException cause) {
-      throw describeSyntaxError(start, JsonRecordParser.describeSyntaxError(cause));
+      throw describeSyntaxError(start, BatchParser.describeJsonError(cause));
     }
   }
 

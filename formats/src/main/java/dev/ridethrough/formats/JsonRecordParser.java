@@ -16,8 +16,9 @@ import tools.jackson.core.json.JsonFactory;
 final class JsonRecordParser {
   private static final JsonFactory FACTORY =
       JsonFactory.builder().disable(TokenStreamFactory.Feature.CHARSET_DETECTION).build();
+  private static final String ARRAY_ERROR =
+      "the record is not a JSON object; an array of records has the format application/json";
   private static final int MAX_COMPARED_KEYS = 64;
-  private static final int MAX_SYNTAX_MESSAGE_LENGTH = 200;
 
   private final BatchBuilder builder;
   private final ColumnNames names;
@@ -56,7 +57,10 @@ final class JsonRecordParser {
         error = "text follows the JSON value; send one object on each line, without commas";
       }
     } catch (JacksonException cause) {
-      error = "the record is not valid JSON: " + describeSyntaxError(cause);
+      error =
+          bytes[start] == '['
+              ? ARRAY_ERROR
+              : "the record is not valid JSON: " + BatchParser.describeJsonError(cause);
     }
     finishRow();
   }
@@ -67,11 +71,6 @@ final class JsonRecordParser {
     int end = readValue(bytes, start, bytes.length);
     finishRow();
     return end;
-  }
-
-  static String describeSyntaxError(JacksonException cause) {
-    String message = cause.getOriginalMessage().split(" \\(start marker|: enable|\n", 2)[0];
-    return message.substring(0, Math.min(message.length(), MAX_SYNTAX_MESSAGE_LENGTH));
   }
 
   private void finishRow() {
@@ -97,7 +96,7 @@ final class JsonRecordParser {
       if (parser.nextToken() == JsonToken.START_OBJECT) {
         readFields(parser);
       } else {
-        error = "the record is not a JSON object; send an array as application/json";
+        error = ARRAY_ERROR;
         parser.skipChildren();
         parser.finishToken();
       }

@@ -11,7 +11,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.TextFormat;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -79,6 +83,33 @@ class ArrowStreamParserTest {
         .hasMessageContaining("truncated");
     assertThatThrownBy(() -> parseStream(Arrays.copyOf(stream, stream.length + 8)))
         .hasMessageContaining("follow the end");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"three-batches", "legacy-framing", "dictionary", "dictionary-deltas"})
+  void splitsStreamIntoPartsWithSameRows(String fixture) throws IOException {
+    byte[] stream = readArrowFixture(fixture);
+    assertThat(parseParts(stream)).hasSize(3).isEqualTo(listValidRows(parseStream(stream)));
+  }
+
+  @Test
+  void splittingHidesNoFramingError() {
+    byte[] stream = readArrowFixture("three-batches");
+    for (int length : new int[] {2, 40, stream.length - 20, stream.length + 8}) {
+      assertThatThrownBy(() -> parseParts(Arrays.copyOf(stream, length)))
+          .isInstanceOf(MalformedBatchException.class);
+    }
+    assertThatThrownBy(() -> parseParts(readArrowFixture("file-format")))
+        .hasMessageContaining("Feather");
+  }
+
+  private static List<List<Object>> parseParts(byte[] stream) throws IOException {
+    ArrowStreamSplitter splitter = new ArrowStreamSplitter(new ByteArrayInputStream(stream), 1);
+    List<List<Object>> rows = new ArrayList<>();
+    while (splitter.hasNextPart()) {
+      rows.addAll(listValidRows(parseStream(splitter.readPart())));
+    }
+    return rows;
   }
 
   private static RowBatch parseStream(byte[] body) {

@@ -130,7 +130,8 @@ public final class IngestCommand implements Callable<Integer> {
   }
 
   private void printAcceptedCount(FileLoader.Report report) {
-    output.printf(Locale.ROOT, "Accepted %,d records", report.progress().acceptedCount());
+    long count = report.progress().acceptedCount();
+    output.printf(Locale.ROOT, "Accepted %,d %s", count, count == 1 ? "record" : "records");
     if (report.resumedCount() > 0) {
       output.printf(Locale.ROOT, ", %,d of them in an earlier run", report.resumedCount());
     }

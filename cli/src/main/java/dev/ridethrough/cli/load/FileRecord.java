@@ -5,10 +5,11 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 
 /**
- * One text record and its origin.
+ * One record and its origin.
  *
  * @param timeMillis the event time; unspecified if the record is invalid
- * @param line the record's first line, from 1
+ * @param line the record's first line, or for Arrow its number; from 1
+ * @param text a CSV record or a line of JSON; empty for an invalid Arrow record
  */
 record FileRecord(long timeMillis, int fileIndex, long line, byte[] text) {
   static FileRecord readFrom(DataInputStream input) throws IOException {

@@ -44,7 +44,7 @@ public record LoadProgress(
             RejectionSummary.UNCONFIRMED,
             "it was in flight when an earlier run stopped, and its window has closed since;"
                 + " it is counted at most once");
-      } else if (!batch.knownInvalid().test(rejection.index())) {
+      } else {
         rejections.addRejection(record, rejection.reason(), rejection.message());
       }
     }

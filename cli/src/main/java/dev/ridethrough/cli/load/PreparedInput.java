@@ -20,8 +20,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,16 +29,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PreparedInput implements Closeable {
   private static final long SORT_MEMORY_BYTES = 64L << 20;
-  private static final int MAX_ARROW_BYTES = 64 << 20;
   private static final int BATCH_BYTES = 4 << 20;
 
   /** Each pane of a batch costs one append to each log partition. */
   private static final int MAX_BATCH_PANES = 256;
 
-  private static final byte[] NO_TEXT = new byte[0];
-
-  /** A request body, the origin of each record, and which indexes are in the invalid summary. */
-  record Batch(byte[] body, List<FileRecord> records, IntPredicate knownInvalid) {}
+  /** A request body, and the origin of each of its records. */
+  record Batch(byte[] body, List<FileRecord> records) {}
 
   private final JobPlan plan;
   private final RecordSorter sorter;
@@ -49,9 +44,8 @@ public final class PreparedInput implements Closeable {
   private final List<FileRecord> invalidSamples = new ArrayList<>();
   private final LongSummaryStatistics eventTimes = new LongSummaryStatistics();
   private InputFormat format = InputFormat.NDJSON;
-  private byte[] header = NO_TEXT;
+  private byte[] header = new byte[0];
   private long invalidSampleBytes;
-  private @Nullable Batch arrowBatch;
 
   public PreparedInput(JobPlan plan, Path temporaryDirectory) {
     this.plan = plan;
@@ -65,9 +59,8 @@ public final class PreparedInput implements Closeable {
       for (int index = 0; index < files.size(); index++) {
         InputFile file = files.get(index);
         try (InputStream input = file.openStream(progress::addProgress)) {
-          if (index > 0 && (file.format() != files.getFirst().format() || arrowBatch != null)) {
-            throw new MalformedBatchException(
-                "only text files of one format can be loaded together");
+          if (file.format() != files.getFirst().format()) {
+            throw new MalformedBatchException("only files of one format can be loaded together");
           }
           readFile(input, file.format(), index);
         } catch (IOException | MalformedBatchException cause) {
@@ -89,7 +82,7 @@ public final class PreparedInput implements Closeable {
 
   /** Identifies the valid records, whatever the files' names, compression and line ends. */
   String getContentId() {
-    return HexFormat.of().formatHex(contentHash.get().toByteArray());
+    return HexFormat.of().formatHex(contentHash.copy().putByteArray(header).get().toByteArray());
   }
 
   String getContentType() {
@@ -103,10 +96,6 @@ public final class PreparedInput implements Closeable {
 
   /** Passes on the valid records in event-time order. */
   void forEachBatch(Consumer<Batch> consumer) throws IOException {
-    if (arrowBatch != null) {
-      consumer.accept(arrowBatch);
-      return;
-    }
     List<FileRecord> records = new ArrayList<>();
     long byteCount = 0;
     int paneCount = 0;
@@ -119,7 +108,7 @@ public final class PreparedInput implements Closeable {
       records.add(record);
       byteCount += record.text().length;
       if (byteCount >= BATCH_BYTES || paneCount == MAX_BATCH_PANES || !sorted.hasNext()) {
-        consumer.accept(new Batch(encodeBody(records), records, _ -> false));
+        consumer.accept(new Batch(encodeBody(records), records));
         records = new ArrayList<>();
         byteCount = 0;
         paneCount = 0;
@@ -135,42 +124,18 @@ public final class PreparedInput implements Closeable {
   private void readFile(InputStream input, InputFormat fileFormat, int fileIndex)
       throws IOException {
     TextRecordReader reader = new TextRecordReader(plan.source(), fileIndex, this::addRecord);
-    format = fileFormat == InputFormat.JSON ? InputFormat.NDJSON : fileFormat;
+    format = fileFormat == InputFormat.CSV ? InputFormat.CSV : InputFormat.NDJSON;
     switch (fileFormat) {
       case CSV, NDJSON -> reader.readLines(input, fileFormat);
       case JSON -> reader.readJson(input);
-      case ARROW -> readArrow(input.readNBytes(MAX_ARROW_BYTES + 1));
+      case ARROW ->
+          new ArrowRecordReader(plan.source(), fileIndex, this::addRecord).readStream(input);
     }
     if (header.length == 0) {
       header = reader.getHeader();
-      contentHash.putByteArray(header);
     } else if (reader.getHeader().length > 0 && !Arrays.equals(header, reader.getHeader())) {
       throw new MalformedBatchException("its header differs from that of the first file");
     }
-  }
-
-  private void readArrow(byte[] body) {
-    if (body.length > MAX_ARROW_BYTES) {
-      throw new MalformedBatchException(
-          "an Arrow stream is sent as one request of at most %d bytes; split it by time, or use CSV"
-              .formatted(MAX_ARROW_BYTES));
-    }
-    RowBatch batch = BatchParser.parseBatch(InputFormat.ARROW, body, plan.source());
-    List<FileRecord> records =
-        IntStream.range(0, batch.getRowCount())
-            .mapToObj(row -> new FileRecord(batch.getEventTimeMillis(row), 0, row + 1L, NO_TEXT))
-            .toList();
-    IntStream.range(0, batch.getRowCount())
-        .filter(row -> !batch.isRejected(row))
-        .forEach(row -> eventTimes.accept(batch.getEventTimeMillis(row)));
-    batch
-        .listRejections()
-        .forEach(
-            rejection ->
-                invalidSummary.addRejection(
-                    records.get(rejection.index()), RejectionSummary.INVALID, rejection.message()));
-    contentHash.putBytes(body);
-    arrowBatch = new Batch(body, records, batch::isRejected);
   }
 
   private void addRecord(FileRecord record, @Nullable String error) throws IOException {
@@ -181,7 +146,9 @@ public final class PreparedInput implements Closeable {
       return;
     }
     invalidSummary.addRejection(record, RejectionSummary.INVALID, error);
-    if (invalidSamples.size() < RejectionSummary.MAX_EXAMPLES && invalidSampleBytes < BATCH_BYTES) {
+    if (record.text().length > 0
+        && invalidSamples.size() < RejectionSummary.MAX_EXAMPLES
+        && invalidSampleBytes < BATCH_BYTES) {
       invalidSamples.add(record);
       invalidSampleBytes += record.text().length;
     }

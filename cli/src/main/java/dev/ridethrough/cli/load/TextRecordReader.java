@@ -15,7 +15,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntToLongFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -30,11 +30,6 @@ final class TextRecordReader {
   private static final int LOOKAHEAD_BYTES = 512 << 10;
 
   private static final JsonMapper MAPPER = new JsonMapper();
-
-  /** Receives each record in file order, with the cause if it is invalid. */
-  interface RecordSink {
-    void acceptRecord(FileRecord record, @Nullable String error) throws IOException;
-  }
 
   private final SourcePlan source;
   private final int fileIndex;
@@ -100,7 +95,7 @@ final class TextRecordReader {
           "it is not valid JSON%s: %s"
               .formatted(
                   cause.getLocation() == null ? "" : " at line " + cause.getLocation().getLineNr(),
-                  cause.getOriginalMessage()));
+                  BatchParser.describeJsonError(cause)));
     }
     flushJsonRecords(chunk, lines);
   }
@@ -166,6 +161,12 @@ final class TextRecordReader {
     lines.clear();
   }
 
+  /** Spreadsheets save an empty row as separators alone. */
+  private boolean isEmptyRow(byte[] text) {
+    return IntStream.range(0, text.length)
+        .allMatch(index -> text[index] == source.textFormat().separator());
+  }
+
   private void emitRecords(ParsedText parsed, byte[] bytes, int rowCount, IntToLongFunction lines)
       throws IOException {
     RowBatch batch = parsed.batch();
@@ -174,6 +175,10 @@ final class TextRecordReader {
       byte[] text =
           Arrays.copyOfRange(
               bytes, parsed.recordStarts().getInt(row), parsed.recordEnds().getInt(row));
+      if (batch.isRejected(row) && isEmptyRow(text)) {
+        rejections.next();
+        continue;
+      }
       sink.acceptRecord(
           new FileRecord(batch.getEventTimeMillis(row), fileIndex, lines.applyAsLong(row), text),
           batch.isRejected(row) ? rejections.next().message() : null);

@@ -1,0 +1,62 @@
+package dev.ridethrough.cli.load;
+
+import dev.ridethrough.core.block.Rejection;
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.formats.ArrowStreamSplitter;
+import dev.ridethrough.formats.BatchParser;
+import dev.ridethrough.formats.InputFormat;
+import java.io.IOException;
+import java.io.InputStream;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Converts an Arrow stream to one JSON line for each record, so that it can be sorted. */
+record ArrowRecordReader(SourcePlan source, int fileIndex, RecordSink sink) {
+  private static final int PART_BYTES = 4 << 20;
+  private static final JsonMapper MAPPER = new JsonMapper();
+
+  void readStream(InputStream input) throws IOException {
+    ArrowStreamSplitter splitter = new ArrowStreamSplitter(input, PART_BYTES);
+    long recordNumber = 1;
+    while (splitter.hasNextPart()) {
+      RowBatch batch = BatchParser.parseBatch(InputFormat.ARROW, splitter.readPart(), source);
+      Iterator<Rejection> rejections = batch.listRejections().iterator();
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        boolean rejected = batch.isRejected(row);
+        byte[] text = rejected ? new byte[0] : encodeRow(batch, row);
+        sink.acceptRecord(
+            new FileRecord(batch.getEventTimeMillis(row), fileIndex, recordNumber++, text),
+            rejected ? rejections.next().message() : null);
+      }
+    }
+  }
+
+  private byte[] encodeRow(RowBatch batch, int row) {
+    Map<String, @Nullable Object> record = new LinkedHashMap<>();
+    for (int index = 0; index < batch.getColumnCount(); index++) {
+      Column column = source.columns().get(index);
+      Object value = batch.getColumn(index).getValue(row);
+      record.put(
+          column.name(),
+          value instanceof Long stored ? convertValue(column.type(), stored) : value);
+    }
+    return MAPPER.writeValueAsBytes(record);
+  }
+
+  /** A timestamp becomes ISO 8601, which is accepted whatever format the job declares. */
+  private static Object convertValue(ColumnType type, long stored) {
+    return switch (type.kind()) {
+      case TIMESTAMP -> Instant.ofEpochMilli(stored).toString();
+      case DECIMAL -> BigDecimal.valueOf(stored, type.scale());
+      default -> stored;
+    };
+  }
+}

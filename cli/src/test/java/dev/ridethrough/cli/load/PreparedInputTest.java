@@ -1,0 +1,203 @@
+package dev.ridethrough.cli.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ridethrough.client.BatchReply;
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.core.plan.ColumnType.Kind;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.core.plan.TextFormat;
+import dev.ridethrough.formats.BatchParser;
+import dev.ridethrough.sql.ClusterSize;
+import dev.ridethrough.sql.JobPlanner;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PreparedInputTest {
+  private static final JobPlan PLAN =
+      JobPlanner.planJob(
+          """
+          name: job
+          source:
+            name: events
+            columns: {id: BIGINT, ts: TIMESTAMP, note: VARCHAR}
+            partition_key: id
+            event_time: ts
+          queries:
+            counts:
+              sql: >
+                SELECT window_start, window_end, COUNT(*) AS event_count
+                FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND))
+                GROUP BY window_start, window_end
+          """,
+          new ClusterSize(1, 1));
+
+  @TempDir Path directory;
+
+  /** Each ID is the record's line number. The file spans three chunks. */
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void keepsMultiLineRecordsAndLineNumbersAcrossChunks(String lineEnd) throws Exception {
+    Random random = new Random(1);
+    StringBuilder text = new StringBuilder("\uFEFF\nid,ts,note\n");
+    int recordCount = 0;
+    for (int line = 3; text.length() < 9 << 20; line += 3, recordCount++) {
+      text.append(
+          "%d,%d,\"a\n%s\"\n\n"
+              .formatted(line, random.nextInt(10_000_000), "b".repeat(random.nextInt(400))));
+    }
+    List<FileRecord> records = new ArrayList<>();
+    try (PreparedInput input =
+        readFiles(writeFile("a.csv", text.toString().replace("\n", lineEnd)))) {
+      input.forEachBatch(
+          batch -> {
+            RowBatch parsed = BatchParser.parseBatch("text/csv", batch.body(), PLAN);
+            assertThat(
+                    IntStream.range(0, parsed.getRowCount())
+                        .mapToObj(parsed.getColumn(0)::getLong)
+                        .toList())
+                .isEqualTo(batch.records().stream().map(FileRecord::line).toList());
+            records.addAll(batch.records());
+          });
+      assertThat(input.getInvalidSummary().counts()).isEmpty();
+    }
+    assertThat(records)
+        .hasSize(recordCount)
+        .isSortedAccordingTo(Comparator.comparingLong(FileRecord::timeMillis));
+  }
+
+  @Test
+  void reportsLinesOfIndentedJsonAndKeepsNumberText() throws Exception {
+    Path file =
+        writeFile(
+            "a.json",
+            "[\n {\"id\": 1,\n  \"ts\": 5, \"note\": 1.50e3},\n [2],\n {\"id\": \"x\"}\n]");
+    try (PreparedInput input = readFiles(file)) {
+      assertThat(listBodies(input)).containsExactly("{\"id\":1,\"ts\":5,\"note\":1.50e3}\n");
+      assertThat(input.getInvalidSummary().examples())
+          .extracting(RejectionSummary.Example::line)
+          .containsExactly(4L, 5L);
+    }
+  }
+
+  @Test
+  void identifiesSameRecordsWhateverCompressionAndLineEnds() throws Exception {
+    Path compressed = directory.resolve("a.csv.gz");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(compressed))) {
+      output.write("id,ts,note\r\n1,9,a\r\n2,5,b".getBytes(UTF_8));
+    }
+    try (PreparedInput whole = readFiles(compressed);
+        PreparedInput parts =
+            readFiles(
+                writeFile("b.csv", "id,ts,note\n1,9,a\n"),
+                writeFile("c.csv", "id,ts,note\n2,5,b\n"))) {
+      assertThat(whole.getContentId()).isEqualTo(parts.getContentId());
+      assertThat(listBodies(whole))
+          .isEqualTo(listBodies(parts))
+          .containsExactly("id,ts,note\n2,5,b\n1,9,a\n");
+    }
+  }
+
+  @Test
+  void neverJoinsTwoInvalidRecordsIntoValidOne() throws Exception {
+    try (PreparedInput input =
+        readFiles(writeFile("a.csv", "id,ts,note\n1,5,\"a\n2,5,\"b\"\nc\"\n"))) {
+      assertThat(input.listInvalidBodies())
+          .map(body -> new String(body, UTF_8))
+          .containsExactly("id,ts,note\n1,5,\"a\n", "id,ts,note\nc\"\n");
+    }
+  }
+
+  @Test
+  void skipsEmptySpreadsheetRows() throws Exception {
+    try (PreparedInput input = readFiles(writeFile("a.csv", "id,ts,note\n,,\n1,5,a\n,5,a\n"))) {
+      assertThat(input.getInvalidSummary().examples())
+          .extracting(RejectionSummary.Example::line)
+          .containsExactly(4L);
+    }
+  }
+
+  @Test
+  void convertsArrowRecordsToJsonWithEveryDigit() throws Exception {
+    SourcePlan source =
+        new SourcePlan(
+            "events",
+            List.of(
+                PLAN.source().columns().get(0),
+                PLAN.source().columns().get(1),
+                new Column("price", new ColumnType(Kind.DECIMAL, 10, 2))),
+            0,
+            1,
+            0,
+            0,
+            0,
+            TextFormat.DEFAULT,
+            null);
+    List<String> records = new ArrayList<>();
+    try (InputStream input =
+        Files.newInputStream(
+            Path.of("../formats/src/test/resources/arrow/invalid-values.arrows"))) {
+      new ArrowRecordReader(source, 0, (record, _) -> records.add(new String(record.text(), UTF_8)))
+          .readStream(input);
+    }
+    assertThat(records)
+        .containsExactly("", "", "{\"id\":7,\"ts\":\"2027-01-15T08:00:00Z\",\"price\":2.00}");
+  }
+
+  @Test
+  void refusesFilesWithDifferentHeaders() {
+    assertThatThrownBy(
+            () -> readFiles(writeFile("a.csv", "id,ts,note\n"), writeFile("b.csv", "ts,id,note\n")))
+        .hasMessageContaining("b.csv: its header differs");
+  }
+
+  @Test
+  void reportsLateRecordsOfInterruptedBatchAsUnconfirmed() throws Exception {
+    BatchReply reply = new BatchReply(1, List.of(new BatchReply.Rejection(0, "late", "closed")));
+    try (PreparedInput input = readFiles(writeFile("a.csv", "id,ts,note\n1,5,a\n1,20000,a\n"))) {
+      List<PreparedInput.Batch> batches = new ArrayList<>();
+      input.forEachBatch(batches::add);
+      LoadProgress resumed =
+          LoadProgress.createInitial(List.of()).markInFlight().addReply(batches.getFirst(), reply);
+      assertThat(resumed.rejections().counts()).isEqualTo(Map.of("unconfirmed", 1L));
+      assertThat(resumed.addReply(batches.getFirst(), reply).rejections().counts())
+          .containsEntry("late", 1L);
+    }
+  }
+
+  private Path writeFile(String name, String text) throws IOException {
+    return Files.writeString(directory.resolve(name), text);
+  }
+
+  private PreparedInput readFiles(Path... paths) {
+    PreparedInput input = new PreparedInput(PLAN, directory);
+    input.readFiles(Stream.of(paths).map(path -> InputFile.fromPath(path, null)).toList());
+    return input;
+  }
+
+  private static List<String> listBodies(PreparedInput input) throws IOException {
+    List<String> bodies = new ArrayList<>();
+    input.forEachBatch(batch -> bodies.add(new String(batch.body(), UTF_8)));
+    return bodies;
+  }
+}

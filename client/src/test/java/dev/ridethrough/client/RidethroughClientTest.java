@@ -1,0 +1,137 @@
+package dev.ridethrough.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class RidethroughClientTest {
+  private static final ResultSelection SELECTION = new ResultSelection("job", "query");
+
+  @Test
+  void subscriberResumesFromLastWholeEventAndSkipsRepeatedVersion() throws Exception {
+    List<String> streams =
+        List.of("", formatEvent(1) + "id: e2\ndata: {\"window_st", formatEvent(1) + formatEvent(2));
+    AtomicInteger connectionCount = new AtomicInteger();
+    try (FakeGateway gateway =
+            new FakeGateway(
+                (request, exchange) -> {
+                  exchange.getResponseHeaders().set("Start-Event-ID", "start");
+                  FakeGateway.sendText(
+                      exchange, 200, streams.get(connectionCount.getAndIncrement()));
+                });
+        Subscriber subscriber = gateway.createClient().createSubscriber(SELECTION)) {
+      assertThat(subscriber.takeResult().orElseThrow().version()).isEqualTo(1);
+      assertThat(subscriber.takeResult().orElseThrow().version()).isEqualTo(2);
+      assertThat(gateway.requests)
+          .extracting(request -> request.getHeader("Last-Event-ID"))
+          .containsExactly(null, "start", "e1");
+    }
+  }
+
+  @Test
+  void closingSubscriberEndsBlockedRead() throws Exception {
+    try (FakeGateway gateway =
+        new FakeGateway(
+            (request, exchange) -> {
+              FakeGateway.sendText(exchange, 200, ": keep-alive\n\n");
+              FakeGateway.freezeThread();
+            })) {
+      Subscriber subscriber = gateway.createClient().createSubscriber(SELECTION);
+      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS).execute(subscriber::close);
+      assertThat(subscriber.takeResult()).isEmpty();
+    }
+  }
+
+  @Test
+  void subscriberReportsRefusal() throws Exception {
+    try (FakeGateway gateway =
+        new FakeGateway(
+            (request, exchange) ->
+                FakeGateway.sendText(exchange, 404, "{\"detail\":\"no query\"}"))) {
+      assertThatThrownBy(() -> gateway.createClient().createSubscriber(SELECTION))
+          .hasMessage("no query (HTTP 404)");
+    }
+  }
+
+  @Test
+  void readsAllPagesWithEscapedKeyAndEveryDigit() throws Exception {
+    try (FakeGateway gateway =
+        new FakeGateway(
+            (request, exchange) -> {
+              boolean isLast = request.uri().getQuery().contains("cursor=next");
+              FakeGateway.sendText(
+                  exchange,
+                  200,
+                  "{\"results\":[%s],\"next\":%s}"
+                      .formatted(formatResult(1), isLast ? null : "\"next\""));
+            })) {
+      List<QueryResult> results =
+          gateway.createClient().streamResults(SELECTION.withKey("name", "a&b c"), null).toList();
+      assertThat(results).hasSize(2);
+      assertThat(results.get(0).formatJson()).isEqualTo(formatResult(1));
+      assertThat(gateway.requests.get(0).uri().getRawQuery()).contains("key.name=a%26b%20c");
+    }
+  }
+
+  @Test
+  void submissionSucceedsWhenItsOwnLostAttemptTookTheName() throws Exception {
+    AtomicBoolean attempted = new AtomicBoolean();
+    try (FakeGateway gateway =
+        new FakeGateway(
+            (request, exchange) -> {
+              int postStatus = attempted.getAndSet(true) ? 409 : 503;
+              FakeGateway.sendText(
+                  exchange,
+                  request.method().equals("GET") ? 200 : postStatus,
+                  "{\"id\":\"" + new UUID(1, 2) + "\",\"definition\":\"text\"}");
+            })) {
+      gateway.createClient().submitJob("job", "text");
+      assertThatThrownBy(() -> gateway.createClient().submitJob("job", "text"))
+          .hasMessage("HTTP 409");
+    }
+  }
+
+  @Test
+  void givesUpAfterRetryTimeout() throws Exception {
+    try (FakeGateway gateway =
+        new FakeGateway(
+            (request, exchange) ->
+                FakeGateway.sendText(exchange, 503, "{\"detail\":\"no broker\"}"))) {
+      ClientOptions options =
+          new ClientOptions(List.of(gateway.getUrl())).setRetryTimeout(Duration.ofMillis(200));
+      assertThatThrownBy(() -> new RidethroughClient(options).listJobs())
+          .isInstanceOf(ClientException.class)
+          .hasMessageContaining("no broker");
+    }
+  }
+
+  /** The options alone open no connection. */
+  @Test
+  void refusesTokenForPlainHttpOffLoopback() {
+    ClientOptions options = new ClientOptions(List.of(URI.create("http://gateway.invalid")));
+    assertThatThrownBy(() -> options.setToken("secret")).hasMessageContaining("use https");
+  }
+
+  private static String formatEvent(int version) {
+    return "id: e" + version + "\ndata: " + formatResult(version) + "\n\n";
+  }
+
+  private static String formatResult(int version) {
+    return "{\"window_start\":\"1970-01-01T00:00:00Z\",\"window_end\":\"1970-01-01T00:00:10Z\","
+        + "\"version\":"
+        + version
+        + ",\"status\":\"exact\",\"groups\":[{\"key\":{},"
+        + "\"status\":\"exact\",\"rows\":[{\"a\":12345678901234567890.10,\"b\":0.00000001}]}]}";
+  }
+}
