@@ -46,7 +46,7 @@ public final class BrokerCommand implements Callable<Integer> {
     KafkaConfig config = BrokerSettings.createKafkaConfig(node, topology, disk.getLogDirectory());
     prepareDisk(disk, witness, topology, config);
     KafkaServer server = new KafkaServer(config, topology.isController(nodeId));
-    witness.markVerified(server::getBrokerEpoch);
+    witness.markVerified(server);
     server.startServer();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopWithinTimeout(server)));
     getLogger().info("Broker {} is serving on {}", nodeId, node.advertise());

@@ -10,7 +10,7 @@ sealed interface DiskVerdict {
   /** No witness has seen a later generation. The broker may vote at once. */
   record Current() implements DiskVerdict {}
 
-  /** The disk is empty or old, and the other brokers can form a quorum to refill it. */
+  /** The disk is empty or old, and the other brokers have formed a quorum to refill it. */
   record Outdated(long witnessedGeneration) implements DiskVerdict {}
 
   /** The broker must not start until more of the other brokers are running. */
@@ -36,16 +36,19 @@ sealed interface DiskVerdict {
           Math.max(witnessedGeneration, report.history().getWitnessedGeneration(nodeId));
     }
     if (witnessedGeneration > diskGeneration) {
-      long verifiedCount =
+      // Kafka halts on a new disk if a peer still names that broker as the quorum's leader.
+      long quorumMemberCount =
           reports.values().stream()
-              .filter(report -> report.verified() && topology.isController(report.nodeId()))
+              .filter(report -> topology.isController(report.nodeId()))
+              .map(WitnessReport::quorumLeaderId)
+              .filter(leaderId -> leaderId != null && leaderId != nodeId)
               .count();
-      return verifiedCount >= topology.getQuorumSize()
+      return quorumMemberCount >= topology.getQuorumSize()
           ? new Outdated(witnessedGeneration)
           : new Pending(
-              ("the disk is empty or old (generation=%d, witnessed=%d), and fewer than %d"
-                      + " controllers with a current disk are running to refill it")
-                  .formatted(diskGeneration, witnessedGeneration, topology.getQuorumSize()));
+              ("the disk is empty or old (generation=%d, witnessed=%d), and the other controllers"
+                      + " have yet to form a quorum that can refill it")
+                  .formatted(diskGeneration, witnessedGeneration));
     }
     List<String> silentControllers =
         IntStream.range(0, topology.listControllers().size())

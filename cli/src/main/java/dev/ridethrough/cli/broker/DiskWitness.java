@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +36,7 @@ final class DiskWitness {
   private DiskHistory history;
 
   /** Set once the disk is verified. The generation advances from then on. */
-  private @Nullable Supplier<OptionalLong> brokerEpochSupplier;
+  private @Nullable KafkaServer server;
 
   DiskWitness(
       NodeConfig node, BrokerTopology topology, Path historyFile, @Nullable Path witnessFile) {
@@ -103,8 +102,8 @@ final class DiskWitness {
   }
 
   /** Stores the next generation before it returns, and keeps advancing it afterwards. */
-  synchronized void markVerified(Supplier<OptionalLong> epochSupplier) {
-    brokerEpochSupplier = epochSupplier;
+  synchronized void markVerified(KafkaServer verifiedServer) {
+    server = verifiedServer;
     storeAndReport();
   }
 
@@ -132,8 +131,10 @@ final class DiskWitness {
     for (WitnessReport report : reports.values()) {
       history = history.withWitnessedGeneration(report.nodeId(), report.history().generation());
     }
-    if (brokerEpochSupplier != null) {
-      OptionalLong epoch = brokerEpochSupplier.get();
+    Integer quorumLeaderId = null;
+    if (server != null) {
+      quorumLeaderId = server.getQuorumLeaderId();
+      OptionalLong epoch = server.getBrokerEpoch();
       history =
           history.withGeneration(
               history.generation() + 1,
@@ -143,8 +144,7 @@ final class DiskWitness {
         history.writeHistory(witnessFile);
       }
     }
-    sendReports(
-        new WitnessReport(topology.getClusterId(), nodeId, brokerEpochSupplier != null, history));
+    sendReports(new WitnessReport(topology.getClusterId(), nodeId, quorumLeaderId, history));
   }
 
   private void sendReports(WitnessReport report) {

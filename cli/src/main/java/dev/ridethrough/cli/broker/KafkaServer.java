@@ -1,6 +1,7 @@
 package dev.ridethrough.cli.broker;
 
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import kafka.server.BrokerServer;
@@ -13,21 +14,26 @@ import kafka.server.StandardFaultHandlerFactory;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.metadata.properties.MetaPropertiesEnsemble;
 import org.apache.kafka.raft.QuorumConfig;
+import org.apache.kafka.raft.RaftClient;
 import org.apache.kafka.server.BrokerLifecycleManager;
 import org.apache.kafka.server.ServerSocketFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** Apache Kafka in this process. Unlike {@link KafkaRaftServer}, it exposes the broker's epoch. */
+/** Apache Kafka in this process. Unlike {@link KafkaRaftServer}, it exposes the server's state. */
 final class KafkaServer {
+  private final SharedServer sharedServer;
   private final BrokerServer broker;
   private final @Nullable ControllerServer controller;
+
+  /** Published only once it is initialized; reading its leader earlier can throw. */
+  private volatile @Nullable RaftClient<?> raftClient;
 
   KafkaServer(KafkaConfig config, boolean runsController) {
     var directories =
         KafkaRaftServer.initializeLogDirs(config, LoggerFactory.getLogger(KafkaServer.class), "");
     MetaPropertiesEnsemble metaProperties = directories._1();
-    SharedServer sharedServer =
+    sharedServer =
         new SharedServer(
             config,
             metaProperties,
@@ -48,6 +54,7 @@ final class KafkaServer {
   void startServer() {
     if (controller != null) {
       controller.startup();
+      raftClient = sharedServer.raftManager().client();
     }
     broker.startup();
   }
@@ -58,6 +65,14 @@ final class KafkaServer {
     if (controller != null) {
       controller.shutdown();
     }
+  }
+
+  /** Returns null unless this server is a controller that knows the active one. */
+  @Nullable Integer getQuorumLeaderId() {
+    RaftClient<?> client = raftClient;
+    OptionalInt leaderId =
+        client == null ? OptionalInt.empty() : client.leaderAndEpoch().leaderId();
+    return leaderId.isPresent() ? leaderId.getAsInt() : null;
   }
 
   /** Returns nothing until the broker has registered. */

@@ -23,23 +23,23 @@ class DiskVerdictTest {
 
   @Test
   void foundsClusterWhenNoControllerHasSeenTheBroker() {
-    assertThat(judgeDisk(0, NO_FILE, createReport(1, false, 0), createReport(2, true, 0)))
+    assertThat(judgeDisk(0, NO_FILE, createReport(1, null, 0), createReport(2, 2, 0)))
         .isEqualTo(new Current());
   }
 
   @Test
   void waitsForEveryOtherController() {
-    assertThat(judgeDisk(50, NO_FILE, createReport(1, true, 50), createReport(3, true, 50)))
+    assertThat(judgeDisk(50, NO_FILE, createReport(1, 2, 50), createReport(3, 2, 50)))
         .isInstanceOf(Pending.class);
-    assertThat(judgeDisk(50, NO_FILE, createReport(1, true, 50), createReport(2, false, 49)))
+    assertThat(judgeDisk(50, NO_FILE, createReport(1, 2, 50), createReport(2, null, 49)))
         .isEqualTo(new Current());
   }
 
   @Test
   void replacesDiskThatOneWitnessKnowsToBeOld() {
-    assertThat(judgeDisk(50, NO_FILE, createReport(1, true, 40), createReport(2, true, 51)))
+    assertThat(judgeDisk(50, NO_FILE, createReport(1, 2, 40), createReport(2, 2, 51)))
         .isEqualTo(new Outdated(51));
-    assertThat(judgeDisk(0, OptionalLong.of(9), createReport(1, true, 8), createReport(2, true, 0)))
+    assertThat(judgeDisk(0, OptionalLong.of(9), createReport(1, 2, 8), createReport(2, 2, 0)))
         .isEqualTo(new Outdated(9));
   }
 
@@ -49,16 +49,22 @@ class DiskVerdictTest {
             judgeDisk(
                 50,
                 NO_FILE,
-                createReport(1, true, 60),
-                createReport(2, false, 60),
-                createReport(3, true, 60)))
+                createReport(1, 2, 60),
+                createReport(2, null, 60),
+                createReport(3, 2, 60)))
+        .isInstanceOf(Pending.class);
+  }
+
+  @Test
+  void waitsWhileAnotherControllerStillNamesItAsLeader() {
+    assertThat(judgeDisk(0, NO_FILE, createReport(1, 0, 60), createReport(2, 2, 60)))
         .isInstanceOf(Pending.class);
   }
 
   @Test
   void trustsWitnessFileUnlessBrokerContradictsIt() {
     assertThat(judgeDisk(50, OptionalLong.of(50))).isEqualTo(new Current());
-    assertThat(judgeDisk(50, OptionalLong.of(50), createReport(1, true, 70)))
+    assertThat(judgeDisk(50, OptionalLong.of(50), createReport(1, 2, 70)))
         .isInstanceOf(Pending.class);
   }
 
@@ -73,9 +79,9 @@ class DiskVerdictTest {
   }
 
   private static WitnessReport createReport(
-      int nodeId, boolean verified, long witnessedGeneration) {
+      int nodeId, Integer quorumLeaderId, long witnessedGeneration) {
     DiskHistory history = new DiskHistory(1, null, Map.of(0, witnessedGeneration));
     return WitnessReport.decodeReport(
-        new WitnessReport(TOPOLOGY.getClusterId(), nodeId, verified, history).encodeReport());
+        new WitnessReport(TOPOLOGY.getClusterId(), nodeId, quorumLeaderId, history).encodeReport());
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.ridethrough.verification.Waits;
+import dev.ridethrough.verification.cluster.BrokerProbe;
 import dev.ridethrough.verification.cluster.ClusterOptions;
 import dev.ridethrough.verification.cluster.Commands;
 import dev.ridethrough.verification.cluster.Directories;
@@ -28,18 +29,14 @@ class BrokerDiskIT {
     try (LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(0, 3, 0, 3))) {
       NumberedTopic topic = new NumberedTopic(cluster.getBootstrapServers());
       topic.appendNumbers();
-      for (String emptiedId : List.of("broker-0", "broker-2")) {
-        List<String> otherIds =
-            cluster.listNodes().stream().map(Node::id).filter(id -> !id.equals(emptiedId)).toList();
-        cluster.killNodes(cluster.listNodes());
-        Directories.deleteTree(cluster.getNode(emptiedId).dataDirectory());
+      String controllerRack = new BrokerProbe(cluster).findControllerRack();
+      Node emptied = cluster.listRackNodes(controllerRack).getFirst();
 
-        cluster.startNode(emptiedId);
-        cluster.startNodes(otherIds.stream().map(cluster::getNode).toList());
-        cluster.startAllNodes();
-
-        topic.assertNothingLost();
-      }
+      cluster.killNodes(cluster.listNodes());
+      Directories.deleteTree(emptied.dataDirectory());
+      cluster.startNode(emptied.id());
+      cluster.startAllNodes();
+      topic.assertNothingLost();
 
       cluster.killNodes(cluster.listNodes());
       cluster.startNode("broker-0");
