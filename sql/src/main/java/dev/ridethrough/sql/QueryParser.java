@@ -23,7 +23,7 @@ final class QueryParser {
   /** A comment, a string, a quoted identifier, a word or any other character. */
   private static final Pattern TOKEN =
       Pattern.compile(
-          "--[^\\n]*|//[^\\n]*|/\\*.*?\\*/|'[^']*'|\"[^\"]*\"|`[^`]*`|[\\p{L}\\w$]+|\\S",
+          "--[^\\n]*|//[^\\n]*|/\\*.*?(?:\\*/|\\z)|'[^']*'|\"[^\"]*\"|`[^`]*`|[\\p{L}\\w$]+|\\S",
           Pattern.DOTALL);
 
   /** Reserved words that are common names. They are quoted unless they are used as keywords. */
@@ -42,7 +42,11 @@ final class QueryParser {
       return SqlParser.create(rewriteTokens(sql), CONFIG).parseStmt();
     } catch (SqlParseException error) {
       if (error.getPos() == null) {
-        throw new QueryException(0, "the query is too complex to parse");
+        throw new QueryException(
+            0,
+            error.getCause() instanceof StackOverflowError
+                ? "an expression has more than %d levels".formatted(Limits.MAX_NESTING_DEPTH)
+                : "syntax error: " + error.getMessage());
       }
       int lineIndex = error.getPos().getLineNum() - 1;
       String cause =

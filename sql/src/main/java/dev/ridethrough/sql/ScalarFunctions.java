@@ -51,7 +51,7 @@ final class ScalarFunctions {
       case ">" -> bindFixed(Operator.GREATER_THAN, 2);
       case ">=" -> bindFixed(Operator.GREATER_OR_EQUAL, 2);
       case "||" -> bindFixed(Operator.CONCAT, 2);
-      case "AND", "OR" -> bindFixed(Operator.valueOf(name), 2);
+      case "AND", "OR" -> bindConnective(Operator.valueOf(name));
       case "NOT", "ABS", "FLOOR", "CEIL", "UPPER", "LOWER" -> bindFixed(Operator.valueOf(name), 1);
       case "COALESCE" -> bindFixed(Operator.COALESCE, Math.max(1, node.operandCount()));
       case "IFNULL" -> bindFixed(Operator.COALESCE, 2);
@@ -92,6 +92,19 @@ final class ScalarFunctions {
           node, "%s with %d arguments".formatted(factory.getName(), node.operandCount()));
     }
     return node.getOperandList().stream().map(operandBinder).toList();
+  }
+
+  /** Flattens {@code a OR b OR c}, so that a long chain does not count as deep nesting. */
+  private Expression bindConnective(Operator operator) {
+    List<SqlNode> reversedOperands = new ArrayList<>();
+    SqlNode left = node;
+    while (left instanceof SqlCall call && call.getKind() == node.getKind()) {
+      reversedOperands.add(call.operand(1));
+      left = call.operand(0);
+    }
+    reversedOperands.add(left);
+    return factory.createCall(
+        operator, reversedOperands.reversed().stream().map(operandBinder).toList());
   }
 
   private Expression bindSign(Operator operator) {

@@ -90,6 +90,14 @@ class QueryPlannerTest {
   }
 
   @Test
+  void plansLongOrChainLikeInList() {
+    String sql = "SELECT COUNT(*) FROM $WINDOW WHERE %s GROUP BY window_end";
+
+    assertThat(planQueries(sql.formatted("id = 0" + " OR id = 1".repeat(200))))
+        .isEqualTo(planQueries(sql.formatted("id IN (0" + ", 1".repeat(200) + ")")));
+  }
+
+  @Test
   void acceptsReservedWordsAsNames() {
     OutputPlan output =
         planQueries(

@@ -3,7 +3,6 @@ package dev.ridethrough.core.result;
 import dev.ridethrough.core.expression.CompiledExpression;
 import dev.ridethrough.core.expression.ExpressionCompiler;
 import dev.ridethrough.core.expression.Uncertain;
-import dev.ridethrough.core.expression.Values;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.OutputPlan;
 import dev.ridethrough.core.plan.OutputPlan.Ranking;
@@ -88,8 +87,12 @@ public final class ResultBuilder {
     if (pendingGroups == null) {
       return createUnavailableResult.apply(UNCERTAIN_GROUPS_REASON);
     }
-    pendingGroups.sort((left, right) -> compareKeys(left.key, right.key));
-    List<Group> groups = pendingGroups.stream().map(group -> buildGroup(group, exact)).toList();
+    List<Group> groups =
+        pendingGroups.stream()
+            .map(group -> new SortableGroup(group.key, buildGroup(group, exact)))
+            .sorted()
+            .map(SortableGroup::group)
+            .toList();
     ResultStatus status = summarizeStatus(groups);
     return status == ResultStatus.UNAVAILABLE
         ? createUnavailableResult.apply(OUTSIDE_BUDGET_REASON)
@@ -161,14 +164,6 @@ public final class ResultBuilder {
     @Nullable Object[] key = new Object[keyExpressions.size()];
     Arrays.setAll(key, index -> keyExpressions.get(index).evaluateRow(row));
     return Arrays.asList(key);
-  }
-
-  private static int compareKeys(List<@Nullable Object> left, List<@Nullable Object> right) {
-    int order = 0;
-    for (int index = 0; order == 0 && index < left.size(); index++) {
-      order = Values.compareValues(left.get(index), right.get(index));
-    }
-    return order;
   }
 
   private static ResultStatus summarizeStatus(List<Group> groups) {

@@ -1,0 +1,33 @@
+package dev.ridethrough.core.result;
+
+import dev.ridethrough.core.expression.Values;
+import java.math.BigDecimal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders groups by their key.
+ *
+ * @param keyPrefix the first key element rounded to a double, which keeps its order, or negative
+ *     infinity if it is not a number; it saves three dependent loads in most comparisons
+ */
+record SortableGroup(double keyPrefix, List<@Nullable Object> key, WindowResult.Group group)
+    implements Comparable<SortableGroup> {
+  SortableGroup(List<@Nullable Object> key, WindowResult.Group group) {
+    this(
+        !key.isEmpty() && key.getFirst() instanceof BigDecimal number
+            ? number.doubleValue()
+            : Double.NEGATIVE_INFINITY,
+        key,
+        group);
+  }
+
+  @Override
+  public int compareTo(SortableGroup other) {
+    int order = Double.compare(keyPrefix, other.keyPrefix);
+    for (int index = 0; order == 0 && index < key.size(); index++) {
+      order = Values.compareValues(key.get(index), other.key.get(index));
+    }
+    return order;
+  }
+}
