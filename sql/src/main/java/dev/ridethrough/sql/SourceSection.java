@@ -152,7 +152,7 @@ final class SourceSection {
     String text = value.readText();
     try {
       if (!text.equals("epoch_seconds") && !text.equals("epoch_millis")) {
-        DateTimeFormatter unused = DateTimeFormatter.ofPattern(text, Locale.ROOT);
+        DateTimeFormatter _ = DateTimeFormatter.ofPattern(text, Locale.ROOT);
       }
       return text;
     } catch (IllegalArgumentException error) {
