@@ -61,6 +61,7 @@ polars.from_arrow(build_table()).write_ipc_stream(DIRECTORY / "polars.arrows")
 write_stream("invalid-values", build_table(
     id=pa.array([2**63, 1, 7], pa.uint64()),
     price=pa.array([Decimal("1"), Decimal("1.255"), Decimal("2")], pa.decimal128(10, 3))))
+write_stream("ascii", build_table(name=pa.array(["ab", "", "cde"])), 2)
 write_stream("compressed", build_table(), compression="zstd")
 write_stream("missing-column", build_table(price=None))
 write_stream("list-column", build_table(count=pa.array([[1], [2], [3]])))

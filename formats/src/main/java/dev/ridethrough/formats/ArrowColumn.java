@@ -63,7 +63,9 @@ final class ArrowColumn {
   }
 
   void appendArray(ArrowArray array) {
-    if (field.dictionary() == null && field.typeType() == Type.Int && tryAppendIntegers(array)) {
+    if (field.dictionary() == null
+        && !array.hasNulls()
+        && (tryAppendIntegers(array) || tryAppendAscii(array))) {
       return;
     }
     ValueReader reader =
@@ -75,8 +77,8 @@ final class ArrowColumn {
 
   /** The fast path: signed integers without NULL that are all valid as they stand. */
   private boolean tryAppendIntegers(ArrowArray array) {
-    Int type = (Int) field.type(new Int());
-    if (array.hasNulls() || !type.isSigned()) {
+    Int type = field.typeType() == Type.Int ? (Int) field.type(new Int()) : null;
+    if (type == null || !type.isSigned()) {
       return false;
     }
     ByteBuffer values = array.buffers().get(1);
@@ -89,6 +91,32 @@ final class ArrowColumn {
         return false;
       }
     }
+    return true;
+  }
+
+  /** The fast path: ASCII strings without NULL, which are checked and copied all at once. */
+  private boolean tryAppendAscii(ArrowArray array) {
+    if (field.typeType() != Type.Utf8 || !vector.isText() || array.length() == 0) {
+      return false;
+    }
+    ByteBuffer data = array.buffers().get(2);
+    int[] offsets = new int[array.length() + 1];
+    array.buffers().get(1).asIntBuffer().get(0, offsets);
+    Objects.checkFromToIndex(offsets[0], offsets[array.length()], data.limit());
+    for (int index = 0; index < array.length(); index++) {
+      long length = (long) offsets[index + 1] - offsets[index];
+      if (length < 0 || length > ValueParser.MAX_VALUE_BYTES) {
+        return false;
+      }
+    }
+    for (int index = 0; index < offsets.length; index++) {
+      offsets[index] += data.arrayOffset();
+    }
+    if (!Utf8.isAscii(data.array(), offsets[0], offsets[array.length()])) {
+      return false;
+    }
+    textByteCounter.accept(offsets[array.length()] - offsets[0]);
+    vector.appendTexts(data.array(), offsets);
     return true;
   }
 

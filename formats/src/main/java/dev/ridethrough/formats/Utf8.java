@@ -78,7 +78,7 @@ final class Utf8 {
     return position;
   }
 
-  static boolean isValid(byte[] bytes, int start, int end) {
+  static boolean isAscii(byte[] bytes, int start, int end) {
     long union = 0;
     int position = start;
     for (; position <= end - Long.BYTES; position += Long.BYTES) {
@@ -87,7 +87,11 @@ final class Utf8 {
     for (; position < end; position++) {
       union |= bytes[position];
     }
-    if ((union & HIGH_BITS) == 0) {
+    return (union & HIGH_BITS) == 0;
+  }
+
+  static boolean isValid(byte[] bytes, int start, int end) {
+    if (isAscii(bytes, start, end)) {
       return true;
     }
     try {

@@ -46,6 +46,13 @@ class ArrowStreamParserTest {
   }
 
   @Test
+  void readsAsciiStringsOfSeveralBatches() {
+    assertThat(listValidRows(parseStream(readArrowFixture("ascii"))))
+        .map(row -> row.get(4))
+        .containsExactly("ab", "", "cde");
+  }
+
+  @Test
   void rejectsOnlyRowsWithInvalidValues() {
     RowBatch batch = parseStream(readArrowFixture("invalid-values"));
     assertThat(listRejectedIndexes(batch)).containsExactly(0, 1);

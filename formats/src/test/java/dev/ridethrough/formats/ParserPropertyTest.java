@@ -31,7 +31,14 @@ class ParserPropertyTest {
   private static final int[] CODE_POINTS = "ab09 ,\"\\\n\r\t{}:é€😀".codePoints().toArray();
   private static final byte[] SYNTAX_BYTES = "\",\n\r {}[]:\\-.0e9".getBytes(UTF_8);
   private static final List<String> ARROW_FIXTURES =
-      List.of("plain", "other-types", "floats", "dictionary-deltas", "extra-columns", "polars");
+      List.of(
+          "plain",
+          "ascii",
+          "other-types",
+          "floats",
+          "dictionary-deltas",
+          "extra-columns",
+          "polars");
 
   @Property(seed = "1", tries = 300)
   void readsBackRandomRowsInEveryTextFormat(@ForAll long seed) {

@@ -136,6 +136,13 @@ public final class BlockEncoder {
     }
 
     private void rejectOversizedRows() {
+      long totalBytes = (long) columnCount * MAX_CELL_BYTES;
+      for (ColumnVector column : textColumns) {
+        totalBytes += column.getTextOffset(batch.getRowCount());
+      }
+      if (totalBytes <= maxPayloadBytes) {
+        return;
+      }
       for (int row = 0; row < batch.getRowCount(); row++) {
         if (computeMaxRowBytes(row) > maxPayloadBytes) {
           batch.rejectRow(row, "the record's values exceed %d bytes".formatted(maxPayloadBytes));

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The values of one column, appended row by row. Not thread-safe. */
 public final class ColumnVector {
+  private static final int MAX_PRESIZED_TEXT_BYTES = 1 << 18;
+
   private final ColumnType type;
   private final boolean text;
   private final BitSet nulls = new BitSet();
@@ -48,14 +50,28 @@ public final class ColumnVector {
 
   /** Appends a VARCHAR value. The caller guarantees that the bytes are valid UTF-8. */
   public void appendText(byte[] source, int offset, int byteCount) {
+    long expectedBytes = Math.min((long) values.length * byteCount, MAX_PRESIZED_TEXT_BYTES);
+    appendLong(copyText(source, offset, byteCount, (int) expectedBytes) + byteCount);
+  }
+
+  /** Appends adjacent VARCHAR values: value {@code i} is {@code [offsets[i], offsets[i + 1])}. */
+  public void appendTexts(byte[] source, int[] offsets) {
+    int shift =
+        copyText(source, offsets[0], offsets[offsets.length - 1] - offsets[0], 0) - offsets[0];
+    for (int index = 1; index < offsets.length; index++) {
+      appendLong(offsets[index] + shift);
+    }
+  }
+
+  /** Copies bytes after the last row's, and returns their index in {@link #textBytes}. */
+  private int copyText(byte[] source, int offset, int byteCount, int expectedBytes) {
     int start = getTextOffset(rowCount);
     int end = Math.addExact(start, byteCount);
     if (end > textBytes.length) {
-      long estimate = Math.min((long) values.length * byteCount, 1 << 18);
-      textBytes = Arrays.copyOf(textBytes, Math.max(end + end / 2, (int) estimate));
+      textBytes = Arrays.copyOf(textBytes, Math.max(end + start / 2, expectedBytes));
     }
     System.arraycopy(source, offset, textBytes, start, byteCount);
-    appendLong(end);
+    return start;
   }
 
   public void appendNull() {

@@ -95,11 +95,13 @@ record PackedColumn(
       ByteWriter writer, ColumnVector column, int[] rows, int rowCount, long[] starts) {
     int minTextLength = Integer.MAX_VALUE;
     for (int index = 0; index < rowCount; index++) {
-      minTextLength = Math.min(minTextLength, column.getTextLength(rows[index]));
+      int length = column.getTextLength(rows[index]);
+      starts[index + 1] = length;
+      minTextLength = Math.min(minTextLength, length);
     }
     starts[0] = 0;
     for (int index = 0; index < rowCount; index++) {
-      starts[index + 1] = starts[index] + column.getTextLength(rows[index]) - minTextLength;
+      starts[index + 1] += starts[index] - minTextLength;
     }
     PackedLongs.writeValues(writer, starts, rowCount + 1);
     writer.writeVarLong(minTextLength);

@@ -31,7 +31,7 @@ record PackedLongs(byte[] bytes, int offset, long base, int bitWidth) {
     writer.writeSignedVarLong(minimum).writeByte(bitWidth);
     long word = 0;
     int usedBits = 0;
-    for (int index = 0; index < count; index++) {
+    for (int index = 0; bitWidth > 0 && index < count; index++) {
       long difference = values[index] - minimum;
       word |= difference << usedBits;
       usedBits += bitWidth;
