@@ -1,8 +1,11 @@
 const COMPACT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 const PERCENT_FORMAT = new Intl.NumberFormat("en", { style: "percent", maximumSignificantDigits: 2 });
+const BOUND_FORMAT = new Intl.NumberFormat("en", { style: "percent", maximumFractionDigits: 2, roundingMode: "ceil" });
 
 export const formatCompact = (number) => COMPACT_FORMAT.format(number);
 export const formatPercent = (fraction) => PERCENT_FORMAT.format(fraction);
+/** Rounds up, so that a bound never looks tighter than it is. */
+export const formatBound = (fraction) => BOUND_FORMAT.format(fraction);
 export const formatTime = (time) => new Date(time).toISOString().slice(11, 19);
 export const formatDate = (time) => new Date(time).toISOString().slice(0, 10);
 export const formatCount = (count, noun) => `${formatDigits(count)} ${noun}${count === 1 ? "" : "s"}`;

@@ -1,5 +1,5 @@
 import { createElement, createLabel, createPlaceholder, getElement, renderChildren } from "./dom.js";
-import { formatCount, formatDigits, formatPercent, formatValue } from "./format.js";
+import { formatBound, formatCount, formatDigits, formatValue } from "./format.js";
 import { getGroupId } from "./result-feed.js";
 
 const ROW_HEIGHT_PIXELS = 26;
@@ -125,7 +125,7 @@ function createStatusCell(status, row, columnName) {
   if (!bounds) return createElement("span", { class: "status" }, createLabel(status));
   const value = Number(row[columnName]);
   const distance = Math.max(value - bounds[0], bounds[1] - value);
-  const text = `≈ ±${value === 0 ? formatDigits(distance) : formatPercent(distance / Math.abs(value))}`;
+  const text = `≈ ±${value === 0 ? formatDigits(distance) : formatBound(distance / Math.abs(value))}`;
   const title = Object.entries(row.bounds)
     .map(([name, [lower, upper]]) => `${name} is between ${formatDigits(lower)} and ${formatDigits(upper)}`)
     .join("\n");

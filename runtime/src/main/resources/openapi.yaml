@@ -1,0 +1,478 @@
+openapi: 3.1.0
+info:
+  title: Ridethrough
+  version: "1"
+  summary: Window aggregates that are exact, or within certain bounds.
+  description: >
+    Every gateway serves the whole API. After a 5xx response or no response, retry on any gateway.
+    A time in a URL or header is ISO 8601 with an offset, or epoch milliseconds.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+security: [{}, {bearerToken: []}]
+paths:
+  /v1/jobs:
+    get:
+      operationId: listJobs
+      summary: List the jobs
+      responses:
+        "200":
+          description: The jobs, in the order of their submission.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  jobs:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        id: {type: string, format: uuid}
+                        state: {$ref: "#/components/schemas/JobState"}
+                        queries: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: submitJob
+      summary: Submit a job file
+      requestBody:
+        required: true
+        content: {application/yaml: {schema: {type: string}}}
+      responses:
+        "201":
+          description: Every gateway accepts the job's records.
+          content:
+            application/json:
+              schema: {type: object, properties: {name: {type: string}, id: {type: string, format: uuid}}}
+        "400": {$ref: "#/components/responses/Problem"}
+        "409": {$ref: "#/components/responses/Problem"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/jobs/{job}:
+    parameters: [{$ref: "#/components/parameters/Job"}]
+    get:
+      operationId: getJob
+      summary: Get a job's status
+      responses:
+        "200":
+          description: The status. It is also served while no worker answers.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteJob
+      summary: Delete a job with its input and results
+      responses:
+        "204": {description: The job is gone and its name is free.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/jobs/{job}/definition:
+    parameters: [{$ref: "#/components/parameters/Job"}]
+    get:
+      operationId: getJobDefinition
+      summary: Get the job file, with the ingest right
+      responses:
+        "200":
+          description: The file as it was submitted.
+          content:
+            application/json:
+              schema: {type: object, properties: {id: {type: string, format: uuid}, definition: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/jobs/{job}/partitions:
+    parameters: [{$ref: "#/components/parameters/Job"}]
+    get:
+      operationId: listPartitions
+      summary: List every operator instance's policy, by partition
+      responses:
+        "200":
+          description: The partitions whose worker has reported recently.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  partitions:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        partition: {type: integer}
+                        worker_id: {type: string}
+                        standby_id: {type: [string, "null"]}
+                        sealed_time_millis: {type: integer, format: int64}
+                        replay_backlog_millis: {type: integer, format: int64}
+                        operators: {type: array, items: {$ref: "#/components/schemas/Operator"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/jobs/{job}/records:
+    parameters: [{$ref: "#/components/parameters/Job"}]
+    post:
+      operationId: sendRecords
+      summary: Send up to 64 MiB of records
+      parameters:
+        - {name: Producer-Id, in: header, schema: {type: string}}
+        - name: Producer-Sequence
+          in: header
+          description: Counts up by one. The same producer, sequence and body are counted once.
+          schema: {type: integer, format: int64, minimum: 0}
+        - name: Producer-Watermark
+          in: header
+          description: Apart from this request, the producer has no earlier record to send.
+          schema: {type: string}
+      requestBody:
+        content:
+          text/csv: {schema: {type: string}}
+          application/x-ndjson: {schema: {type: string}}
+          application/json: {schema: {type: array, items: {type: object}}}
+          application/vnd.apache.arrow.stream: {}
+      responses:
+        "200":
+          description: Every record is acknowledged.
+          content: {application/json: {schema: {$ref: "#/components/schemas/IngestReply"}}}
+        "422":
+          description: The listed records are rejected, and all others are acknowledged.
+          content: {application/json: {schema: {$ref: "#/components/schemas/IngestReply"}}}
+        4XX: {$ref: "#/components/responses/Problem"}
+        5XX: {$ref: "#/components/responses/Problem"}
+  /v1/jobs/{job}/watermark:
+    parameters: [{$ref: "#/components/parameters/Job"}]
+    post:
+      operationId: closeWindows
+      summary: Close the windows that end by a time
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [timestamp], properties: {timestamp: {type: [string, integer]}}}
+      responses:
+        "200":
+          description: The job's ingest status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/IngestStatus"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/jobs/{job}/producers/{id}:
+    parameters:
+      - {$ref: "#/components/parameters/Job"}
+      - {name: id, in: path, required: true, schema: {type: string}}
+    delete:
+      operationId: deleteProducer
+      summary: Stop a producer from holding windows open
+      responses:
+        "204": {description: The producer holds no window.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/jobs/{job}/rejected:
+    parameters: [{$ref: "#/components/parameters/Job"}]
+    get:
+      operationId: listRejectedRecords
+      summary: List the rejected records
+      parameters: [{$ref: "#/components/parameters/Cursor"}]
+      responses:
+        "200":
+          description: One page, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  rejected: {type: array, items: {$ref: "#/components/schemas/Rejection"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/jobs/{job}/queries/{query}/results:
+    parameters:
+      - {$ref: "#/components/parameters/Job"}
+      - {$ref: "#/components/parameters/Query"}
+      - {$ref: "#/components/parameters/KeyFilter"}
+    get:
+      operationId: listResults
+      summary: List the current version of each window, oldest first
+      parameters:
+        - {name: from, in: query, description: The smallest window start., schema: {type: string}}
+        - {name: to, in: query, description: Windows start before this time., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - {$ref: "#/components/parameters/Cursor"}
+      responses:
+        "200":
+          description: One page. Large results make it shorter than `limit`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results, next]
+                properties:
+                  results: {type: array, items: {$ref: "#/components/schemas/Result"}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/jobs/{job}/queries/{query}/results/latest:
+    parameters:
+      - {$ref: "#/components/parameters/Job"}
+      - {$ref: "#/components/parameters/Query"}
+      - {$ref: "#/components/parameters/KeyFilter"}
+    get:
+      operationId: getLatestResult
+      summary: Get the newest window's result
+      responses:
+        "200":
+          description: The result, whatever its status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
+        "404": {$ref: "#/components/responses/Problem"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/jobs/{job}/queries/{query}/results/stream:
+    parameters:
+      - {$ref: "#/components/parameters/Job"}
+      - {$ref: "#/components/parameters/Query"}
+      - {$ref: "#/components/parameters/KeyFilter"}
+    get:
+      operationId: streamResults
+      summary: Follow the results as Server-Sent Events
+      parameters:
+        - name: from
+          in: query
+          description: Begin with the current versions from this window start on, and omit earlier windows.
+          schema: {type: string}
+        - name: Last-Event-ID
+          in: header
+          description: Resume with each window that has changed since this event.
+          schema: {type: string}
+      responses:
+        "200":
+          description: Each event has an `id` and one `data` line with a Result.
+          headers:
+            Start-Event-ID:
+              description: The `Last-Event-ID` to send if the stream ends before its first event.
+              schema: {type: string}
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: List the workers and gateways
+      responses:
+        "200":
+          description: The members and the recently departed nodes.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get the node's Prometheus metrics
+      responses:
+        "200": {description: The Prometheus text format., content: {text/plain: {}}}
+  /healthz:
+    get:
+      operationId: checkLiveness
+      summary: Check that the process is alive
+      security: []
+      responses:
+        "200": {description: It is alive.}
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Check that the node has joined and caught up
+      security: []
+      responses:
+        "200": {description: It is ready.}
+        "503": {$ref: "#/components/responses/Problem"}
+components:
+  securitySchemes:
+    bearerToken:
+      type: http
+      scheme: bearer
+      description: Required when the cluster has credentials, as it always has off loopback.
+  parameters:
+    Job: {name: job, in: path, required: true, schema: {type: string}}
+    Query: {name: query, in: path, required: true, schema: {type: string}}
+    Cursor: {name: cursor, in: query, description: The `next` of the previous page., schema: {type: string}}
+    KeyFilter:
+      name: keys
+      in: query
+      description: Parameters named `key.COLUMN`, such as `key.district_id=7`, select groups.
+      style: form
+      explode: true
+      schema: {type: object, additionalProperties: {type: string}}
+  responses:
+    Problem:
+      description: An error (RFC 9457). 429 and 503 carry `Retry-After`.
+      content:
+        application/problem+json:
+          schema:
+            type: object
+            properties:
+              type: {type: string}
+              title: {type: string}
+              status: {type: integer}
+              detail: {type: string}
+  schemas:
+    Time: {type: string, format: date-time}
+    OptionalTime: {type: [string, "null"], format: date-time}
+    Status: {type: string, enum: [unavailable, approximate, exact]}
+    JobState: {type: string, enum: [running, recovering, waiting]}
+    Columns:
+      type: array
+      items: {type: object, properties: {name: {type: string}, type: {type: string}}}
+    Result:
+      type: object
+      required: [query, window_start, window_end, version, status, closed_at, groups]
+      properties:
+        query: {type: string}
+        window_start: {$ref: "#/components/schemas/Time"}
+        window_end: {$ref: "#/components/schemas/Time"}
+        version: {type: integer, format: int64}
+        status: {$ref: "#/components/schemas/Status"}
+        closed_at: {$ref: "#/components/schemas/Time"}
+        reason: {type: string, description: Why the window is unavailable.}
+        groups:
+          type: array
+          items:
+            type: object
+            required: [key, status, rows]
+            properties:
+              key: {type: object, additionalProperties: true}
+              status: {$ref: "#/components/schemas/Status"}
+              rows:
+                type: array
+                items:
+                  type: object
+                  description: Column values. A number can have more digits than a double holds.
+                  additionalProperties: true
+                  properties:
+                    bounds:
+                      type: object
+                      description: Inclusive lower and upper bounds, by column. Absent if exact.
+                      additionalProperties: {type: array, items: {type: number}, minItems: 2, maxItems: 2}
+    Rejection:
+      type: object
+      additionalProperties: true
+      properties:
+        index: {type: integer}
+        reason: {type: string, enum: [late, future, invalid]}
+        message: {type: string}
+    IngestReply:
+      type: object
+      required: [accepted]
+      properties:
+        accepted: {type: integer}
+        rejected: {type: array, items: {$ref: "#/components/schemas/Rejection"}}
+    IngestStatus:
+      type: object
+      properties:
+        mode: {type: [string, "null"], enum: [backfill, live, null]}
+        watermark: {$ref: "#/components/schemas/OptionalTime"}
+        closed_until: {$ref: "#/components/schemas/OptionalTime"}
+        holding_producer: {type: [string, "null"]}
+        source_error: {type: [string, "null"]}
+        producers:
+          type: array
+          items:
+            type: object
+            properties:
+              id: {type: string}
+              watermark: {$ref: "#/components/schemas/OptionalTime"}
+              next_sequence: {type: integer, format: int64}
+              state: {type: string, enum: [active, timed_out, behind]}
+    Job:
+      $ref: "#/components/schemas/IngestStatus"
+      type: object
+      properties:
+        name: {type: string}
+        id: {type: string, format: uuid}
+        state: {$ref: "#/components/schemas/JobState"}
+        exact_until: {$ref: "#/components/schemas/OptionalTime"}
+        input_rows_per_second: {type: [number, "null"]}
+        lag_millis: {type: [integer, "null"], format: int64}
+        replay_backlog_millis: {type: [integer, "null"], format: int64}
+        partition_count: {type: integer}
+        reporting_partition_count: {type: integer}
+        unassigned_partition_count: {type: integer}
+        unprotected_partition_count: {type: integer}
+        backup_mode: {type: string}
+        recoveries:
+          type: array
+          items:
+            type: object
+            properties:
+              started_at: {$ref: "#/components/schemas/Time"}
+              ended_at: {$ref: "#/components/schemas/OptionalTime"}
+              workers: {type: array, items: {type: string}}
+              pending_partition_count: {type: integer}
+        operators: {type: array, items: {$ref: "#/components/schemas/Operator"}}
+        source:
+          type: object
+          properties:
+            name: {type: string}
+            columns: {$ref: "#/components/schemas/Columns"}
+            partition_key: {type: string}
+            event_time: {type: string}
+            watermark_delay_millis: {type: integer, format: int64}
+        queries: {type: array, items: {$ref: "#/components/schemas/Query"}}
+        partitions:
+          type: array
+          items:
+            type: object
+            properties:
+              partition: {type: integer}
+              primary: {type: [string, "null"]}
+              standby: {type: [string, "null"]}
+              successor: {type: [string, "null"]}
+              ready: {type: boolean}
+        definition: {type: string}
+    Query:
+      type: object
+      properties:
+        name: {type: string}
+        window_size_millis: {type: integer, format: int64}
+        window_slide_millis: {type: integer, format: int64}
+        error_budget: {type: object, properties: {relative: {type: number}, absolute: {type: number}}}
+        key_columns: {$ref: "#/components/schemas/Columns"}
+        row_columns: {$ref: "#/components/schemas/Columns"}
+        value_columns: {type: array, items: {type: string}}
+        ranking_limit: {type: [integer, "null"]}
+        window_count: {type: integer}
+        inexact_window_count: {type: integer}
+        latest:
+          type: [object, "null"]
+          properties:
+            window_end: {$ref: "#/components/schemas/Time"}
+            status: {$ref: "#/components/schemas/Status"}
+            published_at: {$ref: "#/components/schemas/Time"}
+    Operator:
+      type: object
+      properties:
+        name: {type: string}
+        queries: {type: array, items: {type: string}}
+        instance_count: {type: integer}
+        policy:
+          type: object
+          properties:
+            frequency: {type: string}
+            interval_millis: {type: [integer, "null"], format: int64}
+            completeness: {type: string}
+            relative_error: {type: number}
+        policies:
+          type: array
+          items:
+            type: object
+            properties: {frequency: {type: string}, completeness: {type: string}, instance_count: {type: integer}}
+        inputs: {type: object, description: The measurements behind the policy., additionalProperties: {type: number}}
+        cost:
+          type: object
+          properties:
+            backup_count: {type: integer, format: int64}
+            backup_bytes: {type: integer, format: int64}
+            cpu_seconds: {type: number}
+        if_rack_fails:
+          type: object
+          properties: {delay_millis: {type: integer, format: int64}, relative_error: {type: number}}
+    Cluster:
+      type: object
+      properties:
+        gateway: {type: string, description: The ID of the gateway that answered.}
+        time: {$ref: "#/components/schemas/Time"}
+        jobs: {type: array, items: {type: string}}
+        false_suspicion_count: {type: integer, format: int64}
+        nodes:
+          type: array
+          items:
+            type: object
+            properties:
+              id: {type: string}
+              role: {type: string, enum: [worker, gateway]}
+              rack: {type: string}
+              url: {type: string}
+              status: {type: string, enum: [active, draining, failed, left]}
+              since: {$ref: "#/components/schemas/Time"}
+              primary_count: {type: integer}
+              standby_count: {type: integer}

@@ -1,0 +1,81 @@
+package dev.ridethrough.verification.serving;
+
+import dev.ridethrough.verification.Waits;
+import java.io.File;
+import java.time.Duration;
+import java.util.List;
+import org.openqa.selenium.By;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** Headless Chromium, from Debian's packages chromium and chromium-driver. */
+final class Browser implements AutoCloseable {
+  private static final File DRIVER_FILE = new File("/usr/bin/chromedriver");
+  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+
+  private final ChromeDriver driver;
+
+  Browser(String url) {
+    ChromeOptions options = new ChromeOptions();
+    options.setBinary("/usr/bin/chromium");
+    options.addArguments(
+        "--headless", "--no-sandbox", "--disable-dev-shm-usage", "--window-size=1440,1400");
+    // The certificate of a secured test cluster is signed by that cluster's own CA.
+    options.setAcceptInsecureCerts(true);
+    driver =
+        new ChromeDriver(
+            new ChromeDriverService.Builder().usingDriverExecutable(DRIVER_FILE).build(), options);
+    driver.get(url);
+  }
+
+  static boolean isInstalled() {
+    return DRIVER_FILE.canExecute();
+  }
+
+  WebElement findElement(String selector) {
+    return driver.findElement(By.cssSelector(selector));
+  }
+
+  int countElements(String selector) {
+    return driver.findElements(By.cssSelector(selector)).size();
+  }
+
+  /** Reads the text in one step, since the page may replace an element at any time. */
+  String getText(String selector) {
+    return (String)
+        driver.executeScript(
+            "return document.querySelector(arguments[0])?.innerText ?? ''", selector);
+  }
+
+  void waitForText(String selector, String expectedText) {
+    Waits.waitUntil(
+        "text=%s in %s".formatted(expectedText, selector),
+        TIMEOUT,
+        () -> getText(selector).contains(expectedText));
+  }
+
+  void waitForElement(String selector) {
+    Waits.waitUntil("element " + selector, TIMEOUT, () -> countElements(selector) > 0);
+  }
+
+  void runScript(String script) {
+    driver.executeScript(script);
+  }
+
+  /** Returns uncaught exceptions and violations of the content security policy. */
+  List<String> listScriptErrors() {
+    return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+        .map(LogEntry::getMessage)
+        .filter(message -> message.contains("Uncaught") || message.contains("Security Policy"))
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    driver.quit();
+  }
+}
