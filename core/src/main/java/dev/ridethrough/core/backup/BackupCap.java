@@ -13,11 +13,17 @@ final class BackupCap {
   private static final double INPUT_FRACTION = 0.065;
   private static final double MIN_JOB_BYTES_PER_SECOND = 1.8e6;
   private static final double BYTE_BURST_SECONDS = 3;
-  private static final double CPU_FRACTION = 0.025;
-  private static final double CPU_BURST_SECONDS = 20;
 
-  /** Exact backups cannot trade precision for size, so they get a higher cap. */
-  private static final double EXACT_FACTOR = 4;
+  /** The share of its time that a saturated worker may spend. */
+  private static final double CPU_FRACTION = 0.025;
+
+  /** The further share of an idle worker, which falls with the square of its load. */
+  private static final double IDLE_CPU_FRACTION = 0.4;
+
+  private static final double CPU_BURST_SECONDS = 10;
+
+  /** Raises the cap of a job that cannot trade precision or replay for fewer backup bytes. */
+  private static final double CONSTRAINED_FACTOR = 4;
 
   private static final long SAMPLE_MILLIS = 5_000;
   private static final int MAX_SAMPLE_COUNT = 120;
@@ -31,9 +37,9 @@ final class BackupCap {
   private long sampleStartMillis;
   private long sampleStartBytes;
 
-  BackupCap(Clock clock, boolean exactOnly) {
+  BackupCap(Clock clock, boolean constrained) {
     this.clock = clock;
-    factor = exactOnly ? EXACT_FACTOR : 1;
+    factor = constrained ? CONSTRAINED_FACTOR : 1;
     bytes = new TokenBucket(clock, getJobBytesPerSecond(), BYTE_BURST_SECONDS);
     cpuSeconds = new TokenBucket(clock, factor * CPU_FRACTION, CPU_BURST_SECONDS);
     sampleStartMillis = clock.getMonotonicMillis();
@@ -48,8 +54,11 @@ final class BackupCap {
    *
    * @param inputBytes the log bytes of this worker's partitions that it has read so far
    * @param jobShare this worker's fraction of the job's partitions
+   * @param utilization the fraction of time that live input takes
    */
-  void updateCap(long inputBytes, double jobShare) {
+  void updateCap(long inputBytes, double jobShare, double utilization) {
+    cpuSeconds.setRate(
+        factor * CPU_FRACTION + IDLE_CPU_FRACTION * (1 - utilization) * (1 - utilization));
     long elapsedMillis = clock.getMonotonicMillis() - sampleStartMillis;
     if (elapsedMillis >= SAMPLE_MILLIS) {
       if (inputBytes > sampleStartBytes && jobShare > 0) {

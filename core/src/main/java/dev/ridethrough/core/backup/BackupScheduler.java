@@ -24,6 +24,7 @@ public final class BackupScheduler {
   private final NodeEnvironment environment;
   private final MergeService mergeService;
   private final RecoveryEstimator estimator;
+  private final WorkerSpeed speed;
   private final BackupCap cap;
   private final boolean capped;
   private final Map<Integer, PartitionBackups> partitions = new TreeMap<>();
@@ -38,10 +39,12 @@ public final class BackupScheduler {
     this.environment = environment;
     this.mergeService = mergeService;
     estimator = new RecoveryEstimator(environment, speed);
+    this.speed = speed;
+    boolean exactOnly =
+        plan.queries().stream().noneMatch(query -> query.errorBudget().allowsError());
     cap =
         new BackupCap(
-            environment.clock(),
-            plan.queries().stream().noneMatch(q -> q.errorBudget().allowsError()));
+            environment.clock(), exactOnly || plan.recovery().maxReplayRowsPerSecond() != null);
     capped = plan.recovery().backupMode() == RecoveryPlan.BackupMode.ADAPTIVE;
   }
 
@@ -103,7 +106,9 @@ public final class BackupScheduler {
 
   private void planTasks(JobState job) {
     cap.updateCap(
-        input.byteCount(), (double) partitions.size() / job.getPlan().layout().partitionCount());
+        input.byteCount(),
+        (double) partitions.size() / job.getPlan().layout().partitionCount(),
+        speed.getLiveUtilization());
     RecoveryConditions conditions = estimateConditions(job);
     tasks.clear();
     partitions.values().stream()

@@ -190,11 +190,9 @@ final class BackupStream {
         new BackupEntry.Checkpoint(checkpointSealedTimeMillis, live.getNextOffset(), panes));
   }
 
-  void addPosition() {
+  void addPosition(long backedTimeMillis) {
     pendingEntries.add(
-        new BackupEntry.Position(
-            state.getLiveAssembler().getSealedTimeMillis(),
-            state.getInputRate().getRowsPerMilli()));
+        new BackupEntry.Position(backedTimeMillis, state.getInputRate().getRowsPerMilli()));
   }
 
   /** Sends the added entries as one message, before the partition changes, and returns its size. */

@@ -40,6 +40,7 @@ final class PartitionBackups {
   private int sessionCount;
   private long sealedTimeMillis;
   private long sealedAtMillis;
+  private long backedTimeMillis;
   private long eventTimeMillis;
   private long nextPositionMillis = Long.MIN_VALUE;
   private long nextFixedBackupMillis;
@@ -64,6 +65,7 @@ final class PartitionBackups {
               operator.getPlan(), plan.paneMillis(), plan.recovery().ignoredInputs(), safetyFactor);
       operators.add(new OperatorBackups(operator, state, controller, mergeService, conditions));
     }
+    backedTimeMillis = state.getLiveAssembler().getSealedTimeMillis();
     sealedAtMillis = environment.clock().getMonotonicMillis();
     nextFixedBackupMillis =
         sealedAtMillis + environment.random().nextLong(plan.recovery().backupIntervalMillis() + 1);
@@ -85,12 +87,24 @@ final class PartitionBackups {
     if (stream == null) {
       return List.of();
     }
-    return switch (mode) {
-      case ADAPTIVE -> planAdaptiveTasks(job, stream);
-      case NONE -> List.of();
-      case FULL, FIXED_INTERVAL, FIXED_DIVERGENCE ->
-          isFixedBackupDue() ? List.of(new BackupTask(1, () -> sendFixedBackup(job))) : List.of();
-    };
+    List<BackupTask> tasks =
+        switch (mode) {
+          case ADAPTIVE -> planAdaptiveTasks(job, stream);
+          case NONE -> List.of();
+          case FULL, FIXED_INTERVAL, FIXED_DIVERGENCE ->
+              isFixedBackupDue()
+                  ? List.of(new BackupTask(1, () -> sendFixedBackup(job)))
+                  : List.of();
+        };
+    // Where replay is limited, a standby does better to read the panes of a pending backup live.
+    boolean holdsPosition =
+        conditions.replayRowsPerSecond() < conditions.catchUpRowsPerSecond()
+            && tasks.stream().anyMatch(task -> task.risk() >= 1);
+    if (!holdsPosition && backedTimeMillis != sealedTimeMillis) {
+      backedTimeMillis = sealedTimeMillis;
+      nextPositionMillis = Long.MIN_VALUE;
+    }
+    return tasks;
   }
 
   /** Tells the standby the live position after a seal, and regularly so that it notices a loss. */
@@ -103,7 +117,7 @@ final class PartitionBackups {
       return 0;
     }
     nextPositionMillis = nowMillis + POSITION_INTERVAL_MILLIS;
-    stream.addPosition();
+    stream.addPosition(backedTimeMillis);
     return stream.sendEntries();
   }
 
@@ -119,7 +133,6 @@ final class PartitionBackups {
     if (sealedTimeMillis != live.getSealedTimeMillis()) {
       sealedTimeMillis = live.getSealedTimeMillis();
       sealedAtMillis = nowMillis;
-      nextPositionMillis = nowMillis;
     }
     eventTimeMillis =
         job.isLive()
@@ -237,7 +250,7 @@ final class PartitionBackups {
       operator.listOpenWindows().forEach(window -> addWindow(target, operator, window.endMillis()));
     }
     addCheckpoint(target);
-    target.addPosition();
+    target.addPosition(state.getLiveAssembler().getSealedTimeMillis());
   }
 
   private void addWindow(BackupStream target, OperatorBackups operator, long endMillis) {

@@ -10,8 +10,8 @@ import java.util.OptionalLong;
 
 /** Chooses the event time at which live processing of a partition starts. Replay does the rest. */
 final class LiveStart {
-  /** A window that closed longer ago than this has missed its deadline, and is left to replay. */
-  private static final long RECOVERY_DEADLINE_MILLIS = 15_000;
+  /** A window that ended longer ago than this will miss its deadline, and is left to replay. */
+  private static final long RECOVERY_DEADLINE_MILLIS = 12_000;
 
   private LiveStart() {}
 
@@ -21,14 +21,18 @@ final class LiveStart {
    * @param backedTimeMillis the previous primary's position, if this worker holds its backups
    */
   static long chooseStartMillis(
-      JobState job, List<OperatorPlan> operators, OptionalLong backedTimeMillis) {
+      JobState job,
+      List<OperatorPlan> operators,
+      OptionalLong backedTimeMillis,
+      long nowEpochMillis) {
     long paneMillis = job.getPlan().paneMillis();
     long closedMillis = job.getClosedTimeMillis();
     long startMillis = backedTimeMillis.orElse(job.isLive() ? closedMillis : 0);
     if (job.isLive() && startMillis < closedMillis - paneMillis - RECOVERY_DEADLINE_MILLIS) {
       startMillis = closedMillis;
     }
-    long recentMillis = Math.max(1, startMillis - RECOVERY_DEADLINE_MILLIS + 1);
+    long recentMillis =
+        Math.max(1, (job.isLive() ? nowEpochMillis : startMillis) - RECOVERY_DEADLINE_MILLIS);
     long floorMillis = Long.MAX_VALUE;
     for (OperatorPlan operator : operators) {
       WindowSpec window = operator.window();

@@ -155,7 +155,10 @@ final class PartitionHost {
     StandbyCopy copy = primary ? standbyStore.takeCopy(partition) : null;
     long startMillis =
         LiveStart.chooseStartMillis(
-            job, operators, copy == null ? OptionalLong.empty() : copy.getSealedTimeMillis());
+            job,
+            operators,
+            copy == null ? OptionalLong.empty() : copy.getSealedTimeMillis(),
+            environment.clock().getEpochMillis());
     PartitionState state =
         new PartitionState(
             job.getPlan(), operators, partition, startMillis, mergeService::sendBatch);

@@ -36,7 +36,7 @@ class BackupCapTest {
 
   @Test
   void reservesBurstForDueBackups() {
-    cap.updateCap(0, 1);
+    cap.updateCap(0, 1, 1);
     cap.recordCost(1_000_000, 0);
 
     assertThat(cap.admitsTask(DUE_TASK)).isTrue();
@@ -44,10 +44,14 @@ class BackupCapTest {
   }
 
   @Test
-  void refusesTasksAfterCpuShareIsUsed() {
+  void limitsCpuTimeTightlyOnlyWhenSaturated() {
     cap.recordCost(0, 1_000_000_000);
-
+    nowMillis += 5_000;
     assertThat(cap.admitsTask(DUE_TASK)).isFalse();
+
+    cap.updateCap(0, 1, 0.1);
+    nowMillis += 5_000;
+    assertThat(cap.admitsTask(DUE_TASK)).isTrue();
   }
 
   private long sendForSeconds(int seconds, double inputBytesPerSecond) {
@@ -55,7 +59,7 @@ class BackupCapTest {
     for (int step = 0; step < 10 * seconds; step++) {
       nowMillis += 100;
       inputBytes += (long) (inputBytesPerSecond / 10);
-      cap.updateCap(inputBytes, 1);
+      cap.updateCap(inputBytes, 1, 1);
       for (; cap.admitsTask(DUE_TASK); sentBytes += 10_000) {
         cap.recordCost(10_000, 0);
       }
