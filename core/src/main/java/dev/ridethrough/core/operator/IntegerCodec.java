@@ -83,10 +83,7 @@ final class IntegerCodec {
     LongArrayList gaps = new LongArrayList();
     LongArrayList extraLengths = new LongArrayList();
     for (int start = 0, nextIndex = -1; start < indexes.length; ) {
-      int end = start + 1;
-      while (end < indexes.length && indexes[end] - end == indexes[start] - start) {
-        end++;
-      }
+      int end = findRunEnd(indexes, start);
       gaps.add(indexes[start] - nextIndex - 1);
       extraLengths.add(end - start - 1);
       nextIndex = indexes[end - 1] + 1;
@@ -126,6 +123,21 @@ final class IntegerCodec {
           "value=%d is negative or not below limit=%d".formatted(value, limit));
     }
     return (int) value;
+  }
+
+  /** Searches with growing, then shrinking steps, because {@code indexes[i] - i} never falls. */
+  private static int findRunEnd(int[] indexes, int start) {
+    int last = start;
+    for (int step = 1, growth = 2; step > 0; ) {
+      if (step < indexes.length - last && indexes[last + step] - indexes[last] == step) {
+        last += step;
+        step *= growth;
+      } else {
+        growth = 1;
+        step /= 2;
+      }
+    }
+    return last + 1;
   }
 
   private static int classifyValue(long value) {

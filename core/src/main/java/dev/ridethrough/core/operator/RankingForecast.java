@@ -23,7 +23,7 @@ record RankingForecast(
   private static final double TOP_RATE_QUANTILE = 0.75;
 
   /** A group's top rate counts as at most this multiple of its cut-off, for the same reason. */
-  private static final double MAX_TOP_RATIO = 4;
+  private static final double MAX_TOP_RATIO = 2;
 
   static RankingForecast fromSnapshot(
       Snapshot snapshot, Reduction.TopMembers ranking, Completeness completeness) {
@@ -49,6 +49,9 @@ record RankingForecast(
                     firstScores,
                     group -> Math.max(firstScores[group], estimate.firstScores()[group]));
               });
+      // Rows arrive in bursts, so the highest gain in a short time falls only with its square root.
+      double remainingRatio = completeness.getRemainingRatio();
+      double gainFactor = Math.max(remainingRatio, Math.sqrt(remainingRatio));
       double typicalTopScore = computeQuantile(firstScores, TOP_RATE_QUANTILE);
 
       Arrays.setAll(
@@ -56,7 +59,7 @@ record RankingForecast(
           group ->
               Math.max(
                       typicalTopScore, Math.min(firstScores[group], MAX_TOP_RATIO * cutOffs[group]))
-                  * completeness.getRemainingRatio());
+                  * gainFactor);
       Arrays.setAll(cutOffs, group -> cutOffs[group] * completeness.getGrowthFactor());
     }
     return new RankingForecast(ranking, selection.getSlots(), cutOffs, maxGains);

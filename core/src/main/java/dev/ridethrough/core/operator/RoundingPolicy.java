@@ -11,14 +11,14 @@ import java.util.Optional;
  * twice as wide as the budget.
  */
 final class RoundingPolicy {
-  /** The share of the permitted width that is spent, leaving room for a second recovery. */
+  /** The share of the permitted width that is spent; the rest absorbs errors of the forecast. */
   private static final double RANKING_SHARE = 0.8;
 
   /** As {@link #RANKING_SHARE}; lower, because a quotient of two sums has the error of both. */
-  private static final double SUM_SHARE = 0.4;
+  private static final double SUM_SHARE = 0.5;
 
   /** Scales the step for input that is already approximate, which is widened on both sides. */
-  private static final double SECOND_BACKUP_SHARE = 0.125;
+  private static final double SECOND_BACKUP_SHARE = 0.5;
 
   /** The approximate cost of storing a group's shift. */
   private static final int SHIFT_BITS = 3;

@@ -24,6 +24,9 @@ public final class ScaleHints {
   /** A group's usable magnitude is its total less this multiple of what cancels within it. */
   private static final double CANCELLATION_WEIGHT = 2;
 
+  /** Halfway between a cut-off made of noise (0.5) and one made of steady rates (1). */
+  private static final double CUT_OFF_EXPONENT = 0.75;
+
   /**
    * The hint for one measure of one reduction.
    *
@@ -104,7 +107,7 @@ public final class ScaleHints {
         .map(
             hint -> {
               double ratio = localScale / hint.scale();
-              double lowRatio = Math.min(ratio, (double) coveredMillis / windowMillis);
+              double lowRatio = Math.min(ratio, computeTimeFactor(reduction, coveredMillis));
               int[] rows =
                   hint.groups()
                       .findKeys(
@@ -113,6 +116,14 @@ public final class ScaleHints {
                   scaleRows(hint.firstScores(), rows, ratio),
                   scaleRows(hint.magnitudes(), rows, lowRatio));
             });
+  }
+
+  /** A short window's cut-off is inflated by noise, so it grows more slowly than the time. */
+  private double computeTimeFactor(Reduction reduction, long coveredMillis) {
+    double ratio = (double) coveredMillis / windowMillis;
+    return reduction instanceof Reduction.TopMembers && ratio > 1
+        ? Math.pow(ratio, CUT_OFF_EXPONENT)
+        : ratio;
   }
 
   private static double[] scaleRows(double[] values, int[] rows, double ratio) {

@@ -16,9 +16,15 @@ final class TextVector extends ValueVector {
   private static final Hasher64 HASHER = Hashing.wyhashFinal4();
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long WORD_MULTIPLIER = 0x9FB21C651E98DF25L;
 
   private byte[] bytes = {};
   private int[] offsets = {0};
+
+  /** The range of the lengths of all rows, except rows of blocks, which are only used as probes. */
+  private int minLength = Integer.MAX_VALUE;
+
+  private int maxLength;
 
   /** Keeps the compiler from removing the loads of {@link #loadRows}. */
   private int checksum;
@@ -45,8 +51,12 @@ final class TextVector extends ValueVector {
   @Override
   void mixHashes(int firstRow, int count, int[] hashes) {
     for (int index = 0; index < count; index++) {
-      int row = firstRow + index;
-      long hash = HASHER.hashBytesToLong(bytes, offsets[row], getLength(row));
+      int start = offsets[firstRow + index];
+      int length = offsets[firstRow + index + 1] - start;
+      long hash =
+          fitsThreeWords(length)
+              ? hashThreeWords(start, length)
+              : HASHER.hashBytesToLong(bytes, start, length);
       hashes[index] = KeyTable.mixHash(hashes[index], hash);
     }
   }
@@ -54,9 +64,21 @@ final class TextVector extends ValueVector {
   @Override
   void rejectDifferentValues(ValueVector probes, int count, int[] ids) {
     TextVector text = (TextVector) probes;
+    if (hasUniformWords()) {
+      rejectDifferentWords(text, count, ids);
+      return;
+    }
     loadRows(ids, count);
     for (int row = 0; row < count; row++) {
-      if (ids[row] != KeyTable.ABSENT && !equalsValue(ids[row], text, row)) {
+      int id = ids[row];
+      if (id != KeyTable.ABSENT
+          && !Arrays.equals(
+              bytes,
+              offsets[id],
+              offsets[id + 1],
+              text.bytes,
+              text.offsets[row],
+              text.offsets[row + 1])) {
         ids[row] = KeyTable.ABSENT;
       }
     }
@@ -68,6 +90,7 @@ final class TextVector extends ValueVector {
     offsets = Capacity.ensureLength(offsets, targetRow + 2);
     appendBytes(text.bytes, text.offsets[sourceRow], text.getLength(sourceRow), offsets[targetRow]);
     offsets[targetRow + 1] = offsets[targetRow] + text.getLength(sourceRow);
+    recordLength(text.getLength(sourceRow));
   }
 
   @Override
@@ -85,7 +108,7 @@ final class TextVector extends ValueVector {
 
   @Override
   void prefetchValues(Prefetcher prefetcher, int count) {
-    prefetcher.loadArray(offsets, count);
+    prefetcher.loadArray(offsets, hasUniformWords() ? 0 : count);
     prefetcher.loadArray(bytes, offsets[count]);
   }
 
@@ -120,6 +143,7 @@ final class TextVector extends ValueVector {
     int[] lengths = IntegerCodec.readInts(reader, count, bytes.length + 1);
     offsets = new int[count + 1];
     for (int row = 0; row < count; row++) {
+      recordLength(lengths[row]);
       offsets[row + 1] =
           IntegerCodec.checkRange((long) offsets[row] + lengths[row], bytes.length + 1);
     }
@@ -139,24 +163,59 @@ final class TextVector extends ValueVector {
     checksum += sum;
   }
 
-  /** Compares 8 bytes at a time; the last word overlaps the one before it. */
-  private boolean equalsValue(int row, TextVector other, int otherRow) {
-    int length = getLength(row);
-    if (length != other.getLength(otherRow) || length < Long.BYTES) {
-      return compareValues(row, other, otherRow) == 0;
+  private boolean hasUniformWords() {
+    return minLength == maxLength && fitsThreeWords(minLength);
+  }
+
+  /** Every row has the same length, so it is located without loading its offset. */
+  private void rejectDifferentWords(TextVector probes, int count, int[] ids) {
+    int length = minLength;
+    for (int row = 0; row < count; row++) {
+      if (probes.getLength(row) != length) {
+        ids[row] = KeyTable.ABSENT;
+      }
     }
-    int start = offsets[row];
-    int otherStart = other.offsets[otherRow];
-    int last = length - Long.BYTES;
-    long difference =
-        (long) LONG_VIEW.get(bytes, start + last)
-            ^ (long) LONG_VIEW.get(other.bytes, otherStart + last);
-    for (int offset = 0; offset < last; offset += Long.BYTES) {
-      difference |=
-          (long) LONG_VIEW.get(bytes, start + offset)
-              ^ (long) LONG_VIEW.get(other.bytes, otherStart + offset);
+    int lastOffset = length - Long.BYTES;
+    rejectDifferentWord(probes, count, ids, lastOffset / 2);
+    rejectDifferentWord(probes, count, ids, 0);
+    rejectDifferentWord(probes, count, ids, lastOffset);
+  }
+
+  private void rejectDifferentWord(TextVector probes, int count, int[] ids, int wordOffset) {
+    int length = minLength;
+    for (int row = 0; row < count; row++) {
+      int id = ids[row];
+      if (id != KeyTable.ABSENT
+          && getWord(id * length + wordOffset)
+              != probes.getWord(probes.offsets[row] + wordOffset)) {
+        ids[row] = KeyTable.ABSENT;
+      }
     }
-    return difference == 0;
+  }
+
+  /** Returns whether overlapping words at the start, middle and end cover a value. */
+  private static boolean fitsThreeWords(int length) {
+    return length >= Long.BYTES && length <= 3 * Long.BYTES;
+  }
+
+  private long hashThreeWords(int start, int length) {
+    int lastOffset = length - Long.BYTES;
+    long hash = mixWord(length, getWord(start));
+    return mixWord(hash, getWord(start + lastOffset / 2)) + getWord(start + lastOffset);
+  }
+
+  private static long mixWord(long hash, long word) {
+    long sum = hash * WORD_MULTIPLIER + word;
+    return sum * WORD_MULTIPLIER ^ Math.multiplyHigh(sum, WORD_MULTIPLIER);
+  }
+
+  private long getWord(int offset) {
+    return (long) LONG_VIEW.get(bytes, offset);
+  }
+
+  private void recordLength(int length) {
+    minLength = Math.min(minLength, length);
+    maxLength = Math.max(maxLength, length);
   }
 
   private int getLength(int row) {

@@ -31,6 +31,7 @@ final class RandomJob {
   final ReferenceModel model;
   private final SplittableRandom random;
   private final boolean hasTextKeys;
+  private final int textKeyLength;
   private final int keyCount;
   private final int groupCount;
   private final int valueMode;
@@ -41,6 +42,7 @@ final class RandomJob {
   RandomJob(long seed) {
     random = new SplittableRandom(seed);
     hasTextKeys = random.nextBoolean();
+    textKeyLength = random.nextBoolean() ? 0 : random.nextInt(6, 28);
     keyCount = chooseValue(3, 40, 400, 3000);
     groupCount = random.nextInt(1, NUMBERS.size() + 1);
     valueMode = random.nextInt(7);
@@ -215,9 +217,7 @@ final class RandomJob {
       int group = random.nextInt(10) == 0 ? random.nextInt(groupCount) : keyIndex % groupCount;
       rows.add(
           Arrays.asList(
-              hasTextKeys
-                  ? TEXTS.get(keyIndex % TEXTS.size()) + Long.toHexString(key >>> keyIndex % 40)
-                  : (Object) key,
+              hasTextKeys ? formatKey(keyIndex, key) : (Object) key,
               NUMBERS.get(group),
               TEXTS.get(random.nextInt(4) == 0 ? random.nextInt(TEXTS.size()) : group),
               0L,
@@ -225,6 +225,15 @@ final class RandomJob {
               chooseValue(1L, 1L, 0L, null)));
     }
     return rows;
+  }
+
+  /** Keys have varying lengths, or one length and a few varying bytes at any position. */
+  private String formatKey(int keyIndex, long key) {
+    return textKeyLength < 6
+        ? TEXTS.get(keyIndex % TEXTS.size()) + Long.toHexString(key >>> keyIndex % 40)
+        : "_".repeat(keyIndex % (textKeyLength - 3))
+            + "%04d".formatted(keyIndex)
+            + "_".repeat(textKeyLength - 4 - keyIndex % (textKeyLength - 3));
   }
 
   private long createValue() {
