@@ -7,8 +7,12 @@ final class Capacity {
   private Capacity() {}
 
   static int computeGrowth(int currentLength, int requiredLength) {
-    long grownLength = currentLength + (currentLength >> 2) + 8L;
-    return Math.max(requiredLength, (int) Math.min(grownLength, Integer.MAX_VALUE - 8));
+    // The margin on requiredLength spares a new segment a copy when a few more keys arrive.
+    long grownLength =
+        Math.max(
+            currentLength + (currentLength >> 2) + 8L,
+            (long) requiredLength + (requiredLength >> 6));
+    return (int) Math.min(grownLength, Integer.MAX_VALUE - 8);
   }
 
   static int[] ensureLength(int[] array, int length) {

@@ -24,8 +24,8 @@ public final class ScaleHints {
   /** A group's usable magnitude is its total less this multiple of what cancels within it. */
   private static final double CANCELLATION_WEIGHT = 2;
 
-  /** Halfway between a cut-off made of noise (0.5) and one made of steady rates (1). */
-  private static final double CUT_OFF_EXPONENT = 0.75;
+  /** Halfway between a magnitude made of noise (0.5) and one made of steady rates (1). */
+  private static final double TIME_EXPONENT = 0.75;
 
   /**
    * The hint for one measure of one reduction.
@@ -107,7 +107,7 @@ public final class ScaleHints {
         .map(
             hint -> {
               double ratio = localScale / hint.scale();
-              double lowRatio = Math.min(ratio, computeTimeFactor(reduction, coveredMillis));
+              double lowRatio = Math.min(ratio, computeTimeFactor(coveredMillis));
               int[] rows =
                   hint.groups()
                       .findKeys(
@@ -118,12 +118,10 @@ public final class ScaleHints {
             });
   }
 
-  /** A short window's cut-off is inflated by noise, so it grows more slowly than the time. */
-  private double computeTimeFactor(Reduction reduction, long coveredMillis) {
+  /** Noise inflates a short window's magnitudes, so they grow more slowly than the time. */
+  private double computeTimeFactor(long coveredMillis) {
     double ratio = (double) coveredMillis / windowMillis;
-    return reduction instanceof Reduction.TopMembers && ratio > 1
-        ? Math.pow(ratio, CUT_OFF_EXPONENT)
-        : ratio;
+    return Math.min(ratio, Math.pow(ratio, TIME_EXPONENT));
   }
 
   private static double[] scaleRows(double[] values, int[] rows, double ratio) {

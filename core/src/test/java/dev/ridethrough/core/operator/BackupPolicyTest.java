@@ -66,7 +66,7 @@ class BackupPolicyTest {
                         reductions, RELATIVE_ERROR, 0, 1, coveredMillis, WINDOW_MILLIS, true, null))
                 .length;
     assertThat(measureSize.apply(100L)).isGreaterThan(5000);
-    assertThat(measureSize.apply(950L)).isLessThan(1000);
+    assertThat(measureSize.apply(950L)).isLessThan(measureSize.apply(100L) / 3);
   }
 
   @Test
