@@ -1,5 +1,6 @@
 package dev.ridethrough.benchmarks;
 
+import dev.ridethrough.benchmarks.formats.FormatsBenchmark;
 import dev.ridethrough.benchmarks.operator.OperatorBenchmarks;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -20,6 +21,7 @@ import picocli.CommandLine.ScopeType;
       LongReplayScenario.class,
       TradeScenario.class,
       OperatorBenchmarks.class,
+      FormatsBenchmark.class,
     })
 public final class BenchmarksCommand {
   private BenchmarksCommand() {}

@@ -176,8 +176,8 @@ public final class IngestCommand implements Callable<Integer> {
                 .orElseThrow());
     if (!closeWindows) {
       output.printf(
-          "The last windows, up to %s, close when later records arrive. If none will, run this"
-              + " command again with --close-windows.%n",
+          "Any window up to %s that is still open closes when later records arrive. If none"
+              + " will, run this command again with --close-windows.%n",
           end);
       return;
     }
