@@ -1,8 +1,6 @@
 package dev.ridethrough.simulation;
 
-import static dev.ridethrough.simulation.check.ViolationException.checkPromise;
 
-import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.Topics;
@@ -13,7 +11,6 @@ import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.fault.FaultInjector;
 import dev.ridethrough.simulation.fault.FaultProfile;
 import dev.ridethrough.simulation.fault.Fleet;
-import dev.ridethrough.simulation.fault.Machine;
 import dev.ridethrough.simulation.workload.JobSpec;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -28,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * reply. Then the faults end, and everything must become exact within the time that P3 allows.
  */
 public final class Simulation {
-  private static final long PROGRESS_TIMEOUT_MILLIS = 300_000;
-  private static final long PROGRESS_CHECK_INTERVAL_MILLIS = 200;
   private static final int LARGEST_WORKER_COUNT = 1_000;
   private static final int RACK_SIZE = 20;
   private static final int MAX_TRACED_RECORD_BYTES = 300;
@@ -73,7 +68,7 @@ public final class Simulation {
     Throwable failure = null;
     try {
       simulation.runFaults();
-      simulation.checkProgress();
+      new ProgressChecker(simulation.cluster, simulation.fleet, simulation.jobs).checkProgress();
     } catch (RuntimeException | AssertionError | StackOverflowError cause) {
       failure = cause;
     }
@@ -100,7 +95,8 @@ public final class Simulation {
 
     report.traceEvent(profile::toString);
     // A job usually finds its workers, and otherwise they join while it runs.
-    scheduler.runFor(profile.workersOnly() || random.nextInt(4) > 0 ? 200 : 0);
+    scheduler.runFor(
+        profile.scope() != FaultProfile.Scope.EVERYTHING || random.nextInt(4) > 0 ? 200 : 0);
     startJob("first", profile);
     if (random.nextInt(8) == 0) {
       JobDriver job = startJob("second", profile);
@@ -121,42 +117,13 @@ public final class Simulation {
     jobs.add(
         new JobDriver(
             new JobDriver.Setup(
-                cluster, fleet, report, spec, workerCount, profile.maxDelayMillis())));
+                cluster,
+                fleet,
+                report,
+                spec,
+                workerCount,
+                profile.getDelayLimit(spec.throttlesReplay()))));
     return jobs.getLast();
-  }
-
-  private void checkProgress() {
-    long deadlineMillis = scheduler.getElapsedMillis() + PROGRESS_TIMEOUT_MILLIS;
-    for (String task = findOutstandingTask(); task != null; task = findOutstandingTask()) {
-      checkPromise(
-          scheduler.getElapsedMillis() < deadlineMillis,
-          "progress: %d ms after the last fault, %s",
-          PROGRESS_TIMEOUT_MILLIS,
-          task);
-      scheduler.runFor(PROGRESS_CHECK_INTERVAL_MILLIS);
-    }
-  }
-
-  private @Nullable String findOutstandingTask() {
-    String task = null;
-    for (JobDriver job : jobs) {
-      String jobTask = job.continueShutdown();
-      task = task == null ? jobTask : task;
-    }
-    if (task != null) {
-      return task;
-    }
-    for (Machine<?> machine : fleet.listMachines()) {
-      if (!machine.getMember().isReady()) {
-        return machine + " is not a member";
-      }
-    }
-    for (JobState job : fleet.getClusterState().listJobs()) {
-      if (job.listRecoveries().stream().anyMatch(recovery -> recovery.endMillis() == null)) {
-        return "a recovery has not ended: " + job.listRecoveries().getLast();
-      }
-    }
-    return null;
   }
 
   private void traceControlRecord(LogPartition partition, LogRecord record) {

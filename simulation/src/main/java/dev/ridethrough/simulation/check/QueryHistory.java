@@ -28,24 +28,23 @@ public final class QueryHistory {
   private final int queryIndex;
   private final QuerySpec query;
   private final CountedRows rows;
-  private final @Nullable Long maxDelayMillis;
+  private final DelayLimit delayLimit;
   private final NavigableMap<Long, NavigableMap<Long, Version>> versionsByEnd = new TreeMap<>();
 
-  /** {@code maxDelayMillis} limits the time from a close to the first version, if it is given. */
   public QueryHistory(
       Scheduler scheduler,
       RunReport report,
       JobSpec job,
       int queryIndex,
       CountedRows rows,
-      @Nullable Long maxDelayMillis) {
+      DelayLimit delayLimit) {
     this.scheduler = scheduler;
     this.report = report;
     this.job = job;
     this.queryIndex = queryIndex;
     this.query = job.queries().get(queryIndex);
     this.rows = rows;
-    this.maxDelayMillis = maxDelayMillis;
+    this.delayLimit = delayLimit;
   }
 
   /** Checks a version that answers a request, or a stream, begun at {@code requestMicros}. */
@@ -117,11 +116,12 @@ public final class QueryHistory {
     }
     long delayMillis = scheduler.getEpochMillis() - result.closedAtMillis();
     checkPromise(
-        maxDelayMillis == null || !versions.isEmpty() || delayMillis <= maxDelayMillis,
+        delayMillis <= delayLimit.getMaxDelayMillis()
+            || versions.values().stream().map(Version::result).anyMatch(delayLimit::isMetBy),
         "P4: %s came %d ms after the close, and the limit is %d ms",
         name,
         delayMillis,
-        maxDelayMillis);
+        delayLimit.getMaxDelayMillis());
     versions.put(number, new Version(served, result, scheduler.getNowMicros()));
     WindowResult older = null;
     for (Version version : versions.values()) {

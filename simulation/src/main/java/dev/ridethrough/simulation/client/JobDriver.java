@@ -3,6 +3,7 @@ package dev.ridethrough.simulation.client;
 import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.simulation.check.DelayLimit;
 import dev.ridethrough.simulation.check.RunReport;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.fault.Fleet;
@@ -17,7 +18,7 @@ public final class JobDriver {
   /**
    * The job and its surroundings.
    *
-   * @param maxDelayMillis the limit of P4 if the job is live, or null if none applies
+   * @param delayLimit applies if the job is live
    */
   public record Setup(
       SimulatedCluster cluster,
@@ -25,7 +26,7 @@ public final class JobDriver {
       RunReport report,
       JobSpec spec,
       int workerCount,
-      @Nullable Long maxDelayMillis) {}
+      DelayLimit delayLimit) {}
 
   private final Setup setup;
   private final JobPlan plan;

@@ -4,6 +4,7 @@ import dev.ridethrough.core.ingest.IngestStatus;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.serving.QueryHandle;
 import dev.ridethrough.simulation.check.CountedRows;
+import dev.ridethrough.simulation.check.DelayLimit;
 import dev.ridethrough.simulation.check.QueryHistory;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.workload.JobSpec;
@@ -38,12 +39,11 @@ final class JobSession {
       producers.add(new SimulatedProducer(context, jobId, plan, generator, countedRows));
     }
     closesByClock = generator.isLive() && context.scheduler.drawBoolean(0.3);
-    Long maxDelayMillis = generator.isLive() ? setup.maxDelayMillis() : null;
+    DelayLimit delayLimit = generator.isLive() ? setup.delayLimit() : DelayLimit.NONE;
     for (int index = 0; index < spec.queries().size(); index++) {
       QueryHandle query = new QueryHandle(jobId, plan, index);
       QueryHistory history =
-          new QueryHistory(
-              context.scheduler, context.report, spec, index, countedRows, maxDelayMillis);
+          new QueryHistory(context.scheduler, context.report, spec, index, countedRows, delayLimit);
       subscribers.add(new SimulatedSubscriber(context, query, history));
       subscribers.getLast().openStream();
       new SimulatedPoller(context, query, history).schedulePoll();

@@ -11,6 +11,7 @@ import dev.ridethrough.simulation.environment.SimulatedClock;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
 import dev.ridethrough.simulation.environment.StoredPartition;
+import dev.ridethrough.simulation.fault.FaultProfile.Scope;
 import dev.ridethrough.simulation.workload.Draws;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,6 +26,9 @@ import java.util.stream.Collectors;
 
 /** Starts random faults, which may overlap, and ends each after a random time. */
 public final class FaultInjector {
+
+  /** A new process has a longer failure detection timeout for this long. */
+  private static final long WARMUP_MILLIS = 16_000;
 
   private static final int BURST_RECORD_COUNT = 2_100;
 
@@ -52,7 +56,12 @@ public final class FaultInjector {
 
   public void startFaults() {
     broker.setReplayBlocked(profile.holdsReplay());
-    scheduleNextFault();
+    if (profile.scope() == Scope.ONE_RACK) {
+      long delayMillis = WARMUP_MILLIS + random.nextLong(2 * profile.meanGapMillis());
+      scheduler.scheduleMillis(delayMillis, this::injectFault);
+    } else {
+      scheduleNextFault();
+    }
   }
 
   private void scheduleNextFault() {
@@ -60,7 +69,7 @@ public final class FaultInjector {
         random.nextLong(2 * profile.meanGapMillis()),
         () -> {
           if (!stopped) {
-            injectFault(Draws.drawFromList(random, profile.kinds()));
+            injectFault();
             scheduleNextFault();
           }
         });
@@ -75,7 +84,8 @@ public final class FaultInjector {
     repairs.clear();
   }
 
-  private void injectFault(FaultKind kind) {
+  private void injectFault() {
+    FaultKind kind = Draws.drawFromList(random, profile.kinds());
     long durationMillis =
         random.nextBoolean()
             ? Draws.drawLogUniform(random, profile.maxFaultMillis())
@@ -125,17 +135,21 @@ public final class FaultInjector {
   /** Returns one node, two nodes, a rack, or all. */
   private List<Machine<?>> drawVictims() {
     List<Machine<?>> candidates =
-        profile.workersOnly() || random.nextInt(3) == 0
+        profile.scope() != Scope.EVERYTHING || random.nextInt(3) == 0
             ? fleet.listWorkers()
             : fleet.listMachines();
     Machine<?> first = Draws.drawFromList(random, candidates);
     String rack = first.getProcess().getIdentity().rack();
+    List<Machine<?>> rackMachines =
+        candidates.stream()
+            .filter(machine -> machine.getProcess().getIdentity().rack().equals(rack))
+            .toList();
+    if (profile.scope() == Scope.ONE_RACK) {
+      return rackMachines.size() < candidates.size() ? rackMachines : List.of();
+    }
     return switch (random.nextInt(12)) {
       case 0 -> List.copyOf(candidates);
-      case 1, 2, 3 ->
-          candidates.stream()
-              .filter(machine -> machine.getProcess().getIdentity().rack().equals(rack))
-              .toList();
+      case 1, 2, 3 -> rackMachines;
       case 4, 5 -> List.of(first, Draws.drawFromList(random, candidates));
       default -> List.of(first);
     };

@@ -48,7 +48,7 @@ public final class Fleet {
     return gateways.getFirst().getMember().getControlClient().getState();
   }
 
-  List<Machine<?>> listWorkers() {
+  public List<Machine<?>> listWorkers() {
     return workers;
   }
 

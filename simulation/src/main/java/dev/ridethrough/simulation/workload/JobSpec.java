@@ -18,6 +18,7 @@ public record JobSpec(
     String name,
     String yaml,
     boolean favorsApproximation,
+    boolean throttlesReplay,
     boolean expiresResults,
     boolean hasTextItems,
     int amountScale,
@@ -75,7 +76,9 @@ public record JobSpec(
                 backupMode,
                 backupIntervalMillis,
                 fanIn));
-    if (random.nextInt(3) == 0 || (favorsApproximation && backupMode.equals("adaptive"))) {
+    boolean throttlesReplay =
+        random.nextInt(3) == 0 || (favorsApproximation && backupMode.equals("adaptive"));
+    if (throttlesReplay) {
       int rowsPerSecond = favorsApproximation ? 200 : Draws.drawElement(random, 200, 1_000, 5_000);
       yaml.append("replay: {max_records_per_second: %d}\n".formatted(rowsPerSecond));
     }
@@ -92,6 +95,7 @@ public record JobSpec(
         name,
         yaml.toString(),
         favorsApproximation,
+        throttlesReplay,
         expiresResults,
         hasTextItems,
         amountScale,

@@ -1,0 +1,129 @@
+package dev.ridethrough.simulation;
+
+import static dev.ridethrough.simulation.check.ViolationException.checkPromise;
+
+import dev.ridethrough.core.cluster.Assignment;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.log.Log.OffsetRange;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.simulation.client.JobDriver;
+import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.simulation.environment.StoredPartition;
+import dev.ridethrough.simulation.fault.Fleet;
+import dev.ridethrough.simulation.fault.Machine;
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a simulation whose faults have ended until the cluster has recovered completely. */
+record ProgressChecker(SimulatedCluster cluster, Fleet fleet, List<JobDriver> jobs) {
+  /** The time that P3 allows from a recovery to the exact results. */
+  private static final long TIMEOUT_MILLIS = 300_000;
+
+  private static final long CHECK_INTERVAL_MILLIS = 200;
+
+  /** Waiting for the placement and the trim as well lengthens a seed, so only some seeds do. */
+  private static final double CLEANUP_CHECK_PROBABILITY = 0.2;
+
+  void checkProgress() {
+    long deadlineMillis = cluster.getScheduler().getElapsedMillis() + TIMEOUT_MILLIS;
+    waitUntilDone(this::continueShutdown, deadlineMillis);
+    waitUntilDone(this::findAbsentMember, deadlineMillis);
+    boolean checksCleanup = cluster.getScheduler().drawBoolean(CLEANUP_CHECK_PROBABILITY);
+    for (JobState job : fleet.getClusterState().listJobs()) {
+      waitUntilDone(() -> findOpenRecovery(job), deadlineMillis);
+      if (checksCleanup) {
+        waitUntilDone(() -> findUnsettledPlacement(job), deadlineMillis);
+        waitUntilDone(() -> findUntrimmedInput(job), deadlineMillis);
+      }
+    }
+  }
+
+  /** {@code taskFinder} describes what is outstanding, or returns null. */
+  private void waitUntilDone(Supplier<@Nullable String> taskFinder, long deadlineMillis) {
+    Scheduler scheduler = cluster.getScheduler();
+    for (String task = taskFinder.get(); task != null; task = taskFinder.get()) {
+      checkPromise(
+          scheduler.getElapsedMillis() < deadlineMillis,
+          "progress: %d ms after the last fault, %s",
+          TIMEOUT_MILLIS,
+          task);
+      scheduler.runFor(CHECK_INTERVAL_MILLIS);
+    }
+  }
+
+  private @Nullable String continueShutdown() {
+    String task = null;
+    for (JobDriver job : jobs) {
+      String jobTask = job.continueShutdown();
+      task = task == null ? jobTask : task;
+    }
+    return task;
+  }
+
+  private @Nullable String findAbsentMember() {
+    for (Machine<?> machine : fleet.listMachines()) {
+      if (!machine.getMember().isReady()) {
+        return machine + " is not a member";
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String findOpenRecovery(JobState job) {
+    return exists(job) && job.listRecoveries().stream().anyMatch(each -> each.endMillis() == null)
+        ? "a recovery has not ended: " + job.listRecoveries().getLast()
+        : null;
+  }
+
+  private @Nullable String findUnsettledPlacement(JobState job) {
+    Map<String, Integer> partitionCounts = new HashMap<>();
+    fleet.listWorkers().forEach(worker -> partitionCounts.put(worker.toString(), 0));
+    for (int index = 0; exists(job) && index < job.getPlan().layout().partitionCount(); index++) {
+      Assignment assignment = job.getAssignment(index);
+      if (assignment.primary() == null
+          || assignment.successor() != null
+          || (assignment.standby() == null && partitionCounts.size() > 1)
+          || !job.isPartitionReady(index)) {
+        return "partition=%d is not settled: %s".formatted(index, assignment);
+      }
+      partitionCounts.merge(assignment.primary().id(), 1, Integer::sum);
+    }
+    IntSummaryStatistics counts =
+        partitionCounts.values().stream().mapToInt(Integer::intValue).summaryStatistics();
+    return counts.getMax() - counts.getMin() > 1 ? "the load is uneven: " + partitionCounts : null;
+  }
+
+  /** Allows for the oldest unfinished window, and for windows that have closed since the trim. */
+  private @Nullable String findUntrimmedInput(JobState job) {
+    long longestWindowMillis =
+        job.getPlan().queries().stream()
+            .mapToLong(query -> query.window().sizeMillis())
+            .max()
+            .orElseThrow();
+    long floorMillis = job.getClosedTimeMillis() - 2 * longestWindowMillis - 5_000;
+    for (int index = 0;
+        exists(job) && index < job.getPlan().layout().logPartitionCount();
+        index++) {
+      LogPartition partition = Topics.getInput(job.getId(), index);
+      StoredPartition stored = Objects.requireNonNull(cluster.getBroker().findPartition(partition));
+      OffsetRange range = stored.getOffsetRange();
+      if (range.endOffset() > 0
+          && stored.getRecord(range.startOffset()).timestampMillis() < floorMillis) {
+        return "%s is not trimmed: %s".formatted(partition, range);
+      }
+    }
+    return null;
+  }
+
+  /** A deletion whose outcome was unknown may still take effect. */
+  private boolean exists(JobState job) {
+    return fleet.getClusterState().findJob(job.getId()) != null;
+  }
+}

@@ -1,0 +1,34 @@
+package dev.ridethrough.simulation.check;
+
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.WindowResult;
+
+/**
+ * P4: how soon after its close a window of a live job must have a result. Work takes no simulated
+ * time, so these limits test the protocols' timers and round trips.
+ */
+public enum DelayLimit {
+  /** Any delay is permitted. */
+  NONE(Long.MAX_VALUE),
+  /** Any version counts, also an unavailable one. */
+  RECOVERY(15_000),
+  /** A usable version within 2 s of the window's end, less the usual watermark delay. */
+  USABLE(1_500);
+
+  private final long maxDelayMillis;
+
+  DelayLimit(long maxDelayMillis) {
+    this.maxDelayMillis = maxDelayMillis;
+  }
+
+  long getMaxDelayMillis() {
+    return maxDelayMillis;
+  }
+
+  boolean isMetBy(WindowResult result) {
+    return this != USABLE
+        || (result.status() != ResultStatus.UNAVAILABLE
+            && result.groups().stream()
+                .noneMatch(group -> group.status() == ResultStatus.UNAVAILABLE));
+  }
+}
