@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +111,10 @@ record ProgressChecker(SimulatedCluster cluster, Fleet fleet, List<JobDriver> jo
         exists(job) && index < job.getPlan().layout().logPartitionCount();
         index++) {
       LogPartition partition = Topics.getInput(job.getId(), index);
-      StoredPartition stored = Objects.requireNonNull(cluster.getBroker().findPartition(partition));
+      StoredPartition stored = cluster.getBroker().findPartition(partition);
+      if (stored == null) {
+        return partition + " does not exist";
+      }
       OffsetRange range = stored.getOffsetRange();
       if (range.endOffset() > 0
           && stored.getRecord(range.startOffset()).timestampMillis() < floorMillis) {

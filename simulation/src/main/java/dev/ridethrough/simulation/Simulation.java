@@ -1,6 +1,5 @@
 package dev.ridethrough.simulation;
 
-
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.Topics;

@@ -1,6 +1,7 @@
 package dev.ridethrough.core.cluster;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class StandbySelector {
   private static final int COUNT_BITS = 20;
+
+  /** The search ends after this many workers if one is suitable, however large the fleet is. */
+  private static final int MIN_CANDIDATE_COUNT = 32;
 
   private final LoadTable table;
   private final JobState job;
@@ -99,7 +103,16 @@ final class StandbySelector {
     int quota = getTakeoverQuota(primary);
     WorkerLoad best = null;
     long bestCost = Long.MAX_VALUE;
-    for (WorkerLoad candidate : table.listEligibleWorkers()) {
+    List<WorkerLoad> candidates = table.listEligibleWorkers();
+    // Partitions are dealt in the order of this list, so the workers here read the same log
+    // partition.
+    long firstIndex =
+        (long) partition * candidates.size() / job.getPartitionCount() - MIN_CANDIDATE_COUNT / 2;
+    for (int index = 0; index < candidates.size(); index++) {
+      if (index >= MIN_CANDIDATE_COUNT && best != null && isSuitable(best, primary, quota)) {
+        break;
+      }
+      WorkerLoad candidate = candidates.get(Math.floorMod(firstIndex + index, candidates.size()));
       long cost = computeCost(candidate, primary, partition, quota);
       if (candidate != primary && cost < bestCost) {
         best = candidate;
@@ -107,6 +120,12 @@ final class StandbySelector {
       }
     }
     return best;
+  }
+
+  private boolean isSuitable(WorkerLoad candidate, WorkerLoad primary, int quota) {
+    return (candidate.rackIndex != primary.rackIndex || countWorkersOutsideRack(primary) == 0)
+        && !candidate.atRisk
+        && candidate.takeoverCounts[primary.rackIndex] < quota;
   }
 
   /** Packs the criteria into one number, the most important in the highest bit. */

@@ -208,7 +208,7 @@ public final class IngestService implements Agent {
             () ->
                 callback.handleFailure(
                     controlClient.isReady()
-                        ? createNotFound(jobId.toString())
+                        ? createDeletedException(jobId)
                         : new IllegalStateException("the gateway is starting")));
   }
 
@@ -224,7 +224,7 @@ public final class IngestService implements Agent {
     }
     for (UUID jobId : List.copyOf(jobs.keySet())) {
       if (state.findJob(jobId) == null) {
-        Objects.requireNonNull(jobs.remove(jobId)).handleDeletion(createNotFound(jobId.toString()));
+        Objects.requireNonNull(jobs.remove(jobId)).handleDeletion(createDeletedException(jobId));
       }
     }
   }
@@ -241,6 +241,13 @@ public final class IngestService implements Agent {
             .map(NodeState::identity)
             .filter(node -> node.role() == NodeIdentity.Role.GATEWAY)
             .toList();
+  }
+
+  /**
+   * Is not JOB_NOT_FOUND: a gateway that was behind may have resolved a name that has been reused.
+   */
+  private static IllegalStateException createDeletedException(UUID jobId) {
+    return new IllegalStateException("jobId=%s was deleted during the request".formatted(jobId));
   }
 
   private static IngestRefusedException createNotFound(String job) {

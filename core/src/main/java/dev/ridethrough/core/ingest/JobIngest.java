@@ -211,7 +211,7 @@ final class JobIngest implements LedgerReader.Listener {
     }
   }
 
-  void handleDeletion(IngestRefusedException cause) {
+  void handleDeletion(Exception cause) {
     reader.closeCursor();
     conditions.failPermanently(cause);
   }

@@ -13,8 +13,12 @@ import java.util.function.Consumer;
 final class InputTrimmer {
   private static final long INTERVAL_MILLIS = 2_000;
 
+  /** A stale broker may trim too little without an error, and a full log advances no floor. */
+  private static final long REPEAT_INTERVAL_MILLIS = 30_000;
+
   private final NodeEnvironment environment;
   private long trimmedTimeMillis;
+  private long nextRepeatMillis = Long.MIN_VALUE;
   private long nextTrimMillis = Long.MIN_VALUE;
 
   InputTrimmer(NodeEnvironment environment) {
@@ -28,9 +32,10 @@ final class InputTrimmer {
     }
     nextTrimMillis = nowMillis + INTERVAL_MILLIS;
     long floorMillis = findFloorMillis(job);
-    if (floorMillis <= trimmedTimeMillis) {
+    if (floorMillis <= 0 || (floorMillis <= trimmedTimeMillis && nowMillis < nextRepeatMillis)) {
       return;
     }
+    nextRepeatMillis = nowMillis + REPEAT_INTERVAL_MILLIS;
     trimmedTimeMillis = floorMillis;
     Log log = environment.log();
     Consumer<Exception> failureHandler = _ -> trimmedTimeMillis = 0;

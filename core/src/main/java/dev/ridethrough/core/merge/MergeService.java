@@ -133,6 +133,9 @@ public final class MergeService {
     for (Map.Entry<MergerId, Merger> entry : mergers.entrySet()) {
       workCount += advanceMerger(entry.getKey(), entry.getValue());
     }
+    if (isLocal(job.getMergerAssignment(tree.getRoot()))) {
+      trimmer.trimInput(job);
+    }
     return workCount + outbox.sendDueBatches(job);
   }
 
@@ -161,11 +164,7 @@ public final class MergeService {
           .get(operator.index())
           .emitBatches(nowMillis, batch -> forwardBatch(id, merger, operator, batch));
     }
-    if (merger.publisher == null) {
-      return 0;
-    }
-    trimmer.trimInput(job);
-    return merger.publisher.doWork();
+    return merger.publisher == null ? 0 : merger.publisher.doWork();
   }
 
   private void forwardBatch(MergerId id, Merger merger, OperatorPlan operator, MergedBatch batch) {

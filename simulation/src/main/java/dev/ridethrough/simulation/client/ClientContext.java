@@ -37,6 +37,10 @@ final class ClientContext {
     return job == null ? TimeRanges.EMPTY : job.getFinishedEnds(queryIndex);
   }
 
+  boolean isCancelled() {
+    return cancelled;
+  }
+
   GatewayConnection openConnection() {
     return GatewayConnection.connectToAnyGateway(scheduler, fleet);
   }

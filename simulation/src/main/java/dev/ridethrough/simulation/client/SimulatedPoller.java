@@ -1,9 +1,13 @@
 package dev.ridethrough.simulation.client;
 
+import static dev.ridethrough.simulation.check.ViolationException.checkPromise;
+
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.serving.QueryHandle;
 import dev.ridethrough.core.serving.ResultPage;
+import dev.ridethrough.core.serving.ServingException;
 import dev.ridethrough.simulation.check.QueryHistory;
+import java.util.function.Consumer;
 
 /** Reads one query's results page by page, each page from a random gateway, again and again. */
 record SimulatedPoller(ClientContext context, QueryHandle query, QueryHistory history) {
@@ -17,14 +21,40 @@ record SimulatedPoller(ClientContext context, QueryHandle query, QueryHistory hi
   private void readPage(long fromMillis) {
     long requestMicros = context.scheduler.getNowMicros();
     int limit = context.scheduler.getRandom().nextInt(1, MAX_PAGE_SIZE);
+    // The HTTP server always resolves the name, but its control barrier wakes every node.
+    boolean resolvesName = context.scheduler.drawBoolean(0.3);
     context
         .openConnection()
         .<ResultPage>sendRequest(
-            (gateway, callback) ->
-                gateway
-                    .getResultService()
-                    .listResults(query, fromMillis, Long.MAX_VALUE, limit, callback),
-            Callback.of(page -> handlePage(page, fromMillis, requestMicros), _ -> schedulePoll()));
+            (gateway, callback) -> {
+              Consumer<QueryHandle> reader =
+                  _ ->
+                      gateway
+                          .getResultService()
+                          .listResults(query, fromMillis, Long.MAX_VALUE, limit, callback);
+              if (resolvesName) {
+                gateway.findQuery(
+                    query.plan().name(),
+                    query.getQuery().name(),
+                    Callback.of(reader, callback::handleFailure));
+              } else {
+                reader.accept(query);
+              }
+            },
+            Callback.of(
+                page -> handlePage(page, fromMillis, requestMicros),
+                cause -> {
+                  checkPromise(
+                      !resolvesName || context.isCancelled() || !isNotFound(cause),
+                      "P3: an existing job is reported as missing: %s",
+                      cause);
+                  schedulePoll();
+                }));
+  }
+
+  private static boolean isNotFound(Exception cause) {
+    return cause instanceof ServingException refusal
+        && refusal.getKind() == ServingException.Kind.NOT_FOUND;
   }
 
   private void handlePage(ResultPage page, long fromMillis, long requestMicros) {

@@ -9,6 +9,7 @@ import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.ingest.BatchRequest;
 import dev.ridethrough.core.ingest.IngestRefusedException;
 import dev.ridethrough.core.ingest.IngestReply;
+import dev.ridethrough.core.ingest.IngestService;
 import dev.ridethrough.core.ingest.IngestStatus;
 import dev.ridethrough.core.ingest.ProducerHeaders;
 import dev.ridethrough.core.node.Callback;
@@ -134,7 +135,16 @@ final class SimulatedProducer {
       GatewayNode gateway, BatchRequest request, List<Row> rows, Callback<IngestReply> callback) {
     RowBatch parsedRows = RowBatch.fromRows(plan, rows.stream().map(Row::listValues).toList());
     evaluator.addDerivedColumns(parsedRows);
-    gateway.getIngestService().ingestBatch(jobId, request, parsedRows, callback);
+    IngestService service = gateway.getIngestService();
+    service.resolveJob(
+        plan.name(),
+        Callback.of(
+            job -> {
+              // The late requests of a deleted job must not add unknown rows to its namesake.
+              UUID targetId = context.isCancelled() ? jobId : job.getId();
+              service.ingestBatch(targetId, request, parsedRows, callback);
+            },
+            callback::handleFailure));
   }
 
   private void handleReply(Batch batch, IngestReply reply) {
@@ -173,7 +183,13 @@ final class SimulatedProducer {
   private void handleFailure(Batch batch, Exception cause) {
     context.report.traceEvent(
         () -> "batch row_id=%d: %s".formatted(batch.rows.getFirst().rowId(), cause));
-    if (!(cause instanceof IngestRefusedException)) {
+    if (cause instanceof IngestRefusedException refusal) {
+      checkPromise(
+          context.isCancelled()
+              || refusal.getReason() != IngestRefusedException.Reason.JOB_NOT_FOUND,
+          "P1: an existing job is reported as missing: %s",
+          cause);
+    } else {
       batch.hadUnknownOutcome = true;
       context.report.addCount(Counter.UNKNOWN_REPLY, 1);
     }
