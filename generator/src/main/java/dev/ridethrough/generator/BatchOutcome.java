@@ -20,4 +20,7 @@ public record BatchOutcome(
     Set<String> rejectionReasons,
     boolean hadUnknownAttempt,
     long sentAtMillis,
-    long answeredAtMillis) {}
+    long answeredAtMillis) {
+  /** The reason given for all rows of an anonymous request that ended with 5xx or no reply. */
+  public static final String UNKNOWN_REASON = "unknown";
+}

@@ -9,6 +9,9 @@ import java.util.List;
  * @param formats producers take these in turn
  * @param speed event time per unit of wall time while behind the clock; infinity means unpaced
  * @param shardIndex this process runs the producers whose index modulo {@code shardCount} equals it
+ * @param anonymousCount how many of the last producers send no producer headers. They hold no
+ *     window open, never repeat a request, and are delayed so that they race with the closing of
+ *     windows.
  */
 public record Delivery(
     List<URI> gatewayUrls,
@@ -17,7 +20,8 @@ public record Delivery(
     List<BatchFormat> formats,
     double speed,
     int shardIndex,
-    int shardCount) {
+    int shardCount,
+    int anonymousCount) {
 
   public Delivery {
     if (!(speed > 0) || shardIndex < 0 || shardIndex >= shardCount) {
@@ -25,6 +29,22 @@ public record Delivery(
           "speed=%s must be positive, and shardIndex=%d from 0 to shardCount=%d minus 1"
               .formatted(speed, shardIndex, shardCount));
     }
+  }
+
+  /** Sends from named producers only. */
+  public Delivery(
+      List<URI> gatewayUrls,
+      Credentials credentials,
+      String job,
+      List<BatchFormat> formats,
+      double speed,
+      int shardIndex,
+      int shardCount) {
+    this(gatewayUrls, credentials, job, formats, speed, shardIndex, shardCount, 0);
+  }
+
+  public int countNamedProducers(Workload workload) {
+    return workload.producerCount() - anonymousCount;
   }
 
   public boolean includesProducer(int producerIndex) {

@@ -1,5 +1,7 @@
 package dev.ridethrough.generator;
 
+import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -12,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +37,7 @@ final class GatewayPool implements AutoCloseable {
 
   private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration SINGLE_ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(3);
   private static final long MIN_BACKOFF_MILLIS = 20;
   private static final long MAX_BACKOFF_MILLIS = 500;
@@ -95,6 +99,35 @@ final class GatewayPool implements AutoCloseable {
       }
     } finally {
       openAttempts.values().forEach(attempt -> attempt.cancel(true));
+    }
+  }
+
+  /**
+   * Sends a request that must not be stored twice, also to a suspected gateway. It moves on to the
+   * next gateway only after 429 or a refused connection. Returns empty if the outcome is unknown.
+   */
+  Optional<Answer> sendRequestOnce(
+      String path, long skipCount, Function<HttpRequest.Builder, HttpRequest.Builder> completer)
+      throws InterruptedException {
+    for (long turn = skipCount; ; turn++) {
+      URI uri = gateways.get((int) (turn % gateways.size())).resolve(path);
+      try {
+        HttpResponse<String> response =
+            httpClient.send(
+                completer
+                    .apply(credentials.createRequest(uri).timeout(SINGLE_ATTEMPT_TIMEOUT))
+                    .build(),
+                BodyHandlers.ofString());
+        if (response.statusCode() != 429) {
+          return Optional.of(new Answer(response.statusCode(), response.body(), false))
+              .filter(answer -> answer.status() < 500);
+        }
+      } catch (ConnectException _) {
+        // Nothing was sent.
+      } catch (IOException _) {
+        return Optional.empty();
+      }
+      Thread.sleep(MIN_BACKOFF_MILLIS);
     }
   }
 

@@ -90,7 +90,7 @@ public final class LoadGenerator implements AutoCloseable {
       source.fillBatch(producer.getIndex(), sequence, batch);
       byte[] body = producer.encodeBatch(batch);
       int rowCount = batch.rowCount;
-      waitUntilDue(sequence, originMillis);
+      waitUntilDue(producer, sequence, originMillis);
       inFlightPermits.acquire();
       producer.openNextSequence();
       submitTask(
@@ -112,9 +112,10 @@ public final class LoadGenerator implements AutoCloseable {
     return timeMillis < System.currentTimeMillis() - BACKFILL_AGE_MILLIS;
   }
 
-  private void waitUntilDue(long sequence, long originMillis) throws InterruptedException {
+  private void waitUntilDue(Producer producer, long sequence, long originMillis)
+      throws InterruptedException {
     long endMillis = workload.getIntervalStartMillis(sequence + 1);
-    long dueMillis = endMillis;
+    long dueMillis = endMillis + producer.getDelayMillis(sequence);
     if (isBackfill(endMillis)) {
       dueMillis = originMillis + (long) ((endMillis - workload.startMillis()) / speed);
       while (producers.stream()

@@ -69,7 +69,8 @@ public final class FaultsCommand implements Callable<Integer> {
     options.workload.feederCount = 100;
     options.workload.districtCount = 20;
     options.workload.rate = 50_000;
-    options.workload.producerCount = 4;
+    options.workload.producerCount = 5;
+    options.anonymousProducerCount = 1;
     options.workload.formats = List.of(BatchFormat.values());
     options.job.shortWindow = Duration.ofSeconds(2);
     options.job.longWindow = Duration.ofSeconds(12);

@@ -27,6 +27,7 @@ public final class IngestHistory {
 
   private final Violations violations;
   private final long originMillis;
+  private final int namedProducerCount;
   private final Map<Integer, ProducerProgress> producers = new HashMap<>();
   private final Map<BatchId, BatchOutcome> rejections = new HashMap<>();
   private final BitSet secondsWithAcknowledgement = new BitSet();
@@ -35,8 +36,11 @@ public final class IngestHistory {
   private long rejectedCount;
   private boolean clockFaultInjected;
 
-  /** {@code originMillis} is a wall time before the first request. */
-  public IngestHistory(Violations violations, long originMillis) {
+  /**
+   * {@code originMillis} precedes the first request. Producers after the named ones are anonymous.
+   */
+  public IngestHistory(Violations violations, long originMillis, int namedProducerCount) {
+    this.namedProducerCount = namedProducerCount;
     this.violations = violations;
     this.originMillis = originMillis;
   }
@@ -55,7 +59,9 @@ public final class IngestHistory {
     }
     acceptedCount += outcome.acceptedCount();
     rejectedCount += rejectedRowCount;
-    latenciesMillis.add(outcome.answeredAtMillis() - outcome.sentAtMillis());
+    if (outcome.producerIndex() < namedProducerCount) {
+      latenciesMillis.add(outcome.answeredAtMillis() - outcome.sentAtMillis());
+    }
     ProducerProgress producer = advanceProducer(outcome);
     if (rejectedRowCount > 0) {
       rejections.put(new BatchId(outcome.producerIndex(), outcome.sequence()), outcome);
@@ -85,7 +91,7 @@ public final class IngestHistory {
     return rejectedCount;
   }
 
-  /** Returns each batch's time from its first attempt to its answer. */
+  /** Returns each named batch's time from its first attempt to its answer. */
   public synchronized Distribution getLatencies() {
     return Distribution.ofValues(latenciesMillis.stream().mapToLong(Long::longValue));
   }
@@ -113,10 +119,12 @@ public final class IngestHistory {
   private void checkReasons(BatchOutcome outcome, ProducerProgress producer) {
     for (String reason : outcome.rejectionReasons()) {
       if (reason.equals("late")) {
-        if (outcome.sentAtMillis() >= producer.timedOutUntilMillis) {
+        if (outcome.producerIndex() < namedProducerCount
+            && outcome.sentAtMillis() >= producer.timedOutUntilMillis) {
           reportViolation(Promise.HELD_RECORD_IS_ON_TIME, outcome);
         }
-      } else if (!(reason.equals("future") && clockFaultInjected)) {
+      } else if (!reason.equals(BatchOutcome.UNKNOWN_REASON)
+          && !(reason.equals("future") && clockFaultInjected)) {
         reportViolation(Promise.VALID_RECORD_IS_ACCEPTED, outcome);
       }
     }

@@ -27,6 +27,7 @@ public final class Oracle {
     void acceptExpectedResult(Query query, long windowEndMillis, ExpectedResult expected);
   }
 
+  private static final int PREFETCH_ROW_COUNT = 256;
   private static final BitSet NO_ROWS = new BitSet();
 
   private final ReadingSource source;
@@ -93,6 +94,9 @@ public final class Oracle {
             .map(BatchOutcome::rejectedRows)
             .orElse(NO_ROWS);
     for (int row = 0; row < batch.rowCount; row++) {
+      if (row % PREFETCH_ROW_COUNT == 0) {
+        shortTable.prefetchRows(batch, row, Math.min(batch.rowCount, row + PREFETCH_ROW_COUNT));
+      }
       if (isInWindow(row, startMillis) && !rejectedRows.get(row)) {
         shortTable.addRow(batch, row, batch.energiesWh[row]);
       }

@@ -43,12 +43,24 @@ final class WindowTable {
   private final long[] feederMagnitudesWh;
   private final boolean[] feederPresence;
 
+  /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
+  private long prefetchChecksum;
+
   WindowTable(Population population) {
     this.population = population;
     meterCells = new long[population.meterCount()];
     feederSumsWh = new long[population.feederCount()];
     feederMagnitudesWh = new long[population.feederCount()];
     feederPresence = new boolean[population.feederCount()];
+  }
+
+  /** Loads the rows' cells into the cache. This loop has no branch, so its misses overlap. */
+  void prefetchRows(ReadingBatch batch, int fromRow, int toRow) {
+    long checksum = 0;
+    for (int row = fromRow; row < toRow; row++) {
+      checksum += meterCells[batch.meterIndexes[row]];
+    }
+    prefetchChecksum = checksum;
   }
 
   /** Counts the row, with {@code energyWh} in place of its own energy. */

@@ -36,8 +36,7 @@ public final class CheckedRun implements AutoCloseable {
   private final Delivery delivery;
   private final JobShape shape;
   private final Violations violations = new Violations(Progress::printLine);
-  private final IngestHistory ingestHistory =
-      new IngestHistory(violations, System.currentTimeMillis());
+  private final IngestHistory ingestHistory;
   private final ResultHistory resultHistory;
   private final LoadGenerator generator;
   private final List<Subscriber> subscribers = new ArrayList<>();
@@ -61,6 +60,9 @@ public final class CheckedRun implements AutoCloseable {
     this.workload = workload;
     this.delivery = delivery;
     this.shape = shape;
+    ingestHistory =
+        new IngestHistory(
+            violations, System.currentTimeMillis(), delivery.countNamedProducers(workload));
     resultHistory = new ResultHistory(shape.budget(), violations, Progress::printLine);
     ReadingSource source = new ReadingSource(workload);
     generator = new LoadGenerator(source, delivery, ingestHistory::recordOutcome);
@@ -106,14 +108,10 @@ public final class CheckedRun implements AutoCloseable {
     faults.add(fault);
   }
 
-  /** Returns the event time up to which every batch has been answered. */
-  public long getAnsweredTimeMillis() {
-    return workload.getIntervalStartMillis(countAnsweredBatches());
-  }
-
-  /** Returns whether the producers are within one second of the clock. */
+  /** Returns whether the named producers are within one second of the clock. */
   public boolean isIngestCurrent() {
-    return getAnsweredTimeMillis() > System.currentTimeMillis() - 1_000;
+    long batchCount = countAnsweredBatches(delivery.countNamedProducers(workload));
+    return workload.getIntervalStartMillis(batchCount) > System.currentTimeMillis() - 1_000;
   }
 
   /**
@@ -209,9 +207,13 @@ public final class CheckedRun implements AutoCloseable {
             .allMatch(condition);
   }
 
-  /** Other shards report their own rejections; their batches count once they are due. */
   private long countAnsweredBatches() {
-    return IntStream.range(0, workload.producerCount())
+    return countAnsweredBatches(workload.producerCount());
+  }
+
+  /** Other shards report their own rejections; their batches count once they are due. */
+  private long countAnsweredBatches(int producerCount) {
+    return IntStream.range(0, producerCount)
         .filter(delivery::includesProducer)
         .mapToLong(ingestHistory::countAnsweredBatches)
         .min()

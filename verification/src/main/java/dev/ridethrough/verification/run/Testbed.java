@@ -64,7 +64,8 @@ public final class Testbed implements AutoCloseable {
             options.workload.formats,
             Double.POSITIVE_INFINITY,
             0,
-            1);
+            1,
+            options.anonymousProducerCount);
     return new CheckedRun(
         options.workload.createWorkload(startMillis, rateProfile),
         delivery,

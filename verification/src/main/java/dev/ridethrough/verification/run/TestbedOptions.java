@@ -34,6 +34,11 @@ public final class TestbedOptions {
       description = "Pause between two GET requests to one gateway.")
   public Duration pollInterval = Duration.ofSeconds(1);
 
+  @Option(
+      names = "--anonymous-producers",
+      description = "How many of the producers hold no window open, and race with its closing.")
+  public int anonymousProducerCount;
+
   @Option(names = "--base-port", description = "First port (default: a free range).")
   private @Nullable Integer basePort;
 

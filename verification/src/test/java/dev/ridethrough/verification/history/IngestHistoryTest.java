@@ -11,7 +11,7 @@ class IngestHistoryTest {
   private static final BitSet FIRST_ROW = BitSet.valueOf(new long[] {1});
 
   private final Violations violations = new Violations(_ -> {});
-  private final IngestHistory history = new IngestHistory(violations, 0);
+  private final IngestHistory history = new IngestHistory(violations, 0, 2);
 
   @Test
   void detectsUnaccountedRecords() {
@@ -43,6 +43,13 @@ class IngestHistoryTest {
     recordRejection("late", 11_000);
     assertThat(violations.getCounts()).isEmpty();
     assertThat(history.findRejection(0, 0)).isPresent();
+  }
+
+  @Test
+  void allowsLateRejectionOfAnonymousProducer() {
+    history.recordOutcome(
+        new BatchOutcome(2, 0, false, 10, 9, FIRST_ROW, Set.of("late"), false, 0, 50));
+    assertThat(violations.getCounts()).isEmpty();
   }
 
   @Test
