@@ -7,8 +7,8 @@ import java.util.List;
 
 /** The resources that this machine's nodes share, within any container limit. */
 public record MachineSize(int coreCount, long memoryMib) {
-  /** Below this heap, G1's own tables and huge pages would be a large share of the process. */
-  private static final long SMALL_HEAP_MIB = 512;
+  /** Below this heap, partly used huge pages would be a large share of the process. */
+  private static final long SMALL_HEAP_MIB = 1024;
 
   /** Keeps object references compressed. */
   private static final long MAX_WORKER_HEAP_MIB = 24 << 10;

@@ -1,0 +1,60 @@
+# Example alerts. They assume that one scrape job, named ridethrough, covers all workers and gateways.
+# Every gateway reports the state of every job, so the rules aggregate over gateways.
+groups:
+  - name: ridethrough
+    rules:
+      - alert: RidethroughNodeDown
+        expr: up{job="ridethrough"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      - alert: RidethroughResultUnavailable
+        expr: min by (job_name, query) (ridethrough_query_latest_unavailable) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The newest window of {{ $labels.job_name }}/{{ $labels.query }} has no usable result"
+
+      # A backfill is behind the clock by design: restrict this rule to your live jobs.
+      - alert: RidethroughWatermarkBehind
+        expr: time() - max by (job_name) (ridethrough_job_watermark_timestamp_seconds) > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Windows of {{ $labels.job_name }} are not closing; `job status` names the producer that holds them"
+
+      - alert: RidethroughResultsNotExact
+        expr: min by (job_name, query) (ridethrough_query_inexact_windows) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job_name }}/{{ $labels.query }} has had inexact windows for 5 minutes"
+
+      - alert: RidethroughPartitionsUnprotected
+        expr: min by (job_name) (ridethrough_job_unprotected_partitions) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job_name }} has partitions without a standby"
+
+      - alert: RidethroughWorkerSaturated
+        expr: rate(ridethrough_worker_busy_seconds_total[5m]) > 0.7
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has too little idle time to take over from a failed rack"
+
+      - alert: RidethroughIngestRefused
+        expr: sum(rate(ridethrough_ingest_refused_requests_total[5m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Gateways are refusing batches, because of overload or a full log
+
+      - alert: RidethroughFalseFailovers
+        expr: max(increase(ridethrough_cluster_false_suspicions_total[15m])) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: Running nodes are being evicted; look for CPU starvation, long pauses or packet loss
