@@ -54,7 +54,7 @@ final class BackupCap {
    *
    * @param inputBytes the log bytes of this worker's partitions that it has read so far
    * @param jobShare this worker's fraction of the job's partitions
-   * @param utilization the fraction of time that live input takes
+   * @param utilization the fraction of time in which the worker is busy
    */
   void updateCap(long inputBytes, double jobShare, double utilization) {
     cpuSeconds.setRate(

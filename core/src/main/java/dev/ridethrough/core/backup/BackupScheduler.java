@@ -108,7 +108,7 @@ public final class BackupScheduler {
     cap.updateCap(
         input.byteCount(),
         (double) partitions.size() / job.getPlan().layout().partitionCount(),
-        speed.getLiveUtilization());
+        speed.getBusyFraction());
     RecoveryConditions conditions = estimateConditions(job);
     tasks.clear();
     partitions.values().stream()

@@ -24,6 +24,8 @@ public final class WorkerSpeed {
   private double liveNanos;
   private double elapsedNanos = SAMPLE_NANOS;
   private long sampleStartNanos;
+  private long sampleBusyNanos;
+  private double busyFraction;
 
   public WorkerSpeed(Clock clock) {
     this.clock = clock;
@@ -35,9 +37,16 @@ public final class WorkerSpeed {
     rowCount += foldedRows;
     foldNanos += nanos;
     liveNanos += live ? nanos : 0;
+  }
+
+  /** Records one step of the event loop, whatever its work was. */
+  public void recordStep(long nanos) {
+    sampleBusyNanos += nanos;
     long sampleNanos = clock.getNanos() - sampleStartNanos;
     if (sampleNanos >= SAMPLE_NANOS) {
       sampleStartNanos += sampleNanos;
+      busyFraction = (busyFraction + Math.min(1, (double) sampleBusyNanos / sampleNanos)) / 2;
+      sampleBusyNanos = 0;
       rowCount *= DECAY;
       foldNanos *= DECAY;
       liveNanos *= DECAY;
@@ -59,6 +68,11 @@ public final class WorkerSpeed {
 
   double getFetchSecondsPerByte() {
     return fetchSeconds / fetchedBytes;
+  }
+
+  /** Returns the fraction of the last few seconds in which the event loop was not idle. */
+  double getBusyFraction() {
+    return busyFraction;
   }
 
   /** Returns the fraction of time that live input takes. */

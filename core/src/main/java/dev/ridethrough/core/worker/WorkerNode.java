@@ -58,7 +58,9 @@ public final class WorkerNode implements Agent {
     for (JobRunner runner : runners.values()) {
       workCount += runner.doWork();
     }
-    counters.addBusyTime(environment.clock().getNanos() - startNanos);
+    long stepNanos = environment.clock().getNanos() - startNanos;
+    counters.addBusyTime(stepNanos);
+    speed.recordStep(stepNanos);
     return workCount;
   }
 
