@@ -68,7 +68,8 @@ public final class Credentials {
         || !authorizationHeader.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
       return rights;
     }
-    byte[] presented = authorizationHeader.substring(BEARER_PREFIX.length()).strip().getBytes(UTF_8);
+    byte[] presented =
+        authorizationHeader.substring(BEARER_PREFIX.length()).strip().getBytes(UTF_8);
     tokens.forEach(
         (right, token) -> {
           if (MessageDigest.isEqual(presented, token.getBytes(UTF_8))) {
@@ -84,12 +85,18 @@ public final class Credentials {
    */
   public Map<String, String> getKafkaTlsProperties() {
     return Map.of(
-        "ssl.keystore.type", "PKCS12",
-        "ssl.keystore.location", directory.resolve(KEY_STORE_FILE).toString(),
-        "ssl.keystore.password", KEY_STORE_PASSWORD,
-        "ssl.truststore.type", "PEM",
-        "ssl.truststore.location", directory.resolve(CA_CERTIFICATE_FILE).toString(),
-        "ssl.endpoint.identification.algorithm", "");
+        "ssl.keystore.type",
+        "PKCS12",
+        "ssl.keystore.location",
+        directory.resolve(KEY_STORE_FILE).toString(),
+        "ssl.keystore.password",
+        KEY_STORE_PASSWORD,
+        "ssl.truststore.type",
+        "PEM",
+        "ssl.truststore.location",
+        directory.resolve(CA_CERTIFICATE_FILE).toString(),
+        "ssl.endpoint.identification.algorithm",
+        "");
   }
 
   private static String readToken(Path file) throws IOException {
