@@ -46,6 +46,10 @@ each partition restored from a rounded backup.
 checked 24,000 queries and 106,044 windows, with 976,906 served rows whose bounds had a width. There
 was no mismatch. 60,000 mutated job files raised nothing but `JobFileException`.
 
+The default 30 seeds catch each of three planted bugs: a ranked row without the bound of its
+position, ranking in partitions despite `HAVING`, and interval arithmetic that ignores the left
+operand's upper bound and a zero divisor.
+
 Both failures during its development were on the reference side. One template expected 6 digits
 where our rule gives 7. And H2 2.4.240 throws `ArrayIndexOutOfBoundsException` for some queries with
 `FILTER` and more aggregates than output columns, which constant columns avoid.
