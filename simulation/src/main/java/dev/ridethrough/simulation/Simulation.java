@@ -90,7 +90,7 @@ public final class Simulation {
   }
 
   private void runFaults() {
-    FaultProfile profile = FaultProfile.drawProfile(random);
+    FaultProfile profile = FaultProfile.drawProfile(random, workerCount < RACK_SIZE);
 
     report.traceEvent(profile::toString);
     // A job usually finds its workers, and otherwise they join while it runs.

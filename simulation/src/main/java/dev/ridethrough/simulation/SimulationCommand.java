@@ -32,6 +32,7 @@ import tools.jackson.databind.json.JsonMapper;
     description = "Runs the production state machines under seeded faults, and checks P1 to P4.")
 public final class SimulationCommand implements Callable<Integer> {
   private static final int MAX_MESSAGE_LENGTH = 400;
+  private static final int PROGRESS_INTERVAL_SEEDS = 5_000;
 
   @Spec private CommandSpec command;
 
@@ -110,7 +111,9 @@ public final class SimulationCommand implements Callable<Integer> {
 
   /** Returns whether more seeds should run. */
   private synchronized boolean addOutcome(Simulation.Outcome outcome, PrintWriter output) {
-    completedSeedCount++;
+    if (++completedSeedCount % PROGRESS_INTERVAL_SEEDS == 0) {
+      output.printf("%d of %d seeds completed%n", completedSeedCount, seedCount);
+    }
     maxWorkerCount = Math.max(maxWorkerCount, outcome.workerCount());
     outcome.counts().forEach((counter, count) -> counts.merge(counter, count, Long::sum));
     Throwable failure = outcome.failure();

@@ -19,6 +19,7 @@ final class RecoveryEstimator {
   private final NodeEnvironment environment;
   private final WorkerSpeed speed;
   private double partitionsPerStandby = 1;
+  private long placementVersion;
   private double eventSpeed = 1;
   private long sampleTimeMillis;
   private long sampleClosedTimeMillis;
@@ -28,7 +29,7 @@ final class RecoveryEstimator {
     this.speed = speed;
   }
 
-  void handleJobChange(JobState job) {
+  private int countPartitionsPerStandby(JobState job) {
     Map<NodeIdentity, Integer> countByStandby = new HashMap<>();
     for (int partition = 0; partition < job.getPlan().layout().partitionCount(); partition++) {
       Assignment assignment = job.getAssignment(partition);
@@ -38,8 +39,14 @@ final class RecoveryEstimator {
         countByStandby.merge(assignment.standby(), 1, Integer::sum);
       }
     }
-    partitionsPerStandby =
-        countByStandby.values().stream().mapToInt(count -> count).max().orElse(1);
+    return countByStandby.values().stream().mapToInt(count -> count).max().orElse(1);
+  }
+
+  void handleJobChange(JobState job) {
+    if (placementVersion != job.getPlacementVersion()) {
+      placementVersion = job.getPlacementVersion();
+      partitionsPerStandby = countPartitionsPerStandby(job);
+    }
     long nowMillis = environment.clock().getMonotonicMillis();
     long advanceMillis = job.getClosedTimeMillis() - sampleClosedTimeMillis;
     if (advanceMillis > 0

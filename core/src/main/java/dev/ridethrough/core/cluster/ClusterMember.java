@@ -27,7 +27,7 @@ public final class ClusterMember implements Agent {
   private final FailureDetector detector;
   private final RetryingCall membershipAppend;
   private final RetryingCall tickAppend;
-  private long stateVersion;
+  private long membershipVersion;
   private @Nullable NodeState ownState;
   private int ringPosition;
   private boolean hasJoined;
@@ -90,10 +90,10 @@ public final class ClusterMember implements Agent {
       lastTickOffset = state.getLastTickOffset();
       lastTickMillis = nowMillis;
     }
-    if (stateVersion == state.getVersion()) {
+    if (membershipVersion == state.getMembershipVersion()) {
       return;
     }
-    stateVersion = state.getVersion();
+    membershipVersion = state.getMembershipVersion();
     NodeState newState = state.getMembership().findMember(identity);
     if (ownState == null && newState != null) {
       LOGGER.info("Node {} joined at control offset={}", identity.id(), newState.sinceOffset());

@@ -41,6 +41,7 @@ public final class ClusterState {
   private Membership membership = new Membership(List.of());
   private List<JobState> jobList = List.of();
   private long version;
+  private long membershipVersion;
   private long lastTickOffset;
   private long falseSuspicionCount;
 
@@ -102,6 +103,14 @@ public final class ClusterState {
     if (changed) {
       version++;
     }
+    if (record instanceof ControlRecord.NodeRecord) {
+      membershipVersion = version;
+    }
+  }
+
+  /** Returns the {@link #getVersion} of the last record that concerned a node. */
+  long getMembershipVersion() {
+    return membershipVersion;
   }
 
   Membership getMembership() {
@@ -130,6 +139,7 @@ public final class ClusterState {
   /** Replaces the state. The {@link JobState} of a job that still exists keeps its identity. */
   void restoreSnapshot(ClusterSnapshot snapshot) {
     version = snapshot.version();
+    membershipVersion = version;
     lastTickOffset = snapshot.lastTickOffset();
     falseSuspicionCount = snapshot.falseSuspicionCount();
     membership = new Membership(snapshot.nodes());

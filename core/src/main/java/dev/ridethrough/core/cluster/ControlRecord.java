@@ -57,14 +57,17 @@ public sealed interface ControlRecord {
   record PartitionsReady(UUID jobId, List<Integer> partitions, NodeIdentity worker)
       implements ControlRecord {}
 
+  /** A record that may change the node table. */
+  sealed interface NodeRecord extends ControlRecord {}
+
   /** Adds a member. Another incarnation of the same ID fails. */
-  record NodeJoined(NodeIdentity node, long observedOffset) implements ControlRecord {}
+  record NodeJoined(NodeIdentity node, long observedOffset) implements NodeRecord {}
 
   /** Requests that all work moves away from a member. */
-  record NodeDraining(NodeIdentity node) implements ControlRecord {}
+  record NodeDraining(NodeIdentity node) implements NodeRecord {}
 
   /** Removes a member at its own request. */
-  record NodeLeft(NodeIdentity node) implements ControlRecord {}
+  record NodeLeft(NodeIdentity node) implements NodeRecord {}
 
   /**
    * A watcher's failure report.
@@ -73,10 +76,10 @@ public sealed interface ControlRecord {
    */
   record NodeSuspected(
       String nodeId, NodeIdentity reporter, long observedOffset, boolean persistent)
-      implements ControlRecord {}
+      implements NodeRecord {}
 
   /** Discards the reports about a member that has answered a watcher since. */
-  record SuspicionRefuted(String nodeId, long observedOffset) implements ControlRecord {}
+  record SuspicionRefuted(String nodeId, long observedOffset) implements NodeRecord {}
 
   /** Advances the fold's clock and triggers rebalancing. The cluster writes one each second. */
   record Tick(long observedOffset) implements ControlRecord {}

@@ -26,7 +26,7 @@ final class FailureDetector implements Agent, Transport.Handler {
   private final AdaptiveTimeout timeout;
   private List<Entry> entries = List.of();
   private boolean member;
-  private long stateVersion;
+  private long membershipVersion;
   private long falseSuspicionCount;
   private long lastStepMillis;
   private long runningMillis;
@@ -58,7 +58,7 @@ final class FailureDetector implements Agent, Transport.Handler {
     timeout.recordStep(nowMillis - lastStepMillis, nowMillis);
     runningMillis += Math.min(nowMillis - lastStepMillis, MAX_STEP_MILLIS);
     lastStepMillis = nowMillis;
-    if (client.isReady() && stateVersion != client.getState().getVersion()) {
+    if (client.isReady() && membershipVersion != client.getState().getMembershipVersion()) {
       updateWatches(nowMillis);
     }
     if (runningMillis >= nextHeartbeatMillis) {
@@ -95,11 +95,11 @@ final class FailureDetector implements Agent, Transport.Handler {
   private void updateWatches(long nowMillis) {
     ClusterState state = client.getState();
     NodeIdentity identity = environment.identity();
-    if (stateVersion != 0 && falseSuspicionCount != state.getFalseSuspicionCount()) {
+    if (membershipVersion != 0 && falseSuspicionCount != state.getFalseSuspicionCount()) {
       timeout.recordFalseSuspicion(nowMillis);
     }
     falseSuspicionCount = state.getFalseSuspicionCount();
-    stateVersion = state.getVersion();
+    membershipVersion = state.getMembershipVersion();
     if (member != state.isMember(identity)) {
       member = !member;
       entries = List.of();

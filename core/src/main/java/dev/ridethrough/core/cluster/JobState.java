@@ -33,6 +33,7 @@ public final class JobState {
   private final Phase[] phases;
   private List<TimeRanges> finishedEnds;
   private RecoveryHistory recoveryHistory = new RecoveryHistory(List.of());
+  private long placementVersion = 1;
   private long closedTimeMillis;
   private boolean live;
 
@@ -63,6 +64,11 @@ public final class JobState {
 
   public MergeTree getMergeTree() {
     return mergeTree;
+  }
+
+  /** Returns a positive number that grows whenever the assignment of a partition changes. */
+  public long getPlacementVersion() {
+    return placementVersion;
   }
 
   public Assignment getAssignment(int partition) {
@@ -129,6 +135,7 @@ public final class JobState {
 
   void setAssignment(int partition, Assignment assignment) {
     assignments[partition] = assignment;
+    placementVersion++;
   }
 
   void setMergerAssignment(MergerId merger, Assignment assignment) {
@@ -166,6 +173,7 @@ public final class JobState {
     Arrays.setAll(
         mergerAssignments, index -> snapshot.mergers().get(index).toAssignment(membership));
     Arrays.setAll(phases, snapshot.phases()::get);
+    placementVersion++;
     finishedEnds = snapshot.finishedEnds();
     recoveryHistory = new RecoveryHistory(snapshot.recoveries());
     closedTimeMillis = snapshot.closedTimeMillis();

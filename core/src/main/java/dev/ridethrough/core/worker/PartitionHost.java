@@ -47,6 +47,7 @@ final class PartitionHost {
   private final Map<Integer, Long> laggingSinceMillis = new HashMap<>();
   private final TreeSet<Integer> partitionsToRestore = new TreeSet<>();
   private final List<PartitionState> partitionsToStart = new ArrayList<>();
+  private long placementVersion;
 
   PartitionHost(
       NodeEnvironment environment,
@@ -70,6 +71,14 @@ final class PartitionHost {
   }
 
   void handleJobChange(JobState job, List<TimeRanges> finishedEndsByOperator) {
+    if (placementVersion != job.getPlacementVersion()) {
+      placementVersion = job.getPlacementVersion();
+      applyAssignments(job);
+    }
+    partitions.values().forEach(state -> state.dropFinishedWindows(finishedEndsByOperator));
+  }
+
+  private void applyAssignments(JobState job) {
     NodeIdentity identity = environment.identity();
     for (int partition = 0; partition < job.getPlan().layout().partitionCount(); partition++) {
       Assignment assignment = job.getAssignment(partition);
@@ -91,7 +100,6 @@ final class PartitionHost {
         standbyStore.takeCopy(partition);
       }
     }
-    partitions.values().forEach(state -> state.dropFinishedWindows(finishedEndsByOperator));
   }
 
   /** Restores one partition, so that heartbeats go on, and starts reading after the last. */

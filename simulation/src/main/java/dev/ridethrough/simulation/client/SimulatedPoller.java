@@ -5,8 +5,10 @@ import static dev.ridethrough.simulation.check.ViolationException.checkPromise;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.serving.QueryHandle;
 import dev.ridethrough.core.serving.ResultPage;
+import dev.ridethrough.core.serving.ServedResult;
 import dev.ridethrough.core.serving.ServingException;
 import dev.ridethrough.simulation.check.QueryHistory;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Reads one query's results page by page, each page from a random gateway, again and again. */
@@ -15,7 +17,24 @@ record SimulatedPoller(ClientContext context, QueryHandle query, QueryHistory hi
   private static final int MAX_PAGE_SIZE = 60;
 
   void schedulePoll() {
-    context.scheduleWithin(MAX_INTERVAL_MILLIS, () -> readPage(0));
+    boolean readsLatest = context.scheduler.drawBoolean(0.2);
+    context.scheduleWithin(MAX_INTERVAL_MILLIS, readsLatest ? this::readLatest : () -> readPage(0));
+  }
+
+  private void readLatest() {
+    long requestMicros = context.scheduler.getNowMicros();
+    context
+        .openConnection()
+        .<List<ServedResult>>sendRequest(
+            (gateway, callback) -> gateway.getResultService().listLatestResults(query, 1, callback),
+            Callback.of(
+                results -> {
+                  long fromEnd =
+                      results.isEmpty() ? 0 : results.getFirst().version().windowEndMillis();
+                  history.addPage(results, fromEnd, Long.MAX_VALUE, requestMicros);
+                  schedulePoll();
+                },
+                _ -> schedulePoll()));
   }
 
   private void readPage(long fromMillis) {

@@ -85,7 +85,7 @@ final class SimulatedSubscriber {
           served.version(),
           previous);
       position = position.advanceTo(served.version());
-      lastPosition = position;
+      lastPosition = StreamPosition.parseEventId(position.formatEventId());
     }
     return true;
   }

@@ -35,10 +35,10 @@ public record FaultProfile(
   private static final List<FaultKind> CRASH_KINDS =
       List.of(FaultKind.KILL, FaultKind.POWER_LOSS, FaultKind.PAUSE);
 
-  public static FaultProfile drawProfile(RandomGenerator random) {
+  public static FaultProfile drawProfile(RandomGenerator random, boolean allowsLongRun) {
     // Long seeds reach what happens after 30 s of lag, and the longest reach the ledger's trim.
-    boolean trimsLedger = random.nextInt(1_000) == 0;
-    long timeScale = trimsLedger || random.nextInt(25) == 0 ? 4 : 1;
+    boolean trimsLedger = allowsLongRun && random.nextInt(1_000) == 0;
+    long timeScale = trimsLedger || (allowsLongRun && random.nextInt(25) == 0) ? 4 : 1;
     long gapMillis = timeScale * random.nextLong(400, 3_000);
     long faultMillis = timeScale * 16_000;
     long durationMillis = trimsLedger ? 1_200_000 : random.nextLong(5_000, timeScale * 24_000);

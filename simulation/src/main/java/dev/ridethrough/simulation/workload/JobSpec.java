@@ -38,7 +38,7 @@ public record JobSpec(
         partitions: %d
         log_partitions: %d
       error_budget: {relative: %s%%, absolute: %d}
-      backup: {mode: %s, interval: %dms}
+      backup: {mode: %s, interval: %dms, ignored_inputs: [%s]}
       merge: {fan_in: %d}
       """;
 
@@ -60,6 +60,11 @@ public record JobSpec(
         favorsApproximation
             ? Draws.drawElement(random, "adaptive", "fixed_interval")
             : drawBackupMode(random);
+    // Without these inputs the controller backs up a small job as often as a large one.
+    String ignoredInputs =
+        favorsApproximation
+            ? Draws.drawElement(random, "", "replay_speed", "replay_speed, rate_ratio")
+            : "";
     int fanIn = workerCount > 100 ? 64 : Draws.drawElement(random, 2, 3, 64, 64);
     StringBuilder yaml =
         new StringBuilder(
@@ -75,6 +80,7 @@ public record JobSpec(
                 absoluteBudget,
                 backupMode,
                 backupIntervalMillis,
+                ignoredInputs,
                 fanIn));
     boolean throttlesReplay =
         random.nextInt(3) == 0 || (favorsApproximation && backupMode.equals("adaptive"));
