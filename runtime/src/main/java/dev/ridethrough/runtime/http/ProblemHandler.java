@@ -9,6 +9,7 @@ import io.helidon.http.Status;
 import io.helidon.webserver.http.ErrorHandler;
 import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +18,8 @@ import org.slf4j.LoggerFactory;
  */
 final class ProblemHandler implements ErrorHandler<Throwable>, DirectHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProblemHandler.class);
+  private static final String MALFORMED_DETAIL =
+      "the request line or a header is too long or malformed; check the percent escapes of the URL";
 
   @Override
   public void handle(ServerRequest request, ServerResponse response, Throwable cause) {
@@ -27,7 +30,7 @@ final class ProblemHandler implements ErrorHandler<Throwable>, DirectHandler {
           case HttpException failure -> failure.status();
           default -> Status.INTERNAL_SERVER_ERROR_500;
         };
-    String detail = String.valueOf(cause.getMessage());
+    String detail = Objects.requireNonNullElse(cause.getMessage(), MALFORMED_DETAIL);
     if (status.equals(Status.INTERNAL_SERVER_ERROR_500)) {
       LOGGER.error("{} {} failed", request.prologue().method(), request.path().rawPath(), cause);
       detail = "the gateway failed to handle the request; its log has the cause";
@@ -46,7 +49,9 @@ final class ProblemHandler implements ErrorHandler<Throwable>, DirectHandler {
         .status(status)
         .headers(headers)
         .header(HeaderNames.CONTENT_TYPE, JsonResponses.PROBLEM_TYPE)
-        .entity(JsonResponses.encodeProblem(status, String.valueOf(message)))
+        .entity(
+            JsonResponses.encodeProblem(
+                status, Objects.requireNonNullElse(message, MALFORMED_DETAIL)))
         .build();
   }
 
