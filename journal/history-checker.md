@@ -44,8 +44,8 @@ once each, also to paused gateways.
 | no deduplication | 8 |
 | read without a barrier | 35 |
 | bound rounded inward | 18 |
-| partial counted twice | 2 printed before the run was stopped; it was still waiting for exact results |
-| acknowledgement before `Commit` | 0 before gap 3 was closed, 12 after |
+| partial counted twice | wrong bounds at once, and windows that never became exact; stopped before the final count |
+| acknowledgement before `Commit` | 0 before gap 3 was closed, 12 after (0 without the bug, with 24 uncertain windows) |
 
 ## The oracle's speed
 
