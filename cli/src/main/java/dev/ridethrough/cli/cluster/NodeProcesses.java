@@ -36,6 +36,10 @@ final class NodeProcesses {
     List<String> sizeOptions = MachineSize.measureMachine().chooseJavaOptions(node.role(), cluster);
     String roleName = node.role().getCommandName();
     Map<String, String> environment = builder.environment();
+    // Only cluster.json configures the node, whichever shell starts it again.
+    environment
+        .keySet()
+        .removeIf(name -> name.startsWith("RIDETHROUGH_") && !name.endsWith("JAVA_OPTIONS"));
     environment.merge(
         "RIDETHROUGH_JAVA_OPTIONS",
         String.join(" ", sizeOptions),
