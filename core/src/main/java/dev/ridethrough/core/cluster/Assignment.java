@@ -24,6 +24,13 @@ public record Assignment(
     return successor == null ? primary : successor;
   }
 
+  /** Compares IDs, which is faster than comparing identities, since only members are assigned. */
+  boolean namesWorker(String id) {
+    return (primary != null && primary.id().equals(id))
+        || (standby != null && standby.id().equals(id))
+        || (successor != null && successor.id().equals(id));
+  }
+
   Assignment withStandby(@Nullable NodeIdentity worker) {
     return new Assignment(primary, worker, successor, epoch);
   }

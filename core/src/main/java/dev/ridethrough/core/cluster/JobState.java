@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 
 /** One job in the control fold. The fold updates this object in place until the job is deleted. */
 public final class JobState {
@@ -105,8 +104,13 @@ public final class JobState {
 
   /** Returns whether {@code worker} is the primary of any partition or merger. */
   boolean hasPrimary(NodeIdentity worker) {
-    return Stream.concat(Arrays.stream(assignments), Arrays.stream(mergerAssignments))
-        .anyMatch(assignment -> worker.equals(assignment.primary()));
+    return hasMerger(worker)
+        || Arrays.stream(assignments).anyMatch(assignment -> worker.equals(assignment.primary()));
+  }
+
+  boolean hasMerger(NodeIdentity worker) {
+    return Arrays.stream(mergerAssignments)
+        .anyMatch(assignment -> assignment.namesWorker(worker.id()));
   }
 
   int getPartitionCount() {

@@ -81,10 +81,14 @@ record Placement(
     }
   }
 
+  /** Is on the path of a takeover, so it leaves new standbys to the rebalance that follows. */
   private void replaceWorker(JobState job, NodeIdentity departed) {
     List<Integer> lostPartitions = new ArrayList<>();
     for (int partition = 0; partition < job.getPartitionCount(); partition++) {
       Assignment assignment = job.getAssignment(partition);
+      if (!assignment.namesWorker(departed.id())) {
+        continue;
+      }
       if (departed.equals(assignment.primary())) {
         lostPartitions.add(partition);
         promoteStandby(job, partition);
@@ -98,10 +102,12 @@ record Placement(
       }
       job.setAssignment(partition, assignment);
     }
-    LoadTable table = createTable(job);
-    lostPartitions.forEach(partition -> placeOrphan(table, partition));
-    new StandbySelector(table).repairStandbys();
-    placeMergers(table, false);
+    if (job.hasMerger(departed)
+        || lostPartitions.stream().anyMatch(index -> job.getAssignment(index).primary() == null)) {
+      LoadTable table = createTable(job);
+      lostPartitions.forEach(partition -> placeOrphan(table, partition));
+      placeMergers(table, false);
+    }
     if (!lostPartitions.isEmpty()) {
       job.getRecoveryHistory().addFailure(departed.id(), lostPartitions, timeMillis);
     }

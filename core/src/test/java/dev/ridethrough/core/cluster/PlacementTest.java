@@ -83,6 +83,7 @@ class PlacementTest {
     List<Assignment> before = listAssignments(job);
 
     topic.failWorker(root, workers.stream().filter(w -> !w.equals(root)).findFirst().orElseThrow());
+    topic.appendTick();
 
     assertThat(job.getMergerAssignment(job.getMergeTree().getRoot()).primary().rack())
         .isNotEqualTo(root.rack());
