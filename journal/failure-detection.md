@@ -1,0 +1,55 @@
+# Failure detection
+
+## Problem
+
+A frozen rack must be replaced in well under a second, with constant traffic for each node. A short timeout evicts
+healthy workers under load, and each eviction adds load.
+
+## Decisions
+
+**Requests and responses, not one-way heartbeats.** One-way heartbeats need half the messages, but the sender must know
+its watchers, so a node whose fold is behind looks dead to a new watcher. They also miss a node that can send and not
+receive, which is fatal in a merger. The cost is about 800 bytes of payload a second for each node, the same at 12 and
+600 members.
+
+**A hash ring with a bounded scan.** Watchers are the next members in other racks, among the next 16. Without the bound,
+a single gateway in a rack of its own would watch the whole fleet.
+
+**Two racks, or one report that nobody refutes.** Two reporters alone let an isolated rack evict healthy nodes. Requiring
+two racks alone never evicts anyone when two of three racks die. So a single report stands if no watcher has heard from
+the node within 250 ms after seeing it.
+
+**One tick a second in the control topic.** A worker that answers but cannot read the log has to be evicted, and a broker
+failover must evict nobody. Comparing fold offsets does both, since during a failover nobody advances. But an idle topic
+advances nobody either. The alternative, every node probing a broker each second, grows with the fleet. The tick also
+paces rebalancing.
+
+**Each node states its own timeout.** It knows its stalls; its watchers could only guess. One long stall raises nothing,
+because a process that was suspended once is no more likely to stall again, and the next real failure should be found in
+500 ms. A second long stall within 15 s does raise it, so a worker with 10 s steps stays a member after its third step.
+
+## Measured
+
+Simulated time from the failure to the last eviction in the log, with 0.1 to 2 ms a hop, in steps of 10 ms:
+
+| members | racks | racks lost | silent | killed | seeds |
+| --- | --- | --- | --- | --- | --- |
+| 2 | 2 | 1 | 690 to 780 ms | 260 to 280 ms | 20 |
+| 4 | 2 | 1 | 440 to 530 ms | 10 ms | 20 |
+| 3 | 3 | 1 | 430 to 520 ms | 10 ms | 20 |
+| 12 | 3 | 1 | 440 to 520 ms | 10 ms | 20 |
+| 30 | 3 | 2 | 670 to 770 ms | 260 to 280 ms | 20 |
+| 100 | 5 | 1 | 450 to 480 ms | 10 ms | 5 |
+| 600 | 30 | 1 | 460 ms | 10 ms | 1 |
+
+A member that was cut off from the log was evicted after 5.1 to 6.2 s (30 seeds). `FailureDetectionTest` holds these
+scenarios to fixed limits.
+
+## What was wrong at first
+
+- With two racks of two, the third watcher is in the victim's own rack. The rule counted that rack among the two that
+  must report, so a frozen rack always took the slow path. Only other racks count now.
+- A response from another incarnation was taken as proof that the member was gone. But a paused predecessor answers
+  its queued requests when it resumes, and so got its healthy replacement evicted. Such responses are ignored.
+- An evicted node may join without reaching a watcher if it has seen no tick for 3 s, in case all members are dead.
+  A paused predecessor has seen no tick either, and could have taken its ID back. It now yields while the other is a member.
