@@ -131,7 +131,7 @@ public final class IngestService implements Agent {
           commitBatch(
               batch,
               Callback.of(
-                  range -> callback.handleSuccess(batch.buildReply(rows, range)),
+                  range -> callback.handleSuccess(batch.buildReply(range)),
                   callback::handleFailure));
         };
     BatchExtent extent = BatchExtent.fromRows(rows);

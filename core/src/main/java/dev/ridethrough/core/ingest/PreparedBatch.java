@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  * happen on any thread.
  *
  * @param reply the answer if the ledger acknowledges the admitted range
+ * @param rows kept only if some are late or future, since another attempt can change which
  */
 public record PreparedBatch(
     Admission admission,
     List<EncodedBlock> blocks,
     List<byte[]> rejectedRecords,
     @Nullable EventTimeSummary summary,
-    IngestReply reply) {
+    IngestReply reply,
+    @Nullable RowBatch rows) {
   /** With more ranges, a commit names only the span of its panes. */
   private static final int MAX_PANE_RANGE_COUNT = 16;
 
@@ -45,14 +47,21 @@ public record PreparedBatch(
     EventTimeSummary summary =
         EventTimeSummary.fromRows(
             rows, 0, rows.getRowCount(), range.untilMillis(), request.contentHash());
-    return new PreparedBatch(admission, blocks, rejectedRecords, summary, reply);
+    RowBatch keptRows = admission.extent().isWithin(range) ? null : rows;
+    return new PreparedBatch(admission, blocks, rejectedRecords, summary, reply, keptRows);
   }
 
   /** Returns the answer for the range that the ledger acknowledged. */
-  public IngestReply buildReply(RowBatch rows, AcceptedRange acceptedRange) {
-    return acceptedRange.equals(admission.range())
+  public IngestReply buildReply(AcceptedRange acceptedRange) {
+    return rows == null || acceptedRange.equals(admission.range())
         ? reply
         : IngestReply.fromRange(rows, admission.extent(), acceptedRange);
+  }
+
+  /** Returns the size of the log records. */
+  public long sumRecordBytes() {
+    return blocks.stream().mapToLong(block -> block.bytes().length).sum()
+        + rejectedRecords.stream().mapToLong(record -> record.length).sum();
   }
 
   TimeRanges computeStoredPanes() {

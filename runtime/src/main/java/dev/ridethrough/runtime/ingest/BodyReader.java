@@ -1,14 +1,15 @@
 package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.runtime.http.ProblemException;
+import io.helidon.common.buffers.DataReader;
 import io.helidon.http.Status;
+import io.helidon.webserver.CloseConnectionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Reads a request body within a size limit, a memory reservation and a minimum rate. */
@@ -20,11 +21,6 @@ final class BodyReader {
   /** What a request occupies apart from its body: its thread, headers and socket buffers. */
   private static final int REQUEST_OVERHEAD_BYTES = 16 << 10;
 
-  /** An upload keeps its reservation for this long, and then only above the minimum rate. */
-  private static final long GRACE_MILLIS = 30_000;
-
-  private static final long MIN_BYTES_PER_MILLI = 32;
-
   private BodyReader() {}
 
   /** The input is not opened, and {@code 100 Continue} is not sent, unless the body fits. */
@@ -34,9 +30,8 @@ final class BodyReader {
       MemoryBudget.Reservation reservation) {
     byte[] buffer =
         growBuffer(new byte[0], contentLength.orElse(INITIAL_CHUNKED_BYTES), reservation);
-    long startNanos = System.nanoTime();
     int length = 0;
-    try {
+    try (UploadWatchdog.Upload upload = UploadWatchdog.watchUpload()) {
       InputStream input = inputSupplier.get();
       while (true) {
         if (length == buffer.length) {
@@ -53,10 +48,10 @@ final class BodyReader {
           return Arrays.copyOf(buffer, length);
         }
         length += readCount;
-        checkRate(length, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        upload.setReceivedBytes(length);
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (IOException | UncheckedIOException | DataReader.InsufficientDataAvailableException e) {
+      throw new CloseConnectionException("the upload ended after %d bytes".formatted(length), e);
     }
   }
 
@@ -69,14 +64,5 @@ final class BodyReader {
     }
     reservation.resizeReservation(capacity + REQUEST_OVERHEAD_BYTES, Duration.ZERO);
     return Arrays.copyOf(buffer, (int) capacity);
-  }
-
-  private static void checkRate(int length, long elapsedMillis) {
-    if (elapsedMillis > GRACE_MILLIS + length / MIN_BYTES_PER_MILLI) {
-      throw new ProblemException(
-          Status.REQUEST_TIMEOUT_408,
-          "only %d bytes of the body arrived in %d ms; nothing was stored"
-              .formatted(length, elapsedMillis));
-    }
   }
 }

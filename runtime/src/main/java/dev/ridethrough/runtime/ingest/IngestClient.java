@@ -1,8 +1,6 @@
 package dev.ridethrough.runtime.ingest;
 
-import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.cluster.JobState;
-import dev.ridethrough.core.ingest.AcceptedRange;
 import dev.ridethrough.core.ingest.Admission;
 import dev.ridethrough.core.ingest.BatchExtent;
 import dev.ridethrough.core.ingest.BatchRequest;
@@ -22,8 +20,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Blocking calls to the {@link IngestService} on the event loop. Failures are problems. */
 final class IngestClient {
@@ -74,12 +70,9 @@ final class IngestClient {
     return callService((service, callback) -> service.admitBatch(jobId, request, extent, callback));
   }
 
-  /** Encodes the rows on the calling thread, then stores and commits them. */
-  IngestReply storeBatch(
-      Admission admission, RowBatch rows, @Nullable IntFunction<String> rowOrigins) {
-    PreparedBatch batch = PreparedBatch.encodeBatch(admission, rows, rowOrigins);
-    AcceptedRange range = callService((service, callback) -> service.commitBatch(batch, callback));
-    return batch.buildReply(rows, range);
+  IngestReply commitBatch(PreparedBatch batch) {
+    return batch.buildReply(
+        callService((service, callback) -> service.commitBatch(batch, callback)));
   }
 
   private static ProblemException convertFailure(Throwable cause) {

@@ -47,9 +47,14 @@ final class MemoryBudget {
       heldPermits = targetPermits;
     }
 
+    /** Releases whatever exceeds {@code byteCount}. */
+    void shrinkReservation(long byteCount) {
+      resizeReservation(Math.min(byteCount, (long) heldPermits * PERMIT_BYTES), Duration.ZERO);
+    }
+
     @Override
     public void close() {
-      resizeReservation(0, Duration.ZERO);
+      shrinkReservation(0);
     }
 
     /** Tries first without queueing, so that a small request passes a waiting large one. */

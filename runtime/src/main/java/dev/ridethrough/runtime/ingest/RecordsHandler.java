@@ -9,6 +9,7 @@ import dev.ridethrough.core.ingest.Admission;
 import dev.ridethrough.core.ingest.BatchExtent;
 import dev.ridethrough.core.ingest.BatchRequest;
 import dev.ridethrough.core.ingest.IngestReply;
+import dev.ridethrough.core.ingest.PreparedBatch;
 import dev.ridethrough.core.ingest.ProducerHeaders;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.plan.JobPlan;
@@ -79,15 +80,16 @@ final class RecordsHandler implements Handler {
         arrivalOrder.takeTurn(target.jobId, producer == null && !target.isLive);
     try (MemoryBudget.Reservation bodyMemory = bodyBudget.createReservation();
         MemoryBudget.Reservation rowMemory = rowBudget.createReservation()) {
-      byte[] body = readBody(request, target, bodyMemory);
-      RowBatch rows = parseBody(getContentType(request), body, target.plan, rowMemory);
-      BatchRequest batch = new BatchRequest(producer, Hashing.xxh3_64().hashBytesToLong(body));
-      BatchExtent extent = BatchExtent.fromRows(rows);
-      turn.awaitStart();
-      Admission admission = client.admitBatch(target.jobId, batch, extent);
-      turn.endTurn();
-      IngestReply reply = client.storeBatch(admission, rows, null);
-      counters.countReply(admission, reply);
+      PreparedBatch batch = prepareBatch(request, producer, target, turn, bodyMemory, rowMemory);
+      if (batch.rows() == null) {
+        // The body and the parsed rows are garbage by now; only the log records await the commit.
+        bodyMemory.close();
+        rowMemory.shrinkReservation(
+            batch.sumRecordBytes()
+                + (long) ROW_BYTES * (batch.blocks().size() + batch.reply().rejections().size()));
+      }
+      IngestReply reply = client.commitBatch(batch);
+      counters.countReply(batch.admission(), reply);
       sendReply(response, reply);
     } catch (ProblemException problem) {
       counters.countProblem(problem.getStatus());
@@ -98,6 +100,23 @@ final class RecordsHandler implements Handler {
     } finally {
       turn.endTurn();
     }
+  }
+
+  private PreparedBatch prepareBatch(
+      ServerRequest request,
+      @Nullable ProducerHeaders producer,
+      Target target,
+      ArrivalOrder.Turn turn,
+      MemoryBudget.Reservation bodyMemory,
+      MemoryBudget.Reservation rowMemory) {
+    byte[] body = readBody(request, target, bodyMemory);
+    RowBatch rows = parseBody(getContentType(request), body, target.plan, rowMemory);
+    BatchRequest batch = new BatchRequest(producer, Hashing.xxh3_64().hashBytesToLong(body));
+    BatchExtent extent = BatchExtent.fromRows(rows);
+    turn.awaitStart();
+    Admission admission = client.admitBatch(target.jobId, batch, extent);
+    turn.endTurn();
+    return PreparedBatch.encodeBatch(admission, rows, null);
   }
 
   private Target resolveTarget(ServerRequest request, @Nullable ProducerHeaders producer) {
@@ -157,7 +176,7 @@ final class RecordsHandler implements Handler {
     } catch (MalformedBatchException e) {
       throw new ProblemException(Status.BAD_REQUEST_400, String.valueOf(e.getMessage()));
     }
-    memory.resizeReservation(rows.getRowCount() * rowBytes + body.length, PARSE_MEMORY_TIMEOUT);
+    memory.shrinkReservation(rows.getRowCount() * rowBytes + body.length);
     new DerivedColumnEvaluator(plan).addDerivedColumns(rows);
     return rows;
   }

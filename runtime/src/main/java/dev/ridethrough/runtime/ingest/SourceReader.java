@@ -9,6 +9,7 @@ import dev.ridethrough.core.ingest.BatchExtent;
 import dev.ridethrough.core.ingest.BatchRequest;
 import dev.ridethrough.core.ingest.EventTimeSummary;
 import dev.ridethrough.core.ingest.IngestReply;
+import dev.ridethrough.core.ingest.PreparedBatch;
 import dev.ridethrough.core.ingest.SourceCheckpoint;
 import dev.ridethrough.core.ingest.SourceProgress;
 import dev.ridethrough.core.ingest.SourceWatermark;
@@ -147,7 +148,9 @@ final class SourceReader {
       BatchRequest request = new BatchRequest(null, batchId, batchId);
       Admission admission = client.admitBatch(jobId, request, BatchExtent.fromRows(batch.rows));
       IngestReply reply =
-          client.storeBatch(admission, batch.rows, row -> formatOrigin(batch.messages.get(row)));
+          client.commitBatch(
+              PreparedBatch.encodeBatch(
+                  admission, batch.rows, row -> formatOrigin(batch.messages.get(row))));
       counters.countReply(admission, reply);
     }
     batch.summaries.forEach(

@@ -10,6 +10,9 @@ import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.ClusterOptions;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.http.ApiResponse;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -75,6 +78,23 @@ class IngestOverloadIT {
       job.postCsv(CSV_HEADER + record.repeat(rowCount)).requireStatus(200);
       job.closeWindows(HISTORY_MILLIS + 2_000);
       assertThat(job.waitForRowCount(HISTORY_MILLIS)).isEqualTo(rowCount);
+    }
+  }
+
+  @Test
+  void reclaimsTheMemoryOfAStalledUpload() throws IOException {
+    URI url = cluster.getGateway(0).getBaseUrl();
+    String body = formatCsv(HISTORY_MILLIS) + "\n".repeat(MAX_BODY_BYTES / 2);
+    try (CountingJob job = CountingJob.submitJob(cluster.getGateway(0), "stalled");
+        Socket socket = new Socket(url.getHost(), url.getPort())) {
+      String head =
+          "POST %s HTTP/1.1\r\nHost: %s\r\nContent-Type: text/csv\r\nContent-Length: %d\r\n\r\nid"
+              .formatted(job.getPath("/records"), url.getAuthority(), MAX_BODY_BYTES);
+      socket.getOutputStream().write(head.getBytes(StandardCharsets.US_ASCII));
+      job.postCsv(formatCsv(HISTORY_MILLIS)).requireStatus(200);
+      socket.setSoTimeout(60_000);
+      assertThat(socket.getInputStream().read()).as("end of the connection").isNegative();
+      postUntilAccepted(job, body.getBytes(StandardCharsets.US_ASCII), "p");
     }
   }
 
