@@ -28,7 +28,9 @@ has none in flight, and the last report makes the window *closed*. An idle gatew
 first request costs one entry to register.
 
 A frozen gateway delays one close by 750 ms of silence. The first version also waited that long for a
-gateway that had died seconds earlier. Now a departure from the membership removes it at once.
+gateway that had died seconds earlier. Removing it as soon as it left the membership was too eager:
+on a machine at load 60, a healthy gateway was suspected, and one of its clients got an unknown answer in the
+same seconds. It is now removed if it has not joined again within a second.
 
 Closing times are window ends, not pane boundaries. With windows of 4 s and 6 s the pane is 2 s, and
 closing the pane at 10 s would reject rows whose windows are all open.

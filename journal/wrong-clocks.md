@@ -24,8 +24,9 @@ These were compared on the cases in `BackfillClosingTest`, by reasoning; only th
 Within a batch, the second largest time counts, after leaving out rows above a limit: the 90th percentile
 of 64 sampled rows, plus a minute or half the sample's spread. So scattered wrong records do not support
 each other. Times above the limit count if the batch ends with two of them, which is how in-order input
-looks after a gap. Across batches, the smaller of two consecutive batches' leading times counts. A hash
-of the body keeps a retry from supporting itself.
+looks after a gap. A one-record batch counts up to the previous batch's leading time. At first every
+batch did, but then one record 30 s ahead in each batch would have been an agreement. A hash of the body
+keeps a retry from supporting itself.
 
 That rule trails by one record, which three cases cannot accept:
 

@@ -80,10 +80,18 @@ public record EventTimeSummary(long corroboratedMillis, long leadingMillis, int 
       return first == null ? second : first;
     }
     long corroboratedMillis =
-        Math.max(
-            Math.max(first.corroboratedMillis, second.corroboratedMillis),
-            Math.min(first.leadingMillis, second.leadingMillis));
+        Math.max(first.corroboratedMillis, second.computeReachedMillis(first.leadingMillis));
     return new EventTimeSummary(corroboratedMillis, second.leadingMillis, second.fingerprint);
+  }
+
+  /**
+   * Returns the time on which two records agree. Only a single row relies on the previous batch, so
+   * one wrong record in each of two batches is not an agreement.
+   */
+  long computeReachedMillis(long previousLeadingMillis) {
+    return corroboratedMillis > 0
+        ? corroboratedMillis
+        : Math.min(previousLeadingMillis, leadingMillis);
   }
 
   static EventTimeSummary readFrom(ByteReader reader) {

@@ -37,10 +37,10 @@ final class EventTimeTracker {
         || (summary.fingerprint() == fingerprint && summary.leadingMillis() == leadingMillis)) {
       return;
     }
-    long plausibleMillis =
-        arrivedWithin(REAL_TIME_LAG_MILLIS) ? Math.max(leadingMillis, clockMillis) : leadingMillis;
-    reachedMillis = Math.max(reachedMillis, summary.corroboratedMillis());
-    reachedMillis = Math.max(reachedMillis, Math.min(plausibleMillis, summary.leadingMillis()));
+    reachedMillis = Math.max(reachedMillis, summary.computeReachedMillis(leadingMillis));
+    if (arrivedWithin(REAL_TIME_LAG_MILLIS)) {
+      reachedMillis = Math.max(reachedMillis, Math.min(clockMillis, summary.leadingMillis()));
+    }
     leadingMillis = summary.leadingMillis();
     leadingArrivalMillis = clockMillis;
     fingerprint = summary.fingerprint();

@@ -12,7 +12,9 @@ import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,9 +33,15 @@ import org.jspecify.annotations.Nullable;
  * reported before the call returns.
  */
 public final class IngestService implements Agent {
+  /** A gateway that was suspected falsely joins again within this time, and keeps its requests. */
+  private static final long REJOIN_GRACE_MILLIS = 1_000;
+
+  private record Departure(NodeIdentity gateway, long confirmationMillis) {}
+
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
   private final Map<UUID, JobIngest> jobs = new LinkedHashMap<>();
+  private final Deque<Departure> departures = new ArrayDeque<>();
   private List<NodeIdentity> memberGateways = List.of();
   private long clusterVersion;
 
@@ -45,6 +53,7 @@ public final class IngestService implements Agent {
   @Override
   public int doWork() {
     updateJobs();
+    confirmDepartures();
     int workCount = 0;
     for (JobIngest job : List.copyOf(jobs.values())) {
       workCount += job.doWork();
@@ -229,10 +238,21 @@ public final class IngestService implements Agent {
     }
   }
 
+  private void confirmDepartures() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    while (!departures.isEmpty() && departures.getFirst().confirmationMillis <= nowMillis) {
+      NodeIdentity gateway = departures.removeFirst().gateway;
+      if (!memberGateways.contains(gateway)) {
+        jobs.values().forEach(job -> job.handleGatewayDeparture(gateway.incarnation()));
+      }
+    }
+  }
+
   private void updateGateways(ClusterState state) {
     for (NodeIdentity gateway : memberGateways) {
       if (!state.isMember(gateway)) {
-        jobs.values().forEach(job -> job.handleGatewayDeparture(gateway.incarnation()));
+        long nowMillis = environment.clock().getMonotonicMillis();
+        departures.addLast(new Departure(gateway, nowMillis + REJOIN_GRACE_MILLIS));
       }
     }
     memberGateways =

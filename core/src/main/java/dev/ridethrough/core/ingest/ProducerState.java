@@ -18,6 +18,7 @@ final class ProducerState {
   private Origin origin = Origin.PROVISIONAL;
   private long watermarkMillis;
   private long renewalActiveMillis;
+  private long commitActiveMillis;
   private boolean isTimedOut;
 
   ProducerState(String id, long watermarkMillis, long activeMillis) {
@@ -36,6 +37,7 @@ final class ProducerState {
     producer.origin = Origin.values()[reader.readByte()];
     producer.watermarkMillis = reader.readVarLong();
     producer.renewalActiveMillis = reader.readVarLong();
+    producer.commitActiveMillis = reader.readVarLong();
     producer.isTimedOut = reader.readBoolean();
     return producer;
   }
@@ -43,7 +45,10 @@ final class ProducerState {
   void writeTo(ByteWriter writer) {
     run.writeTo(writer.writeString(id));
     writer.writeByte(origin.ordinal()).writeVarLong(watermarkMillis);
-    writer.writeVarLong(renewalActiveMillis).writeBoolean(isTimedOut);
+    writer
+        .writeVarLong(renewalActiveMillis)
+        .writeVarLong(commitActiveMillis)
+        .writeBoolean(isTimedOut);
   }
 
   String getId() {
@@ -78,6 +83,7 @@ final class ProducerState {
 
   void applyCommit(
       ProducerHeaders headers, LedgerCommand.Commit commit, SourcePlan source, LedgerTime time) {
+    commitActiveMillis = time.getActiveMillis();
     if (headers.sequence() == null) {
       run.getTracker().addSummary(commit.summary(), time.getAppendTimeMillis());
     } else if (run.addSequence(headers.sequence(), commit, time.getAppendTimeMillis())) {
@@ -91,14 +97,16 @@ final class ProducerState {
     }
   }
 
-  /** Times the producer out, unless skipping the sequences that never came moves its watermark. */
+  /** At the timeout, the sequences that never came are skipped as of the producer's last commit. */
   void checkTimeout(SourcePlan source, LedgerTime time) {
-    if (time.getActiveMillis() - renewalActiveMillis >= source.producerTimeoutMillis()) {
-      isTimedOut = true;
-      if (run.skipGaps(time.getAppendTimeMillis()) && origin != Origin.DECLARED) {
-        deriveWatermark(source, time);
-      }
+    long expiryMillis = time.getActiveMillis() - source.producerTimeoutMillis();
+    if (renewalActiveMillis <= expiryMillis
+        && run.skipGaps(time.getAppendTimeMillis())
+        && origin != Origin.DECLARED) {
+      deriveWatermark(source, time);
+      renewalActiveMillis = Math.min(renewalActiveMillis, commitActiveMillis);
     }
+    isTimedOut = renewalActiveMillis <= expiryMillis;
   }
 
   private void deriveWatermark(SourcePlan source, LedgerTime time) {

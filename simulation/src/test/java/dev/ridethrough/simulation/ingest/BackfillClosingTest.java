@@ -54,6 +54,14 @@ class BackfillClosingTest {
   }
 
   @Test
+  void ignoresOneNearbyWrongRecordInEveryBatch() {
+    for (int second = 0; second < 8; second++) {
+      assertThat(fixture.postHistory(null, second, second + 30, second + 1)).isEmpty();
+    }
+    assertThat(fixture.runAndGetSealed(1_000)).isEqualTo(HISTORY_MILLIS);
+  }
+
+  @Test
   void countsALoneNearbyRecordOnceInputHasStopped() {
     fixture.postHistory(null, 1, 2, 3, 11);
     assertThat(fixture.runAndGetSealed(9_000)).isEqualTo(HISTORY_MILLIS);

@@ -98,6 +98,13 @@ class LiveClosingTest {
   }
 
   @Test
+  void waitsOneTimeoutForAProducerThatStopsWithAMissingSequence() {
+    postCurrentRows(createHeaders("a", 0), 2);
+    postCurrentRows(createHeaders("a", 2), 2);
+    assertThat(runUntilAndGetSealed(WINDOW_END_MILLIS + 2_000)).isEqualTo(WINDOW_END_MILLIS);
+  }
+
+  @Test
   void closesOnTimeAfterAGatewayHasFailed() {
     postCurrentRows(null, 2);
     fixture.getGateway(0).killProcess();
