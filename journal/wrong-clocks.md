@@ -33,7 +33,8 @@ That rule trails by one record, which three cases cannot accept:
 - A live producer that sends a record every few seconds would delay every result by that interval. If
   its previous record matched the clock, the next one counts up to the clock.
 - A live job with a single record would never close. The same record could be the wrong clock at the
-  start of a backfill, so the decision waits until its window is due.
+  start of a backfill, so the decision waits until its window is due. A test with a record 50 s old
+  showed that this can be no wait at all, so such a record waits for `producer_timeout`.
 - The last record of a backfill. It counts after `producer_timeout` without input, if it is within a
   minute. At once would let a clock that is 30 s fast close three 10 s windows.
 

@@ -56,6 +56,10 @@ final class EventTimeTracker {
     return leadingMillis;
   }
 
+  long getLeadingArrivalMillis() {
+    return leadingArrivalMillis;
+  }
+
   /** Counts the leading time although no second record agrees with it. */
   void acceptLeadingTime() {
     reachedMillis = Math.max(reachedMillis, leadingMillis);

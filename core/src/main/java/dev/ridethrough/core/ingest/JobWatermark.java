@@ -125,10 +125,18 @@ final class JobWatermark {
   /**
    * A job's only record, stamped with the current time, may open a live stream or carry a wrong
    * clock. The decision waits until its first window is due, so that a backfill can contradict it.
+   * If that window was due on arrival, the decision waits for the producer timeout.
    */
   private boolean isOnlyRecordDue(long clockMillis) {
     return tracker.getReachedMillis() == 0
         && tracker.arrivedWithin(EventTimeSummary.CLOCK_TOLERANCE_MILLIS)
-        && plan.getLastWindowEnd(clockMillis - delayMillis) > tracker.getLeadingMillis();
+        && isLeadingWindowDue(clockMillis)
+        && (!isLeadingWindowDue(tracker.getLeadingArrivalMillis())
+            || clockMillis - tracker.getLeadingArrivalMillis()
+                >= plan.source().producerTimeoutMillis());
+  }
+
+  private boolean isLeadingWindowDue(long clockMillis) {
+    return plan.getLastWindowEnd(clockMillis - delayMillis) > tracker.getLeadingMillis();
   }
 }

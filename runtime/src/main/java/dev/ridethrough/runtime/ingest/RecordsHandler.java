@@ -96,6 +96,10 @@ final class RecordsHandler implements Handler {
       if (producer != null) {
         recordProblem(target, producer, problem.getStatus());
       }
+      if (problem.getStatus().equals(Status.SERVICE_UNAVAILABLE_503)) {
+        // Answers 404 instead if the job was deleted and its name is not in use again.
+        client.resolveJob(target.plan.name());
+      }
       throw problem;
     } finally {
       turn.endTurn();

@@ -172,7 +172,7 @@ class AcknowledgementTest {
     CompletableFuture<IngestReply> attempt =
         fixture.sendBatch(0, fixture.createBatch(null, HISTORY_MILLIS));
     fixture.scheduler.runFor(100);
-    assertThat(attempt.exceptionNow()).hasMessageContaining("does not exist");
+    assertThat(attempt.exceptionNow()).hasMessageContaining("was deleted");
   }
 
   private RejectedPage readRejectedPage(long offset) {

@@ -44,8 +44,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Gateways that run only ingest, with one job, on a simulated log. Each row has a unique key. */
 final class IngestFixture {
-  /** A window boundary one day before the simulation starts. */
-  static final long HISTORY_MILLIS = Scheduler.START_EPOCH_MILLIS - 86_400_000;
+  /** A whole minute, one day before the simulation starts. */
+  static final long HISTORY_MILLIS = Scheduler.START_EPOCH_MILLIS / 60_000 * 60_000 - 86_400_000;
 
   static final UUID JOB_ID = new UUID(1, 2);
 

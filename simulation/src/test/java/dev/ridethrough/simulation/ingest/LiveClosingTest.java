@@ -105,6 +105,13 @@ class LiveClosingTest {
   }
 
   @Test
+  void turnsLiveAfterTheTimeoutIfTheOnlyRecordsWindowHadEnded() {
+    fixture.postRows(null, START_EPOCH_MILLIS - 30_000);
+    assertThat(fixture.runAndGetSealed(9_000)).isZero();
+    assertThat(fixture.runAndGetSealed(2_000)).isEqualTo(WINDOW_END_MILLIS);
+  }
+
+  @Test
   void closesOnTimeAfterAGatewayHasFailed() {
     postCurrentRows(null, 2);
     fixture.getGateway(0).killProcess();
