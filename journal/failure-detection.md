@@ -53,3 +53,7 @@ scenarios to fixed limits.
   its queued requests when it resumes, and so got its healthy replacement evicted. Such responses are ignored.
 - An evicted node may join without reaching a watcher if it has seen no tick for 3 s, in case all members are dead.
   A paused predecessor has seen no tick either, and could have taken its ID back. It now yields while the other is a member.
+- With 200 worker processes on one overloaded machine, workers were evicted 41 times while the count of false suspicions
+  stayed 0. It counted only rejoins within 2 s, and probably each rejoin took longer, so no timeout was raised either.
+  The count now includes every rejoin, and a node that is evicted without a long stall doubles its own timeout. This was
+  tested in the simulation only.

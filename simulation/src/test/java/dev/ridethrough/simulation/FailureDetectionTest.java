@@ -163,6 +163,21 @@ class FailureDetectionTest {
   }
 
   @Test
+  void stopsEvictingMemberWhoseMessagesAreInterrupted() {
+    MemberFleet fleet = new MemberFleet(13, 6, 3);
+    NodeIdentity victim = fleet.members.getFirst().getIdentity();
+    for (int round = 0; round < 5; round++) {
+      Runnable heal = fleet.cluster.getNetwork().addPartition((from, _) -> from.equals(victim));
+      fleet.scheduler.runFor(3_000);
+      heal.run();
+      fleet.scheduler.runFor(500);
+    }
+
+    assertThat(fleet.state.getFalseSuspicionCount()).isBetween(1L, 3L);
+    assertThat(fleet.countMembers(fleet.members)).isEqualTo(6);
+  }
+
+  @Test
   void keepsNewerProcessWhenOlderOneWithSameIdResumes() {
     MemberFleet fleet = new MemberFleet(9, 3, 3);
     fleet.members.getFirst().pauseProcess(3_000);

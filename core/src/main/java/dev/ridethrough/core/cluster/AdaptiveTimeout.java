@@ -46,6 +46,13 @@ final class AdaptiveTimeout {
     raiseTimeout(Math.min(MAX_AFTER_EVICTION_MILLIS, 2 * getTimeoutMillis(nowMillis)), nowMillis);
   }
 
+  /** Records this node's eviction. Unless a long stall explains it, its responses are too slow. */
+  void recordOwnEviction(long nowMillis) {
+    if (nowMillis >= longStallExpiryMillis) {
+      recordFalseSuspicion(nowMillis);
+    }
+  }
+
   private void raiseTimeout(long timeoutMillis, long nowMillis) {
     if (timeoutMillis > BASE_MILLIS && timeoutMillis >= getTimeoutMillis(nowMillis)) {
       peakMillis = Math.min(MAX_MILLIS, timeoutMillis);

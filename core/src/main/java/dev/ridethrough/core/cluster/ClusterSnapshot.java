@@ -13,6 +13,7 @@ record ClusterSnapshot(
     long version,
     long lastTickOffset,
     long falseSuspicionCount,
+    long quickRejoinCount,
     List<NodeState> nodes,
     List<JobSnapshot> jobs,
     List<UUID> retiredJobIds,

@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterState {
   private static final int MAX_RETIRED_JOB_COUNT = 4_096;
 
-  /** A process that joins again this soon after its eviction was suspected falsely. */
-  private static final long FALSE_SUSPICION_MILLIS = 2_000;
+  /** A process that joins again this soon after its eviction was only slow. */
+  private static final long QUICK_REJOIN_MILLIS = 2_000;
 
   private final Map<UUID, JobState> jobs = new LinkedHashMap<>();
   private final SequencedSet<UUID> retiredJobIds = new LinkedHashSet<>();
@@ -44,6 +44,7 @@ public final class ClusterState {
   private long membershipVersion;
   private long lastTickOffset;
   private long falseSuspicionCount;
+  private long quickRejoinCount;
 
   /** Returns a number that grows with every change. */
   public long getVersion() {
@@ -75,7 +76,7 @@ public final class ClusterState {
     return jobs.get(jobId);
   }
 
-  /** Returns how often a running process was evicted and joined again within 2 seconds. */
+  /** Returns how often an evicted process joined again, having been slow, paused or cut off. */
   public long getFalseSuspicionCount() {
     return falseSuspicionCount;
   }
@@ -117,6 +118,10 @@ public final class ClusterState {
     return membership;
   }
 
+  long getQuickRejoinCount() {
+    return quickRejoinCount;
+  }
+
   long getLastTickOffset() {
     return lastTickOffset;
   }
@@ -130,6 +135,7 @@ public final class ClusterState {
         version,
         lastTickOffset,
         falseSuspicionCount,
+        quickRejoinCount,
         listNodes(),
         jobList.stream().map(JobState::createSnapshot).toList(),
         List.copyOf(retiredJobIds),
@@ -142,6 +148,7 @@ public final class ClusterState {
     membershipVersion = version;
     lastTickOffset = snapshot.lastTickOffset();
     falseSuspicionCount = snapshot.falseSuspicionCount();
+    quickRejoinCount = snapshot.quickRejoinCount();
     membership = new Membership(snapshot.nodes());
     schedule.restoreSnapshot(snapshot.schedule());
     retiredJobIds.clear();
@@ -197,9 +204,9 @@ public final class ClusterState {
       if (previous.sinceOffset() >= join.observedOffset() || isMember(join.node())) {
         return;
       }
-      if (previous.identity().equals(join.node())
-          && timeMillis - previous.sinceMillis() < FALSE_SUSPICION_MILLIS) {
+      if (previous.identity().equals(join.node())) {
         falseSuspicionCount++;
+        quickRejoinCount += timeMillis - previous.sinceMillis() < QUICK_REJOIN_MILLIS ? 1 : 0;
       }
       placement.removeMember(previous.identity(), Status.FAILED);
     }

@@ -27,7 +27,7 @@ final class FailureDetector implements Agent, Transport.Handler {
   private List<Entry> entries = List.of();
   private boolean member;
   private long membershipVersion;
-  private long falseSuspicionCount;
+  private long quickRejoinCount;
   private long lastStepMillis;
   private long runningMillis;
   private long nextHeartbeatMillis;
@@ -95,12 +95,15 @@ final class FailureDetector implements Agent, Transport.Handler {
   private void updateWatches(long nowMillis) {
     ClusterState state = client.getState();
     NodeIdentity identity = environment.identity();
-    if (membershipVersion != 0 && falseSuspicionCount != state.getFalseSuspicionCount()) {
+    if (membershipVersion != 0 && quickRejoinCount != state.getQuickRejoinCount()) {
       timeout.recordFalseSuspicion(nowMillis);
     }
-    falseSuspicionCount = state.getFalseSuspicionCount();
+    quickRejoinCount = state.getQuickRejoinCount();
     membershipVersion = state.getMembershipVersion();
     if (member != state.isMember(identity)) {
+      if (member) {
+        timeout.recordOwnEviction(nowMillis);
+      }
       member = !member;
       entries = List.of();
     }
