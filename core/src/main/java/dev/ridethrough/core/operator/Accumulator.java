@@ -18,11 +18,17 @@ final class Accumulator {
   /** Exceeds the carry of any sum of fewer than 2^47 rows. */
   private static final long MAX_DECODED_CARRY = 1L << 47;
 
+  /** Half the range of a long, which leaves room for the rounding errors of a double. */
+  private static final double MAX_UNCHECKED_MAGNITUDE = 0x1p62;
+
   private final Measure.Kind kind;
   private final boolean additive;
   private final BitVector nonNullSlots = new BitVector();
   private long[] lows = LongArrays.EMPTY_ARRAY;
   private long @Nullable [] carries;
+
+  /** At least the magnitude of every sum. While it is small, additions need no overflow check. */
+  private double maxMagnitude;
 
   Accumulator(Measure.Kind kind) {
     this.kind = kind;
@@ -49,8 +55,21 @@ final class Accumulator {
     return lows;
   }
 
+  /** Must be called after elements of {@link #getLows} have been made larger in magnitude. */
+  void measureMagnitude() {
+    long magnitudeBits = 0;
+    for (long low : lows) {
+      magnitudeBits |= low ^ low >> 63;
+    }
+    maxMagnitude = hasCarries() ? Double.POSITIVE_INFINITY : magnitudeBits + 1.0;
+  }
+
   BitVector getNonNullSlots() {
     return nonNullSlots;
+  }
+
+  double getMaxMagnitude() {
+    return maxMagnitude;
   }
 
   boolean hasCarries() {
@@ -91,7 +110,11 @@ final class Accumulator {
   /** Adds each row of {@code input} to {@code slots[row]}. */
   void addRows(int[] slots, LongVector input, int rowCount) {
     long[] inputValues = input.getValues();
-    if (!additive || input.hasNulls()) {
+    long magnitudeBits = 0;
+    for (int row = 0; row < rowCount; row++) {
+      magnitudeBits |= inputValues[row] ^ inputValues[row] >> 63;
+    }
+    if (!reserveMagnitude((magnitudeBits + 1.0) * rowCount) || input.hasNulls()) {
       for (int row = 0; row < rowCount; row++) {
         if (!input.isNull(row)) {
           addValue(slots[row], inputValues[row]);
@@ -101,14 +124,17 @@ final class Accumulator {
     }
     long[] sums = lows;
     for (int row = 0; row < rowCount; row++) {
-      addLow(sums, slots[row], inputValues[row]);
+      sums[slots[row]] += inputValues[row];
     }
     nonNullSlots.setBits(slots, rowCount, sums.length);
   }
 
-  /** Adds slot {@code sourceSlots[i]} of {@code source} to {@code targetSlots[i]}, for each i. */
+  /**
+   * Adds slot {@code sourceSlots[i]} of {@code source} to {@code targetSlots[i]}, for each i. The
+   * target slots of a sum must be distinct.
+   */
   void addSlots(int[] targetSlots, Accumulator source, int[] sourceSlots) {
-    if (!additive || source.hasCarries()) {
+    if (!reserveMagnitude(source.maxMagnitude)) {
       for (int index = 0; index < sourceSlots.length; index++) {
         addSlot(targetSlots[index], source, sourceSlots[index]);
       }
@@ -120,22 +146,23 @@ final class Accumulator {
     for (int index = 0; index < sourceSlots.length; index++) {
       int slot = targetSlots[index];
       int sourceSlot = sourceSlots[index];
-      addLow(sums, slot, source.lows[sourceSlot]);
+      sums[slot] += source.lows[sourceSlot];
       words[slot >>> 6] |= (sourceWords[sourceSlot >>> 6] >>> sourceSlot & 1) << slot;
     }
   }
 
   /** Adds each slot of {@code source} to the same slot; all of them are below {@code slotCount}. */
   void addAllSlots(Accumulator source, int slotCount) {
-    if (!additive || source.hasCarries()) {
-      int[] slots = source.nonNullSlots.listIndexes();
-      addSlots(slots, source, slots);
+    if (!reserveMagnitude(source.maxMagnitude)) {
+      for (int slot : source.nonNullSlots.listIndexes()) {
+        addSlot(slot, source, slot);
+      }
       return;
     }
     long[] sums = lows;
     long[] addends = source.lows;
     for (int slot = 0, count = Math.min(slotCount, addends.length); slot < count; slot++) {
-      addLow(sums, slot, addends[slot]);
+      sums[slot] += addends[slot];
     }
     nonNullSlots.addAll(source.nonNullSlots);
   }
@@ -152,6 +179,7 @@ final class Accumulator {
       allNonNull &= words[slot >>> 6] >>> slot;
     }
     selection.lows = selectedLows;
+    selection.maxMagnitude = maxMagnitude;
     selection.nonNullSlots.setRange(0, slots.length);
     for (int index = 0; allNonNull == 0 && index < slots.length; index++) {
       if (isNull(slots[index])) {
@@ -167,6 +195,7 @@ final class Accumulator {
   Accumulator copySlots() {
     Accumulator copy = new Accumulator(kind);
     copy.lows = lows.clone();
+    copy.maxMagnitude = maxMagnitude;
     copy.carries = carries == null ? null : carries.clone();
     copy.nonNullSlots.addAll(nonNullSlots);
     return copy;
@@ -223,30 +252,33 @@ final class Accumulator {
         }
       }
     }
+    accumulator.measureMagnitude();
     return accumulator;
+  }
+
+  /** Raises {@link #maxMagnitude}, and returns whether plain additions are safe. */
+  private boolean reserveMagnitude(double addedMagnitude) {
+    maxMagnitude += addedMagnitude;
+    return additive && maxMagnitude < MAX_UNCHECKED_MAGNITUDE;
   }
 
   private void addValue(int slot, long low, long carry) {
     if (additive) {
-      addLow(lows, slot, low);
-      if (carry != 0) {
-        setCarry(slot, getCarry(slot) + carry);
+      long previous = lows[slot];
+      long sum = previous + low;
+      lows[slot] = sum;
+      long addedCarry = ((previous ^ sum) & (low ^ sum)) < 0 ? carry + Long.signum(low) : carry;
+      if (addedCarry != 0) {
+        setCarry(slot, getCarry(slot) + addedCarry);
+      }
+      if (Math.abs((double) sum) > maxMagnitude) {
+        maxMagnitude = Math.abs((double) sum);
       }
     } else if (isNull(slot) || compareValue(slot, low, carry) < 0 == (kind == Measure.Kind.MAX)) {
       lows[slot] = low;
       setCarry(slot, carry);
     }
     nonNullSlots.setBit(slot);
-  }
-
-  /** {@code sums} is {@link #lows}, passed in so that loops keep it in a register. */
-  private void addLow(long[] sums, int slot, long addend) {
-    long previous = sums[slot];
-    long sum = previous + addend;
-    sums[slot] = sum;
-    if (((previous ^ sum) & (addend ^ sum)) < 0) {
-      setCarry(slot, getCarry(slot) + Long.signum(addend));
-    }
   }
 
   private int compareValue(int slot, long low, long carry) {
@@ -266,5 +298,6 @@ final class Accumulator {
       carries = new long[lows.length];
     }
     carries[slot] = carry;
+    maxMagnitude = Double.POSITIVE_INFINITY;
   }
 }

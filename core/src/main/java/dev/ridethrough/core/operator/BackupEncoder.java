@@ -38,9 +38,9 @@ final class BackupEncoder {
         new OmissionPolicy(snapshot, completeness, forecasts).selectMembers(heldKeyCount);
     int[] listedSlots = selection.listedSlots();
     int[] valueSlots = IntMapping.selectAscending(listedSlots, selection.valuePositions());
-    int[] valueGroups = IntMapping.selectValues(table.groupOfSlot(), valueSlots);
+
     int[][] shifts =
-        chooseShifts(new RoundingPolicy(snapshot, completeness, forecasts), table, valueGroups);
+        chooseShifts(new RoundingPolicy(snapshot, completeness, forecasts), table, valueSlots);
     boolean exact =
         snapshot.exact()
             && Arrays.stream(selection.omissions()).allMatch(Objects::isNull)
@@ -60,16 +60,17 @@ final class BackupEncoder {
     MeasureColumn[] values = MeasureColumn.selectSlots(table.measures(), valueSlots);
     for (int index = 0; index < values.length; index++) {
       IntegerCodec.writeInts(writer, IntMapping.selectValues(shifts[index], groups), groups.length);
-      values[index].quantizeBounds(valueGroups, shifts[index]);
+      values[index].quantizeBounds(valueSlots, table.groupOfSlot(), shifts[index]);
     }
     MeasureColumn.writeColumns(writer, values, valueSlots.length);
     return writer.toByteArray();
   }
 
-  private static int[][] chooseShifts(RoundingPolicy policy, MemberTable table, int[] valueGroups) {
+  private static int[][] chooseShifts(RoundingPolicy policy, MemberTable table, int[] valueSlots) {
     int[] valueCounts = new int[table.groupCount()];
-    for (int group : valueGroups) {
-      valueCounts[group]++;
+    int[] groupOfSlot = table.groupOfSlot();
+    for (int slot : valueSlots) {
+      valueCounts[groupOfSlot[slot]]++;
     }
     int[][] shifts = new int[table.measures().length][];
     Arrays.setAll(shifts, index -> policy.chooseShifts(index, valueCounts));

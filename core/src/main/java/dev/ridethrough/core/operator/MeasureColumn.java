@@ -118,12 +118,15 @@ final class MeasureColumn {
     }
   }
 
-  /** Divides both bounds of each slot by {@code 2^shifts[groupOfSlot[slot]]}, rounding down. */
-  void quantizeBounds(int[] groupOfSlot, int[] shifts) {
+  /** Shifts both bounds of slot {@code i} right by the shift of {@code sourceSlots[i]}'s group. */
+  void quantizeBounds(int[] sourceSlots, int[] groupOfSlot, int[] shifts) {
+    if (Arrays.stream(shifts).allMatch(shift -> shift == 0)) {
+      return;
+    }
     for (Accumulator bound : isExact() ? List.of(lower) : List.of(lower, upper)) {
       long[] values = bound.getLows();
-      for (int slot = 0; slot < groupOfSlot.length; slot++) {
-        values[slot] >>= shifts[groupOfSlot[slot]];
+      for (int slot = 0; slot < sourceSlots.length; slot++) {
+        values[slot] >>= shifts[groupOfSlot[sourceSlots[slot]]];
       }
     }
   }
@@ -144,6 +147,8 @@ final class MeasureColumn {
         throw new FormatException("slot=%d overflows with shift=%d".formatted(slot, shift));
       }
     }
+    lower.measureMagnitude();
+    upper.measureMagnitude();
   }
 
   void addRows(int[] slots, LongVector input, int rowCount) {

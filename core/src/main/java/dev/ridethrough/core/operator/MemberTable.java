@@ -1,5 +1,6 @@
 package dev.ridethrough.core.operator;
 
+import dev.ridethrough.core.plan.Reduction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,10 @@ record MemberTable(
     MeasureColumn[] measures,
     RowSet memberKeys,
     int @Nullable [] keyIds) {
+
+  Accumulator getRankedValues(Reduction.TopMembers ranking) {
+    return measures[ranking.measureIndex()].getPessimistic(ranking.descending());
+  }
 
   int getKeyId(int slot) {
     return keyIds == null ? slot : keyIds[slot];

@@ -116,9 +116,12 @@ final class OmissionPolicy {
 
       Arrays.setAll(minScores, group -> forecast.computeMinScore(group));
       Arrays.stream(table.listSlotsAbove(values, complement, minScores)).forEach(keptSlots::setBit);
-      Arrays.stream(forecast.selectedSlots()).forEach(keptSlots::setBit);
     }
     for (MeasureColumn measure : table.measures()) {
+      if (Math.max(measure.getLower().getMaxMagnitude(), measure.getUpper().getMaxMagnitude())
+          <= MAX_OMITTED_MAGNITUDE) {
+        continue;
+      }
       long[] lowers = measure.getLower().getLows();
       long[] uppers = measure.getUpper().getLows();
       for (int slot : slots) {

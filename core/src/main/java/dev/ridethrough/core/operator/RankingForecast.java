@@ -7,12 +7,12 @@ import java.util.Arrays;
  * A prediction of how a ranking will end, in scores (see {@link TopSelection}). It decides only
  * what a backup keeps; a wrong prediction makes a group unavailable, not wrong.
  *
- * @param selectedSlots the partition's first members of each group
+ * @param localMinScores by group, a score that all of the partition's first members reach
  * @param cutOffs by group, a low estimate of the last served score; 0 if it may not be positive
  * @param maxGains by group, a high estimate of what a member gains until the window's end
  */
 record RankingForecast(
-    Reduction.TopMembers ranking, int[] selectedSlots, double[] cutOffs, double[] maxGains) {
+    Reduction.TopMembers ranking, long[] localMinScores, double[] cutOffs, double[] maxGains) {
   /** The share of a hinted cut-off that the next window is assumed to reach. */
   private static final double HINT_SHARE = 0.8;
 
@@ -27,15 +27,14 @@ record RankingForecast(
 
   static RankingForecast fromSnapshot(
       Snapshot snapshot, Reduction.TopMembers ranking, Completeness completeness) {
-    TopSelection selection = new TopSelection(snapshot.table(), ranking);
-    double[] firstScores = selection.estimateFirstScores();
-    double[] cutOffs = new double[firstScores.length];
-    Arrays.setAll(
-        cutOffs,
-        group ->
-            selection.getSize(group) < ranking.limit()
-                ? 0
-                : Math.max(0, selection.estimateLastScore(group)));
+    TopCandidates.Scores scores =
+        TopCandidates.computeScores(snapshot.table(), ranking)
+            .orElseGet(
+                () -> new TopSelection(snapshot.table(), ranking).computeScores(ranking.limit()));
+    double[] firstScores =
+        Arrays.stream(scores.firstScores()).mapToDouble(score -> Math.max(0, score)).toArray();
+    double[] cutOffs =
+        Arrays.stream(scores.minScores()).mapToDouble(score -> Math.max(0, score)).toArray();
     double[] maxGains = new double[cutOffs.length];
     if (snapshot.schema().isAdditive(ranking.measureIndex())) {
       completeness
@@ -62,7 +61,7 @@ record RankingForecast(
                   * gainFactor);
       Arrays.setAll(cutOffs, group -> cutOffs[group] * completeness.getGrowthFactor());
     }
-    return new RankingForecast(ranking, selection.getSlots(), cutOffs, maxGains);
+    return new RankingForecast(ranking, scores.minScores(), cutOffs, maxGains);
   }
 
   /** Returns a partition's statistic of scale, which a few hot keys do not move. */
@@ -71,12 +70,12 @@ record RankingForecast(
   }
 
   /**
-   * Returns the score below which a member cannot reach the cut-off. An absent member counts as 0,
-   * so no score qualifies unless 0 does.
+   * Returns the score below which a member is neither among the first nor can reach the cut-off. An
+   * absent member counts as 0, so no score qualifies unless 0 does.
    */
   long computeMinScore(int group) {
     return cutOffs[group] > maxGains[group]
-        ? (long) (cutOffs[group] - maxGains[group])
+        ? Math.min(localMinScores[group], (long) (cutOffs[group] - maxGains[group]))
         : Long.MIN_VALUE;
   }
 

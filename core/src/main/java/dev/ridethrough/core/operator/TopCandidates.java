@@ -2,6 +2,7 @@ package dev.ridethrough.core.operator;
 
 import dev.ridethrough.core.plan.Reduction;
 import java.util.Arrays;
+import java.util.Optional;
 
 /**
  * Finds a superset of each group's first members in two passes without data-dependent ordering. The
@@ -12,21 +13,40 @@ import java.util.Arrays;
 final class TopCandidates {
   private TopCandidates() {}
 
-  static int[] listCandidates(MemberTable table, Accumulator values, Reduction.TopMembers ranking) {
-    int limit = ranking.limit();
-    long bucketCount = Long.highestOneBit(3L * limit);
+  /**
+   * By group: the highest score, and a score that at least {@code limit} members reach. Each is
+   * {@code Long.MIN_VALUE} if there is none.
+   */
+  record Scores(long[] firstScores, long[] minScores) {}
+
+  static int[] listCandidates(MemberTable table, Reduction.TopMembers ranking) {
+    return computeScores(table, ranking)
+        .map(
+            scores ->
+                table.listSlotsAbove(
+                    table.getRankedValues(ranking).getLows(),
+                    ranking.descending() ? 0 : -1,
+                    scores.minScores()))
+        .orElseGet(table.presentSlots()::listIndexes);
+  }
+
+  /** Returns nothing if the groups are too small to fill the buckets, or a value is too large. */
+  static Optional<Scores> computeScores(MemberTable table, Reduction.TopMembers ranking) {
+    Accumulator values = table.getRankedValues(ranking);
+    long bucketCount = Long.highestOneBit(3L * ranking.limit());
     if (values.hasCarries() || 2 * bucketCount * table.groupCount() > table.slotCount()) {
-      return table.presentSlots().listIndexes();
+      return Optional.empty();
     }
-    long complement = ranking.descending() ? 0 : -1;
-    long[] maxScores = computeMaxScores(table, values, complement, (int) bucketCount);
-    long[] minScores = new long[table.groupCount()];
-    for (int group = 0; group < minScores.length; group++) {
+    long[] maxScores =
+        computeMaxScores(table, values, ranking.descending() ? 0 : -1, (int) bucketCount);
+    Scores scores = new Scores(new long[table.groupCount()], new long[table.groupCount()]);
+    for (int group = 0; group < table.groupCount(); group++) {
       int end = (group + 1) * (int) bucketCount;
       Arrays.sort(maxScores, end - (int) bucketCount, end);
-      minScores[group] = maxScores[end - limit];
+      scores.firstScores[group] = maxScores[end - 1];
+      scores.minScores[group] = maxScores[end - ranking.limit()];
     }
-    return table.listSlotsAbove(values.getLows(), complement, minScores);
+    return Optional.of(scores);
   }
 
   private static long[] computeMaxScores(

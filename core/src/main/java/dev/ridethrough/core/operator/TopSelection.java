@@ -23,8 +23,8 @@ final class TopSelection {
   TopSelection(MemberTable table, Reduction.TopMembers ranking) {
     this.table = table;
     descending = ranking.descending();
-    values = table.measures()[ranking.measureIndex()].getPessimistic(descending);
-    int[] candidates = TopCandidates.listCandidates(table, values, ranking);
+    values = table.getRankedValues(ranking);
+    int[] candidates = TopCandidates.listCandidates(table, ranking);
     int[] groupOfSlot = table.groupOfSlot();
     starts = new int[table.groupCount() + 1];
     for (int slot : candidates) {
@@ -49,9 +49,19 @@ final class TopSelection {
     return sizes[group];
   }
 
-  /** Returns the approximate score of the last selected member of a non-empty group. */
-  double estimateLastScore(int group) {
-    return estimateScore(slots[starts[group]]);
+  /** Returns the scores of each group's first and last member; they ignore any carries. */
+  TopCandidates.Scores computeScores(int limit) {
+    double[] firstScores = estimateFirstScores();
+    TopCandidates.Scores scores =
+        new TopCandidates.Scores(new long[sizes.length], new long[sizes.length]);
+    for (int group = 0; group < sizes.length; group++) {
+      scores.firstScores()[group] = (long) firstScores[group];
+      scores.minScores()[group] =
+          sizes[group] < limit
+              ? Long.MIN_VALUE
+              : values.getLows()[slots[starts[group]]] ^ (descending ? 0 : -1);
+    }
+    return scores;
   }
 
   /** Returns the approximate score of each group's first member, or 0 if that is higher. */
