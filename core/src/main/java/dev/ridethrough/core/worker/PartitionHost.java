@@ -98,6 +98,9 @@ final class PartitionHost {
         partitionsToRestore.add(partition);
       } else if (primary) {
         standbyStore.takeCopy(partition);
+      } else {
+        // One step may fold both the end of this worker's time as primary and a move back to it.
+        successorPartitions.add(partition);
       }
     }
   }
