@@ -208,7 +208,10 @@ final class TradeScenario extends Scenario {
     report.put("worker_cpu_ns_per_reading", computeRatio(1e9 * cpuSeconds, readingCount));
     report.put(
         "backup_cpu_percent",
-        computeRatio(100 * last.getIncrease(Counter.BACKUP_CPU_SECONDS, first), cpuSeconds));
+        // Both are elapsed time on the event loop, so that waiting for a shared core cancels out.
+        computeRatio(
+            100 * last.getIncrease(Counter.BACKUP_CPU_SECONDS, first),
+            last.getIncrease(Counter.BUSY_SECONDS, first)));
     report.put(
         "backup_bytes_per_reading",
         computeRatio(last.getIncrease(Counter.BACKUP_BYTES, first), readingCount));

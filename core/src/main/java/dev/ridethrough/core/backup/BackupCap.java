@@ -10,9 +10,9 @@ import java.util.Deque;
  * quartile of the last ten minutes of input, so a surge does not lift it.
  */
 final class BackupCap {
-  private static final double INPUT_FRACTION = 0.065;
-  private static final double MIN_JOB_BYTES_PER_SECOND = 1.8e6;
-  private static final double BYTE_BURST_SECONDS = 3;
+  private static final double INPUT_FRACTION = 0.075;
+  private static final double MIN_JOB_BYTES_PER_SECOND = 2e6;
+  private static final double BYTE_BURST_SECONDS = 2;
 
   /** The share of its time that a saturated worker may spend. */
   private static final double CPU_FRACTION = 0.025;

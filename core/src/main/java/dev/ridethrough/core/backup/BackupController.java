@@ -87,7 +87,9 @@ final class BackupController {
     double lookaheadMillis = CHECKPOINT_LOOKAHEAD_MILLIS * load.conditions().eventSpeed();
     double rowCount = unbackedRows + load.rowsPerMilli() * Math.min(lookaheadMillis, paneMillis);
     double spareMillis = uses(ControllerInput.WINDOW_PHASE) ? remainingMillis - lookaheadMillis : 0;
-    return estimateCatchUpMillis(load, rowCount) / getAvailableMillis(load, spareMillis);
+    return safetyFactor
+        * estimateCatchUpMillis(load, rowCount)
+        / getAvailableMillis(load, spareMillis);
   }
 
   /** Returns whether a backup would ever be due, also after a surge. */

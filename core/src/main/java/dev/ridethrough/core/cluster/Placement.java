@@ -19,6 +19,8 @@ record Placement(
   /** A standby that joined more recently may have been assigned to a primary that was dead. */
   private static final long MIN_RESTORING_AGE_MILLIS = 5_000;
 
+  private static final long STANDBY_FREEZE_MILLIS = 90_000;
+
   private static final Comparator<WorkerLoad> PARTITION_PREFERENCE =
       Comparator.<WorkerLoad, Boolean>comparing(worker -> worker.atRisk)
           .thenComparingInt(worker -> worker.partitions.size())
@@ -38,9 +40,22 @@ record Placement(
     StandbySelector standbys = new StandbySelector(table);
     standbys.repairStandbys();
     placeMergers(table, allowsPlannedMoves);
-    if (!allowsPlannedMoves || standbys.balanceStandbys()) {
+    if (!allowsPlannedMoves || isNearWindowEnd(job) || standbys.balanceStandbys()) {
       schedule.requestRebalance();
     }
+  }
+
+  /** A new standby has no backups at first, which matters most late in the longest window. */
+  private boolean isNearWindowEnd(JobState job) {
+    long sizeMillis =
+        job.getPlan().queries().stream()
+            .mapToLong(query -> query.window().sizeMillis())
+            .max()
+            .orElse(0);
+    return job.isLive()
+        && sizeMillis > job.getPlan().paneMillis()
+        && sizeMillis - timeMillis % sizeMillis
+            < Math.min(STANDBY_FREEZE_MILLIS, sizeMillis * 3 / 4);
   }
 
   /** Removes {@code node} if it is a member, and gives its partitions to their standbys. */
