@@ -1,6 +1,7 @@
 package dev.ridethrough.formats;
 
 import dev.ridethrough.core.block.ColumnVector;
+import dev.ridethrough.core.block.ValueRange;
 import dev.ridethrough.formats.ArrowBatchCursor.ArrowArray;
 import dev.ridethrough.formats.ArrowValueDecoder.ValueReader;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -65,7 +66,7 @@ final class ArrowColumn {
   void appendArray(ArrowArray array) {
     if (field.dictionary() == null
         && !array.hasNulls()
-        && (tryAppendIntegers(array) || tryAppendAscii(array))) {
+        && (tryCopyValues(array) || tryAppendAscii(array))) {
       return;
     }
     ValueReader reader =
@@ -75,23 +76,24 @@ final class ArrowColumn {
     appendValues(array, reader, vector, (message, row) -> builder.rejectRow(row, message));
   }
 
-  /** The fast path: signed integers without NULL that are all valid as they stand. */
-  private boolean tryAppendIntegers(ArrowArray array) {
-    Int type = field.typeType() == Type.Int ? (Int) field.type(new Int()) : null;
-    if (type == null || !type.isSigned()) {
+  /** The fast path: values without NULL that are in their stored form, and are copied at once. */
+  private boolean tryCopyValues(ArrowArray array) {
+    if (!decoder.hasStoredForm()) {
       return false;
     }
     ByteBuffer values = array.buffers().get(1);
-    int bitWidth = type.bitWidth();
     int firstRow = vector.getRowCount();
-    for (int index = 0; index < array.length(); index++) {
-      long value = ArrowValueDecoder.readInteger(values, index, bitWidth, true);
-      if (!parser.tryAppendNumber(vector, value, 0)) {
-        vector.truncateRows(firstRow);
-        return false;
-      }
+    if (field.typeType() == Type.Int && ((Int) field.type(new Int())).bitWidth() == Integer.SIZE) {
+      vector.appendInts(values.asIntBuffer().limit(array.length()));
+    } else {
+      vector.appendLongs(values.asLongBuffer().limit(array.length()));
     }
-    return true;
+    ValueRange range = vector.computeRange(firstRow);
+    boolean valid = decoder.isValid(range.minimum()) && decoder.isValid(range.maximum());
+    if (!valid) {
+      vector.truncateRows(firstRow);
+    }
+    return valid;
   }
 
   /** The fast path: ASCII strings without NULL, which are checked and copied all at once. */

@@ -59,6 +59,30 @@ final class ArrowValueDecoder {
     };
   }
 
+  /** Returns whether the field holds signed 32-bit or 64-bit values that need no conversion. */
+  boolean hasStoredForm() {
+    if (field.typeType() == Type.Timestamp) {
+      Timestamp type = (Timestamp) field.type(new Timestamp());
+      return type.unit() == TimeUnit.MILLISECOND && !isLocal(type);
+    }
+    if (field.typeType() != Type.Int || (kind != Kind.INT && kind != Kind.BIGINT)) {
+      return false;
+    }
+    Int type = (Int) field.type(new Int());
+    return type.isSigned() && (type.bitWidth() == Integer.SIZE || type.bitWidth() == Long.SIZE);
+  }
+
+  /** Returns whether a value in its stored form is within the column's range. */
+  boolean isValid(long value) {
+    return kind == Kind.TIMESTAMP
+        ? TimestampParser.isInRange(value)
+        : parser.getNumbers().fitsValue(value, 0);
+  }
+
+  private static boolean isLocal(Timestamp type) {
+    return Objects.requireNonNullElse(type.timezone(), "").isEmpty();
+  }
+
   ValueReader createReader(ArrowArray array, ColumnVector target) {
     if (field.typeType() == Type.Null) {
       return _ -> target.appendNull();
@@ -106,7 +130,7 @@ final class ArrowValueDecoder {
   private ValueReader createTimestampReader(ByteBuffer values, ColumnVector target) {
     Timestamp type = (Timestamp) field.type(new Timestamp());
     short unit = type.unit();
-    boolean local = Objects.requireNonNullElse(type.timezone(), "").isEmpty();
+    boolean local = isLocal(type);
     return index -> {
       long value = values.getLong(index * 8);
       long millis =

@@ -103,8 +103,12 @@ final class TimestampParser {
     return convertLocalTime(LocalDateTime.ofEpochSecond(epochSecond, nanos, ZoneOffset.UTC), zone);
   }
 
+  static boolean isInRange(long epochMillis) {
+    return epochMillis >= MIN_MILLIS && epochMillis <= MAX_MILLIS;
+  }
+
   static long checkRange(long epochMillis) throws InvalidRecordException {
-    if (epochMillis < MIN_MILLIS || epochMillis > MAX_MILLIS) {
+    if (!isInRange(epochMillis)) {
       throw new InvalidRecordException("is outside the years 1 to 9999");
     }
     return epochMillis;

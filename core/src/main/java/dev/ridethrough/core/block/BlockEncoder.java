@@ -63,6 +63,7 @@ public final class BlockEncoder {
     private final long batchId;
     private final long admittedUntilMillis;
     private final ColumnVector[] textColumns;
+    private final boolean admitsAllRows;
     private final RowOrder order;
     private final BlockWriter writer;
     private final int[] partRows;
@@ -76,6 +77,7 @@ public final class BlockEncoder {
           IntStream.range(0, columnCount).mapToObj(batch::getColumn).toList();
       textColumns = columns.stream().filter(ColumnVector::isText).toArray(ColumnVector[]::new);
       rejectOversizedRows();
+      admitsAllRows = batch.computeEventTimeRange().maximum() <= admittedUntilMillis;
       order = RowOrder.sortRows(plan, batch);
       writer = new BlockWriter(columns, order.partitions());
       partRows = new int[order.rows().length];
@@ -102,32 +104,51 @@ public final class BlockEncoder {
       int[] partitions = order.partitions();
       int logPartition = layout.getLogPartition(partitions[rows[startIndex]]);
       int endPartition = layout.getFirstPartition(logPartition + 1);
+      int endIndex = RowOrder.findPartitionEnd(rows, partitions, startIndex, paneEnd, endPartition);
       int index = startIndex;
-      for (int part = 0; index < paneEnd && partitions[rows[index]] < endPartition; part++) {
+      for (int part = 0; index < endIndex; part++) {
         int partStart = index;
-        long payloadBytes = 0;
-        while (index < paneEnd && partitions[rows[index]] < endPartition) {
-          payloadBytes += computeMaxRowBytes(rows[index]);
-          if (payloadBytes > maxPayloadBytes) {
-            break;
-          }
-          index++;
-        }
+        index = findPartEnd(partStart, endIndex);
         long blockId = BLOCK_ID_HASHER.hashLongLongLongToLong(batchId, paneStartMillis, part);
         encodePart(blockId, logPartition, paneStartMillis, partStart, index);
       }
       return index;
     }
 
-    private void encodePart(
-        long blockId, int logPartition, long paneStartMillis, int startIndex, int endIndex) {
+    /** Returns the index after the last row from {@code startIndex} on that fits in one block. */
+    private int findPartEnd(int startIndex, int endIndex) {
+      if (textColumns.length == 0) {
+        return Math.min(endIndex, startIndex + maxPayloadBytes / (columnCount * MAX_CELL_BYTES));
+      }
+      long payloadBytes = 0;
+      for (int index = startIndex; index < endIndex; index++) {
+        payloadBytes += computeMaxRowBytes(order.rows()[index]);
+        if (payloadBytes > maxPayloadBytes) {
+          return index;
+        }
+      }
+      return endIndex;
+    }
+
+    /** Copies the admitted rows of a part to {@link #partRows}, and returns their count. */
+    private int selectAdmittedRows(int startIndex, int endIndex) {
       int[] rows = order.rows();
+      if (admitsAllRows) {
+        System.arraycopy(rows, startIndex, partRows, 0, endIndex - startIndex);
+        return endIndex - startIndex;
+      }
       int rowCount = 0;
       for (int index = startIndex; index < endIndex; index++) {
         if (batch.getEventTimeMillis(rows[index]) <= admittedUntilMillis) {
           partRows[rowCount++] = rows[index];
         }
       }
+      return rowCount;
+    }
+
+    private void encodePart(
+        long blockId, int logPartition, long paneStartMillis, int startIndex, int endIndex) {
+      int rowCount = selectAdmittedRows(startIndex, endIndex);
       if (rowCount > 0) {
         long limitMillis = rowCount == endIndex - startIndex ? Long.MAX_VALUE : admittedUntilMillis;
         byte[] bytes = writer.writeBlock(blockId, paneStartMillis, limitMillis, partRows, rowCount);

@@ -52,9 +52,7 @@ final class BlockWriter {
     int index = 0;
     for (int partition = firstPartition; partition < endPartition; partition++) {
       int firstIndex = index;
-      while (index < rowCount && partitions[rows[index]] == partition) {
-        index++;
-      }
+      index = RowOrder.findPartitionEnd(rows, partitions, index, rowCount, partition + 1);
       writer.writeVarLong(index - firstIndex);
     }
   }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.plan.ColumnType;
 import java.math.BigDecimal;
+import java.nio.IntBuffer;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The values of one column, appended row by row. Not thread-safe. */
 public final class ColumnVector {
   private static final int MAX_PRESIZED_TEXT_BYTES = 1 << 18;
+  private static final int COPY_CHUNK_LENGTH = 1024;
 
   private final ColumnType type;
   private final boolean text;
@@ -42,10 +45,39 @@ public final class ColumnVector {
 
   /** Appends a value of any type except VARCHAR, as {@link ColumnType} stores it. */
   public void appendLong(long value) {
-    if (rowCount == values.length) {
-      values = Arrays.copyOf(values, 2 * rowCount + 16);
-    }
+    reserveRows(1);
     values[rowCount++] = value;
+  }
+
+  /** Appends the values of {@code source} from index 0 to its limit. */
+  public void appendLongs(LongBuffer source) {
+    reserveRows(source.limit());
+    source.get(0, values, rowCount, source.limit());
+    rowCount += source.limit();
+  }
+
+  /** Appends the values of {@code source} from index 0 to its limit, sign-extended. */
+  public void appendInts(IntBuffer source) {
+    reserveRows(source.limit());
+    int[] chunk = new int[Math.min(source.limit(), COPY_CHUNK_LENGTH)];
+    for (int start = 0; start < source.limit(); start += chunk.length) {
+      int count = Math.min(chunk.length, source.limit() - start);
+      source.get(start, chunk, 0, count);
+      widenValues(chunk, count, values, rowCount);
+      rowCount += count;
+    }
+  }
+
+  private static void widenValues(int[] source, int count, long[] target, int targetOffset) {
+    for (int index = 0; index < count; index++) {
+      target[targetOffset + index] = source[index];
+    }
+  }
+
+  private void reserveRows(int addedCount) {
+    if (addedCount > values.length - rowCount) {
+      values = Arrays.copyOf(values, Math.max(rowCount + addedCount, 2 * rowCount + 16));
+    }
   }
 
   /** Appends a VARCHAR value. The caller guarantees that the bytes are valid UTF-8. */
@@ -115,6 +147,19 @@ public final class ColumnVector {
   /** Returns the stored form of a value that is not VARCHAR, or 0 for NULL. */
   public long getLong(int row) {
     return values[row];
+  }
+
+  /** Returns the range of {@link #getLong} over the rows from {@code firstRow} on. */
+  public ValueRange computeRange(int firstRow) {
+    return ValueRange.fromValues(values, firstRow, rowCount);
+  }
+
+  /** Stores {@link #getLong} of {@code rows[0..count)} in {@code target}. */
+  void gatherLongs(int[] rows, int count, long[] target) {
+    long[] source = values;
+    for (int index = 0; index < count; index++) {
+      target[index] = source[rows[index]];
+    }
   }
 
   /** Returns the array that holds every VARCHAR value. It must not be modified. */

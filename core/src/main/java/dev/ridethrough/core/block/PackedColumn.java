@@ -25,9 +25,7 @@ record PackedColumn(
       writeText(writer, column, rows, rowCount, scratch);
       return;
     }
-    for (int index = 0; index < rowCount; index++) {
-      scratch[index] = column.getLong(rows[index]);
-    }
+    column.gatherLongs(rows, rowCount, scratch);
     if (hasNulls) {
       replaceNulls(column, rows, rowCount, scratch);
     }
@@ -103,9 +101,10 @@ record PackedColumn(
     for (int index = 0; index < rowCount; index++) {
       starts[index + 1] += starts[index] - minTextLength;
     }
+    long textByteCount = starts[rowCount] + (long) rowCount * minTextLength;
     PackedLongs.writeValues(writer, starts, rowCount + 1);
     writer.writeVarLong(minTextLength);
-    writer.writeVarLong(starts[rowCount] + (long) rowCount * minTextLength);
+    writer.writeVarLong(textByteCount);
     for (int index = 0; index < rowCount; index++) {
       int row = rows[index];
       writer.writeRawBytes(

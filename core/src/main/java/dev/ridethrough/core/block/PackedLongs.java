@@ -18,31 +18,35 @@ record PackedLongs(byte[] bytes, int offset, long base, int bitWidth) {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /** Writes the first {@code count} values; {@code values} must not be empty. */
+  /** Writes the first {@code count} values, and overwrites them in {@code values}. */
   static void writeValues(ByteWriter writer, long[] values, int count) {
-    long minimum = values[0];
-    long maximum = values[0];
-    for (int index = 1; index < count; index++) {
-      minimum = Math.min(minimum, values[index]);
-      maximum = Math.max(maximum, values[index]);
-    }
-    int neededWidth = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
+    ValueRange range = ValueRange.fromValues(values, 0, Math.max(1, count));
+    int neededWidth = Long.SIZE - Long.numberOfLeadingZeros(range.maximum() - range.minimum());
     int bitWidth = neededWidth > MAX_UNALIGNED_WIDTH ? Long.SIZE : neededWidth;
-    writer.writeSignedVarLong(minimum).writeByte(bitWidth);
+    writer.writeSignedVarLong(range.minimum()).writeByte(bitWidth);
+    if (bitWidth > 0) {
+      packInPlace(values, count, range.minimum(), bitWidth);
+      writer.writeWords(values, Math.ceilDiv(count * bitWidth, Byte.SIZE));
+    }
+  }
+
+  /** Replaces the first values with the packed words. A word never replaces an unread value. */
+  private static void packInPlace(long[] values, int count, long base, int bitWidth) {
     long word = 0;
     int usedBits = 0;
-    for (int index = 0; bitWidth > 0 && index < count; index++) {
-      long difference = values[index] - minimum;
+    int wordCount = 0;
+    for (int index = 0; index < count; index++) {
+      long difference = values[index] - base;
       word |= difference << usedBits;
       usedBits += bitWidth;
       if (usedBits >= Long.SIZE) {
-        writer.writeLong(word);
+        values[wordCount++] = word;
         usedBits -= Long.SIZE;
-        word = usedBits == 0 ? 0 : difference >>> (bitWidth - usedBits);
+        word = difference >>> 1 >>> (bitWidth - usedBits - 1);
       }
     }
-    for (int shift = 0; shift < usedBits; shift += Byte.SIZE) {
-      writer.writeByte((int) (word >>> shift));
+    if (usedBits > 0) {
+      values[wordCount] = word;
     }
   }
 

@@ -13,6 +13,14 @@ final class Partitioner {
 
   private Partitioner() {}
 
+  /** Stores the partition of each of {@code rows} in {@code partitions}, by row index. */
+  static void computePartitions(
+      ColumnVector keys, int[] rows, int partitionCount, int[] partitions) {
+    for (int row : rows) {
+      partitions[row] = computePartition(keys, row, partitionCount);
+    }
+  }
+
   static int computePartition(ColumnVector keys, int row, int partitionCount) {
     long hash =
         keys.isText()

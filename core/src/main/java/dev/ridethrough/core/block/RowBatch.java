@@ -74,6 +74,31 @@ public final class RowBatch {
     return eventTimes.getLong(row);
   }
 
+  /** Returns the range of the event times of the rows that are not rejected. */
+  public ValueRange computeEventTimeRange() {
+    if (rejectedRows.isEmpty()) {
+      return eventTimes.computeRange(0);
+    }
+    int[] rows = listValidRows();
+    long[] timesMillis = new long[rows.length];
+    eventTimes.gatherLongs(rows, rows.length, timesMillis);
+    return ValueRange.fromValues(timesMillis, 0, rows.length);
+  }
+
+  /** Returns the rows that are not rejected, in index order. */
+  int[] listValidRows() {
+    int[] rows = new int[rowCount - getRejectedCount()];
+    for (int row = rejectedRows.nextClearBit(0), index = 0; row < rowCount; ) {
+      int rejectedRow = rejectedRows.nextSetBit(row);
+      int endRow = rejectedRow < 0 ? rowCount : rejectedRow;
+      while (row < endRow) {
+        rows[index++] = row++;
+      }
+      row = rejectedRows.nextClearBit(row);
+    }
+    return rows;
+  }
+
   /** Appends a derived column, which has a value or NULL for every row, rejected or not. */
   public void addColumn(ColumnVector column) {
     if (column.getRowCount() != rowCount) {
@@ -97,12 +122,15 @@ public final class RowBatch {
   /** Rejects each row whose partition key is NULL, or whose event time is NULL or negative. */
   public void rejectUnroutableRows(SourcePlan source) {
     ColumnVector keys = columns.get(source.partitionKeyIndex());
+    boolean hasNulls = keys.hasNulls() || eventTimes.hasNulls();
+    if (!hasNulls && eventTimes.computeRange(0).minimum() >= 0) {
+      return;
+    }
     String keyName = source.columns().get(source.partitionKeyIndex()).name();
     String timeName = source.columns().get(source.eventTimeIndex()).name();
     String nullKeyMessage = keyName + " is the partition key and must not be NULL or missing";
     String nullTimeMessage = timeName + " is the event time and must not be NULL or missing";
     String negativeTimeMessage = timeName + " is the event time and must not be before 1970";
-    boolean hasNulls = keys.hasNulls() || eventTimes.hasNulls();
     for (int row = 0; row < rowCount; row++) {
       if (hasNulls && keys.isNull(row)) {
         rejectRow(row, nullKeyMessage);

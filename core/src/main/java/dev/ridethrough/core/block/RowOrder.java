@@ -15,28 +15,37 @@ record RowOrder(int[] rows, int[] partitions, int[] paneEnds) {
   static RowOrder sortRows(JobPlan plan, RowBatch batch) {
     int partitionCount = plan.layout().partitionCount();
     ColumnVector keys = batch.getColumn(plan.source().partitionKeyIndex());
-    int[] validRows = listValidRows(batch);
+    int[] validRows = batch.listValidRows();
     int[] partitions = new int[batch.getRowCount()];
-    for (int row : validRows) {
-      partitions[row] = Partitioner.computePartition(keys, row, partitionCount);
-    }
+    Partitioner.computePartitions(keys, validRows, partitionCount, partitions);
     int[] byPartition = sortByBucket(validRows, partitions, new int[partitionCount]);
-    int[] paneIndexes = new int[batch.getRowCount()];
-    int[] paneEnds = new int[indexPanes(plan, batch, validRows, paneIndexes)];
-    if (paneEnds.length == 1) {
+    ValueRange times = batch.computeEventTimeRange();
+    if (validRows.length > 0
+        && plan.getPaneStart(times.minimum()) == plan.getPaneStart(times.maximum())) {
       return new RowOrder(byPartition, partitions, new int[] {validRows.length});
     }
+    int[] paneIndexes = new int[batch.getRowCount()];
+    int[] paneEnds = new int[indexPanes(plan, batch, validRows, paneIndexes)];
     return new RowOrder(sortByBucket(byPartition, paneIndexes, paneEnds), partitions, paneEnds);
   }
 
-  private static int[] listValidRows(RowBatch batch) {
-    int[] rows = new int[batch.getRowCount() - batch.getRejectedCount()];
-    for (int row = 0, index = 0; index < rows.length; row++) {
-      if (!batch.isRejected(row)) {
-        rows[index++] = row;
+  /**
+   * Returns the index after the last of {@code rows[fromIndex..toIndex)}, which are sorted by
+   * partition, whose partition is below {@code endPartition}.
+   */
+  static int findPartitionEnd(
+      int[] rows, int[] partitions, int fromIndex, int toIndex, int endPartition) {
+    int low = fromIndex;
+    int high = toIndex;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (partitions[rows[middle]] < endPartition) {
+        low = middle + 1;
+      } else {
+        high = middle;
       }
     }
-    return rows;
+    return low;
   }
 
   /** Stores each row's pane as its rank among the batch's panes, and returns the pane count. */
@@ -55,15 +64,13 @@ record RowOrder(int[] rows, int[] partitions, int[] paneEnds) {
       paneIndexes[row] = arrivalIndex;
     }
     long[] paneStarts = arrivalIndexes.keySet().toLongArray();
-    if (paneStarts.length > 1) {
-      Arrays.sort(paneStarts);
-      int[] ranks = new int[paneStarts.length];
-      for (int rank = 0; rank < ranks.length; rank++) {
-        ranks[arrivalIndexes.get(paneStarts[rank])] = rank;
-      }
-      for (int row : rows) {
-        paneIndexes[row] = ranks[paneIndexes[row]];
-      }
+    Arrays.sort(paneStarts);
+    int[] ranks = new int[paneStarts.length];
+    for (int rank = 0; rank < ranks.length; rank++) {
+      ranks[arrivalIndexes.get(paneStarts[rank])] = rank;
+    }
+    for (int row : rows) {
+      paneIndexes[row] = ranks[paneIndexes[row]];
     }
     return paneStarts.length;
   }

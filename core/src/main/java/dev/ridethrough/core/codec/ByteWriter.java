@@ -2,6 +2,7 @@ package dev.ridethrough.core.codec;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -44,6 +45,18 @@ public final class ByteWriter {
     ensureRemaining(Long.BYTES);
     LONG_VIEW.set(buffer, length, value);
     length += Long.BYTES;
+    return this;
+  }
+
+  /** Writes the first {@code byteCount} bytes of the little-endian form of {@code words}. */
+  public ByteWriter writeWords(long[] words, int byteCount) {
+    int wordCount = Math.ceilDiv(byteCount, Long.BYTES);
+    ensureRemaining(wordCount * Long.BYTES);
+    ByteBuffer.wrap(buffer, length, wordCount * Long.BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asLongBuffer()
+        .put(words, 0, wordCount);
+    length += byteCount;
     return this;
   }
 
