@@ -116,6 +116,9 @@ final class OmissionPolicy {
 
       Arrays.setAll(minScores, group -> forecast.computeMinScore(group));
       Arrays.stream(table.listSlotsAbove(values, complement, minScores)).forEach(keptSlots::setBit);
+      // A member that is as heavy in the other direction may turn, and would widen the certificate.
+      Arrays.stream(table.listSlotsAbove(values, ~complement, minScores))
+          .forEach(keptSlots::setBit);
     }
     for (MeasureColumn measure : table.measures()) {
       if (Math.max(measure.getLower().getMaxMagnitude(), measure.getUpper().getMaxMagnitude())

@@ -21,7 +21,7 @@ final class RowBuffer {
   private final AggregationState state;
   private final int partition;
   private final RowQueue queue;
-  private final RowBatchFolder folder;
+  private final BatchAggregator aggregator;
   private final Prefetcher prefetcher = new Prefetcher();
 
   /** The segment of each slice in the queue. */
@@ -33,7 +33,7 @@ final class RowBuffer {
     this.state = state;
     this.partition = partition;
     queue = new RowQueue(logColumns, state.getSchema().listInputColumns());
-    folder = new RowBatchFolder(state.getSchema());
+    aggregator = new BatchAggregator(state.getSchema());
   }
 
   /** Adds the partition's rows, and returns whether any of them passes the filter. */
@@ -69,11 +69,11 @@ final class RowBuffer {
     }
     for (int index = 0; index < sliceSegments.size(); index++) {
       Segment segment = sliceSegments.get(index);
-      folder.appendSlice(queue.readSlice());
+      aggregator.appendSlice(queue.readSlice());
       boolean endsRun =
           index + 1 == sliceSegments.size() || sliceSegments.get(index + 1) != segment;
-      if (endsRun || folder.getRowCount() >= BATCH_ROW_COUNT) {
-        folder.foldRows(dictionary, segment, prefetcher);
+      if (endsRun || aggregator.getRowCount() >= BATCH_ROW_COUNT) {
+        aggregator.foldRows(dictionary, segment, prefetcher);
       }
     }
     queue.clearSlices();
@@ -82,7 +82,7 @@ final class RowBuffer {
   }
 
   long getRetainedBytes() {
-    return queue.getCapacityBytes() + folder.getRetainedBytes();
+    return queue.getCapacityBytes() + aggregator.getRetainedBytes();
   }
 
   /** Partitions fill at the same rate, so their thresholds differ to keep their folds apart. */

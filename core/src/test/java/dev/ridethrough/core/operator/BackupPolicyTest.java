@@ -70,6 +70,22 @@ class BackupPolicyTest {
   }
 
   @Test
+  void keepsMemberWithLargeNegativeValue() {
+    JobPlan plan = createPlan(MEMBER_SUMS, 1);
+    AggregationState state = new AggregationState(plan, 0, 0);
+    Segment prefix = createSegment(state, encodeMembers(plan, 1, 10_000));
+    encodeBlocks(plan, List.of(createRow(0, 0, -1_000_000))).forEach(prefix::addRows);
+    Reduction ranking = new Reduction.TopMembers(0, 0, true, 20);
+    Completeness completeness =
+        new Completeness(List.of(ranking), RELATIVE_ERROR, 0, 1, 950, WINDOW_MILLIS, true, null);
+    Segment restored =
+        state.decodeBackup(state.encodeBackup(List.of(prefix), 10_000, completeness));
+    Segment suffix = createSegment(state, encodeBlocks(plan, List.of(createRow(0, 0, 2_000_000))));
+    assertThat(getWidth(getFirstValue(reduceSegments(plan, state, ranking, restored, suffix))))
+        .isBetween(1L, 100L);
+  }
+
+  @Test
   void sumsOfManyPartitionsFitBudgetAndCancellingGroupStaysExact() {
     int partitionCount = 200;
     JobPlan plan = createPlan(GROUP_SUMS, partitionCount);

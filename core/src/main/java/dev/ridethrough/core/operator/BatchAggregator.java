@@ -7,7 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
 /** Unpacks up to a few thousand rows of one segment, looks up their keys and adds them. */
-final class RowBatchFolder {
+final class BatchAggregator {
   private final AggregationSchema schema;
   private final int[] groupColumns;
   private final int[] memberColumns;
@@ -17,7 +17,7 @@ final class RowBatchFolder {
   private final LongVector[] inputs;
   private int[] keyIds = IntArrays.EMPTY_ARRAY;
 
-  RowBatchFolder(AggregationSchema schema) {
+  BatchAggregator(AggregationSchema schema) {
     this.schema = schema;
     groupColumns = new IntArrayList(schema.plan().groupColumnIndexes()).toIntArray();
     memberColumns = new IntArrayList(schema.plan().memberColumnIndexes()).toIntArray();
