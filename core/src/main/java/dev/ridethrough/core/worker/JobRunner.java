@@ -27,6 +27,7 @@ import java.util.function.IntSupplier;
 final class JobRunner {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
   private static final long STATUS_INTERVAL_MILLIS = 1_000;
+  private static final long MAX_REPAIR_DEFERRAL_MILLIS = 5_000;
 
   /** Beyond this many bytes of unfinished partials, only the oldest window's input is read. */
   private static final long MAX_RETAINED_PARTIAL_BYTES = 64 << 20;
@@ -54,6 +55,7 @@ final class JobRunner {
   private long nextMaintenanceMillis = Long.MIN_VALUE;
   private long nextStatusMillis = Long.MIN_VALUE;
   private long replayIdleAtMillis;
+  private long caughtUpAtMillis;
   private int stepsSinceReplay;
   private boolean readyReportInFlight;
 
@@ -70,6 +72,7 @@ final class JobRunner {
     this.speed = speed;
     this.counters = counters;
     this.job = job;
+    caughtUpAtMillis = environment.clock().getMonotonicMillis();
     operators = OperatorPlan.listOperators(job.getPlan());
     InputRecordCodec codec = new InputRecordCodec(job.getPlan());
     mergeService = new MergeService(environment, controlClient, job, operators);
@@ -125,7 +128,9 @@ final class JobRunner {
       long startNanos = environment.clock().getNanos();
       int backupCount = backups.doWork(job, live.getCounters()::getTotals);
       counters.addBackupCost(backups.takeSentBytes(), environment.clock().getNanos() - startNanos);
-      replay.planScans(host.listPartitions(), pauseTimeMillis);
+      if (!host.isStartingPartitions()) {
+        replay.planScans(host.listPartitions(), awaitsCurrentResult() ? 0 : pauseTimeMillis);
+      }
       workCount +=
           backupCount + (isReplayDue(workCount > 0) ? measureFold(false, replay::readRecords) : 0);
     }
@@ -148,6 +153,16 @@ final class JobRunner {
 
   long getStandbyBytes() {
     return standbyStore.getRetainedBytes();
+  }
+
+  /** After a takeover, repairs wait until the open pane has been read, but not for long. */
+  private boolean awaitsCurrentResult() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (!job.isLive() || !live.isCatchingUp()) {
+      caughtUpAtMillis = nowMillis;
+      return false;
+    }
+    return nowMillis - caughtUpAtMillis < MAX_REPAIR_DEFERRAL_MILLIS;
   }
 
   private boolean isReplayDue(boolean liveIsBusy) {

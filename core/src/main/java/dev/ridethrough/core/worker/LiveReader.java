@@ -79,6 +79,10 @@ final class LiveReader {
                 scan.hasCaughtUp() && scan.listAssemblers().contains(partition.getLiveAssembler()));
   }
 
+  boolean isCatchingUp() {
+    return !scans.stream().allMatch(LogScan::hasCaughtUp);
+  }
+
   boolean isSealing() {
     return scans.stream().anyMatch(LogScan::isSealing);
   }

@@ -21,9 +21,6 @@ final class LogScan {
   private static final int MAX_RECORDS_PER_STEP = 1_024;
   private static final long LOOKUP_RETRY_MILLIS = 100;
 
-  /** A cursor that has delivered nothing for this long is taken to be at the log's end. */
-  private static final long SILENCE_MILLIS = 1_000;
-
   private final NodeEnvironment environment;
   private final InputRecordCodec codec;
   private final LogPartition logPartition;
@@ -34,7 +31,7 @@ final class LogScan {
   private @Nullable Seal pendingSeal;
   private long nextOffset;
   private long nextLookupMillis = Long.MIN_VALUE;
-  private long caughtUpAtMillis = Long.MAX_VALUE;
+  private long initialEndOffset = Long.MAX_VALUE;
   private long fetchedBytes;
   private boolean caughtUp;
   private boolean closed;
@@ -74,7 +71,9 @@ final class LogScan {
     return pendingSeal != null;
   }
 
-  /** Returns whether the cursor has run out of records at least once. */
+  /**
+   * Returns whether it has read all that the log held at its start, and then run out of records.
+   */
   boolean hasCaughtUp() {
     return caughtUp;
   }
@@ -134,10 +133,7 @@ final class LogScan {
     // A gap in the offsets needs no handling: only finished windows have rows in a trimmed range.
     LogRecord record = source.pollRecord();
     if (record == null) {
-      caughtUp =
-          caughtUp
-              || fetchedBytes > 0
-              || environment.clock().getMonotonicMillis() >= caughtUpAtMillis;
+      caughtUp |= nextOffset >= initialEndOffset;
       return false;
     }
     nextOffset = record.offset() + 1;
@@ -191,8 +187,16 @@ final class LogScan {
   private void openCursor(long offset) {
     if (!closed) {
       nextOffset = offset;
-      caughtUpAtMillis = environment.clock().getMonotonicMillis() + SILENCE_MILLIS;
+
       cursor = environment.log().openCursor(logPartition, offset, readClass);
+      environment
+          .log()
+          .getOffsetRange(
+              logPartition, Callback.of(this::handleOffsetRange, _ -> initialEndOffset = offset));
     }
+  }
+
+  private void handleOffsetRange(Log.OffsetRange range) {
+    initialEndOffset = range.startOffset() == range.endOffset() ? 0 : range.endOffset();
   }
 }

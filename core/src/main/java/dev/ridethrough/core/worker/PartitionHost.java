@@ -121,6 +121,10 @@ final class PartitionHost {
     return 1;
   }
 
+  boolean isStartingPartitions() {
+    return !partitionsToRestore.isEmpty() || !partitionsToStart.isEmpty();
+  }
+
   /** Moves the live position of partitions that lag, or that had to leave panes to replay. */
   void restartStalledPartitions(JobState job) {
     long nowMillis = environment.clock().getMonotonicMillis();
