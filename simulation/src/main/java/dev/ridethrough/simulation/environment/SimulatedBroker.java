@@ -23,6 +23,7 @@ public final class SimulatedBroker {
   private LinkConditions conditions = LinkConditions.HEALTHY;
   private double staleReadProbability;
   private boolean replayBlocked;
+  private long usableBytes = Long.MAX_VALUE;
 
   SimulatedBroker(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -47,6 +48,11 @@ public final class SimulatedBroker {
   /** Stalls the replay of every worker, so that restored state stays in use. */
   public void setReplayBlocked(boolean blocked) {
     replayBlocked = blocked;
+  }
+
+  /** Sets the free disk space that is reported. Appends succeed regardless. */
+  public void setUsableBytes(long byteCount) {
+    usableBytes = byteCount;
   }
 
   /** Stalls the matching partitions, as a leader election does, until the result is run. */
@@ -90,6 +96,10 @@ public final class SimulatedBroker {
 
   LinkConditions getConditions() {
     return conditions;
+  }
+
+  long getUsableBytes() {
+    return usableBytes;
   }
 
   boolean isReplayBlocked() {

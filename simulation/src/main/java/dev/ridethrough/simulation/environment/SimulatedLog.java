@@ -109,7 +109,7 @@ public final class SimulatedLog implements Log {
 
   @Override
   public void getUsableBytes(Callback<Long> callback) {
-    callCluster(() -> Long.MAX_VALUE, callback);
+    callCluster(broker::getUsableBytes, callback);
   }
 
   @Override

@@ -120,6 +120,7 @@ public final class FaultInjector {
       case UNRELIABLE_LOG -> degradeLink(broker::setConditions);
       case LOG_OUTAGE -> startOutage();
       case LOG_DISCONNECTION -> disconnectFromLog(victims);
+      case FULL_DISK -> fillDisk();
       case STALE_LEADER -> serveStaleReads();
       case REPLAY_STALL -> blockLog(fleet.listWorkers(), false, Set.of(ReadClass.REPLAY));
       case CLOCK_JUMP ->
@@ -251,6 +252,11 @@ public final class FaultInjector {
           process.getLog().setRequestsBlocked(false);
           process.getLog().setBlockedReads(Set.of());
         });
+  }
+
+  private Runnable fillDisk() {
+    broker.setUsableBytes(0);
+    return () -> broker.setUsableBytes(Long.MAX_VALUE);
   }
 
   private Runnable serveStaleReads() {

@@ -24,6 +24,8 @@ public enum FaultKind {
   LOG_OUTAGE,
   /** Some nodes cannot append, or cannot read, or both. */
   LOG_DISCONNECTION,
+  /** A broker reports a full disk, so gateways refuse records. */
+  FULL_DISK,
   /** Reads go to a deposed leader. */
   STALE_LEADER,
   /** No worker can replay. */

@@ -12,12 +12,15 @@ import java.util.random.RandomGenerator;
  *
  * @param favorsApproximation whether the job and its input are drawn so that backups are frequent
  *     and lossy
+ * @param bulk whether the input is a fast backfill with thousands of panes, and some windows are
+ *     long
  * @param expiresResults whether the retention of results is shorter than the simulation
  */
 public record JobSpec(
     String name,
     String yaml,
     boolean favorsApproximation,
+    boolean bulk,
     boolean throttlesReplay,
     boolean expiresResults,
     boolean hasTextItems,
@@ -44,6 +47,7 @@ public record JobSpec(
 
   public static JobSpec drawJob(
       String name, int workerCount, boolean favorsApproximation, RandomGenerator random) {
+    boolean bulk = random.nextInt(500) == 0 && workerCount < 10;
     boolean hasTextItems = random.nextInt(4) == 0;
     int amountScale = random.nextInt(4) == 0 ? 2 : 0;
     int partitionCount = 1 + random.nextInt(2 * workerCount + 2);
@@ -86,14 +90,16 @@ public record JobSpec(
         random.nextInt(3) == 0 || (favorsApproximation && backupMode.equals("adaptive"));
     if (throttlesReplay) {
       int rowsPerSecond = favorsApproximation ? 200 : Draws.drawElement(random, 200, 1_000, 5_000);
+      rowsPerSecond *= bulk ? 25 : 1;
       yaml.append("replay: {max_records_per_second: %d}\n".formatted(rowsPerSecond));
     }
     boolean expiresResults = random.nextInt(8) == 0;
     yaml.append(expiresResults ? "results: {retention: 3s}\n" : "").append("queries:\n");
     List<QuerySpec> queries = new ArrayList<>();
     int paneSeconds = Draws.drawElement(random, 1, 1, 2);
-    for (int index = random.nextInt(3); index >= 0; index--) {
-      QuerySpec query = drawQuery(paneSeconds * 1_000L, favorsApproximation, random);
+    for (int index = random.nextInt(bulk ? 1 : 0, 3); index >= 0; index--) {
+      long queryPaneMillis = paneSeconds * (bulk && index > 0 ? 600_000L : 1_000L);
+      QuerySpec query = drawQuery(queryPaneMillis, favorsApproximation, random);
       yaml.append("  query_%d:\n    sql: %s\n".formatted(queries.size(), query.formatSql()));
       queries.add(query);
     }
@@ -101,6 +107,7 @@ public record JobSpec(
         name,
         yaml.toString(),
         favorsApproximation,
+        bulk,
         throttlesReplay,
         expiresResults,
         hasTextItems,

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The input of one job: skewed keys, keys that change group, NULLs, and rows that are rejected. */
 public final class RowGenerator {
   private static final long FUTURE_LIMIT_MILLIS = 60_000;
+  private static final long BULK_AGE_MILLIS = 30 * 86_400_000L;
   private static final List<String> TAGS =
       List.of("", "a", "ab", "b", "\u00e9", "\uffee", "\ud83d\udd0c");
 
@@ -33,11 +34,15 @@ public final class RowGenerator {
     this.scheduler = scheduler;
     this.random = scheduler.getRandom().split();
     this.job = job;
-    boolean large = random.nextInt(job.favorsApproximation() ? 3 : 12) == 0 || workerCount > 100;
+    boolean large =
+        job.bulk() || random.nextInt(job.favorsApproximation() ? 3 : 12) == 0 || workerCount > 100;
     itemCount = large ? random.nextInt(200, 3_000) : random.nextInt(1, 60);
     itemsDrift = random.nextInt(5) == 0;
     areaCount = large ? Draws.drawElement(random, 1, 3, 300) : random.nextInt(1, 6);
-    maxBatchRowCount = large ? 200 : Draws.drawElement(random, 2, 10, 30);
+    // Bulk input that is not sorted by time opens more panes than a worker keeps in memory.
+    boolean unsorted = job.bulk() && random.nextInt(3) == 0;
+    int largeBatchRowCount = unsorted ? 2_000 : 200;
+    maxBatchRowCount = large ? largeBatchRowCount : Draws.drawElement(random, 2, 10, 30);
     maxAmount =
         Draws.drawElement(
             random,
@@ -49,14 +54,15 @@ public final class RowGenerator {
     negativeProbability = Draws.drawElement(random, 0.0, 0.0, 0.1, 0.5);
     nullProbability = Draws.drawElement(random, 0.0, 0.0, 0.02, 0.3);
     strayProbability = Draws.drawElement(random, 0.0, 0.01, 0.05);
-    hasFutureRows = random.nextInt(30) == 0;
-    maxJitterMillis = Draws.drawElement(random, 1, 200, 2_000);
+    hasFutureRows = !job.bulk() && random.nextInt(30) == 0;
+    maxJitterMillis = unsorted ? 30_000_000 : Draws.drawElement(random, 1, 200, 2_000);
     // Live, a backfill that turns live, a backfill, and a backfill from the epoch.
     long ageMillis =
         Draws.drawElement(
             random, 0L, 0L, 0L, 0L, 0L, 70_000L, 3_600_000L, Scheduler.START_EPOCH_MILLIS);
-    originMillis = Scheduler.START_EPOCH_MILLIS - ageMillis;
-    speedFactor = ageMillis == 0 ? 1 : random.nextInt(1, 4);
+    originMillis = Scheduler.START_EPOCH_MILLIS - (job.bulk() ? BULK_AGE_MILLIS : ageMillis);
+    int maxSpeedFactor = job.bulk() ? 1_000 : 3;
+    speedFactor = isLive() ? 1 : 1 + random.nextInt(maxSpeedFactor);
   }
 
   /** Returns whether event time is the true time from the start. */
