@@ -25,13 +25,20 @@ record ProgressChecker(SimulatedCluster cluster, Fleet fleet, List<JobDriver> jo
   /** The time that P3 allows from a recovery to the exact results. */
   private static final long TIMEOUT_MILLIS = 300_000;
 
+  /** What a job gets beyond one pass over its input, if its replay limit rules out the timeout. */
+  private static final long THROTTLE_MARGIN_MILLIS = 60_000;
+
   private static final long CHECK_INTERVAL_MILLIS = 200;
 
   /** Waiting for the placement and the trim as well lengthens a seed, so only some seeds do. */
   private static final double CLEANUP_CHECK_PROBABILITY = 0.2;
 
   void checkProgress() {
-    long deadlineMillis = cluster.getScheduler().getElapsedMillis() + TIMEOUT_MILLIS;
+    long throttledMillis =
+        jobs.stream().mapToLong(JobDriver::getThrottledReplayMillis).max().orElse(0);
+    long deadlineMillis =
+        cluster.getScheduler().getElapsedMillis()
+            + Math.max(TIMEOUT_MILLIS, throttledMillis + THROTTLE_MARGIN_MILLIS);
     waitUntilDone(this::continueShutdown, deadlineMillis);
     waitUntilDone(this::findAbsentMember, deadlineMillis);
     boolean checksCleanup = cluster.getScheduler().drawBoolean(CLEANUP_CHECK_PROBABILITY);
@@ -50,8 +57,8 @@ record ProgressChecker(SimulatedCluster cluster, Fleet fleet, List<JobDriver> jo
     for (String task = taskFinder.get(); task != null; task = taskFinder.get()) {
       checkPromise(
           scheduler.getElapsedMillis() < deadlineMillis,
-          "progress: %d ms after the last fault, %s",
-          TIMEOUT_MILLIS,
+          "progress: at the deadline of %d ms, %s",
+          deadlineMillis,
           task);
       scheduler.runFor(CHECK_INTERVAL_MILLIS);
     }

@@ -74,7 +74,7 @@ final class AdmissionTable {
         () ->
             writer.getFoldedSequence() >= requiredSequence
                 && (!hasRows || isRegistered())
-                && (extent.maxTimeMillis() <= getFutureLimitMillis() - CLOCK_STEP_MARGIN_MILLIS
+                && (extent.maxTimeMillis() <= getBarrierFreeLimitMillis()
                     || writer.getFoldedSequence() >= barrierSequence),
         () -> {
           waitingCount--;
@@ -142,9 +142,19 @@ final class AdmissionTable {
         && reader.getState().getWriters().isAdmitting(writer.getWriterId());
   }
 
+  /**
+   * Does not follow a clock that steps back, or a gateway that is behind would admit rows that this
+   * one has rejected.
+   */
   private long getFutureLimitMillis() {
-    return reader.getState().getTime().getAppendTimeMillis()
+    return reader.getState().getTime().getPeakTimeMillis()
         + EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
+  }
+
+  private long getBarrierFreeLimitMillis() {
+    return reader.getState().getTime().getAppendTimeMillis()
+        + EventTimeSummary.CLOCK_TOLERANCE_MILLIS
+        - CLOCK_STEP_MARGIN_MILLIS;
   }
 
   private Admission createAdmission(BatchRequest request, BatchExtent extent) {

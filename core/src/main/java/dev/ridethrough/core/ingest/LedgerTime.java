@@ -15,8 +15,13 @@ final class LedgerTime {
   /** What a longer interval counts for, so that timeouts also expire on a very slow ledger. */
   private static final long INACTIVE_INTERVAL_CREDIT_MILLIS = 250;
 
+  /** The active time for which {@link #getPeakTimeMillis} hides a backward step of the clock. */
+  private static final long PEAK_RETENTION_MILLIS = 60_000;
+
   private long appendTimeMillis;
   private long activeMillis;
+  private long peakTimeMillis;
+  private long peakActiveMillis;
 
   void readFrom(ByteReader reader) {
     appendTimeMillis = reader.readSignedVarLong();
@@ -35,11 +40,21 @@ final class LedgerTime {
             ? INACTIVE_INTERVAL_CREDIT_MILLIS
             : intervalMillis;
     appendTimeMillis = newAppendTimeMillis;
+    if (appendTimeMillis >= peakTimeMillis
+        || activeMillis - peakActiveMillis > PEAK_RETENTION_MILLIS) {
+      peakTimeMillis = appendTimeMillis;
+      peakActiveMillis = activeMillis;
+    }
     return intervalMillis;
   }
 
   long getAppendTimeMillis() {
     return appendTimeMillis;
+  }
+
+  /** Returns the largest recent append time. Only admission uses it, so snapshots omit it. */
+  long getPeakTimeMillis() {
+    return Math.max(appendTimeMillis, peakTimeMillis);
   }
 
   long getActiveMillis() {

@@ -38,6 +38,7 @@ public final class CountedRows {
   private final BitSet countedIds = new BitSet();
   private final BitSet rejectedIds = new BitSet();
   private final NavigableMap<Long, List<Row>> rowsByTime = new TreeMap<>();
+  private long storedRowCount;
 
   public CountedRows(SimulatedBroker broker, UUID jobId, JobPlan plan) {
     codec = new InputRecordCodec(plan);
@@ -74,6 +75,12 @@ public final class CountedRows {
     return Arrays.stream(sealedMillis).min().orElseThrow();
   }
 
+  /** Returns the rows of all blocks ever appended, duplicates included. */
+  public long getStoredRowCount() {
+    readLog();
+    return storedRowCount;
+  }
+
   /** Returns the largest event time, or 0 if there is no row. */
   public long getLastTimeMillis() {
     readLog();
@@ -105,6 +112,7 @@ public final class CountedRows {
   }
 
   private void addBlock(Block block, long partitionSealedMillis) {
+    storedRowCount += block.getRowCount();
     for (int index = 0; index < block.getRowCount(); index++) {
       int rowId = (int) block.getLong(ROW_ID_COLUMN, index);
       Row row = sentRows.get(rowId);

@@ -79,6 +79,10 @@ final class JobSession {
         : "these window ends of each query are not exact: " + missingEnds;
   }
 
+  long getStoredRowCount() {
+    return countedRows.getStoredRowCount();
+  }
+
   private long findLastEnd() {
     long lastTimeMillis = countedRows.getLastTimeMillis();
     return spec.queries().stream()

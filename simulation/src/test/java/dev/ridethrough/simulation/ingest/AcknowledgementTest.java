@@ -30,6 +30,18 @@ class AcknowledgementTest {
   private final IngestFixture fixture = new IngestFixture();
 
   @Test
+  void keepsTheFutureLimitAfterTheLedgerClockStepsBack() {
+    fixture.postHistory(null, 11, 12);
+    fixture.cluster.getBroker().getClock().setSkewMillis(-90_000);
+
+    IngestReply reply =
+        fixture.postBatch(
+            0, fixture.createBatch(createHeaders("a", 0), fixture.scheduler.getEpochMillis()));
+
+    assertThat(reply.rejections()).isEmpty();
+  }
+
+  @Test
   void repeatsAnAnswerAfterItsWindowClosedAndItsFutureRowBecameCurrent() {
     fixture.postHistory(null, 11, 12);
     long futureMillis = fixture.scheduler.getEpochMillis() + 70_000;
