@@ -44,7 +44,9 @@ record Machine(Path directory, List<String> joinArguments) implements AutoClosea
             .toList());
   }
 
+  /** The nodes are detached, so a hook stops them if the test is aborted. */
   void joinCluster() {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     runClusterCommand("join", joinArguments).requireSuccess();
   }
 
@@ -87,7 +89,7 @@ record Machine(Path directory, List<String> joinArguments) implements AutoClosea
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     if (Files.exists(directory.resolve("cluster.json"))) {
       stopNodes();
       Directories.deleteTree(directory);
