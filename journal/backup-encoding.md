@@ -57,6 +57,6 @@ With hints from a whole window it is available.
 
 ## Cost
 
-Encoding takes 14 ns a key when exact, and 15 to 19 ns when rounded or omitting, against a target of a
+Encoding takes 9 to 15 ns a key when exact, and 15 to 20 ns when rounded or omitting, against a target of a
 few. It is about ten passes of 1 to 2 ns each; fusing them is the next step. Restoring 3M keys, with the
 index build, takes 70 to 120 ms, against 100. The conditions are those of [the fold](fold-kernel.md).
