@@ -47,11 +47,7 @@ record Placement(
 
   /** A new standby has no backups at first, which matters most late in the longest window. */
   private boolean isNearWindowEnd(JobState job) {
-    long sizeMillis =
-        job.getPlan().queries().stream()
-            .mapToLong(query -> query.window().sizeMillis())
-            .max()
-            .orElse(0);
+    long sizeMillis = job.getPlan().getLongestWindowMillis();
     return job.isLive()
         && sizeMillis > job.getPlan().paneMillis()
         && sizeMillis - timeMillis % sizeMillis

@@ -53,12 +53,12 @@ public final class PartitionState {
     for (int index = 0; index < plan.aggregations().size(); index++) {
       aggregations.add(new AggregationState(plan, index, partition));
     }
-    long longestWindowMillis = 0;
+
     for (OperatorPlan operator : operatorPlans) {
       AggregationState aggregation = aggregations.get(operator.aggregationIndex());
       operators.add(new WindowOperator(operator, aggregation, partition, plan.paneMillis()));
-      longestWindowMillis = Math.max(longestWindowMillis, operator.window().sizeMillis());
     }
+    long longestWindowMillis = plan.getLongestWindowMillis();
     compactionPeriodMillis =
         Math.ceilDiv(MIN_COMPACTION_PERIOD_MILLIS, longestWindowMillis) * longestWindowMillis;
     keepsLastPane =

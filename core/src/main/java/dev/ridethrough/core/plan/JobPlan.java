@@ -1,5 +1,6 @@
 package dev.ridethrough.core.plan;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,14 @@ public record JobPlan(
       endMillis = Math.max(endMillis, timeMillis / slideMillis * slideMillis);
     }
     return endMillis;
+  }
+
+  @JsonIgnore
+  public long getLongestWindowMillis() {
+    return queries.stream()
+        .mapToLong(query -> query.window().sizeMillis())
+        .max()
+        .orElse(paneMillis);
   }
 
   /** Returns the start of the pane that contains {@code timeMillis}. */
