@@ -15,7 +15,7 @@ final class BackupCap {
   private static final double BYTE_BURST_SECONDS = 2;
 
   /** The share of its time that a saturated worker may spend. */
-  private static final double CPU_FRACTION = 0.025;
+  private static final double CPU_FRACTION = 0.02;
 
   /** The further share of an idle worker, which falls with the square of its load. */
   private static final double IDLE_CPU_FRACTION = 0.4;

@@ -20,7 +20,7 @@ final class BackupController {
   private static final long DETECTION_MILLIS = 600;
   private static final long PUBLICATION_MILLIS = 150;
   private static final long MERGE_LEVEL_MILLIS = 100;
-  private static final long CHECKPOINT_LOOKAHEAD_MILLIS = 250;
+  private static final long CHECKPOINT_LOOKAHEAD_MILLIS = 300;
 
   /** At this many rows for each key in a pane, a backup costs far less than a replay. */
   private static final double EVERY_PANE_RATE_RATIO = 32;

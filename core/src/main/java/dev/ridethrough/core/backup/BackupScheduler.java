@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 
 /** Sends one worker's backups of one job, the most endangered state first, within the cap. */
 public final class BackupScheduler {
-  private static final long PLANNING_INTERVAL_MILLIS = 100;
+  private static final long PLANNING_INTERVAL_MILLIS = 200;
 
   private final NodeEnvironment environment;
   private final MergeService mergeService;
@@ -87,8 +87,10 @@ public final class BackupScheduler {
     Clock clock = environment.clock();
     if (clock.getMonotonicMillis() >= nextPlanningMillis) {
       nextPlanningMillis = clock.getMonotonicMillis() + PLANNING_INTERVAL_MILLIS;
+      long startNanos = clock.getNanos();
       input = inputTotals.get();
       planTasks(job);
+      cap.recordCost(0, clock.getNanos() - startNanos);
     }
     if (!tasks.isEmpty() && (!capped || cap.admitsTask(tasks.getFirst()))) {
       long startNanos = clock.getNanos();
