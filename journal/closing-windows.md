@@ -61,7 +61,12 @@ fixes none of the 3,000 did.
   time it had seen, on the assumption that append times only grow. After the leader's clock stepped
   back, another gateway answered a row as `future`, and the stale one stored it on the retry. The barrier
   now starts at 30 s. A backward step of more than 30 s, together with a stale gateway and a repeated batch,
-  can still do this; the repeat then acknowledges the row.
+  could still do this, so the margin was a bet on a clock. The fold now keeps a time that never decreases, 30 s
+  past the latest time that two clocks agreed on. Only rows up to it skip the barrier, and a first answer of `future`
+  is given only if its limit is still at or after that time once the commit is folded; otherwise the answer is unknown.
+  A gateway that has not folded the commit therefore has an earlier time, and takes the barrier. Making only the limit
+  monotonic was not enough: clocks can step forward between admission and commit. A barrier for every request would
+  have added a synced round trip to each acknowledgement.
 
 A wrong guess about group commit: a request skipped the linger if no other request was appending. With
 fast appends that is nearly always so, and 6,000 simulated requests at 500 a second wrote 5,839 ledger

@@ -40,3 +40,17 @@ That rule trails by one record, which three cases cannot accept:
 
 Where a doubt remains the window stays open, because `POST /watermark` can close it and nothing can
 reopen it.
+
+## Consecutive wrong records
+
+The rule above let two neighbouring records dated today end a backfill, and a lone current record that arrived
+just before its window was due turned the job live with almost no wait.
+
+Asking for more records only moves the threshold, and sparse input trails by as many. What tells a wrong clock from a gap
+is that the stream comes back. So a thinly supported advance of over a minute now waits 1 s, and a later batch of the same
+producer that returns to earlier times discards it. The lone record waits the same second. Waiting for
+`producer_timeout` would catch slower producers, but a live job that starts with one or two records would miss its first 2 s
+deadline. Only the same producer's later sequence can contradict, since other producers and retries are often far behind.
+
+The first version treated every job's first time as such an advance, and five tests that start a backfill with two records
+saw their windows close a second late. A first time now waits only if it matches the clock. Sparse one-record input still pays up to 2 s.

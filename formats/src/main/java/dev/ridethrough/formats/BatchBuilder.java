@@ -125,6 +125,7 @@ final class BatchBuilder {
     }
     rejectedRows.stream().forEach(row -> batch.rejectRow(row, SUMMARY_MESSAGE));
     batch.rejectUnroutableRows(source);
+    CompactDates.rejectIfAllDates(batch, source);
     return batch;
   }
 }

@@ -41,6 +41,31 @@ class CsvParserTest {
     assertThat(listValidRows(batch)).containsExactly(List.of(1L, TIME_MILLIS, 2L, 50L, "a", 1L));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "20240229, 20270106, 2",
+    "20240229, 20270100, 0",
+    "20230229, 20270106, 0",
+    "0, 45000, 0"
+  })
+  void rejectsEventTimesOnlyIfAllAreCompactDates(long first, long second, int expectedCount) {
+    RowBatch batch =
+        parseBody(InputFormat.CSV, HEADER + "1,%d,,,,\n2,%d,,,,".formatted(first, second));
+    assertThat(batch.listRejections())
+        .hasSize(expectedCount)
+        .allMatch(rejection -> rejection.message().contains("yyyyMMdd"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"yyyyMMdd, 1709164800000", "epoch_millis, 20240229"})
+  void readsACompactDateInTheDeclaredFormat(String format, long expectedMillis) {
+    byte[] body = (HEADER + "1,20240229,,,,").getBytes(UTF_8);
+    RowBatch batch =
+        BatchParser.parseBatch(
+            InputFormat.CSV, body, createSource(new TextFormat(',', format, "UTC")));
+    assertThat(listValidRows(batch).getFirst().get(1)).isEqualTo(expectedMillis);
+  }
+
   @Test
   void readsEmptyFieldsAsNullWithTabSeparator() {
     byte[] body = (HEADER + "1,5,,\"\", ,").replace(',', '\t').getBytes(UTF_8);

@@ -22,9 +22,6 @@ final class AdmissionTable {
   /** The longest time for which an attempt holds closes, in case its caller never returns. */
   private static final long ATTEMPT_TIMEOUT_MILLIS = 60_000;
 
-  /** A new leader's clock may be this far behind the last append time that the fold has seen. */
-  private static final long CLOCK_STEP_MARGIN_MILLIS = 30_000;
-
   private static final int MAX_ATTEMPT_COUNT = 8_192;
 
   /** {@code holdMillis} is at or before the first pane that the attempt stores. */
@@ -74,7 +71,7 @@ final class AdmissionTable {
         () ->
             writer.getFoldedSequence() >= requiredSequence
                 && (!hasRows || isRegistered())
-                && (extent.maxTimeMillis() <= getBarrierFreeLimitMillis()
+                && (extent.maxTimeMillis() <= reader.getState().getTime().getNeverFutureMillis()
                     || writer.getFoldedSequence() >= barrierSequence),
         () -> {
           waitingCount--;
@@ -142,33 +139,17 @@ final class AdmissionTable {
         && reader.getState().getWriters().isAdmitting(writer.getWriterId());
   }
 
-  /**
-   * Does not follow a clock that steps back, or a gateway that is behind would admit rows that this
-   * one has rejected.
-   */
-  private long getFutureLimitMillis() {
-    return reader.getState().getTime().getPeakTimeMillis()
-        + EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
-  }
-
-  private long getBarrierFreeLimitMillis() {
-    return reader.getState().getTime().getAppendTimeMillis()
-        + EventTimeSummary.CLOCK_TOLERANCE_MILLIS
-        - CLOCK_STEP_MARGIN_MILLIS;
-  }
-
   private Admission createAdmission(BatchRequest request, BatchExtent extent) {
     LedgerState state = reader.getState();
     Long batchId = request.batchId();
     AcceptedRange answer = batchId == null ? null : state.getBatches().findAnswer(batchId);
+    long futureLimitMillis = state.getTime().getFutureLimitMillis();
     AcceptedRange range =
         answer != null
             ? answer
             : new AcceptedRange(
                 extent.minTimeMillis() < state.getClosingMillis() ? state.getClosingMillis() : 0,
-                extent.maxTimeMillis() > getFutureLimitMillis()
-                    ? getFutureLimitMillis()
-                    : Long.MAX_VALUE);
+                extent.maxTimeMillis() > futureLimitMillis ? futureLimitMillis : Long.MAX_VALUE);
     long holdMillis =
         answer != null || extent.maxTimeMillis() < range.fromMillis()
             ? Long.MAX_VALUE

@@ -16,6 +16,8 @@ final class EntrySchedule {
   /** The interval of entries that only advance the active time or renew producers. */
   private static final long TICK_INTERVAL_MILLIS = 500;
 
+  private static final long SHORT_TICK_INTERVAL_MILLIS = 100;
+
   private static final long MIN_FOLLOWER_DELAY_MILLIS = 100;
 
   private final Clock clock;
@@ -66,6 +68,9 @@ final class EntrySchedule {
 
   private boolean isTickDue(LedgerState state) {
     long quietMillis = clock.getMonotonicMillis() - foldTimeMillis - delayMillis;
+    if (state.hasShortTimeout()) {
+      return quietMillis >= SHORT_TICK_INTERVAL_MILLIS;
+    }
     return state.getClosedMillis() < state.getClosingMillis()
         ? quietMillis >= DRAIN_HEARTBEAT_INTERVAL_MILLIS
         : quietMillis >= TICK_INTERVAL_MILLIS && state.hasRunningTimeout();

@@ -9,15 +9,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far a batch shows event time to have got, in a form that one wrong clock cannot distort.
  *
+ * @param bulkMillis a time that four rows have reached, at most the corroborated one; 0 if none
  * @param corroboratedMillis a time that two rows have reached; 0 for a single row
  * @param leadingMillis the largest time that is not an outlier within the batch
  * @param fingerprint a hash of the content, so that a retry does not corroborate itself
  */
-public record EventTimeSummary(long corroboratedMillis, long leadingMillis, int fingerprint) {
+public record EventTimeSummary(
+    long bulkMillis, long corroboratedMillis, long leadingMillis, int fingerprint) {
   /** The distance between two clocks that is not treated as an error. */
   public static final long CLOCK_TOLERANCE_MILLIS = 60_000;
 
   private static final int SAMPLE_SIZE = 64;
+  private static final int BULK_ROW_COUNT = 4;
 
   /**
    * Summarizes the valid rows up to {@code untilMillis}, or returns null if there is none. Rows far
@@ -26,15 +29,19 @@ public record EventTimeSummary(long corroboratedMillis, long leadingMillis, int 
    */
   public static @Nullable EventTimeSummary fromRows(
       RowBatch rows, int fromRow, int toRow, long untilMillis, long contentHash) {
-    long outlierLimitMillis = computeOutlierLimit(rows, fromRow, toRow, untilMillis);
+    long[] sample = sampleTimes(rows, fromRow, toRow, untilMillis);
+    if (sample.length == 0) {
+      return null;
+    }
+    long outlierLimitMillis = computeOutlierLimit(sample);
     long largestMillis = 0;
     long secondLargestMillis = 0;
     long lastMillis = 0;
     long secondLastMillis = 0;
-    boolean hasRows = false;
+
     for (int row = fromRow; row < toRow; row++) {
       if (isCounted(rows, row, untilMillis)) {
-        hasRows = true;
+
         secondLastMillis = lastMillis;
         lastMillis = rows.getEventTimeMillis(row);
         if (lastMillis > secondLargestMillis && lastMillis <= outlierLimitMillis) {
@@ -44,16 +51,17 @@ public record EventTimeSummary(long corroboratedMillis, long leadingMillis, int 
       }
     }
     long tailMillis = Math.min(lastMillis, secondLastMillis);
-    return hasRows
-        ? new EventTimeSummary(
-            Math.max(secondLargestMillis, tailMillis),
-            Math.max(largestMillis, tailMillis),
-            Long.hashCode(contentHash))
-        : null;
+    long corroboratedMillis = Math.max(secondLargestMillis, tailMillis);
+    long bulkMillis = sample.length < BULK_ROW_COUNT ? 0 : sample[sample.length - BULK_ROW_COUNT];
+    return new EventTimeSummary(
+        Math.min(bulkMillis, corroboratedMillis),
+        corroboratedMillis,
+        Math.max(largestMillis, tailMillis),
+        Long.hashCode(contentHash));
   }
 
-  /** Returns the 90th percentile of a sample, plus the sample's spread or the clock tolerance. */
-  private static long computeOutlierLimit(RowBatch rows, int fromRow, int toRow, long untilMillis) {
+  /** Returns the times of evenly spaced counted rows, in ascending order. */
+  private static long[] sampleTimes(RowBatch rows, int fromRow, int toRow, long untilMillis) {
     int stride = Math.max(1, Math.ceilDiv(toRow - fromRow, SAMPLE_SIZE));
     long[] sample = new long[SAMPLE_SIZE];
     int count = 0;
@@ -64,7 +72,13 @@ public record EventTimeSummary(long corroboratedMillis, long leadingMillis, int 
       }
     }
     Arrays.sort(sample, 0, count);
-    long highMillis = sample[Math.max(0, count - 1) * 9 / 10];
+    return Arrays.copyOf(sample, count);
+  }
+
+  /** Returns the 90th percentile of a sample, plus the sample's spread or the clock tolerance. */
+  private static long computeOutlierLimit(long[] sample) {
+    int count = sample.length;
+    long highMillis = sample[(count - 1) * 9 / 10];
     long lowMillis = sample[Math.min(Math.ceilDiv(count, 10), Math.max(0, count - 2))];
     return highMillis + Math.max(CLOCK_TOLERANCE_MILLIS, (highMillis - lowMillis) / 2);
   }
@@ -81,7 +95,11 @@ public record EventTimeSummary(long corroboratedMillis, long leadingMillis, int 
     }
     long corroboratedMillis =
         Math.max(first.corroboratedMillis, second.computeReachedMillis(first.leadingMillis));
-    return new EventTimeSummary(corroboratedMillis, second.leadingMillis, second.fingerprint);
+    return new EventTimeSummary(
+        Math.max(first.bulkMillis, second.bulkMillis),
+        corroboratedMillis,
+        second.leadingMillis,
+        second.fingerprint);
   }
 
   /**
@@ -98,12 +116,13 @@ public record EventTimeSummary(long corroboratedMillis, long leadingMillis, int 
     long leadingMillis = reader.readVarLong();
     return new EventTimeSummary(
         leadingMillis - reader.readSignedVarLong(),
+        leadingMillis - reader.readSignedVarLong(),
         leadingMillis,
         (int) reader.readSignedVarLong());
   }
 
   void writeTo(ByteWriter writer) {
-    writer.writeVarLong(leadingMillis).writeSignedVarLong(leadingMillis - corroboratedMillis);
-    writer.writeSignedVarLong(fingerprint);
+    writer.writeVarLong(leadingMillis).writeSignedVarLong(leadingMillis - bulkMillis);
+    writer.writeSignedVarLong(leadingMillis - corroboratedMillis).writeSignedVarLong(fingerprint);
   }
 }

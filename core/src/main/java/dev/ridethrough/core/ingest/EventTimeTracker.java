@@ -46,7 +46,7 @@ final class EventTimeTracker {
     fingerprint = summary.fingerprint();
   }
 
-  /** Returns the corroborated time, which is 0 at first and never decreases. */
+  /** Returns the corroborated time, which is 0 at first and decreases only by a reset. */
   long getReachedMillis() {
     return reachedMillis;
   }
@@ -58,6 +58,11 @@ final class EventTimeTracker {
 
   long getLeadingArrivalMillis() {
     return leadingArrivalMillis;
+  }
+
+  /** Discards the reached time after {@code timeMillis}, which came from wrong clocks. */
+  void resetReachedTime(long timeMillis) {
+    reachedMillis = timeMillis;
   }
 
   /** Counts the leading time although no second record agrees with it. */

@@ -88,11 +88,12 @@ public final class IngestService implements Agent {
   }
 
   /**
-   * Returns why a request must be answered with 429, if it must. The producer keeps its hold while
-   * it is refused.
+   * Registers a request whose headers have arrived, and returns why it must be answered with 429,
+   * if it must. The producer keeps its hold while it is refused.
    */
-  public Optional<String> findRefusal(UUID jobId, @Nullable String producerId, boolean hasRecords) {
-    return findJob(jobId).map(job -> job.findRefusal(producerId, hasRecords));
+  public Optional<String> registerRequest(
+      UUID jobId, @Nullable ProducerHeaders producer, boolean hasRecords) {
+    return findJob(jobId).map(job -> job.registerRequest(producer, hasRecords));
   }
 
   /** Returns why the reader of a Kafka source must pause, if it must. */
@@ -127,8 +128,7 @@ public final class IngestService implements Agent {
   /** Checks the capacity and runs all steps on this thread. {@code rows} has all log columns. */
   public void ingestBatch(
       UUID jobId, BatchRequest request, RowBatch rows, Callback<IngestReply> callback) {
-    String producerId = request.producer() == null ? null : request.producer().id();
-    Optional<String> refusal = findRefusal(jobId, producerId, rows.getRowCount() > 0);
+    Optional<String> refusal = registerRequest(jobId, request.producer(), rows.getRowCount() > 0);
     if (refusal.isPresent()) {
       callback.handleFailure(
           new IngestRefusedException(IngestRefusedException.Reason.OVERLOADED, refusal.get()));

@@ -55,7 +55,7 @@ public record IngestStatus(
     return new Producer(
         producer.getId(),
         convertTime(watermarkMillis),
-        producer.getNextSequence(),
+        producer.getRun().getNextSequence(),
         producer.isTimedOut() ? HoldState.TIMED_OUT : state);
   }
 

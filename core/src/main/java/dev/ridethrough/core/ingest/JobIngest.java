@@ -109,13 +109,17 @@ final class JobIngest implements LedgerReader.Listener {
   }
 
   /** Returns why a request must be refused, or null; a refusal renews the producer. */
-  @Nullable String findRefusal(@Nullable String producerId, boolean hasRecords) {
+  @Nullable String registerRequest(@Nullable ProducerHeaders producer, boolean hasRecords) {
+    String producerId = producer == null ? null : producer.id();
     ProducerTable producers = getState().getProducers();
     if (producerId != null
         && producers.getActiveCount() >= ProducerTable.MAX_PRODUCER_COUNT
         && producers.findProducer(producerId) == null) {
       return "the job has %d active producers, which is the limit"
           .formatted(ProducerTable.MAX_PRODUCER_COUNT);
+    }
+    if (producer != null) {
+      announceSequence(producer);
     }
     String refusal =
         hasRecords ? capacity.findRefusal(getState(), producerId, estimateClockMillis()) : null;
@@ -216,6 +220,18 @@ final class JobIngest implements LedgerReader.Listener {
     conditions.failPermanently(cause);
   }
 
+  /** A later sequence may be answered first, and must not start the run without this one. */
+  private void announceSequence(ProducerHeaders headers) {
+    Long sequence = headers.sequence();
+    if (sequence == null || headers.watermarkMillis() != null) {
+      return;
+    }
+    ProducerState producer = getState().getProducers().findProducer(headers.id());
+    if (producer == null || producer.getRun().isBeforeStart(sequence)) {
+      submitCommand(new LedgerCommand.AnnounceSequence(headers.id(), sequence), _ -> {}, _ -> {});
+    }
+  }
+
   /** A client that sends one request at a time gains nothing from a linger, so it has none. */
   private Log.AppendMode selectAppendMode(PreparedBatch batch) {
     long nowMillis = environment.clock().getMonotonicMillis();
@@ -270,7 +286,7 @@ final class JobIngest implements LedgerReader.Listener {
     }
     ProducerState producer = getState().getProducers().findProducer(headers.id());
     return producer != null
-        && headers.sequence() < producer.getNextSequence()
+        && headers.sequence() < producer.getRun().getNextSequence()
         && getState().getBatches().findAnswer(request.batchId()) == null;
   }
 
@@ -280,6 +296,14 @@ final class JobIngest implements LedgerReader.Listener {
     Long batchId = commit.batchId();
     if (batchId == null) {
       answerRange(commit, range, callback);
+      return;
+    }
+    if (!admission.isRepeat()
+        && range.untilMillis() < getState().getTime().getNeverFutureMillis()) {
+      // A gateway that has not folded this commit would store the future rows of a repeat.
+      callback.handleFailure(
+          new TimeoutException(
+              "the clock passed the batch's future records while it was being stored"));
       return;
     }
     // Until the late rows' panes are sealed, another attempt at the batch could still store them.

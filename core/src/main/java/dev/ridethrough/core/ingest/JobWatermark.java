@@ -15,7 +15,7 @@ final class JobWatermark {
   private final LedgerTime time;
   private final ProducerTable producers;
   private final long delayMillis;
-  private EventTimeTracker tracker = new EventTimeTracker();
+  private final EventTimeProgress progress;
   private SourceCheckpoint source = SourceCheckpoint.INITIAL;
   private long recordActiveMillis;
   private long forcedMillis;
@@ -25,11 +25,12 @@ final class JobWatermark {
     this.plan = plan;
     this.time = time;
     this.producers = producers;
+    this.progress = new EventTimeProgress(time);
     this.delayMillis = plan.source().watermarkDelayMillis();
   }
 
   void readFrom(ByteReader reader) {
-    tracker = EventTimeTracker.readFrom(reader);
+    progress.readFrom(reader);
     source = SourceCheckpoint.readFrom(reader);
     recordActiveMillis = reader.readVarLong();
     forcedMillis = reader.readVarLong();
@@ -37,7 +38,7 @@ final class JobWatermark {
   }
 
   void writeTo(ByteWriter writer) {
-    tracker.writeTo(writer);
+    progress.writeTo(writer);
     source.writeTo(writer);
     writer.writeVarLong(recordActiveMillis).writeVarLong(forcedMillis).writeBoolean(isLive);
   }
@@ -50,8 +51,8 @@ final class JobWatermark {
     return source;
   }
 
-  void addSummary(EventTimeSummary summary) {
-    tracker.addSummary(summary, time.getAppendTimeMillis());
+  void addSummary(EventTimeSummary summary, @Nullable ProducerHeaders producer) {
+    progress.addSummary(summary, producer);
     recordActiveMillis = time.getActiveMillis();
   }
 
@@ -69,12 +70,17 @@ final class JobWatermark {
   void updateMode(long clockMillis) {
     if (isAwaitingCorroboration()
         && time.getActiveMillis() - recordActiveMillis >= plan.source().producerTimeoutMillis()) {
-      tracker.acceptLeadingTime();
+      progress.getTracker().acceptLeadingTime();
     }
+    progress.updateConfirmedTime();
     long liveLagMillis =
         Math.max(EventTimeSummary.CLOCK_TOLERANCE_MILLIS, delayMillis + LIVE_MARGIN_MILLIS);
     long unclampedMillis = Math.min(computeProgress(clockMillis), getHoldMillis());
     isLive |= Math.max(forcedMillis, unclampedMillis) >= time.getAppendTimeMillis() - liveLagMillis;
+  }
+
+  boolean isAwaitingConfirmation() {
+    return !isLive && progress.hasUnconfirmedJump();
   }
 
   /**
@@ -82,8 +88,8 @@ final class JobWatermark {
    * it. If it is within the clock tolerance, it counts once input has stopped for the timeout.
    */
   boolean isAwaitingCorroboration() {
-    long reachedMillis = tracker.getReachedMillis();
-    long leadingMillis = tracker.getLeadingMillis();
+    long reachedMillis = progress.getTracker().getReachedMillis();
+    long leadingMillis = progress.getTracker().getLeadingMillis();
     return !isLive
         && leadingMillis - reachedMillis <= EventTimeSummary.CLOCK_TOLERANCE_MILLIS
         && plan.getLastWindowEnd(leadingMillis - delayMillis)
@@ -119,24 +125,30 @@ final class JobWatermark {
       return clockMillis - delayMillis;
     }
     return Math.max(
-        tracker.getReachedMillis() - delayMillis, producers.getMaxDeclaredWatermarkMillis());
+        progress.getConfirmedMillis() - delayMillis, producers.getMaxDeclaredWatermarkMillis());
   }
 
   /**
    * A job's only record, stamped with the current time, may open a live stream or carry a wrong
-   * clock. The decision waits until its first window is due, so that a backfill can contradict it.
-   * If that window was due on arrival, the decision waits for the producer timeout.
+   * clock. The decision waits until its first window is due, and at least for the confirmation
+   * delay, so that a backfill can contradict it. If that window was due on arrival, the decision
+   * waits for the producer timeout.
    */
   private boolean isOnlyRecordDue(long clockMillis) {
+    EventTimeTracker tracker = progress.getTracker();
+    long arrivalMillis = tracker.getLeadingArrivalMillis();
+    long waitMillis =
+        isLeadingWindowDue(arrivalMillis)
+            ? plan.source().producerTimeoutMillis()
+            : EventTimeProgress.CONFIRMATION_DELAY_MILLIS;
     return tracker.getReachedMillis() == 0
         && tracker.arrivedWithin(EventTimeSummary.CLOCK_TOLERANCE_MILLIS)
         && isLeadingWindowDue(clockMillis)
-        && (!isLeadingWindowDue(tracker.getLeadingArrivalMillis())
-            || clockMillis - tracker.getLeadingArrivalMillis()
-                >= plan.source().producerTimeoutMillis());
+        && clockMillis - arrivalMillis >= waitMillis;
   }
 
   private boolean isLeadingWindowDue(long clockMillis) {
-    return plan.getLastWindowEnd(clockMillis - delayMillis) > tracker.getLeadingMillis();
+    return plan.getLastWindowEnd(clockMillis - delayMillis)
+        > progress.getTracker().getLeadingMillis();
   }
 }

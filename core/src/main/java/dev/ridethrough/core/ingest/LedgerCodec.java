@@ -3,6 +3,7 @@ package dev.ridethrough.core.ingest;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.ingest.LedgerCommand.AnnounceSequence;
 import dev.ridethrough.core.ingest.LedgerCommand.Commit;
 import dev.ridethrough.core.ingest.LedgerCommand.DeleteProducer;
 import dev.ridethrough.core.ingest.LedgerCommand.ForceClose;
@@ -26,6 +27,7 @@ final class LedgerCodec {
   private static final int UPDATE_SOURCE_TAG = 5;
   private static final int REMOVE_WRITER_TAG = 6;
   private static final int SET_SOURCE_ERROR_TAG = 7;
+  private static final int ANNOUNCE_SEQUENCE_TAG = 8;
 
   private LedgerCodec() {}
 
@@ -76,6 +78,8 @@ final class LedgerCodec {
         writer.writeBoolean(commit.reusesSequence());
       }
       case RenewProducer(String id) -> writer.writeByte(RENEW_PRODUCER_TAG).writeString(id);
+      case AnnounceSequence(String id, long sequence) ->
+          writer.writeByte(ANNOUNCE_SEQUENCE_TAG).writeString(id).writeVarLong(sequence);
       case DeleteProducer(String id) -> writer.writeByte(DELETE_PRODUCER_TAG).writeString(id);
       case ForceClose(long timeMillis) ->
           writer.writeByte(FORCE_CLOSE_TAG).writeSignedVarLong(timeMillis);
@@ -101,6 +105,7 @@ final class LedgerCodec {
               reader.readOptional(() -> ProducerHeaders.readFrom(reader)),
               reader.readBoolean());
       case RENEW_PRODUCER_TAG -> new RenewProducer(reader.readString());
+      case ANNOUNCE_SEQUENCE_TAG -> new AnnounceSequence(reader.readString(), reader.readVarLong());
       case DELETE_PRODUCER_TAG -> new DeleteProducer(reader.readString());
       case FORCE_CLOSE_TAG -> new ForceClose(reader.readSignedVarLong());
       case REMOVE_WRITER_TAG -> new RemoveWriter(reader.readLong());

@@ -36,6 +36,9 @@ sealed interface LedgerCommand {
   /** Restarts the timeout of a producer whose request ingest refused, failed or delayed. */
   record RenewProducer(String producerId) implements LedgerCommand {}
 
+  /** Reports a request in flight whose sequence may be the lowest of a producer's first run. */
+  record AnnounceSequence(String producerId, long sequence) implements LedgerCommand {}
+
   record DeleteProducer(String producerId) implements LedgerCommand {}
 
   /** Closes the windows that end by {@code timeMillis} and by the clock, whoever holds them. */

@@ -3,6 +3,7 @@ package dev.ridethrough.core.ingest;
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.ingest.LedgerCommand.AnnounceSequence;
 import dev.ridethrough.core.ingest.LedgerCommand.Commit;
 import dev.ridethrough.core.ingest.LedgerCommand.DeleteProducer;
 import dev.ridethrough.core.ingest.LedgerCommand.ForceClose;
@@ -76,6 +77,7 @@ final class LedgerState {
     }
     // Two clocks must agree, so neither one gateway nor one broker closes a window early.
     long clockMillis = Math.min(appendTimeMillis, entry.writerClockMillis());
+    time.advanceNeverFutureTime(clockMillis);
     long previousClosingMillis = closingMillis;
     entry.commands().forEach(command -> applyCommand(command, clockMillis));
     batches.removeExpired(time.getActiveMillis());
@@ -100,6 +102,11 @@ final class LedgerState {
   /** Returns whether a timeout is running, so that the active time must keep advancing. */
   boolean hasRunningTimeout() {
     return producers.getActiveCount() > 0 || watermark.isAwaitingCorroboration();
+  }
+
+  /** Returns whether a timeout of about a second is running, which needs more frequent entries. */
+  boolean hasShortTimeout() {
+    return producers.hasUndecidedRunStart() || watermark.isAwaitingConfirmation();
   }
 
   long getClosingMillis() {
@@ -147,6 +154,12 @@ final class LedgerState {
           producer.restartTimeout(time.getActiveMillis());
         }
       }
+      case AnnounceSequence(String id, long sequence) -> {
+        ProducerState producer = producers.registerProducer(id, closingMillis);
+        if (producer != null) {
+          producer.getRun().announceSequence(sequence);
+        }
+      }
       case DeleteProducer(String id) -> producers.deleteProducer(id);
       case ForceClose(long timeMillis) -> {
         long forcedMillis = Math.clamp(timeMillis, 0, Math.max(0, clockMillis));
@@ -171,7 +184,7 @@ final class LedgerState {
     }
     closedInput = closedInput.addPanes(commit.storedPanes());
     if (commit.summary() != null) {
-      watermark.addSummary(commit.summary());
+      watermark.addSummary(commit.summary(), commit.producer());
     }
     ProducerHeaders headers = commit.producer();
     if (headers != null) {

@@ -15,21 +15,24 @@ final class LedgerTime {
   /** What a longer interval counts for, so that timeouts also expire on a very slow ledger. */
   private static final long INACTIVE_INTERVAL_CREDIT_MILLIS = 250;
 
-  /** The active time for which {@link #getPeakTimeMillis} hides a backward step of the clock. */
-  private static final long PEAK_RETENTION_MILLIS = 60_000;
+  /** How far the barrier-free range trails the future limit; a commit may take this long. */
+  private static final long FUTURE_MARGIN_MILLIS = 30_000;
 
   private long appendTimeMillis;
   private long activeMillis;
-  private long peakTimeMillis;
-  private long peakActiveMillis;
+  private long neverFutureMillis;
 
   void readFrom(ByteReader reader) {
     appendTimeMillis = reader.readSignedVarLong();
     activeMillis = reader.readVarLong();
+    neverFutureMillis = reader.readVarLong();
   }
 
   void writeTo(ByteWriter writer) {
-    writer.writeSignedVarLong(appendTimeMillis).writeVarLong(activeMillis);
+    writer
+        .writeSignedVarLong(appendTimeMillis)
+        .writeVarLong(activeMillis)
+        .writeVarLong(neverFutureMillis);
   }
 
   /** Returns the interval since the previous entry by the append times, or 0 if negative. */
@@ -40,21 +43,33 @@ final class LedgerTime {
             ? INACTIVE_INTERVAL_CREDIT_MILLIS
             : intervalMillis;
     appendTimeMillis = newAppendTimeMillis;
-    if (appendTimeMillis >= peakTimeMillis
-        || activeMillis - peakActiveMillis > PEAK_RETENTION_MILLIS) {
-      peakTimeMillis = appendTimeMillis;
-      peakActiveMillis = activeMillis;
-    }
     return intervalMillis;
+  }
+
+  /** {@code clockMillis} is a time that both the leader's and a gateway's clock have reached. */
+  void advanceNeverFutureTime(long clockMillis) {
+    neverFutureMillis =
+        Math.max(
+            neverFutureMillis,
+            clockMillis + EventTimeSummary.CLOCK_TOLERANCE_MILLIS - FUTURE_MARGIN_MILLIS);
+  }
+
+  /**
+   * Returns the event time up to which no later commit of a new batch is answered as future. It
+   * never decreases, so a gateway with any prefix of the ledger can admit such rows without a
+   * barrier.
+   */
+  long getNeverFutureMillis() {
+    return neverFutureMillis;
+  }
+
+  /** Returns the event time after which a row is future. */
+  long getFutureLimitMillis() {
+    return Math.max(neverFutureMillis, appendTimeMillis + EventTimeSummary.CLOCK_TOLERANCE_MILLIS);
   }
 
   long getAppendTimeMillis() {
     return appendTimeMillis;
-  }
-
-  /** Returns the largest recent append time. Only admission uses it, so snapshots omit it. */
-  long getPeakTimeMillis() {
-    return Math.max(appendTimeMillis, peakTimeMillis);
   }
 
   long getActiveMillis() {

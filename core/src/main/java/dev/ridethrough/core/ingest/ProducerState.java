@@ -13,12 +13,16 @@ final class ProducerState {
     DECLARED
   }
 
+  /** How long a run that lacks sequence 0 waits for an earlier request to reach a gateway. */
+  private static final long RUN_START_DELAY_MILLIS = 1_000;
+
   private final String id;
   private final SequenceRun run;
   private Origin origin = Origin.PROVISIONAL;
   private long watermarkMillis;
   private long renewalActiveMillis;
   private long commitActiveMillis;
+  private long runStartActiveMillis;
   private boolean isTimedOut;
 
   ProducerState(String id, long watermarkMillis, long activeMillis) {
@@ -38,6 +42,7 @@ final class ProducerState {
     producer.watermarkMillis = reader.readVarLong();
     producer.renewalActiveMillis = reader.readVarLong();
     producer.commitActiveMillis = reader.readVarLong();
+    producer.runStartActiveMillis = reader.readVarLong();
     producer.isTimedOut = reader.readBoolean();
     return producer;
   }
@@ -48,6 +53,7 @@ final class ProducerState {
     writer
         .writeVarLong(renewalActiveMillis)
         .writeVarLong(commitActiveMillis)
+        .writeVarLong(runStartActiveMillis)
         .writeBoolean(isTimedOut);
   }
 
@@ -64,8 +70,8 @@ final class ProducerState {
     return origin == Origin.DECLARED ? watermarkMillis : 0;
   }
 
-  long getNextSequence() {
-    return run.getNextSequence();
+  SequenceRun getRun() {
+    return run;
   }
 
   long getRenewalActiveMillis() {
@@ -81,12 +87,25 @@ final class ProducerState {
     isTimedOut = false;
   }
 
+  /** After a failure, an earlier request may need until {@code activeMillis} to be sent again. */
+  void postponeRunStart(long activeMillis) {
+    if (run.isStartUndecided()) {
+      runStartActiveMillis = activeMillis;
+    }
+  }
+
   void applyCommit(
       ProducerHeaders headers, LedgerCommand.Commit commit, SourcePlan source, LedgerTime time) {
     commitActiveMillis = time.getActiveMillis();
+    boolean isRecentRun =
+        commitActiveMillis - runStartActiveMillis < source.producerTimeoutMillis();
+    if (run.getNextSequence() == 0 && !run.isStartUndecided()) {
+      runStartActiveMillis = commitActiveMillis + RUN_START_DELAY_MILLIS;
+    }
     if (headers.sequence() == null) {
       run.getTracker().addSummary(commit.summary(), time.getAppendTimeMillis());
-    } else if (run.addSequence(headers.sequence(), commit, time.getAppendTimeMillis())) {
+    } else if (run.addSequence(
+        headers.sequence(), commit, isRecentRun, time.getAppendTimeMillis())) {
       origin = Origin.PROVISIONAL;
       restartTimeout(time.getActiveMillis());
     }
@@ -99,6 +118,12 @@ final class ProducerState {
 
   /** At the timeout, the sequences that never came are skipped as of the producer's last commit. */
   void checkTimeout(SourcePlan source, LedgerTime time) {
+    if (run.isStartUndecided() && time.getActiveMillis() >= runStartActiveMillis) {
+      run.startAtFirstSequence(time.getAppendTimeMillis());
+      if (origin != Origin.DECLARED) {
+        deriveWatermark(source, time);
+      }
+    }
     long expiryMillis = time.getActiveMillis() - source.producerTimeoutMillis();
     if (renewalActiveMillis <= expiryMillis
         && run.skipGaps(time.getAppendTimeMillis())

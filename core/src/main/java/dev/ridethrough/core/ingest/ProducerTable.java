@@ -19,6 +19,7 @@ final class ProducerTable {
   private @Nullable ProducerState holder;
   private long maxDeclaredWatermarkMillis;
   private int activeCount;
+  private boolean hasUndecidedRunStart;
 
   ProducerTable(SourcePlan source, LedgerTime time) {
     this.source = source;
@@ -70,6 +71,7 @@ final class ProducerTable {
     for (ProducerState producer : producers.values()) {
       if (!producer.isTimedOut()) {
         producer.restartTimeout(time.getActiveMillis());
+        producer.postponeRunStart(time.getActiveMillis() + source.producerTimeoutMillis());
       }
     }
   }
@@ -88,11 +90,13 @@ final class ProducerTable {
     holder = null;
     maxDeclaredWatermarkMillis = 0;
     activeCount = 0;
+    hasUndecidedRunStart = false;
     for (ProducerState producer : producers.values()) {
       maxDeclaredWatermarkMillis =
           Math.max(maxDeclaredWatermarkMillis, producer.getDeclaredWatermarkMillis());
       if (!producer.isTimedOut()) {
         activeCount++;
+        hasUndecidedRunStart |= producer.getRun().isStartUndecided();
         if (producer.getWatermarkMillis() >= closingMillis
             && (holder == null || producer.getWatermarkMillis() < holder.getWatermarkMillis())) {
           holder = producer;
@@ -108,6 +112,10 @@ final class ProducerTable {
 
   long getMaxDeclaredWatermarkMillis() {
     return maxDeclaredWatermarkMillis;
+  }
+
+  boolean hasUndecidedRunStart() {
+    return hasUndecidedRunStart;
   }
 
   /** Returns the number of producers that have not timed out. */

@@ -8,7 +8,12 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A producer's unbroken run of answered sequences, and the event time that it has reached. */
+/**
+ * A producer's unbroken run of answered sequences, and the event time that it has reached.
+ *
+ * <p>The run starts when sequence 0 is answered. For a producer that starts higher, {@link
+ * #startAtFirstSequence} starts it at the lowest sequence that was answered or announced.
+ */
 final class SequenceRun {
   private static final int MAX_PENDING_RANGE_COUNT = 1024;
 
@@ -18,12 +23,14 @@ final class SequenceRun {
   private final NavigableMap<Long, PendingRange> pendingByStart = new TreeMap<>();
   private EventTimeTracker tracker = new EventTimeTracker();
   private long nextSequence;
+  private long firstSequence = Long.MAX_VALUE;
   private long firstBatchId;
 
   static SequenceRun readFrom(ByteReader reader) {
     SequenceRun run = new SequenceRun();
     run.tracker = EventTimeTracker.readFrom(reader);
     run.nextSequence = reader.readVarLong();
+    run.firstSequence = reader.readVarLong();
     run.firstBatchId = reader.readLong();
     for (int count = reader.readVarInt(); count > 0; count--) {
       run.pendingByStart.put(
@@ -36,7 +43,8 @@ final class SequenceRun {
 
   void writeTo(ByteWriter writer) {
     tracker.writeTo(writer);
-    writer.writeVarLong(nextSequence).writeLong(firstBatchId).writeVarLong(pendingByStart.size());
+    writer.writeVarLong(nextSequence).writeVarLong(firstSequence);
+    writer.writeLong(firstBatchId).writeVarLong(pendingByStart.size());
     pendingByStart.forEach(
         (startSequence, range) -> {
           writer.writeVarLong(startSequence).writeVarLong(range.endSequence);
@@ -52,25 +60,61 @@ final class SequenceRun {
     return tracker;
   }
 
-  /** Adds an answered sequence, and returns whether it shows that the producer restarted at 0. */
-  boolean addSequence(long sequence, LedgerCommand.Commit commit, long clockMillis) {
+  /** Returns whether sequences are answered, and nothing shows whether earlier ones exist. */
+  boolean isStartUndecided() {
+    return nextSequence == 0 && firstSequence > 0 && !pendingByStart.isEmpty();
+  }
+
+  /** Returns whether announcing {@code sequence} would lower the start of the run. */
+  boolean isBeforeStart(long sequence) {
+    return nextSequence == 0 && sequence < firstSequence;
+  }
+
+  /** Makes the run wait for a sequence that is in flight. */
+  void announceSequence(long sequence) {
+    if (isBeforeStart(sequence)) {
+      firstSequence = sequence;
+    }
+  }
+
+  void startAtFirstSequence(long clockMillis) {
+    nextSequence = firstSequence;
+    appendConnectedRange(clockMillis);
+  }
+
+  /**
+   * Adds an answered sequence, and returns whether it shows that the producer restarted.
+   *
+   * @param isRecentRun whether a sequence below the run's first can be a delayed part of the run
+   */
+  boolean addSequence(
+      long sequence, LedgerCommand.Commit commit, boolean isRecentRun, long clockMillis) {
     long batchId = Objects.requireNonNullElse(commit.batchId(), 0L);
-    boolean isRestart = sequence == 0 && commit.reusesSequence() && batchId != firstBatchId;
+    if (isRecentRun && nextSequence > 0 && sequence < firstSequence) {
+      firstSequence = sequence;
+      firstBatchId = batchId;
+      return false;
+    }
+    boolean isRestart =
+        (sequence == 0 || sequence == firstSequence)
+            && commit.reusesSequence()
+            && batchId != firstBatchId;
     if (isRestart) {
       pendingByStart.tailMap(nextSequence, true).clear();
       tracker = new EventTimeTracker();
-      nextSequence = 0;
+      firstSequence = sequence;
+      nextSequence = sequence;
+    }
+    announceSequence(sequence);
+    if (sequence == firstSequence && sequence >= nextSequence) {
+      firstBatchId = batchId;
     }
     if (sequence == nextSequence) {
-      firstBatchId = sequence == 0 ? batchId : firstBatchId;
       pendingByStart.headMap(nextSequence, true).clear();
       appendRange(new PendingRange(sequence + 1, commit.summary()), clockMillis);
-      PendingRange connected = pendingByStart.remove(nextSequence);
-      if (connected != null) {
-        appendRange(connected, clockMillis);
-      }
+      appendConnectedRange(clockMillis);
     } else if (sequence > nextSequence || commit.reusesSequence()) {
-      // A reused sequence may belong to a restart whose sequence 0 is still in flight.
+      // A reused sequence may belong to a restart whose first sequence is still in flight.
       addPending(sequence, commit.summary());
     }
     return isRestart;
@@ -82,6 +126,13 @@ final class SequenceRun {
     pendingByStart.values().forEach(range -> appendRange(range, clockMillis));
     pendingByStart.clear();
     return hasGaps;
+  }
+
+  private void appendConnectedRange(long clockMillis) {
+    PendingRange connected = pendingByStart.remove(nextSequence);
+    if (connected != null) {
+      appendRange(connected, clockMillis);
+    }
   }
 
   private void appendRange(PendingRange range, long clockMillis) {

@@ -15,7 +15,7 @@ class LedgerFormatTest {
   private static final long TIME_MILLIS = 1_700_000_000_000L;
   private static final String ENTRY_SAMPLE =
       "0101fbffffffffffffff0380a0abfef96201f08195ffbc31070101f7ffffffffffffff904e9fdbe6"
-          + "80c3ceffff7f0180d095ffbc31909e96ffbc310181d095ffbc310203010170010700010201610301"
+          + "80c3ceffff7f0180d095ffbc31909e96ffbc310181d095ffbc31040203010170010700010201610301"
           + "620480a0abfef96206060000000000000007010163050102010304";
   private static final String REJECTED_SAMPLE =
       "01" + "010170010700" + "0104626164210300020178" + "0004000000";
@@ -32,7 +32,7 @@ class LedgerFormatTest {
                   -9L,
                   new AcceptedRange(10_000, TIME_MILLIS + 60_000),
                   TimeRanges.of(TIME_MILLIS, TIME_MILLIS + 10_000),
-                  new EventTimeSummary(TIME_MILLIS, TIME_MILLIS + 1, -2),
+                  new EventTimeSummary(TIME_MILLIS - 1, TIME_MILLIS, TIME_MILLIS + 1, -2),
                   new ProducerHeaders("p", 7L, null),
                   true),
               new LedgerCommand.RenewProducer("a"),

@@ -19,11 +19,12 @@ class SequenceRunTest {
     for (int step = 0; step < 100; step++) {
       int sequence = random.nextInt(answered.nextClearBit(0) + 6);
       long timeMillis = (sequence + 1) * 1_000L;
-      EventTimeSummary summary = new EventTimeSummary(timeMillis, timeMillis, sequence);
+      EventTimeSummary summary = new EventTimeSummary(timeMillis, timeMillis, timeMillis, sequence);
       run.addSequence(
           sequence,
           new LedgerCommand.Commit(
               (long) sequence, AcceptedRange.ALL, TimeRanges.EMPTY, summary, null, false),
+          true,
           1_700_000_000_000L);
       answered.set(sequence);
       ByteWriter snapshot = new ByteWriter();

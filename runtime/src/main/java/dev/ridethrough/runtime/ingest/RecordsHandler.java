@@ -125,7 +125,7 @@ final class RecordsHandler implements Handler {
 
   private Target resolveTarget(ServerRequest request, @Nullable ProducerHeaders producer) {
     String jobName = request.path().pathParameters().get("job");
-    String producerId = producer == null ? null : producer.id();
+
     boolean hasBody = request.content().hasEntity();
     return client.callService(
         (service, callback) -> {
@@ -136,7 +136,7 @@ final class RecordsHandler implements Handler {
                           job.getId(),
                           job.getPlan(),
                           job.isLive(),
-                          service.findRefusal(job.getId(), producerId, hasBody)));
+                          service.registerRequest(job.getId(), producer, hasBody)));
           service.resolveJob(jobName, Callback.of(jobHandler, callback::handleFailure));
         });
   }

@@ -16,6 +16,7 @@ import dev.ridethrough.core.ingest.IngestStatus;
 import dev.ridethrough.core.ingest.RejectedPage;
 import dev.ridethrough.core.ingest.RejectedRecord;
 import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.simulation.environment.StoredPartition;
 import java.util.ArrayList;
@@ -25,6 +26,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AcknowledgementTest {
   private final IngestFixture fixture = new IngestFixture();
@@ -176,6 +179,89 @@ class AcknowledgementTest {
     assertThat(small.getStatus(0).producers())
         .extracting(IngestStatus.Producer::state)
         .containsExactly(IngestStatus.HoldState.TIMED_OUT, IngestStatus.HoldState.ACTIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void neverCountsAFutureRowOnAStaleGatewayAfterClocksStepBack(boolean stepsGatewayClock) {
+    fixture.cluster.getBroker().getClock().setSkewMillis(600_000);
+    fixture.getGateway(1).getClock().setSkewMillis(stepsGatewayClock ? 600_000 : 0);
+    fixture.postBatch(1, fixture.createBatch(null, HISTORY_MILLIS));
+    fixture.getGateway(1).getLog().setBlockedReads(Set.of(Log.ReadClass.CONTROL));
+    fixture.cluster.getBroker().getClock().setSkewMillis(0);
+    fixture.postHistory(null, 1);
+    IngestFixture.Batch batch =
+        fixture.createBatch(createHeaders("a", 0), fixture.scheduler.getEpochMillis() + 120_000);
+    IngestReply reply = fixture.postBatch(0, batch);
+
+    CompletableFuture<IngestReply> repeat = fixture.sendBatch(1, batch);
+    fixture.scheduler.runFor(300);
+    fixture.getGateway(1).getLog().setBlockedReads(Set.of());
+    assertThat(fixture.awaitResult(repeat)).isEqualTo(reply);
+    assertThat(fixture.listCountedKeys()).hasSize(2 + reply.acceptedCount());
+  }
+
+  @Test
+  void answersUnknownIfClocksPassAFutureRowBeforeItsCommit() {
+    Runnable endOutage = fixture.cluster.getBroker().addOutage(p -> p.topic().endsWith("rejected"));
+    IngestFixture.Batch batch =
+        fixture.createBatch(createHeaders("a", 0), fixture.scheduler.getEpochMillis() + 120_000);
+    CompletableFuture<IngestReply> attempt = fixture.sendBatch(0, batch);
+    fixture.scheduler.runFor(300);
+    fixture.cluster.getBroker().getClock().setSkewMillis(600_000);
+    fixture.getGateway(1).getClock().setSkewMillis(600_000);
+    fixture.postBatch(1, fixture.createBatch(null, HISTORY_MILLIS));
+    endOutage.run();
+    fixture.scheduler.runFor(1_000);
+    assertThat(attempt.exceptionNow()).hasMessageContaining("future records");
+    assertThat(fixture.postBatch(0, batch).rejections())
+        .extracting(Rejection::reason)
+        .containsExactly(FUTURE);
+  }
+
+  @Test
+  void refusesRecordsWhileABrokersDiskIsFullAndKeepsTheProducersHold() {
+    fixture.postHistory(createHeaders("a", 0), 1, 2);
+    fixture.cluster.getBroker().setUsableBytes(100L << 20);
+    fixture.scheduler.runFor(2_000);
+    fixture.postHistory(null, 21, 22, 23, 24);
+    IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 1), HISTORY_MILLIS + 3_000);
+    for (int retry = 0; retry < 15; retry++) {
+      CompletableFuture<IngestReply> attempt = fixture.sendBatch(0, batch);
+      fixture.scheduler.runFor(1_000);
+      assertThat(attempt.exceptionNow())
+          .isInstanceOf(IngestRefusedException.class)
+          .hasMessageContaining("104857600 bytes of free disk space");
+    }
+    assertThat(fixture.listCountedKeys()).hasSize(6);
+
+    fixture.cluster.getBroker().setUsableBytes(1L << 30);
+    fixture.scheduler.runFor(2_000);
+    fixture.sendBatch(0, batch);
+    fixture.scheduler.runFor(1_000);
+    assertThat(fixture.postBatch(0, batch).acceptedCount()).isEqualTo(1);
+    assertThat(fixture.listCountedKeys()).hasSize(7);
+  }
+
+  @Test
+  void deletesTheOlderHalfOfARejectedListAboveItsLimit() {
+    fixture.postRows(null, -1);
+    LogPartition partition = Topics.getRejected(JOB_ID);
+    byte[] filler = new byte[1 << 20];
+    for (int index = 0; index < 257; index++) {
+      fixture.cluster.getBroker().appendRecord(partition, 0, filler);
+    }
+    StoredPartition stored = fixture.cluster.getBroker().findPartition(partition);
+    for (int index = 0; index < 300; index++) {
+      fixture.cluster.getBroker().appendRecord(partition, 0, stored.getRecord(0).value());
+    }
+    fixture.postRows(createHeaders("last", 0), -1);
+    fixture.scheduler.runFor(6_000);
+
+    assertThat(stored.getOffsetRange().startOffset()).isEqualTo(559 / 2);
+    RejectedPage page = readRejectedPage(0);
+    assertThat(page.records()).hasSize(559 - 559 / 2);
+    assertThat(page.records().getLast().producerId()).isEqualTo("last");
   }
 
   @Test

@@ -32,7 +32,7 @@ class BackfillClosingTest {
   @Test
   void closesSparseOneRecordBatches() {
     LongStream.range(0, 5).forEach(hour -> fixture.postHistory(null, hour * 3_600 + 1));
-    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 3 * 3_600_000);
+    assertThat(fixture.runAndGetSealed(2_300)).isEqualTo(HISTORY_MILLIS + 3 * 3_600_000);
   }
 
   @ParameterizedTest
@@ -96,12 +96,39 @@ class BackfillClosingTest {
     assertThat(fixture.listCountedKeys()).hasSize(14);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresThreeConsecutiveRecordsWithTheCurrentTime(boolean isOneBatch) {
+    long nowMillis = fixture.scheduler.getEpochMillis();
+    fixture.postHistory(null, 1, 2, 3, 4);
+    if (isOneBatch) {
+      fixture.postRows(null, HISTORY_MILLIS + 5_000, nowMillis, nowMillis, nowMillis);
+    } else {
+      LongStream.range(0, 3).forEach(offset -> fixture.postRows(null, nowMillis + offset));
+    }
+    fixture.scheduler.runFor(800);
+    assertThat(fixture.postHistory(null, 6)).isEmpty();
+    assertThat(fixture.postHistory(null, 11, 12)).isEmpty();
+    assertThat(fixture.runAndGetSealed(30_000)).isEqualTo(HISTORY_MILLIS + 10_000);
+    assertThat(fixture.getStatus(0).mode()).isEqualTo(IngestStatus.Mode.BACKFILL);
+  }
+
   @Test
-  void followsARunThatDoesNotStartAtZeroAfterOneTimeout() {
-    fixture.postHistory(createHeaders("a", 7), 1, 2);
-    fixture.scheduler.runFor(11_000);
-    fixture.postHistory(createHeaders("a", 8), 21, 22);
-    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 20_000);
+  void ignoresALoneCurrentFirstRecordJustBeforeItsWindowIsDue() {
+    fixture.scheduler.runFor(10_400 - fixture.scheduler.getEpochMillis() % 10_000);
+    fixture.postRows(null, fixture.scheduler.getEpochMillis() - 500);
+    fixture.scheduler.runFor(800);
+    assertThat(fixture.postHistory(null, 1, 2, 3, 4)).isEmpty();
+    assertThat(fixture.runAndGetSealed(30_000)).isEqualTo(HISTORY_MILLIS);
+  }
+
+  @Test
+  void keepsAJumpWhenOnlyAnEarlierSequenceOrAnotherProducerIsBehindIt() {
+    fixture.postHistory(createHeaders("a", 0), 1, 2, 3, 4);
+    fixture.postHistory(createHeaders("a", 2), 3_601, 3_602);
+    fixture.postHistory(null, 5, 6);
+    assertThat(fixture.postHistory(createHeaders("a", 1), 7, 8)).isEmpty();
+    assertThat(fixture.runAndGetSealed(1_300)).isEqualTo(HISTORY_MILLIS + 3_600_000);
   }
 
   @Test

@@ -60,7 +60,7 @@ class LiveClosingTest {
 
   @Test
   void closesNothingEarlyWhenTheLeadersClockJumpsAhead() {
-    postCurrentRows(null, 2);
+    postCurrentRows(null, 4);
     fixture.cluster.getBroker().getClock().setSkewMillis(3_600_000);
     assertThat(postCurrentRows(null, 2)).isEmpty();
     assertThat(runUntilAndGetSealed(WINDOW_END_MILLIS + 499)).isLessThan(WINDOW_END_MILLIS);

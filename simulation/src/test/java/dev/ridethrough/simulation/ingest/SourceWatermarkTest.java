@@ -58,7 +58,9 @@ class SourceWatermarkTest {
   private void addMessages(int partition, long timeMillis, SourceProgress progress) {
     watermark.markActive(partition, progress);
     watermark.addAnsweredMessages(
-        partition, new EventTimeSummary(timeMillis, timeMillis, 1), progress.clockMillis());
+        partition,
+        new EventTimeSummary(timeMillis, timeMillis, timeMillis, 1),
+        progress.clockMillis());
   }
 
   private static SourceProgress createProgress(long elapsedMillis, boolean isLogNearLimit) {

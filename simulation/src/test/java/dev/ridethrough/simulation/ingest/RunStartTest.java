@@ -1,0 +1,82 @@
+package dev.ridethrough.simulation.ingest;
+
+import static dev.ridethrough.simulation.ingest.IngestFixture.HISTORY_MILLIS;
+import static dev.ridethrough.simulation.ingest.IngestFixture.createHeaders;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.block.Rejection;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Producers whose first answered sequence is not 0. */
+class RunStartTest {
+  private final IngestFixture fixture = new IngestFixture();
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 1_800_000_000_000L})
+  void sealsEveryLiveWindowInTimeFromTheFirst(long firstSequence) {
+    fixture.scheduler.runFor(9_900 - fixture.scheduler.getEpochMillis() % 10_000);
+    for (int index = 0; index < 120; index++) {
+      long nowMillis = fixture.scheduler.getEpochMillis();
+      assertThat(fixture.postRows(createHeaders("a", firstSequence + index), nowMillis)).isEmpty();
+      long sealedMillis = fixture.runAndGetSealed(100);
+      if (fixture.scheduler.getEpochMillis() % 10_000 > 1_300 && index > 0) {
+        assertThat(sealedMillis).isEqualTo(nowMillis / 10_000 * 10_000);
+      }
+    }
+  }
+
+  @Test
+  void includesEarlierSequencesThatArriveWithinTheStartDelay() {
+    fixture.postHistory(createHeaders("a", 8), 21, 22, 23, 24);
+    fixture.scheduler.runFor(800);
+    assertThat(fixture.postHistory(createHeaders("a", 7), 1, 2)).isEmpty();
+    assertThat(fixture.runAndGetSealed(500)).isEqualTo(HISTORY_MILLIS + 20_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 7})
+  void waitsForAnEarlierSequenceWhoseBodyIsStillArriving(long sequence) {
+    fixture.postHistory(createHeaders("a", sequence + 1), 21, 22, 23, 24);
+    fixture.callGateway(
+        1,
+        (gateway, _) ->
+            gateway
+                .service()
+                .registerRequest(IngestFixture.JOB_ID, createHeaders("a", sequence), true));
+    assertThat(fixture.runAndGetSealed(8_000)).isZero();
+    assertThat(fixture.postHistory(createHeaders("a", sequence), 1, 2)).isEmpty();
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 20_000);
+  }
+
+  @Test
+  void waitsForAnEarlierSequenceAfterAnOutage() {
+    fixture.postHistory(createHeaders("a", 1), 21, 22, 23, 24);
+    fixture.scheduler.scheduleMillis(6_000, fixture.cluster.getBroker().addOutage(_ -> true));
+    assertThat(fixture.runAndGetSealed(12_000)).isZero();
+    assertThat(fixture.postHistory(createHeaders("a", 0), 1, 2)).isEmpty();
+  }
+
+  @Test
+  void continuesTheRunAfterAnEarlierSequenceThatCameTooLate() {
+    fixture.postHistory(createHeaders("a", 1), 21, 22, 23, 24);
+    fixture.postHistory(createHeaders("a", 2), 25, 26);
+    fixture.scheduler.runFor(3_000);
+    assertThat(fixture.postHistory(createHeaders("a", 0), 1))
+        .containsExactly(Rejection.Reason.LATE);
+    fixture.postHistory(createHeaders("a", 3), 31, 32);
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 30_000);
+  }
+
+  @Test
+  void followsARestartAtTheSameFirstSequence() {
+    for (int sequence = 1; sequence < 5; sequence++) {
+      fixture.postHistory(createHeaders("a", sequence), sequence, sequence);
+    }
+    fixture.scheduler.runFor(2_000);
+    fixture.postHistory(createHeaders("a", 2), 21, 22);
+    assertThat(fixture.postHistory(createHeaders("a", 1), 5, 6)).isEmpty();
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 20_000);
+  }
+}
