@@ -44,7 +44,7 @@ the check that a retry gets the same answer.
 | 3 of 8,000 seeds | The input of an idle job stayed untrimmed. Only a root merger that had received a partial trimmed, and it never repeated a trim, although a stale offset lookup trims too little without an error. A full log would have refused input for good. | The assigned root trims, and again every 30 s. |
 | 4 of 6,000 | After a job was deleted and submitted again, a gateway that was behind resolved the name to the old job and then answered 404. | Only name resolution, which passes a barrier, answers 404. A job that vanishes during a request gives 503. |
 | 1 of 75,000 | A worker folded its demotion and a move back to it in one step. It kept the partition but never reported ready as successor, so a drain never ended. | The role is read from each new assignment. `DrainTest` repeats it. |
-| 1 of 75,000 | The ledger's clock stepped back by over a minute. One gateway rejected current rows as `future`; another, still on the old time, admitted the retry without a barrier. Rejected rows were counted. | The future limit follows the highest append time of the last minute. A gateway that is behind for longer than that, during such a step, could still do it. |
+| 1 of 75,000 | The ledger's clock stepped back by over a minute. One gateway rejected current rows as `future`; another, still on the old time, admitted the retry without a barrier. Rejected rows were counted. | At first the future limit followed the highest append time of the last minute. The rule in [closing-windows](closing-windows.md) replaced it, and depends on no duration. |
 
 It missed one that the history checker found on real processes: a restarted gateway answered 404 for a second. The
 simulated poller had treated every error as a reason to retry. It now checks the kind of error, which is how the second
