@@ -3,6 +3,7 @@ package dev.ridethrough.core.backup;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.time.TokenBucket;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 
 /**
@@ -33,7 +34,7 @@ final class BackupCap {
   private final TokenBucket bytes;
   private final TokenBucket cpuSeconds;
   private final Deque<Double> samples = new ArrayDeque<>();
-  private double jobBytesPerSecond = MIN_JOB_BYTES_PER_SECOND;
+  private double baselineBytesPerSecond;
   private long sampleStartMillis;
   private long sampleStartBytes;
 
@@ -46,7 +47,22 @@ final class BackupCap {
   }
 
   double getJobBytesPerSecond() {
-    return factor * jobBytesPerSecond;
+    return factor * Math.max(MIN_JOB_BYTES_PER_SECOND, INPUT_FRACTION * baselineBytesPerSecond);
+  }
+
+  BackupEntry.InputBaseline getBaseline() {
+    return new BackupEntry.InputBaseline((long) baselineBytesPerSecond, samples.size());
+  }
+
+  /**
+   * Adopts a far longer history, so that a worker that starts in a surge does not think it usual.
+   */
+  void adoptBaseline(BackupEntry.InputBaseline other) {
+    if (other.sampleCount() > 2 * samples.size() + 1) {
+      baselineBytesPerSecond = other.bytesPerSecond();
+      samples.clear();
+      samples.addAll(Collections.nCopies(other.sampleCount(), baselineBytesPerSecond));
+    }
   }
 
   /**
@@ -87,7 +103,7 @@ final class BackupCap {
     if (samples.size() > MAX_SAMPLE_COUNT) {
       samples.removeFirst();
     }
-    double quartile = samples.stream().sorted().skip(samples.size() / 4).findFirst().orElseThrow();
-    jobBytesPerSecond = Math.max(MIN_JOB_BYTES_PER_SECOND, INPUT_FRACTION * quartile);
+    baselineBytesPerSecond =
+        samples.stream().sorted().skip(samples.size() / 4).findFirst().orElseThrow();
   }
 }

@@ -37,6 +37,11 @@ sealed interface BackupEntry {
   record Position(long sealedTimeMillis, double rowsPerMilli) implements BackupEntry {}
 
   /**
+   * The job's usual log traffic as the sender has measured it, for a standby that started later.
+   */
+  record InputBaseline(long bytesPerSecond, int sampleCount) implements BackupEntry {}
+
+  /**
    * One pane of a checkpoint.
    *
    * @param knownIdCount how many block IDs of the previous checkpoint precede {@code blockIds}
@@ -66,6 +71,7 @@ sealed interface BackupEntry {
           new Checkpoint(
               reader.readVarLong(), reader.readVarLong(), reader.readList(() -> readPane(reader)));
       case 3 -> new Position(reader.readVarLong(), Double.longBitsToDouble(reader.readLong()));
+      case 4 -> new InputBaseline(reader.readVarLong(), reader.readVarInt());
       default -> throw new FormatException("backup entry has unknown kind=" + kind);
     };
   }
@@ -86,6 +92,11 @@ sealed interface BackupEntry {
               .writeVarLong(checkpoint.sealedTimeMillis())
               .writeVarLong(checkpoint.nextOffset())
               .writeList(checkpoint.panes(), pane -> writePane(writer, pane));
+      case InputBaseline baseline ->
+          writer
+              .writeByte(4)
+              .writeVarLong(baseline.bytesPerSecond())
+              .writeVarLong(baseline.sampleCount());
       case Position position ->
           writer
               .writeByte(3)

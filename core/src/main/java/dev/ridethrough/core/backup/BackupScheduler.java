@@ -71,6 +71,15 @@ public final class BackupScheduler {
     }
   }
 
+  /** Takes from another primary's message what concerns this worker's own backups. */
+  public void observeEntries(BackupMessage message) {
+    for (BackupEntry entry : message.entries()) {
+      if (entry instanceof BackupEntry.InputBaseline baseline) {
+        cap.adoptBaseline(baseline);
+      }
+    }
+  }
+
   public List<OperatorStatus> describeOperators(int partition) {
     return Objects.requireNonNull(partitions.get(partition)).describeOperators();
   }
@@ -101,7 +110,9 @@ public final class BackupScheduler {
     }
     if (positionsPending) {
       positionsPending = false;
-      partitions.values().forEach(partition -> sentBytes += partition.sendPosition());
+      partitions
+          .values()
+          .forEach(partition -> sentBytes += partition.sendPosition(cap.getBaseline()));
     }
     return 0;
   }

@@ -190,6 +190,10 @@ final class BackupStream {
         new BackupEntry.Checkpoint(checkpointSealedTimeMillis, live.getNextOffset(), panes));
   }
 
+  void addEntry(BackupEntry entry) {
+    pendingEntries.add(entry);
+  }
+
   void addPosition(long backedTimeMillis) {
     pendingEntries.add(
         new BackupEntry.Position(backedTimeMillis, state.getInputRate().getRowsPerMilli()));

@@ -108,7 +108,7 @@ final class PartitionBackups {
   }
 
   /** Tells the standby the live position after a seal, and regularly so that it notices a loss. */
-  int sendPosition() {
+  int sendPosition(BackupEntry.InputBaseline baseline) {
     long nowMillis = environment.clock().getMonotonicMillis();
     if (stream == null
         || mode == BackupMode.NONE
@@ -118,6 +118,7 @@ final class PartitionBackups {
     }
     nextPositionMillis = nowMillis + POSITION_INTERVAL_MILLIS;
     stream.addPosition(backedTimeMillis);
+    stream.addEntry(baseline);
     return stream.sendEntries();
   }
 

@@ -74,6 +74,7 @@ public final class StandbyCopy {
         case BackupEntry.Keys added -> keys.add(added);
         case BackupEntry.Window window -> addWindow(window);
         case BackupEntry.Checkpoint newer -> replaceCheckpoint(newer);
+        case BackupEntry.InputBaseline _ -> {}
         case BackupEntry.Position newer -> position = newer;
       }
     }

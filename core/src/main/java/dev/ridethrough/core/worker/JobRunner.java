@@ -112,6 +112,7 @@ final class JobRunner {
       backups.handleResetRequest(message);
     } else {
       standbyStore.handleEntries(senderAddress, message);
+      backups.observeEntries(message);
     }
   }
 

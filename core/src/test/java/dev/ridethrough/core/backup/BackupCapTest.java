@@ -35,6 +35,14 @@ class BackupCapTest {
   }
 
   @Test
+  void keepsPeersBaselineWhenStartedInSurge() {
+    cap.adoptBaseline(new BackupEntry.InputBaseline(100_000_000, 40));
+    sendForSeconds(60, 400e6);
+
+    assertThat(sendForSeconds(10, 400e6)).isBetween(50_000_000L, 100_000_000L);
+  }
+
+  @Test
   void reservesBurstForDueBackups() {
     cap.updateCap(0, 1, 1);
     cap.recordCost(1_000_000, 0);
