@@ -32,6 +32,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
+    <checkstyle.file>${project.basedir}/../tools/checkstyle.xml</checkstyle.file>
     <google-java-format.version>1.37.0</google-java-format.version>
     <kafka.version>4.4.0</kafka.version>
     <picocli.version>4.7.7</picocli.version>
@@ -269,7 +270,7 @@
                     <classpath/>
                     <argument>com.puppycrawl.tools.checkstyle.Main</argument>
                     <argument>-c</argument>
-                    <argument>${project.basedir}/../tools/checkstyle.xml</argument>
+                    <argument>${checkstyle.file}</argument>
                     <argument>src</argument>
                   </arguments>
                 </configuration>

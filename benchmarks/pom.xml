@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.ridethrough</groupId>
+      <artifactId>ridethrough-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.ridethrough</groupId>
       <artifactId>ridethrough-formats</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,5 +1,6 @@
 package dev.ridethrough.benchmarks;
 
+import dev.ridethrough.benchmarks.flink.VersusFlinkCommand;
 import dev.ridethrough.benchmarks.formats.FormatsBenchmark;
 import dev.ridethrough.benchmarks.operator.OperatorBenchmarks;
 import picocli.CommandLine;
@@ -22,6 +23,7 @@ import picocli.CommandLine.ScopeType;
       TradeScenario.class,
       OperatorBenchmarks.class,
       FormatsBenchmark.class,
+      VersusFlinkCommand.class,
     })
 public final class BenchmarksCommand {
   private BenchmarksCommand() {}

@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** A benchmark on a new local cluster. It prints its configuration and its figures as JSON. */
-abstract class Scenario implements Callable<Integer> {
+public abstract class Scenario implements Callable<Integer> {
   private static final String WARM_UP_JOB = "warm_up";
 
   @Mixin final TestbedOptions options = new TestbedOptions();
@@ -81,7 +81,7 @@ abstract class Scenario implements Callable<Integer> {
   }
 
   /** Returns the quotient to four significant digits, or null if the divisor is 0. */
-  static @Nullable BigDecimal computeRatio(double dividend, double divisor) {
+  public static @Nullable BigDecimal computeRatio(double dividend, double divisor) {
     return divisor == 0
         ? null
         : new BigDecimal(new BigDecimal(dividend / divisor, new MathContext(4)).toPlainString());

@@ -2,10 +2,10 @@ package dev.ridethrough.benchmarks;
 
 import dev.ridethrough.benchmarks.UsageMonitor.Counter;
 import dev.ridethrough.benchmarks.UsageMonitor.Sample;
+import dev.ridethrough.benchmarks.support.CpuSet;
 import dev.ridethrough.generator.DurationConverter;
 import dev.ridethrough.generator.RateProfile;
 import dev.ridethrough.verification.Waits;
-import dev.ridethrough.verification.cluster.Commands;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.cluster.Node;
 import dev.ridethrough.verification.cluster.Role;
@@ -233,17 +233,8 @@ final class TradeScenario extends Scenario {
   }
 
   private void confineWorkers(LocalCluster cluster) {
-    int processorCount = Runtime.getRuntime().availableProcessors();
-    String cores = Math.max(0, processorCount - workerCoreCount) + "-" + (processorCount - 1);
-    for (Node worker : cluster.listNodes(Role.WORKER)) {
-      List<String> command =
-          List.of(
-              "taskset", "--all-tasks", "--pid", "--cpu-list", cores, Long.toString(worker.pid()));
-      // taskset fails if one of the threads that it has listed exits.
-      Waits.waitUntil(
-          "success of " + command,
-          Duration.ofSeconds(10),
-          () -> Commands.runCommand(command, Map.of()).exitCode() == 0);
-    }
+    CpuSet.readAllowedCpus()
+        .selectLast(workerCoreCount)
+        .confineNodes(cluster.listNodes(Role.WORKER));
   }
 }

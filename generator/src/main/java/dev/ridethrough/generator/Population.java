@@ -47,7 +47,7 @@ public record Population(
   }
 
   /** The SplitMix64 finalizer, a bijection. */
-  static long mixBits(long value) {
+  public static long mixBits(long value) {
     long bits = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
     bits = (bits ^ (bits >>> 27)) * 0x94D049BB133111EBL;
     return bits ^ (bits >>> 31);
