@@ -2,6 +2,7 @@ package dev.ridethrough.benchmarks;
 
 import dev.ridethrough.benchmarks.flink.VersusFlinkCommand;
 import dev.ridethrough.benchmarks.formats.FormatsBenchmark;
+import dev.ridethrough.benchmarks.interfaces.InterfacesCommand;
 import dev.ridethrough.benchmarks.operator.OperatorBenchmarks;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -24,6 +25,7 @@ import picocli.CommandLine.ScopeType;
       OperatorBenchmarks.class,
       FormatsBenchmark.class,
       VersusFlinkCommand.class,
+      InterfacesCommand.class,
     })
 public final class BenchmarksCommand {
   private BenchmarksCommand() {}

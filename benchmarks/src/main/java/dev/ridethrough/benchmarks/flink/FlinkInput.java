@@ -2,12 +2,10 @@ package dev.ridethrough.benchmarks.flink;
 
 import dev.ridethrough.benchmarks.support.KafkaTopic;
 import dev.ridethrough.benchmarks.support.Tasks;
-import dev.ridethrough.generator.BatchFormat;
 import dev.ridethrough.generator.ReadingBatch;
 import dev.ridethrough.verification.Waits;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -26,7 +24,7 @@ record FlinkInput(KafkaTopic topic, BaselineReadings readings) {
         startMillis,
         endMillis,
         Map.of("batch.size", 512_000, "linger.ms", 200, "compression.type", "lz4"),
-        FlinkInput::encodeJson);
+        KafkaTopic::encodeJsonMessages);
   }
 
   /** Writes each binary message as soon as the clock has reached its last reading. */
@@ -55,16 +53,6 @@ record FlinkInput(KafkaTopic topic, BaselineReadings readings) {
                     encoder.encodeMessages(batch, output);
                   }
                 }));
-  }
-
-  private static void encodeJson(ReadingBatch batch, Consumer<byte[]> output) {
-    byte[] lines = BatchFormat.NDJSON.encodeBatch(batch, false);
-    for (int start = 0, index = 0; index < lines.length; index++) {
-      if (lines[index] == '\n') {
-        output.accept(Arrays.copyOfRange(lines, start, index));
-        start = index + 1;
-      }
-    }
   }
 
   /** The layout is that of ReadingBatch in benchmarks/flink. */

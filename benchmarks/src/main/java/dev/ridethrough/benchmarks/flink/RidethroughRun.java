@@ -184,7 +184,7 @@ final class RidethroughRun implements EngineRun {
         "placement of job=" + JOB_NAME,
         Testbed.RECOVERY_TIMEOUT,
         () -> new JobStatus(gateway.getJobStatus(JOB_NAME)).isSettled(workers));
-    return new ResultRecorder(gateway, JOB_NAME, shape);
+    return new ResultRecorder(gateway, JOB_NAME, shape.listQueries());
   }
 
   /** Spreads one period of the readings over the warm-up time. */

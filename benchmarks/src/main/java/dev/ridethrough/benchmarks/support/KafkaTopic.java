@@ -1,7 +1,10 @@
 package dev.ridethrough.benchmarks.support;
 
+import dev.ridethrough.generator.BatchFormat;
+import dev.ridethrough.generator.ReadingBatch;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +40,17 @@ public record KafkaTopic(String bootstrapServers, String name) {
           .join();
     }
     return new KafkaTopic(cluster.getBootstrapServers(), name);
+  }
+
+  /** Passes one JSON object for each reading to {@code output}. */
+  public static void encodeJsonMessages(ReadingBatch batch, Consumer<byte[]> output) {
+    byte[] lines = BatchFormat.NDJSON.encodeBatch(batch, false);
+    for (int start = 0, index = 0; index < lines.length; index++) {
+      if (lines[index] == '\n') {
+        output.accept(Arrays.copyOfRange(lines, start, index));
+        start = index + 1;
+      }
+    }
   }
 
   /** Appends what {@code source} passes to its argument, and returns once all is acknowledged. */

@@ -6,7 +6,7 @@ import dev.ridethrough.verification.history.ResultVersion;
 import dev.ridethrough.verification.history.Violations;
 import dev.ridethrough.verification.http.ApiClient;
 import dev.ridethrough.verification.http.EventStream;
-import dev.ridethrough.verification.job.JobShape;
+import dev.ridethrough.verification.job.ErrorBudget;
 import dev.ridethrough.verification.job.Query;
 import dev.ridethrough.verification.run.Progress;
 import dev.ridethrough.verification.run.Testbed;
@@ -21,9 +21,9 @@ public final class ResultRecorder implements AutoCloseable {
   private final List<Query> queries;
   private final List<EventStream> streams = new CopyOnWriteArrayList<>();
 
-  public ResultRecorder(ApiClient gateway, String jobName, JobShape shape) {
-    history = new ResultHistory(shape.budget(), violations, _ -> {});
-    queries = shape.listQueries();
+  public ResultRecorder(ApiClient gateway, String jobName, List<Query> queries) {
+    history = new ResultHistory(ErrorBudget.DEFAULT, violations, _ -> {});
+    this.queries = queries;
     for (Query query : queries) {
       String path = ApiClient.getResultsPath(jobName, query.getName()) + "/stream?from=0";
       ResultHistory.Read read = history.beginRead(path, query);

@@ -44,6 +44,11 @@ public final class JobOptions {
         new ErrorBudget(relativeErrorPercent, absoluteError));
   }
 
+  /** Adds a query to the six that the window lengths imply. */
+  public void addQuery(Query query) {
+    putQuery(settings, query);
+  }
+
   public String formatYaml(String jobName, boolean stringIds) {
     JobShape shape = createShape();
     Map<String, String> allSettings = new TreeMap<>();
@@ -55,13 +60,15 @@ public final class JobOptions {
     allSettings.put("source.partition_key", "meter_id");
     allSettings.put("source.event_time", "ts");
     allSettings.put("source.watermark_delay", "500ms");
-    for (Query query : shape.listQueries()) {
-      allSettings.put("queries." + query.getName(), "{sql: \"" + query.formatSql() + "\"}");
-    }
+    shape.listQueries().forEach(query -> putQuery(allSettings, query));
     allSettings.putAll(defaultSettings);
     allSettings.putAll(settings);
     return "name: %s\nerror_budget: %s\n%s"
         .formatted(jobName, shape.budget().formatYaml(), formatSections(allSettings));
+  }
+
+  private static void putQuery(Map<String, String> settings, Query query) {
+    settings.put("queries." + query.getName(), "{sql: \"" + query.formatSql() + "\"}");
   }
 
   private static String formatSections(Map<String, String> sortedSettings) {
