@@ -47,6 +47,18 @@ class FailureDetectionTest {
   }
 
   @Test
+  void evictsFrozenMemberOnlyAfterItsMinFailureTimeout() {
+    MemberFleet fleet = new MemberFleet(1, 9, 3);
+    List<SimulatedProcess<ClusterMember>> rack = fleet.listRack("rack-0");
+    rack.forEach(member -> member.getAgent().setMinFailureTimeoutMillis(20_000));
+    fleet.scheduler.runFor(500);
+    rack.forEach(member -> member.pauseProcess(60_000));
+
+    assertThat(fleet.waitUntil(() -> fleet.countMembers(rack) < rack.size(), 22_000))
+        .isGreaterThan(19_000);
+  }
+
+  @Test
   void evictsTwoFrozenRacksOfThreeWithinOneSecond() {
     MemberFleet fleet = new MemberFleet(2, 30, 3);
     List<SimulatedProcess<ClusterMember>> victims = new ArrayList<>(fleet.listRack("rack-0"));

@@ -1,18 +1,34 @@
 package dev.ridethrough.cli.node;
 
+import dev.ridethrough.generator.DurationConverter;
 import dev.ridethrough.runtime.node.WorkerServer;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** The worker role. */
 @Command(name = "worker", description = "Runs one worker in the foreground. SIGTERM drains it.")
 public final class WorkerCommand implements Callable<Integer> {
   @Mixin private NodeOptions options;
 
+  /**
+   * A raised value lets a suspended worker keep its partitions. It is off by default, because the
+   * results of a silent failure are late by as much. Raise it to attach a debugger, or to fill the
+   * log ahead of the workers. See journal/flink-comparison.md.
+   */
+  @Option(
+      names = "--min-failure-timeout",
+      paramLabel = "DURATION",
+      defaultValue = "${sys:ridethrough.min-failure-timeout:-0s}",
+      converter = DurationConverter.class,
+      description = "Lower limit on the silence after which this worker counts as failed.")
+  private Duration minFailureTimeout;
+
   @Override
   public Integer call() throws InterruptedException {
-    WorkerServer.startWorker(options.createConfig());
+    WorkerServer.startWorker(options.createConfig(), minFailureTimeout);
     return Foreground.waitForSignal();
   }
 }

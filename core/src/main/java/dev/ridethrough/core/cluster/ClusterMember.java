@@ -55,6 +55,11 @@ public final class ClusterMember implements Agent {
     return ownState != null;
   }
 
+  /** Asks the watchers to tolerate at least this much silence. A closed connection still counts. */
+  public void setMinFailureTimeoutMillis(long timeoutMillis) {
+    detector.setMinTimeoutMillis(timeoutMillis);
+  }
+
   /** Moves all work to other workers, and then leaves the cluster permanently. */
   public void startDrain() {
     draining = true;

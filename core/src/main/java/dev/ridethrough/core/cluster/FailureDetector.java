@@ -25,6 +25,7 @@ final class FailureDetector implements Agent, Transport.Handler {
   private final ControlClient client;
   private final AdaptiveTimeout timeout;
   private List<Entry> entries = List.of();
+  private long minTimeoutMillis;
   private boolean member;
   private long membershipVersion;
   private long quickRejoinCount;
@@ -38,6 +39,10 @@ final class FailureDetector implements Agent, Transport.Handler {
     lastStepMillis = environment.clock().getMonotonicMillis();
     timeout = new AdaptiveTimeout(lastStepMillis);
     environment.transport().setHandler(Transport.Channel.HEARTBEAT, this);
+  }
+
+  void setMinTimeoutMillis(long minTimeoutMillis) {
+    this.minTimeoutMillis = minTimeoutMillis;
   }
 
   /** Returns whether a probed member has responded, in another rack if one is probed. */
@@ -145,7 +150,9 @@ final class FailureDetector implements Agent, Transport.Handler {
   }
 
   private byte[] encodeHeartbeat(boolean response) {
-    long timeoutMillis = timeout.getTimeoutMillis(environment.clock().getMonotonicMillis());
+    long timeoutMillis =
+        Math.max(
+            minTimeoutMillis, timeout.getTimeoutMillis(environment.clock().getMonotonicMillis()));
     long incarnation = environment.identity().incarnation();
     return new Heartbeat(response, incarnation, client.getNextOffset(), timeoutMillis)
         .encodeHeartbeat();

@@ -6,6 +6,7 @@ import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.http.AgentCaller;
 import dev.ridethrough.runtime.http.NodeRouting;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Duration;
 import java.util.List;
 
 /** Runs a {@link WorkerNode}, and serves its metrics and health probes. */
@@ -13,9 +14,10 @@ public final class WorkerServer {
   private WorkerServer() {}
 
   /** Returns once the server is listening. The worker then runs until the process exits. */
-  public static void startWorker(NodeConfig config) {
+  public static void startWorker(NodeConfig config, Duration minFailureTimeout) {
     NodeRuntime runtime = new NodeRuntime(config, NodeIdentity.Role.WORKER);
     WorkerNode worker = new WorkerNode(runtime.getEnvironment());
+    worker.getMember().setMinFailureTimeoutMillis(minFailureTimeout.toMillis());
     AgentCaller caller = new AgentCaller(runtime);
     PrometheusRegistry.defaultRegistry.register(
         new WorkerCollector(() -> caller.readState(worker::getMetrics)));
