@@ -80,12 +80,12 @@ final class ComparisonOptions {
   }
 
   /** Starts one broker, one gateway and the workers, each worker in its own rack. */
-  LocalCluster startCluster(int workerCount) {
+  LocalCluster startCluster(int workerCount, List<String> arguments) {
     releaseHarness();
     LocalCluster cluster =
         LocalCluster.startCluster(
             new ClusterOptions(
-                workerCount, workerCount, 1, 1, basePort, parentDirectory, List.of()));
+                workerCount, workerCount, 1, 1, basePort, parentDirectory, arguments));
     getSupportCpus().confineNodes(cluster.listNodes(Role.BROKER));
     getEngineCpus().confineNodes(cluster.listNodes(Role.GATEWAY));
     getEngineCpus().confineNodes(cluster.listNodes(Role.WORKER));

@@ -13,6 +13,7 @@ import dev.ridethrough.verification.cluster.Role;
 import dev.ridethrough.verification.job.JobShape;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -39,7 +40,7 @@ final class FlinkRun implements EngineRun {
     this.options = options;
     this.readings = readings;
     this.expected = expected;
-    broker = options.startCluster(1);
+    broker = options.startCluster(1, List.of());
     broker.killNodes(
         broker.listNodes().stream().filter(node -> node.role() != Role.BROKER).toList());
     input =

@@ -37,7 +37,7 @@ import java.util.function.LongUnaryOperator;
 /** One run of the Gridwell job on a new Ridethrough cluster, with the default adaptive backups. */
 final class RidethroughRun implements EngineRun {
   private static final String JOB_NAME = "gridwell";
-  private static final int IN_FLIGHT_COUNT = 24;
+  private static final int IN_FLIGHT_COUNT = 48;
   private static final int BACKFILL_BATCH_MILLIS = 200;
   private static final int LIVE_BATCH_MILLIS = 40;
 
@@ -55,11 +55,17 @@ final class RidethroughRun implements EngineRun {
       ComparisonOptions options,
       BaselineReadings readings,
       ExpectedAnswers expected,
-      int workerCount) {
+      VersusFlinkCommand.Comparison comparison) {
     this.options = options;
     this.readings = readings;
     this.expected = expected;
-    cluster = options.startCluster(workerCount);
+    // A worker folds on one thread, so the drain needs 8 workers to fill Flink's 8 CPUs. They are
+    // stopped during the fill, which must not count as a failure.
+    cluster =
+        comparison == VersusFlinkCommand.Comparison.WORKER_CPU
+            ? options.startCluster(
+                8, List.of("--worker-java-options=-Dridethrough.min-failure-timeout=10m"))
+            : options.startCluster(4, List.of());
     workers = cluster.listNodes(Role.WORKER);
   }
 

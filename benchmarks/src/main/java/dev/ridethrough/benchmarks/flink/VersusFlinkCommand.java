@@ -24,18 +24,15 @@ import picocli.CommandLine.Option;
     description =
         "Compares CPU cost and recovery delay with Flink on the same JDK, cores and data.")
 public final class VersusFlinkCommand implements Callable<Integer> {
-  /** A worker folds on one thread, so the drain needs 8 workers to fill Flink's 8 CPUs. */
   enum Comparison {
-    WORKER_CPU("readings_per_cpu_second", 8),
-    JSON_CPU("readings_per_cpu_second", 4),
-    RECOVERY_DELAY("delay_max_ms", 4);
+    WORKER_CPU("readings_per_cpu_second"),
+    JSON_CPU("readings_per_cpu_second"),
+    RECOVERY_DELAY("delay_max_ms");
 
     private final String valueName;
-    private final int workerCount;
 
-    Comparison(String valueName, int workerCount) {
+    Comparison(String valueName) {
       this.valueName = valueName;
-      this.workerCount = workerCount;
     }
   }
 
@@ -98,7 +95,7 @@ public final class VersusFlinkCommand implements Callable<Integer> {
         try (EngineRun run =
             engine == Engine.FLINK
                 ? new FlinkRun(options, readings, expected)
-                : new RidethroughRun(options, readings, expected, comparison.workerCount)) {
+                : new RidethroughRun(options, readings, expected, comparison)) {
           Measurement measurement =
               switch (comparison) {
                 case WORKER_CPU -> run.measureDrain();
