@@ -10,6 +10,7 @@ import io.helidon.webserver.http.ErrorHandler;
 import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
 import java.util.Objects;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +21,8 @@ final class ProblemHandler implements ErrorHandler<Throwable>, DirectHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProblemHandler.class);
   private static final String MALFORMED_DETAIL =
       "the request line or a header is too long or malformed; check the percent escapes of the URL";
+  private static final String VERSION_DETAIL =
+      "the request must use HTTP/1.1; behind a reverse proxy, set the proxy's upstream version";
 
   @Override
   public void handle(ServerRequest request, ServerResponse response, Throwable cause) {
@@ -45,13 +48,26 @@ final class ProblemHandler implements ErrorHandler<Throwable>, DirectHandler {
       Status status,
       ServerResponseHeaders headers,
       String message) {
+    Optional<String> encoding = request.headers().first(HeaderNames.CONTENT_ENCODING);
+    if (encoding.isPresent()) {
+      return createResponse(
+          Status.UNSUPPORTED_MEDIA_TYPE_415,
+          headers,
+          "Content-Encoding=%s is not supported; send the body uncompressed, without this header"
+              .formatted(encoding.get()));
+    }
+    String detail =
+        status.equals(Status.HTTP_VERSION_NOT_SUPPORTED_505) ? VERSION_DETAIL : MALFORMED_DETAIL;
+    return createResponse(status, headers, Objects.requireNonNullElse(message, detail));
+  }
+
+  private static TransportResponse createResponse(
+      Status status, ServerResponseHeaders headers, String detail) {
     return TransportResponse.builder()
         .status(status)
         .headers(headers)
         .header(HeaderNames.CONTENT_TYPE, JsonResponses.PROBLEM_TYPE)
-        .entity(
-            JsonResponses.encodeProblem(
-                status, Objects.requireNonNullElse(message, MALFORMED_DETAIL)))
+        .entity(JsonResponses.encodeProblem(status, detail))
         .build();
   }
 

@@ -8,7 +8,6 @@ import io.helidon.http.HeaderNames;
 import io.helidon.http.Headers;
 import io.helidon.http.Status;
 import java.nio.charset.StandardCharsets;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@code Producer-*} headers. A malformed value ends the request with 400. */
@@ -16,7 +15,9 @@ final class ProducerHeaderParser {
   private static final HeaderName ID = HeaderNames.create("Producer-Id");
   private static final HeaderName SEQUENCE = HeaderNames.create("Producer-Sequence");
   private static final HeaderName WATERMARK = HeaderNames.create("Producer-Watermark");
-  private static final Pattern SEQUENCE_PATTERN = Pattern.compile("\\d{1,18}");
+
+  /** The ledger stores the sequence that it expects next, which must not overflow. */
+  private static final long MAX_SEQUENCE = Long.MAX_VALUE - 1;
 
   private ProducerHeaderParser() {}
 
@@ -31,14 +32,9 @@ final class ProducerHeaderParser {
       }
       return null;
     }
-    if (sequence != null && !SEQUENCE_PATTERN.matcher(sequence).matches()) {
-      throw createBadRequest(
-          "Producer-Sequence=%s is not a non-negative integer of at most 18 digits"
-              .formatted(sequence));
-    }
     return new ProducerHeaders(
         checkId(id),
-        sequence == null ? null : Long.valueOf(sequence),
+        sequence == null ? null : parseSequence(sequence),
         watermark == null ? null : TimeParameters.parseTime(WATERMARK.defaultCase(), watermark));
   }
 
@@ -50,6 +46,24 @@ final class ProducerHeaderParser {
               .formatted(byteCount, ProducerHeaders.MAX_ID_BYTES));
     }
     return id;
+  }
+
+  private static long parseSequence(String text) {
+    long sequence;
+    try {
+      sequence = Long.parseLong(text);
+    } catch (NumberFormatException _) {
+      throw createSequenceProblem(text);
+    }
+    if (sequence < 0 || sequence > MAX_SEQUENCE) {
+      throw createSequenceProblem(text);
+    }
+    return sequence;
+  }
+
+  private static ProblemException createSequenceProblem(String text) {
+    return createBadRequest(
+        "Producer-Sequence=%s is not an integer from 0 to %d".formatted(text, MAX_SEQUENCE));
   }
 
   private static @Nullable String findValue(Headers headers, HeaderName name) {

@@ -16,6 +16,8 @@ import dev.ridethrough.verification.http.Json;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -72,6 +74,8 @@ class IngestContractIT {
             job.postCsv("id,amount\n1,1\n").requireStatus(400),
             job.postCsv(body, "Producer-Sequence", "1").requireStatus(400),
             job.postCsv(body, createHeaders("p", -1)).requireStatus(400),
+            job.postCsv(body, createHeaders("p", Long.MAX_VALUE)).requireStatus(400),
+            job.postCsv(body, "Content-Encoding", "gzip").requireStatus(415),
             job.postCsv(body, createHeaders("p".repeat(129), 0)).requireStatus(400),
             job.postCsv(body, "Producer-Id", "p", "Producer-Watermark", "noon").requireStatus(400),
             gateway.postRecords("missing", "text/csv", body).requireStatus(404),
@@ -148,6 +152,31 @@ class IngestContractIT {
     job.postCsv(formatHistory(5_000, 5_001), createHeaders("p", 2)).requireStatus(200);
     assertThat(job.getStatus().at("/producers/0/next_sequence").asInt()).isEqualTo(3);
     assertThat(job.waitForRowCount(HISTORY_MILLIS)).isEqualTo(6);
+  }
+
+  @Test
+  void followsSequencesUpToTheMaximum() {
+    long maxSequence = Long.MAX_VALUE - 1;
+    job.postCsv(formatHistory(0, 1), createHeaders("p", maxSequence - 1)).requireStatus(200);
+    otherGateway
+        .postCsv(formatHistory(0, 1), createHeaders("p", maxSequence - 1))
+        .requireStatus(200);
+    job.postCsv(formatHistory(5_000, 5_001), createHeaders("p", maxSequence)).requireStatus(200);
+    assertThat(job.waitForRowCount(HISTORY_MILLIS)).isEqualTo(2);
+    assertThat(job.getStatus().at("/producers/0/next_sequence").asLong()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void namesTheRequiredHttpVersion() throws IOException {
+    URI url = job.gateway().getBaseUrl();
+    try (Socket socket = new Socket(url.getHost(), url.getPort())) {
+      socket.setSoTimeout(30_000);
+      socket
+          .getOutputStream()
+          .write("GET /healthz HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+          .contains(" 505 ", "must use HTTP/1.1");
+    }
   }
 
   @Test
