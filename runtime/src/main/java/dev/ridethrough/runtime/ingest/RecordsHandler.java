@@ -153,9 +153,11 @@ final class RecordsHandler implements Handler {
     if (!request.content().hasEntity()) {
       return new byte[0];
     }
+    ReadBufferChain readBuffers = ReadBufferChain.fromRequest(request);
     byte[] body =
         BodyReader.readBody(
             request.content()::inputStream, request.headers().contentLength(), memory);
+    readBuffers.unlinkConsumedBuffers();
     if (body.length > 0 && !BatchParser.supportsContentType(getContentType(request))) {
       throw new ProblemException(
           Status.UNSUPPORTED_MEDIA_TYPE_415,
