@@ -27,7 +27,8 @@ public final class KafkaClientSettings {
           "retry.backoff.max.ms", 200,
           "reconnect.backoff.ms", 50,
           "reconnect.backoff.max.ms", 500,
-          "metadata.max.age.ms", 3000);
+          // With older metadata, a client sends to a frozen broker that has already been replaced.
+          "metadata.max.age.ms", 500);
 
   /** A size of -1 leaves socket buffers to the kernel's autotuning. */
   private static final Map<String, Object> RESOURCE_PROPERTIES =
@@ -68,7 +69,8 @@ public final class KafkaClientSettings {
   }
 
   public Map<String, Object> createAdminProperties() {
-    return mergeProperties(Map.of());
+    // An admin client is mostly idle, and refreshes its metadata all the same.
+    return mergeProperties(Map.of("metadata.max.age.ms", 3000));
   }
 
   public Map<String, Object> createProducerProperties() {

@@ -66,7 +66,7 @@ final class LogFetcher implements AutoCloseable {
   private static int getFetchWaitMillis(ReadClass readClass) {
     return switch (readClass) {
       case CONTROL -> 250;
-      case LIVE -> 100;
+      case LIVE -> 200;
       case REPLAY -> 50;
     };
   }
