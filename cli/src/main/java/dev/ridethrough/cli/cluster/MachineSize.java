@@ -15,6 +15,9 @@ public record MachineSize(int coreCount, long memoryMib) {
 
   private static final int MAX_NODES_PER_CORE = 3;
 
+  /** A young collection copies little, so further threads only spin. */
+  private static final int MAX_COLLECTOR_THREAD_COUNT = 4;
+
   public static MachineSize measureMachine() {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     return new MachineSize(
@@ -34,21 +37,38 @@ public record MachineSize(int coreCount, long memoryMib) {
           case WORKER -> Math.clamp(memoryMib / 2 / nodeCount, 96L, MAX_WORKER_HEAP_MIB);
         };
     List<String> options = new ArrayList<>(List.of("-Xmx" + heapMib + "m"));
+    options.add("-XX:MaxNewSize=" + Math.min(heapMib / 2, getMaxYoungMib(role)) + "m");
+    if (heapMib < SMALL_HEAP_MIB) {
+      options.add("-XX:-UseTransparentHugePages");
+    }
     // The processor count sizes the collector's and the compiler's thread pools.
     int sharedCoreCount = Math.clamp(2L * coreCount / nodeCount, Math.min(2, coreCount), coreCount);
-    if (role == NodeRole.WORKER) {
-      options.add("-XX:ActiveProcessorCount=" + Math.min(sharedCoreCount, 8));
-      if (heapMib < SMALL_HEAP_MIB) {
-        options.add("-XX:-UseTransparentHugePages");
-      }
-    } else {
-      options.add("-XX:ActiveProcessorCount=" + sharedCoreCount);
-    }
-    // Where JVMs far outnumber the cores, the optimizing compiler costs more CPU than it saves.
-    boolean crowded = cluster.nodes().size() > MAX_NODES_PER_CORE * coreCount;
-    if (crowded && (role == NodeRole.WORKER || coreCount <= 2)) {
-      options.add("-XX:TieredStopAtLevel=1");
-    }
+    int processorCount = role == NodeRole.WORKER ? Math.min(sharedCoreCount, 8) : sharedCoreCount;
+    options.add("-XX:ActiveProcessorCount=" + processorCount);
+    options.add("-XX:ParallelGCThreads=" + Math.min(processorCount, MAX_COLLECTOR_THREAD_COUNT));
+    options.addAll(chooseCompilerOptions(role, cluster.nodes().size()));
     return options;
+  }
+
+  /** See {@code journal/cold-start.md}. */
+  private List<String> chooseCompilerOptions(NodeRole role, int totalNodeCount) {
+    // Where JVMs far outnumber the cores, the optimizing compiler costs more CPU than it saves.
+    boolean crowded = totalNodeCount > MAX_NODES_PER_CORE * coreCount;
+    if (crowded && (role == NodeRole.WORKER || coreCount <= 2)) {
+      return List.of("-XX:TieredStopAtLevel=1");
+    }
+    // With a spare core for each node, code reaches its optimized form early. Without, only loops
+    // do, and the compilation of the remaining code is spread over minutes.
+    return coreCount >= 2 * totalNodeCount
+        ? List.of(
+            "-XX:Tier4InvocationThreshold=600",
+            "-XX:Tier4MinInvocationThreshold=300",
+            "-XX:Tier4CompileThreshold=3000")
+        : List.of("-XX:Tier4InvocationThreshold=50000", "-XX:Tier4CompileThreshold=75000");
+  }
+
+  /** Without a limit, G1 grows to most of the heap, and each new page costs a fault. */
+  private static long getMaxYoungMib(NodeRole role) {
+    return role == NodeRole.GATEWAY ? 256 : 128;
   }
 }

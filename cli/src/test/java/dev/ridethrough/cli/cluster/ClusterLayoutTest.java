@@ -64,6 +64,16 @@ class ClusterLayoutTest {
         .contains("-Xmx384m", "-XX:TieredStopAtLevel=1");
   }
 
+  @Test
+  void compilesEarlyOnlyWithSpareCores() {
+    ClusterDescriptor cluster = createCluster(3, 6);
+
+    assertThat(new MachineSize(32, 128 << 10).chooseJavaOptions(NodeRole.GATEWAY, cluster))
+        .contains("-XX:Tier4InvocationThreshold=600");
+    assertThat(new MachineSize(8, 32 << 10).chooseJavaOptions(NodeRole.GATEWAY, cluster))
+        .contains("-XX:Tier4InvocationThreshold=50000");
+  }
+
   private static ClusterDescriptor createCluster(int brokerCount, int workerCount) {
     return new ClusterLayout(
             ClusterLayout.createLocalCluster(3, brokerCount, 8100, LaunchSettings.LOOPBACK))
