@@ -1,34 +1,48 @@
 package dev.ridethrough.client;
 
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Flow;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The lines of one HTTP response, read with a timeout. One line is buffered at a time. */
-final class LineStream implements Flow.Subscriber<String> {
-  /** An empty element is the end of the stream. */
-  private final BlockingQueue<Optional<String>> lines = new LinkedBlockingQueue<>();
+/**
+ * The lines of one HTTP response, which ends when no byte arrives for {@code idleTimeout}. It takes
+ * bytes, because the JDK's line subscriber needs time quadratic in the length of a line.
+ */
+final class LineStream implements Flow.Subscriber<List<ByteBuffer>> {
+  /** Holds at most one requested chunk. An empty element is the end of the stream. */
+  private final BlockingQueue<Optional<List<ByteBuffer>>> chunks = new LinkedBlockingQueue<>();
 
+  private final BufferedReader reader =
+      new BufferedReader(new InputStreamReader(new ChunkInput(), StandardCharsets.UTF_8));
+  private final Duration idleTimeout;
   private volatile Flow.@Nullable Subscription subscription;
   private volatile boolean closed;
 
-  /** Returns the next line, or nothing at the end of the stream or after {@code timeout}. */
-  Optional<String> readLine(Duration timeout) {
+  LineStream(Duration idleTimeout) {
+    this.idleTimeout = idleTimeout;
+  }
+
+  /** Returns the next line, or nothing at the end of the stream. The last one may be incomplete. */
+  Optional<String> readLine() {
     try {
-      Optional<String> line =
-          Objects.requireNonNullElse(
-              lines.poll(timeout.toMillis(), TimeUnit.MILLISECONDS), Optional.empty());
-      if (line.isPresent()) {
-        Objects.requireNonNull(subscription).request(1);
-      }
-      return line;
-    } catch (InterruptedException cause) {
-      throw ClientException.fromInterrupt(cause);
+      return Optional.ofNullable(reader.readLine());
+    } catch (IOException cause) {
+      throw new UncheckedIOException(cause);
     }
   }
 
@@ -53,8 +67,8 @@ final class LineStream implements Flow.Subscriber<String> {
   }
 
   @Override
-  public void onNext(String line) {
-    lines.add(Optional.of(line));
+  public void onNext(List<ByteBuffer> chunk) {
+    chunks.add(Optional.of(chunk));
   }
 
   @Override
@@ -64,6 +78,49 @@ final class LineStream implements Flow.Subscriber<String> {
 
   @Override
   public void onComplete() {
-    lines.add(Optional.empty());
+    chunks.add(Optional.empty());
+  }
+
+  private final class ChunkInput extends InputStream {
+    private final Queue<ByteBuffer> buffers = new ArrayDeque<>();
+    private boolean ended;
+
+    @Override
+    public int read() {
+      byte[] target = new byte[1];
+      return read(target, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(target[0]);
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) {
+      while (!ended) {
+        ByteBuffer buffer = buffers.peek();
+        if (buffer == null) {
+          takeChunk();
+        } else if (buffer.hasRemaining()) {
+          int byteCount = Math.min(length, buffer.remaining());
+          buffer.get(target, offset, byteCount);
+          return byteCount;
+        } else {
+          buffers.remove();
+        }
+      }
+      return -1;
+    }
+
+    private void takeChunk() {
+      try {
+        Optional<List<ByteBuffer>> chunk =
+            Objects.requireNonNullElse(
+                chunks.poll(idleTimeout.toMillis(), TimeUnit.MILLISECONDS), Optional.empty());
+        ended = chunk.isEmpty();
+        if (chunk.isPresent()) {
+          buffers.addAll(chunk.get());
+          Objects.requireNonNull(subscription).request(1);
+        }
+      } catch (InterruptedException cause) {
+        throw ClientException.fromInterrupt(cause);
+      }
+    }
   }
 }

@@ -28,7 +28,7 @@ public final class Subscriber implements AutoCloseable {
   private final ResultSelection selection;
   private final TreeMap<Instant, Long> versionsByWindow = new TreeMap<>();
   private final GatewayPool.Attempts attempts;
-  private volatile LineStream lines = new LineStream();
+  private volatile LineStream lines = new LineStream(IDLE_TIMEOUT);
   private volatile boolean closed;
   private @Nullable String lastEventId;
 
@@ -86,7 +86,7 @@ public final class Subscriber implements AutoCloseable {
   }
 
   private Optional<String> readLine() {
-    return lines.readLine(IDLE_TIMEOUT);
+    return lines.readLine();
   }
 
   private boolean recordVersion(QueryResult result) {
@@ -103,7 +103,7 @@ public final class Subscriber implements AutoCloseable {
 
   private void connectStream() {
     while (!closed) {
-      lines = new LineStream();
+      lines = new LineStream(IDLE_TIMEOUT);
       try {
         HttpResponse.ResponseInfo response = openStream(lines);
         if (response.statusCode() == 200 && !closed) {
@@ -132,7 +132,7 @@ public final class Subscriber implements AutoCloseable {
         request,
         response -> {
           headers.complete(response);
-          return HttpResponse.BodySubscribers.fromLineSubscriber(target);
+          return HttpResponse.BodySubscribers.fromSubscriber(target);
         },
         headers);
   }

@@ -40,6 +40,19 @@ class RidethroughClientTest {
   }
 
   @Test
+  void subscriberReceivesLargeResultWithoutReconnecting() throws Exception {
+    String text = "\u20ac".repeat(8_000_000);
+    String event = formatEvent(1).replaceFirst("\\{", "{\"text\":\"" + text + "\",");
+    try (FakeGateway gateway =
+            new FakeGateway((request, exchange) -> FakeGateway.sendText(exchange, 200, event));
+        Subscriber subscriber = gateway.createClient().createSubscriber(SELECTION)) {
+      String received = subscriber.takeResult().orElseThrow().json().path("text").asString();
+      assertThat(received.equals(text)).isTrue();
+      assertThat(gateway.requests).hasSize(1);
+    }
+  }
+
+  @Test
   void closingSubscriberEndsBlockedRead() throws Exception {
     try (FakeGateway gateway =
         new FakeGateway(
