@@ -128,9 +128,9 @@ final class CheckedJob implements AutoCloseable {
 
   /** Adds a result that another interface has returned to those that are checked. */
   void recordResult(Query query, JsonNode result) {
-    ResultHistory history = results.getHistory();
-    history.recordResult(
-        history.beginRead("a timed read", query), result, System.currentTimeMillis());
+    // The read preceded this call, so no recorded version is known to precede the read.
+    ResultHistory.Read read = new ResultHistory.Read("a timed read", query, 0);
+    results.getHistory().recordResult(read, result, System.currentTimeMillis());
   }
 
   /** Computes the true results, and counts the violations in everything that was recorded. */

@@ -25,12 +25,14 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import tools.jackson.databind.JsonNode;
 
 /** Times the delivery of a live job's top-20 results to many subscribers, at 2M readings/s. */
 record SubscriberCase(LocalCluster cluster, CaseReport report) {
   private static final long LONG_WINDOW_MILLIS = 20_000;
+  private static final Pattern EXACT_WINDOW = Pattern.compile("[^\\[]*\"status\":\"exact\"");
   private static final int READ_TIMEOUT_MILLIS = 30_000;
   private static final InputSize INPUT =
       new InputSize(InputSize.FULL_POPULATION, 25_000, 8, 100, 30_000);
@@ -94,7 +96,7 @@ record SubscriberCase(LocalCluster cluster, CaseReport report) {
           new BufferedReader(
               new InputStreamReader(connection.getInputStream(), StandardCharsets.UTF_8),
               1 << 16)) {
-        for (long eventCount = 0; eventCount < windowCount; ) {
+        for (long exactCount = 0; exactCount < windowCount; ) {
           String line = Objects.requireNonNull(lines.readLine(), "the event stream has ended");
           if (line.startsWith("data:")) {
             long nowMillis = System.currentTimeMillis();
@@ -102,7 +104,7 @@ record SubscriberCase(LocalCluster cluster, CaseReport report) {
                 .computeIfAbsent(
                     new Event(query, line.substring(5)), _ -> new ConcurrentLinkedQueue<>())
                 .add(nowMillis);
-            eventCount++;
+            exactCount += EXACT_WINDOW.matcher(line).lookingAt() ? 1 : 0;
           }
         }
       }
