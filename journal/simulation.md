@@ -55,6 +55,8 @@ Some failures were the simulation's own. Jobs with a replay limit of 200 rows a 
 whose own limit needs more than 4 minutes for one pass over its input now gets that time and one more minute. Every other
 job keeps the 5 minutes.
 
+After these fixes, 30,000 seeds passed at commit f261ec8 before that run was stopped.
+
 ## Planted bugs
 
 The lowest seed that failed, in runs that stopped at the first failures:
