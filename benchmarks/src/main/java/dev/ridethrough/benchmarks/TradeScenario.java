@@ -30,6 +30,8 @@ import picocli.CommandLine.Option;
  */
 @Command(name = "trade", description = "Backup cost against recovery delay, for each backup mode.")
 final class TradeScenario extends Scenario {
+  private static final int COMPILATION_ROUND_COUNT = 5;
+
   /** {@code EXACT} is the adaptive mode with no error budget. */
   enum Mode {
     ADAPTIVE(Map.of()),
@@ -71,6 +73,9 @@ final class TradeScenario extends Scenario {
               + " one's results.")
   private boolean usesSecondWindow;
 
+  @Option(names = "--saturation-only", description = "Leave out the live runs.")
+  private boolean saturationOnly;
+
   private final Map<Mode, Double> backupBytesPerReading = new HashMap<>();
 
   TradeScenario() {
@@ -86,13 +91,18 @@ final class TradeScenario extends Scenario {
     Map<String, Map<String, @Nullable Object>> saturationReports = new LinkedHashMap<>();
     Map<String, Map<String, @Nullable Object>> liveReports = new LinkedHashMap<>();
     if (saturationSpan.isPositive()) {
+      // Unreported: on a shared core the JIT compiler takes minutes, which the first modes would
+      // pay.
+      for (int round = 0; round < COMPILATION_ROUND_COUNT; round++) {
+        runSaturation(testbed, "compilation_" + round, saturationSpan);
+      }
       for (Mode mode : modes) {
         selectMode(mode, budgetPercent);
         saturationReports.put(
             mode.getName(), runSaturation(testbed, "saturation_" + mode.getName(), saturationSpan));
       }
     }
-    for (Mode mode : modes) {
+    for (Mode mode : saturationOnly ? List.<Mode>of() : modes) {
       selectMode(mode, budgetPercent);
       liveReports.put(mode.getName(), runLive(testbed, mode));
     }

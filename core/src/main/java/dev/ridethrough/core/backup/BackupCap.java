@@ -16,9 +16,9 @@ final class BackupCap {
   private static final double BYTE_BURST_SECONDS = 2;
 
   /** The share of its time that a saturated worker may spend. */
-  private static final double CPU_FRACTION = 0.02;
+  private static final double CPU_FRACTION = 0.015;
 
-  /** The further share of an idle worker, which falls with the square of its load. */
+  /** The further share of an idle worker, which falls steeply with its load. */
   private static final double IDLE_CPU_FRACTION = 0.4;
 
   private static final double CPU_BURST_SECONDS = 10;
@@ -74,7 +74,7 @@ final class BackupCap {
    */
   void updateCap(long inputBytes, double jobShare, double utilization) {
     cpuSeconds.setRate(
-        factor * CPU_FRACTION + IDLE_CPU_FRACTION * (1 - utilization) * (1 - utilization));
+        factor * CPU_FRACTION + IDLE_CPU_FRACTION * StrictMath.pow(1 - utilization, 4));
     long elapsedMillis = clock.getMonotonicMillis() - sampleStartMillis;
     if (elapsedMillis >= SAMPLE_MILLIS) {
       if (inputBytes > sampleStartBytes && jobShare > 0) {
