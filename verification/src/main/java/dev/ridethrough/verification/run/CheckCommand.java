@@ -7,6 +7,7 @@ import dev.ridethrough.generator.Workload;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.history.DelayChecker;
 import dev.ridethrough.verification.history.FaultPeriod;
+import dev.ridethrough.verification.history.WindowTiming;
 import dev.ridethrough.verification.http.ApiClient;
 import dev.ridethrough.verification.job.JobOptions;
 import dev.ridethrough.verification.job.JobShape;
@@ -14,6 +15,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -53,6 +57,15 @@ public final class CheckCommand implements Callable<Integer> {
               + " times in epoch milliseconds and true or false.")
   private @Nullable Path faultLog;
 
+  @Option(
+      names = "--warm-up",
+      converter = DurationConverter.class,
+      description = "Windows that end this soon after the start are checked for values only.")
+  private Duration warmUp = Duration.ZERO;
+
+  @Option(names = "--timing-file", description = "Write each window's delays to this CSV file.")
+  private @Nullable Path timingFile;
+
   @Override
   public Integer call() throws IOException {
     Workload workload = load.createWorkload();
@@ -66,6 +79,7 @@ public final class CheckCommand implements Callable<Integer> {
     long endMillis = shape.findShortWindowEnd(workload.startMillis() + duration.toMillis());
     try (CheckedRun run =
         new CheckedRun(workload, delivery, shape, endMillis, Duration.ofSeconds(1))) {
+      run.ignoreDelaysThrough(workload.startMillis() + warmUp.toMillis());
       Waits.sleepUntil(endMillis);
       run.finishLoad();
       if (faultLog != null) {
@@ -73,8 +87,33 @@ public final class CheckCommand implements Callable<Integer> {
       }
       RunReport report =
           run.finishRun(Duration.ofMillis(DelayChecker.EXACT_LIMIT_MILLIS), !ignoresDelays);
+      if (timingFile != null) {
+        Files.write(timingFile, formatTimings(report.delays().timings()));
+      }
       return Progress.printReport(report.listFields());
     }
+  }
+
+  private static List<String> formatTimings(List<WindowTiming> timings) {
+    List<String> lines = new ArrayList<>();
+    lines.add("query,window_end_ms,usable_delay_ms,exact_delay_ms,unavailable_group_count");
+    for (WindowTiming timing : timings) {
+      lines.add(
+          "%s,%d,%s,%s,%d"
+              .formatted(
+                  timing.query().getName(),
+                  timing.endMillis(),
+                  formatDelay(timing.usableAtMillis(), timing.endMillis()),
+                  formatDelay(timing.exactAtMillis(), timing.endMillis()),
+                  timing.unavailableGroupCount()));
+    }
+    return lines;
+  }
+
+  private static String formatDelay(OptionalLong receivedAtMillis, long endMillis) {
+    return receivedAtMillis.isPresent()
+        ? Long.toString(receivedAtMillis.getAsLong() - endMillis)
+        : "";
   }
 
   private static FaultPeriod parseFault(String line) {

@@ -127,7 +127,12 @@ public final class CheckedRun implements AutoCloseable {
                 && isExactThrough(
                     shape.findShortWindowEnd(System.currentTimeMillis())
                         - shape.shortWindowMillis()));
-    caughtUpAtMillis = System.currentTimeMillis();
+    ignoreDelaysThrough(System.currentTimeMillis());
+  }
+
+  /** Checks the values, but not the delays, of the windows that end by {@code endMillis}. */
+  public void ignoreDelaysThrough(long endMillis) {
+    caughtUpAtMillis = endMillis;
   }
 
   /** Returns whether every window up to {@code endMillis} has had its exact result. */
