@@ -61,8 +61,7 @@ public final class KafkaClientSettings {
     if (kafkaConfigFile != null) {
       properties.putAll(readProperties(kafkaConfigFile));
     } else if (credentials != null) {
-      properties.put("security.protocol", "SSL");
-      properties.putAll(credentials.getKafkaTlsProperties());
+      properties.putAll(SharedSslEngineFactory.createClientProperties(credentials.getSslContext()));
     }
     properties.put("bootstrap.servers", bootstrapServers);
     return new KafkaClientSettings(properties);

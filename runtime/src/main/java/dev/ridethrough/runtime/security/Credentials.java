@@ -80,7 +80,7 @@ public final class Credentials {
   }
 
   /**
-   * Returns the settings for mutual TLS, which Kafka brokers and clients name alike. Host names are
+   * Returns a Kafka broker's settings for mutual TLS. Host names are
    * not compared: the CA signs only this cluster's node certificate, and machines may be added.
    */
   public Map<String, String> getKafkaTlsProperties() {

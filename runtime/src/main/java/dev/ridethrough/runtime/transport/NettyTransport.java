@@ -30,6 +30,8 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
@@ -59,6 +61,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   /** Sends on the other channels, where one message may take a second. */
   private final EventLoop bulkThread = threads.next();
+
+  /** Runs the cryptography of TLS handshakes, dozens of which arrive at once at a new merger. */
+  private final ExecutorService handshakeExecutor =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("handshake").daemon().factory());
 
   /**
    * Binds {@code listen}, whose port may be 0.
@@ -113,6 +119,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   @Override
   public void close() {
     threads.shutdownGracefully(0, 1000, MILLISECONDS).awaitUninterruptibly();
+    handshakeExecutor.shutdownNow();
   }
 
   static void closeAfterFailure(ChannelHandlerContext context, Throwable cause) {
@@ -210,7 +217,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
           SSLEngine engine = credentials.getSslContext().createSSLEngine();
           engine.setUseClientMode(outbound);
           engine.setNeedClientAuth(true);
-          socket.pipeline().addLast(new SslHandler(engine));
+          socket.pipeline().addLast(new SslHandler(engine, handshakeExecutor));
         }
         socket
             .pipeline()
