@@ -29,6 +29,7 @@ public final class EventStream implements AutoCloseable {
   private final BlockingQueue<Event> events = new ArrayBlockingQueue<>(64);
   private final InputStream input;
   private final Thread reader;
+  private volatile long lastLineNanos = System.nanoTime();
 
   EventStream(InputStream input) {
     this.input = input;
@@ -55,6 +56,11 @@ public final class EventStream implements AutoCloseable {
         .orElseThrow(() -> new AssertionError("no event within timeout=" + timeout));
   }
 
+  /** Returns the time since the last line, which may have been a keep-alive comment. */
+  public Duration getIdleTime() {
+    return Duration.ofNanos(System.nanoTime() - lastLineNanos);
+  }
+
   @Override
   public void close() {
     reader.interrupt();
@@ -79,6 +85,7 @@ public final class EventStream implements AutoCloseable {
     String data = "";
     try {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+        lastLineNanos = System.nanoTime();
         if (line.startsWith("id:")) {
           id = line.substring(3).strip();
         } else if (line.startsWith("data:")) {

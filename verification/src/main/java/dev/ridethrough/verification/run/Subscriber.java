@@ -21,6 +21,9 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Subscriber {
   private static final long SWITCH_INTERVAL_MILLIS = 3_700;
 
+  /** A gateway that loses power closes no connection. A live one writes a line every 2 s. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
+
   private final List<ApiClient> gateways;
   private final String path;
   private final Query query;
@@ -76,7 +79,9 @@ final class Subscriber {
         lastEventId.isEmpty() ? new String[0] : new String[] {"Last-Event-ID", lastEventId};
     try (EventStream stream = gateway.openEventStream(path, headers)) {
       long switchAtMillis = System.currentTimeMillis() + SWITCH_INTERVAL_MILLIS;
-      while (gateways.size() == 1 || System.currentTimeMillis() < switchAtMillis) {
+      while (gateways.size() == 1
+          ? stream.getIdleTime().compareTo(IDLE_TIMEOUT) < 0
+          : System.currentTimeMillis() < switchAtMillis) {
         stream.pollEvent(Duration.ofMillis(200)).ifPresent(event -> recordEvent(read, event));
       }
     }
