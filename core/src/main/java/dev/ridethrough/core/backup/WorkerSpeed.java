@@ -14,21 +14,22 @@ public final class WorkerSpeed {
 
   private static final double PRIOR_NANOS_PER_ROW = 50;
   private static final double PRIOR_FETCH_BYTES = 32e6;
-  private static final double PRIOR_FETCH_BYTES_PER_SECOND = 400e6;
+  private static final double PRIOR_SECONDS_PER_FETCH = 0.01;
 
   private final Clock clock;
   private double rowCount;
   private double foldNanos;
   private double fetchedBytes = PRIOR_FETCH_BYTES;
-  private double fetchSeconds = PRIOR_FETCH_BYTES / PRIOR_FETCH_BYTES_PER_SECOND;
+  private double fetchSeconds;
   private double liveNanos;
   private double elapsedNanos = SAMPLE_NANOS;
   private long sampleStartNanos;
   private long sampleBusyNanos;
   private double busyFraction;
 
-  public WorkerSpeed(Clock clock) {
+  public WorkerSpeed(Clock clock, int fetchLimitBytes) {
     this.clock = clock;
+    fetchSeconds = PRIOR_FETCH_BYTES / fetchLimitBytes * PRIOR_SECONDS_PER_FETCH;
     sampleStartNanos = clock.getNanos();
   }
 

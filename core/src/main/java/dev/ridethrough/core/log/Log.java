@@ -59,6 +59,9 @@ public interface Log {
   /** Reports the least free disk space of any live broker, or Long.MAX_VALUE if none tells. */
   void getUsableBytes(Callback<Long> callback);
 
+  /** Returns the most bytes that one cursor receives in one round trip to a broker. */
+  int getFetchLimitBytes();
+
   void getBrokerCount(Callback<Integer> callback);
 
   /** Creates the topics that do not exist, and reports their count once all accept appends. */

@@ -31,7 +31,7 @@ public final class WorkerNode implements Agent {
     this.environment = environment;
     member = new ClusterMember(environment);
     statusRelay = new StatusRelay(environment);
-    speed = new WorkerSpeed(environment.clock());
+    speed = new WorkerSpeed(environment.clock(), environment.log().getFetchLimitBytes());
     environment.transport().setHandler(Transport.Channel.MERGE, this::handleMergeMessage);
     environment.transport().setHandler(Transport.Channel.BACKUP, this::handleBackupMessage);
   }

@@ -114,6 +114,11 @@ public final class KafkaLog implements Log, AutoCloseable {
   }
 
   @Override
+  public int getFetchLimitBytes() {
+    return LogFetcher.PREFETCH_LIMIT_BYTES;
+  }
+
+  @Override
   public void getBrokerCount(Callback<Integer> callback) {
     callAdmin(admin -> new TopicOperations(admin).countBrokers(), callback);
   }

@@ -26,8 +26,8 @@ final class LogFetcher implements AutoCloseable {
   private static final long FAILURE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A cursor holds at most this, one more fetch in its queue, and one inside the consumer. */
-  private static final int PREFETCH_LIMIT_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 512, 256 << 10, 4 << 20);
+  static final int PREFETCH_LIMIT_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 512, 512 << 10, 4 << 20);
 
   private final Map<String, Object> consumerProperties;
   private final Runnable recordListener;

@@ -108,6 +108,11 @@ public final class SimulatedLog implements Log {
   }
 
   @Override
+  public int getFetchLimitBytes() {
+    return 4 << 20;
+  }
+
+  @Override
   public void getUsableBytes(Callback<Long> callback) {
     callCluster(broker::getUsableBytes, callback);
   }
