@@ -11,8 +11,9 @@ import org.apache.kafka.common.security.auth.SslEngineFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives all Kafka clients of a process one {@link SSLContext}. A client that a takeover creates then
- * decrypts no key store, and resumes the TLS sessions of the others. Kafka instantiates this class.
+ * Gives all Kafka clients of a process one {@link SSLContext}. A client that a takeover creates
+ * then decrypts no key store, and resumes the TLS sessions of the others. Kafka instantiates this
+ * class.
  */
 public final class SharedSslEngineFactory implements SslEngineFactory {
   private static final String CONTEXT_PROPERTY = "ridethrough.ssl.context";

@@ -80,8 +80,8 @@ public final class Credentials {
   }
 
   /**
-   * Returns a Kafka broker's settings for mutual TLS. Host names are
-   * not compared: the CA signs only this cluster's node certificate, and machines may be added.
+   * Returns a Kafka broker's settings for mutual TLS. Host names are not compared: the CA signs
+   * only this cluster's node certificate, and machines may be added.
    */
   public Map<String, String> getKafkaTlsProperties() {
     return Map.of(
