@@ -13,7 +13,7 @@ froze. A synced append cost the brokers 1 to 2 ms of CPU whatever its size.
 | Group commit | A second producer that lingers 50 ms, with 2 MB batches and one request in flight | Kafka's own batching yields one append per partition per flush. Small records that others wait for take the producer that does not linger. |
 | Blocking in `send` | `max.block.ms=0`, and our own retry every 10 ms | With one sending thread, a deleted topic would otherwise stall every job for the blocking time. |
 | Readers | One consumer thread per read class, and another when a partition gets a second cursor | A consumer has one position per partition. One consumer per cursor would multiply connections and fetch requests. Replay has its own connections, with one bounded fetch in flight per broker. |
-| Prefetch | Pause a partition at 1/512 of the heap (256 KB to 4 MB) | The same code must serve a 96 MB and a 24 GB worker. |
+| Prefetch | Pause a partition at 1/512 of the heap (512 KB to 4 MB) | The same code must serve a 96 MB and a 24 GB worker. |
 | An offset out of range | Reset to the start, and skip what precedes the cursor | The error does not say whether the offset was trimmed or is beyond a stale leader's end. Skipping is right in both cases. |
 | Admin calls | 2.5 s an attempt, and a new client after a timeout | A client created beside a frozen controller had kept timing out. |
 | Replication factor | The larger of the brokers' default and min(3, registered brokers) | Counting live brokers would create a topic with one replica while a new cluster is still starting, or with two during an outage. |

@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param formats producers take these in turn
  * @param speed event time per unit of wall time while behind the clock; infinity means unpaced
- * @param shardIndex this process runs the producers whose index modulo {@code shardCount} equals it
+ * @param shardIndex this process runs the producers whose index modulo {@code shardCount} equals it,
+ *     so a shardIndex equal to {@code shardCount} runs none
  * @param anonymousCount how many of the last producers send no producer headers. They hold no
  *     window open, never repeat a request, and are delayed so that they race with the closing of
  *     windows.
@@ -24,10 +25,10 @@ public record Delivery(
     int anonymousCount) {
 
   public Delivery {
-    if (!(speed > 0) || shardIndex < 0 || shardIndex >= shardCount) {
+    if (!(speed > 0) || shardIndex < 0 || shardIndex > shardCount || shardCount < 1) {
       throw new IllegalArgumentException(
-          "speed=%s must be positive, and shardIndex=%d from 0 to shardCount=%d minus 1"
-              .formatted(speed, shardIndex, shardCount));
+          "speed=%s and shardCount=%d must be positive, and shardIndex=%d from 0 to shardCount"
+              .formatted(speed, shardCount, shardIndex));
     }
   }
 

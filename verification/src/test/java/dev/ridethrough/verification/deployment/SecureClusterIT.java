@@ -23,7 +23,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three machines, each with a broker, a gateway and a worker, under TLS. */
+/** Three machines, each with a broker, a gateway and a small worker, under TLS. */
 class SecureClusterIT {
   @TempDir private static Path directory;
   private static Path credentials;
@@ -37,7 +37,7 @@ class SecureClusterIT {
     ports = PortRange.reserveRange();
     machines =
         Machine.createMachines(
-            directory, ports.getBasePort(), "--gateways=1", "--credentials=" + credentials);
+            directory, ports.getBasePort(), "--gateways=1", "--worker-java-options=-Xmx96m", "--credentials=" + credentials);
     machines.forEach(Machine::joinCluster);
     Waits.waitUntil(
         "all nodes", Duration.ofMinutes(3), () -> machines.stream().allMatch(Machine::isReady));
