@@ -8,8 +8,8 @@ import java.util.List;
  *
  * @param formats producers take these in turn
  * @param speed event time per unit of wall time while behind the clock; infinity means unpaced
- * @param shardIndex this process runs the producers whose index modulo {@code shardCount} equals it,
- *     so a shardIndex equal to {@code shardCount} runs none
+ * @param shardIndex this process runs the producers whose index modulo {@code shardCount} equals
+ *     it, so a shardIndex equal to {@code shardCount} runs none
  * @param anonymousCount how many of the last producers send no producer headers. They hold no
  *     window open, never repeat a request, and are delayed so that they race with the closing of
  *     windows.

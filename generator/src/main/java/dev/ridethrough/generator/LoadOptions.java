@@ -76,7 +76,9 @@ public final class LoadOptions {
               + " included.")
   private int shardCount = 1;
 
-  @Option(names = "--shard-index", description = "This process's shard, from 0. A value equal to --shard-count sends nothing.")
+  @Option(
+      names = "--shard-index",
+      description = "This process's shard, from 0. A value equal to --shard-count sends nothing.")
   private int shardIndex;
 
   public Workload createWorkload() {

@@ -37,7 +37,11 @@ class SecureClusterIT {
     ports = PortRange.reserveRange();
     machines =
         Machine.createMachines(
-            directory, ports.getBasePort(), "--gateways=1", "--worker-java-options=-Xmx96m", "--credentials=" + credentials);
+            directory,
+            ports.getBasePort(),
+            "--gateways=1",
+            "--worker-java-options=-Xmx96m",
+            "--credentials=" + credentials);
     machines.forEach(Machine::joinCluster);
     Waits.waitUntil(
         "all nodes", Duration.ofMinutes(3), () -> machines.stream().allMatch(Machine::isReady));
