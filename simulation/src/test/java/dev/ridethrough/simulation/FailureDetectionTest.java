@@ -59,6 +59,18 @@ class FailureDetectionTest {
   }
 
   @Test
+  void ignoresClosedConnectionOfMemberWithVeryLongTimeout() {
+    MemberFleet fleet = new MemberFleet(1, 9, 3);
+    List<SimulatedProcess<ClusterMember>> rack = fleet.listRack("rack-0");
+    rack.forEach(member -> member.getAgent().setMinFailureTimeoutMillis(70_000));
+    fleet.scheduler.runFor(500);
+    rack.forEach(SimulatedProcess::killProcess);
+
+    assertThat(fleet.waitUntil(() -> fleet.countMembers(rack) < rack.size(), 72_000))
+        .isGreaterThan(69_000);
+  }
+
+  @Test
   void evictsTwoFrozenRacksOfThreeWithinOneSecond() {
     MemberFleet fleet = new MemberFleet(2, 30, 3);
     List<SimulatedProcess<ClusterMember>> victims = new ArrayList<>(fleet.listRack("rack-0"));

@@ -91,6 +91,8 @@ final class RidethroughRun implements EngineRun {
               1000 * readingCount / (System.currentTimeMillis() - resumedAtMillis),
               "backup_bytes",
               sumWorkerMetric("backup_bytes") - firstBackupBytes,
+              "recovery_count",
+              (long) cluster.getGateway(0).getJobStatus(JOB_NAME).required("recoveries").size(),
               "replayed_row_count",
               sumWorkerMetric("replay_rows"));
       checkResults(results, GRIDWELL_SHAPE, WARM_UP_START_MILLIS, endMillis);

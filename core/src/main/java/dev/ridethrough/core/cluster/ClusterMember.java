@@ -55,7 +55,10 @@ public final class ClusterMember implements Agent {
     return ownState != null;
   }
 
-  /** Asks the watchers to tolerate at least this much silence. A closed connection still counts. */
+  /**
+   * Asks the watchers to tolerate at least this much silence. Above 60 s, they also ignore closed
+   * connections.
+   */
   public void setMinFailureTimeoutMillis(long timeoutMillis) {
     detector.setMinTimeoutMillis(timeoutMillis);
   }

@@ -83,8 +83,11 @@ final class Watch {
     }
   }
 
+  /**
+   * Only a node that expects suspensions asks for a longer timeout, and those close connections.
+   */
   void handleDisconnect() {
-    disconnected = true;
+    disconnected = timeoutMillis <= AdaptiveTimeout.MAX_MILLIS;
   }
 
   /** Returns the report or refutation that is due, which the caller must append. */
