@@ -50,6 +50,7 @@ No run had a bound that failed. These cost size or availability:
 | A 10-second cut-off scales with time, corrected by each partition's own top values. | With 1,000 partitions those carry less noise than the cut-off: 8 of 25 districts unavailable. | Scale by at most time to the power 0.75. |
 | What a member can still gain is proportional to the time left. | In a 10-second window one reading is a third of a total: 5 of 200 unavailable at 70%. | Use the square root. It ended omission at 70%, which had given 3.2 MB. |
 | A very negative member is light. | One district unavailable with seed 3. | Keep members that are heavy in either direction; this fixed it. |
+| A window's input goes on at a quarter of its rate or more. | When it stopped at 10%, 12 of 20 rankings were unavailable ([the audit](interface-audit.md)). | Choose steps from the rows so far. The table above predates this. |
 
 One miss remains. With seed 3 and hints from the last pane, one feeder of 6,000 is unavailable when
 backed up at 97%. Its total is -65 MWh, not near zero; we suspect a hot meter that changes sign.

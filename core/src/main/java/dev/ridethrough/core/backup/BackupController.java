@@ -22,6 +22,9 @@ final class BackupController {
   private static final long MERGE_LEVEL_MILLIS = 100;
   private static final long CHECKPOINT_LOOKAHEAD_MILLIS = 300;
 
+  /** Reading a longer open pane again is planned as replay, so that it respects the limit. */
+  private static final long MAX_LIVE_PANE_MILLIS = 10_000;
+
   /** At this many rows for each key in a pane, a backup costs far less than a replay. */
   private static final double EVERY_PANE_RATE_RATIO = 32;
 
@@ -87,9 +90,11 @@ final class BackupController {
     double lookaheadMillis = CHECKPOINT_LOOKAHEAD_MILLIS * load.conditions().eventSpeed();
     double rowCount = unbackedRows + load.rowsPerMilli() * Math.min(lookaheadMillis, paneMillis);
     double spareMillis = uses(ControllerInput.WINDOW_PHASE) ? remainingMillis - lookaheadMillis : 0;
-    return safetyFactor
-        * estimateCatchUpMillis(load, rowCount)
-        / getAvailableMillis(load, spareMillis);
+    double rereadMillis =
+        paneMillis > MAX_LIVE_PANE_MILLIS
+            ? 1e3 * rowCount / load.conditions().replayRowsPerSecond()
+            : estimateCatchUpMillis(load, rowCount);
+    return safetyFactor * rereadMillis / getAvailableMillis(load, spareMillis);
   }
 
   /** Returns whether a backup would ever be due, also after a surge. */
@@ -128,7 +133,7 @@ final class BackupController {
         DETECTION_MILLIS
             + estimateReplayMillis(load, unbackedMillis)
             + estimateCatchUpMillis(load, unbackedRows);
-    double spareMillis = Math.max(0, remainingMillis) / load.conditions().eventSpeed();
+    double spareMillis = getSpareMillis(load, remainingMillis);
     return (long) (Math.max(0, recoveryMillis - spareMillis) + getDownstreamMillis(load));
   }
 
@@ -152,6 +157,7 @@ final class BackupController {
             / load.conditions().eventSpeed();
     boolean omitsLightKeys =
         uses(ControllerInput.WINDOW_PHASE)
+            && !load.conditions().isLimitedBackfill()
             && load.trend() < MAX_STEADY_TREND
             && load.keyCount() > paneBytes / 8;
     return new Completeness(
@@ -190,7 +196,13 @@ final class BackupController {
     double slackMillis =
         Math.max(
             MERGE_LEVEL_MILLIS, DELAY_TARGET_MILLIS - DETECTION_MILLIS - getDownstreamMillis(load));
-    return slackMillis + Math.max(0, spareEventMillis) / load.conditions().eventSpeed();
+    return slackMillis + getSpareMillis(load, spareEventMillis);
+  }
+
+  private static double getSpareMillis(Load load, double spareEventMillis) {
+    return load.conditions().isLimitedBackfill()
+        ? 0
+        : Math.max(0, spareEventMillis) / load.conditions().eventSpeed();
   }
 
   private long getDownstreamMillis(Load load) {

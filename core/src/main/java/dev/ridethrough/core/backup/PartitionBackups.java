@@ -98,8 +98,7 @@ final class PartitionBackups {
         };
     // Where replay is limited, a standby does better to read the panes of a pending backup live.
     boolean holdsPosition =
-        conditions.replayRowsPerSecond() < conditions.catchUpRowsPerSecond()
-            && tasks.stream().anyMatch(task -> task.risk() >= 1);
+        conditions.isReplayLimited() && tasks.stream().anyMatch(task -> task.risk() >= 1);
     if (!holdsPosition && backedTimeMillis != sealedTimeMillis) {
       backedTimeMillis = sealedTimeMillis;
       nextPositionMillis = Long.MIN_VALUE;

@@ -7,6 +7,7 @@ package dev.ridethrough.core.backup;
  * @param replayRowsPerSecond how fast it would read sealed panes again, within the replay limit
  * @param eventSpeed milliseconds of event time in a millisecond of real time; 1 in a live job
  * @param backupBytesPerSecond the partition's share of the cap on backup traffic
+ * @param live whether windows close by the clock
  */
 public record RecoveryConditions(
     double catchUpRowsPerSecond,
@@ -14,4 +15,17 @@ public record RecoveryConditions(
     double eventSpeed,
     double backupBytesPerSecond,
     int mergeLevels,
-    int fanIn) {}
+    int fanIn,
+    boolean live) {
+  boolean isReplayLimited() {
+    return replayRowsPerSecond < catchUpRowsPerSecond;
+  }
+
+  /**
+   * Returns whether a window may close long before replay could finish, at any phase. The next
+   * request can close a backfill's window, whatever event time remains in it.
+   */
+  boolean isLimitedBackfill() {
+    return !live && isReplayLimited();
+  }
+}

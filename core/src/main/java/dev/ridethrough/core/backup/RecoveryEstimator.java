@@ -85,6 +85,7 @@ final class RecoveryEstimator {
         job.isLive() ? 1 : eventSpeed,
         jobBytesPerSecond / layout.partitionCount(),
         job.getMergeTree().getRoot().level() + 1,
-        layout.partitionCount());
+        layout.partitionCount(),
+        job.isLive());
   }
 }

@@ -28,9 +28,6 @@ public record Completeness(
     @Nullable ScaleHints hints) {
   public static final Completeness EXACT = new Completeness(List.of(), 0, 0, 1, 1, 1, false, null);
 
-  /** Projections assume that input continues at no less than this share of its rate so far. */
-  private static final double MIN_RATE_SHARE = 0.25;
-
   boolean allowsError() {
     return !reductions.isEmpty() && (relativeError > 0 || absoluteError > 0);
   }
@@ -45,11 +42,6 @@ public record Completeness(
   /** Returns the window's remaining time as a multiple of the covered time. */
   double getRemainingRatio() {
     return Math.max(0, windowMillis - coveredMillis) / Math.max(1.0, coveredMillis);
-  }
-
-  /** Returns a conservative factor by which a sum grows until the window's end. */
-  double getGrowthFactor() {
-    return 1 + MIN_RATE_SHARE * getRemainingRatio();
   }
 
   /** Returns {@code absoluteError} in the unscaled unit of a measure. */

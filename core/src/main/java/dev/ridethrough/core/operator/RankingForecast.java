@@ -8,7 +8,8 @@ import java.util.Arrays;
  * what a backup keeps; a wrong prediction makes a group unavailable, not wrong.
  *
  * @param localMinScores by group, a score that all of the partition's first members reach
- * @param cutOffs by group, a low estimate of the last served score; 0 if it may not be positive
+ * @param cutOffs by group, a low estimate of the last served score, which assumes no further input;
+ *     0 if it may not be positive
  * @param maxGains by group, a high estimate of what a member gains until the window's end
  */
 record RankingForecast(
@@ -59,7 +60,6 @@ record RankingForecast(
               Math.max(
                       typicalTopScore, Math.min(firstScores[group], MAX_TOP_RATIO * cutOffs[group]))
                   * gainFactor);
-      Arrays.setAll(cutOffs, group -> cutOffs[group] * completeness.getGrowthFactor());
     }
     return new RankingForecast(ranking, scores.minScores(), cutOffs, maxGains);
   }

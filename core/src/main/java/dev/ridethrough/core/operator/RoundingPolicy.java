@@ -101,7 +101,7 @@ final class RoundingPolicy {
           completeness.findEstimate(reduction, measureIndex, snapshot, localScale);
       if (estimate.isPresent()) {
         double[] shares = estimate.get().magnitudes();
-        Arrays.setAll(shares, group -> shares[group] * completeness.getGrowthFactor() / fanIn);
+        Arrays.setAll(shares, group -> shares[group] / fanIn);
         return shares;
       }
     }

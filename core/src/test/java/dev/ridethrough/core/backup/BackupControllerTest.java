@@ -120,6 +120,26 @@ class BackupControllerTest {
     assertThat(controller.computeCheckpointRisk(load, 8_000_000, 500)).isGreaterThan(1);
   }
 
+  @Test
+  void ignoresRemainingEventTimeInBackfillWithReplayLimit() {
+    Load limited = createBackfillLoad(200_000);
+
+    assertThat(listBackupTimes(controller, limited)).hasSize(29);
+    assertThat(controller.chooseCompleteness(limited, 290_000, 0, null).omitsLightKeys()).isFalse();
+    assertThat(listBackupTimes(controller, createBackfillLoad(REPLAY_ROWS_PER_SECOND)))
+        .containsExactly(290_000L);
+  }
+
+  @Test
+  void checkpointsLongPaneThatExceedsReplayLimit() {
+    BackupController singlePane = createController(BUDGET, WINDOW_MILLIS);
+    Load limited = createLoad(KEY_COUNT, 1_000, 1, 48);
+
+    assertThat(singlePane.computeCheckpointRisk(limited, 400_000, 60_000)).isGreaterThan(1);
+    assertThat(singlePane.computeCheckpointRisk(load, 400_000, 60_000)).isLessThan(1);
+    assertThat(controller.computeCheckpointRisk(limited, 400_000, 0)).isLessThan(1);
+  }
+
   private static List<Long> listBackupTimes(BackupController controller, Load load) {
     List<Long> times = new ArrayList<>();
     for (long timeMillis = PANE_MILLIS; timeMillis < WINDOW_MILLIS; timeMillis += PANE_MILLIS) {
@@ -139,10 +159,23 @@ class BackupControllerTest {
         1,
         keyCount,
         new RecoveryConditions(
-            catchUpRowsPerSecond, replayRowsPerSecond, 1, 40_000, mergeLevels, fanIn));
+            catchUpRowsPerSecond, replayRowsPerSecond, 1, 40_000, mergeLevels, fanIn, true));
+  }
+
+  private static Load createBackfillLoad(double replayRowsPerSecond) {
+    return new Load(
+        ROWS_PER_MILLI,
+        1,
+        KEY_COUNT,
+        new RecoveryConditions(
+            REPLAY_ROWS_PER_SECOND, replayRowsPerSecond, 1, 40_000, 1, 48, false));
   }
 
   private static BackupController createController(ErrorBudget budget) {
+    return createController(budget, PANE_MILLIS);
+  }
+
+  private static BackupController createController(ErrorBudget budget, long paneMillis) {
     OperatorPlan operator =
         new OperatorPlan(
             0,
@@ -151,6 +184,6 @@ class BackupControllerTest {
             List.of(new Reduction.TopMembers(0, 0, true, 20)),
             List.of(0),
             budget);
-    return new BackupController(operator, PANE_MILLIS, List.of(), 2);
+    return new BackupController(operator, paneMillis, List.of(), 2);
   }
 }

@@ -70,6 +70,22 @@ class BackupPolicyTest {
   }
 
   @Test
+  void rankingFitsBudgetWhenInputStopsEarlyInWindow() {
+    JobPlan plan = createPlan(MEMBER_SUMS, 1);
+    AggregationState state = new AggregationState(plan, 0, 0);
+    Segment prefix = createSegment(state, encodeMembers(plan, 0, 10_000));
+    Reduction ranking = new Reduction.TopMembers(0, 0, true, 20);
+    Completeness completeness =
+        new Completeness(List.of(ranking), RELATIVE_ERROR, 0, 1, 20, WINDOW_MILLIS, true, null);
+    Segment restored =
+        state.decodeBackup(state.encodeBackup(List.of(prefix), 10_000, completeness));
+
+    Interval first = getFirstValue(reduceSegments(plan, state, ranking, restored));
+    assertThat(getWidth(first))
+        .isBetween(1L, (long) (2 * RELATIVE_ERROR * first.lowerBound().longValue()));
+  }
+
+  @Test
   void keepsMemberWithLargeNegativeValue() {
     JobPlan plan = createPlan(MEMBER_SUMS, 1);
     AggregationState state = new AggregationState(plan, 0, 0);
