@@ -40,6 +40,9 @@ public record MachineSize(int coreCount, long memoryMib) {
     options.add("-XX:MaxNewSize=" + Math.min(heapMib / 2, getMaxYoungMib(role)) + "m");
     if (heapMib < SMALL_HEAP_MIB) {
       options.add("-XX:-UseTransparentHugePages");
+    } else if (role != NodeRole.WORKER) {
+      // Keeps request bodies and fetched batches out of G1's humongous allocation path.
+      options.add("-XX:G1HeapRegionSize=16m");
     }
     // The processor count sizes the collector's and the compiler's thread pools.
     int sharedCoreCount = Math.clamp(2L * coreCount / nodeCount, Math.min(2, coreCount), coreCount);

@@ -155,9 +155,9 @@ public final class Block implements InputRecord {
             .toArray();
     List<ColumnVector> vectors =
         IntStream.range(0, columns.length).mapToObj(this::copyColumn).toList();
-    byte[] selection =
-        new BlockWriter(vectors, partitions)
-            .writeBlock(blockId, paneStartMillis, admittedUntilMillis, rows, rows.length);
+    BlockWriter.Part part =
+        new BlockWriter.Part(blockId, paneStartMillis, admittedUntilMillis, rows);
+    byte[] selection = new BlockWriter(vectors, partitions).writeBlocks(List.of(part)).getFirst();
     ByteReader reader = new ByteReader(selection);
     reader.skipBytes(InputRecordCodec.PREFIX_BYTES);
     return new Block(reader, selection, schema, eventTimeIndex);

@@ -6,6 +6,7 @@ import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PartitionLayout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -20,6 +21,10 @@ public final class BlockEncoder {
 
   /** A packed value or text offset, and a null flag. */
   private static final int MAX_CELL_BYTES = Long.BYTES + 1;
+
+  // These bound the buffers of the parts that are written together.
+  private static final int MAX_PENDING_ROW_COUNT = 128 << 10;
+  private static final int MAX_PENDING_PART_COUNT = 1024;
 
   private final JobPlan plan;
   private final PartitionLayout layout;
@@ -66,8 +71,9 @@ public final class BlockEncoder {
     private final boolean admitsAllRows;
     private final RowOrder order;
     private final BlockWriter writer;
-    private final int[] partRows;
+    private final List<BlockWriter.Part> parts = new ArrayList<>();
     private final List<EncodedBlock> blocks = new ArrayList<>();
+    private int pendingRowCount;
 
     Encoding(RowBatch batch, long batchId, long admittedUntilMillis) {
       this.batch = batch;
@@ -80,7 +86,6 @@ public final class BlockEncoder {
       admitsAllRows = batch.computeEventTimeRange().maximum() <= admittedUntilMillis;
       order = RowOrder.sortRows(plan, batch);
       writer = new BlockWriter(columns, order.partitions());
-      partRows = new int[order.rows().length];
     }
 
     List<EncodedBlock> encodePanes(LongPredicate includesPane) {
@@ -95,6 +100,7 @@ public final class BlockEncoder {
         }
         index = paneEnd;
       }
+      writeParts();
       return blocks;
     }
 
@@ -110,7 +116,7 @@ public final class BlockEncoder {
         int partStart = index;
         index = findPartEnd(partStart, endIndex);
         long blockId = BLOCK_ID_HASHER.hashLongLongLongToLong(batchId, paneStartMillis, part);
-        encodePart(blockId, logPartition, paneStartMillis, partStart, index);
+        addPart(blockId, paneStartMillis, partStart, index);
       }
       return index;
     }
@@ -130,30 +136,36 @@ public final class BlockEncoder {
       return endIndex;
     }
 
-    /** Copies the admitted rows of a part to {@link #partRows}, and returns their count. */
-    private int selectAdmittedRows(int startIndex, int endIndex) {
-      int[] rows = order.rows();
-      if (admitsAllRows) {
-        System.arraycopy(rows, startIndex, partRows, 0, endIndex - startIndex);
-        return endIndex - startIndex;
+    private void addPart(long blockId, long paneStartMillis, int startIndex, int endIndex) {
+      int[] rows = Arrays.copyOfRange(order.rows(), startIndex, endIndex);
+      if (!admitsAllRows) {
+        rows =
+            Arrays.stream(rows)
+                .filter(row -> batch.getEventTimeMillis(row) <= admittedUntilMillis)
+                .toArray();
       }
-      int rowCount = 0;
-      for (int index = startIndex; index < endIndex; index++) {
-        if (batch.getEventTimeMillis(rows[index]) <= admittedUntilMillis) {
-          partRows[rowCount++] = rows[index];
-        }
+      if (rows.length > 0) {
+        long limitMillis =
+            rows.length == endIndex - startIndex ? Long.MAX_VALUE : admittedUntilMillis;
+        parts.add(new BlockWriter.Part(blockId, paneStartMillis, limitMillis, rows));
+        pendingRowCount += rows.length;
       }
-      return rowCount;
+      if (pendingRowCount >= MAX_PENDING_ROW_COUNT || parts.size() >= MAX_PENDING_PART_COUNT) {
+        writeParts();
+      }
     }
 
-    private void encodePart(
-        long blockId, int logPartition, long paneStartMillis, int startIndex, int endIndex) {
-      int rowCount = selectAdmittedRows(startIndex, endIndex);
-      if (rowCount > 0) {
-        long limitMillis = rowCount == endIndex - startIndex ? Long.MAX_VALUE : admittedUntilMillis;
-        byte[] bytes = writer.writeBlock(blockId, paneStartMillis, limitMillis, partRows, rowCount);
-        blocks.add(new EncodedBlock(logPartition, paneStartMillis, bytes, rowCount));
+    private void writeParts() {
+      List<byte[]> encodings = writer.writeBlocks(parts);
+      for (int index = 0; index < parts.size(); index++) {
+        BlockWriter.Part part = parts.get(index);
+        int logPartition = layout.getLogPartition(order.partitions()[part.rows()[0]]);
+        blocks.add(
+            new EncodedBlock(
+                logPartition, part.paneStartMillis(), encodings.get(index), part.rows().length));
       }
+      parts.clear();
+      pendingRowCount = 0;
     }
 
     private void rejectOversizedRows() {

@@ -3,12 +3,14 @@ package dev.ridethrough.core.block;
 import dev.ridethrough.core.codec.ByteWriter;
 import java.util.List;
 
-/** Serializes rows of some columns as the blocks that {@link Block} reads. Not thread-safe. */
+/** Serializes rows of some columns as the blocks that {@link Block} reads. */
 final class BlockWriter {
+  /** The content of one block. {@code rows} are sorted by partition. */
+  record Part(long blockId, long paneStartMillis, long admittedUntilMillis, int[] rows) {}
+
   private final List<ColumnVector> columns;
   private final int[] partitions;
   private final int estimatedRowBytes;
-  private long[] scratch = new long[0];
 
   /** {@code partitions} holds the partition of each row of {@code columns}. */
   BlockWriter(List<ColumnVector> columns, int[] partitions) {
@@ -22,21 +24,30 @@ final class BlockWriter {
     return 64 + 48 * columnCount + 3 * partitionCount;
   }
 
-  /** Encodes {@code rows[0..rowCount)}, which are sorted by partition. */
-  byte[] writeBlock(
-      long blockId, long paneStartMillis, long admittedUntilMillis, int[] rows, int rowCount) {
-    if (scratch.length <= rowCount) {
-      scratch = new long[rowCount + rowCount / 4 + 1];
-    }
-    ByteWriter writer = new ByteWriter(64 + estimatedRowBytes * rowCount);
-    writer.writeByte(InputRecordCodec.VERSION).writeByte(InputRecordCodec.BLOCK_TAG);
-    writer.writeLong(blockId).writeVarLong(paneStartMillis);
-    writer.writeVarLong(Long.MAX_VALUE - admittedUntilMillis);
-    writePartitionRowCounts(writer, rows, rowCount);
+  /**
+   * Returns one block for each part. It writes one column of all parts before the next, so that the
+   * column stays in the processor's cache.
+   */
+  List<byte[]> writeBlocks(List<Part> parts) {
+    List<ByteWriter> writers = parts.stream().map(this::writeHeader).toList();
+    long[] scratch =
+        new long[1 + parts.stream().mapToInt(part -> part.rows.length).max().orElse(0)];
     for (ColumnVector column : columns) {
-      PackedColumn.writeRows(writer, column, rows, rowCount, scratch);
+      for (int index = 0; index < parts.size(); index++) {
+        int[] rows = parts.get(index).rows;
+        PackedColumn.writeRows(writers.get(index), column, rows, rows.length, scratch);
+      }
     }
-    return writer.writeLong(0).toByteArray();
+    return writers.stream().map(writer -> writer.writeLong(0).toByteArray()).toList();
+  }
+
+  private ByteWriter writeHeader(Part part) {
+    ByteWriter writer = new ByteWriter(64 + estimatedRowBytes * part.rows.length);
+    writer.writeByte(InputRecordCodec.VERSION).writeByte(InputRecordCodec.BLOCK_TAG);
+    writer.writeLong(part.blockId).writeVarLong(part.paneStartMillis);
+    writer.writeVarLong(Long.MAX_VALUE - part.admittedUntilMillis);
+    writePartitionRowCounts(writer, part.rows, part.rows.length);
+    return writer;
   }
 
   private static int estimateValueBytes(ColumnVector column) {

@@ -143,7 +143,7 @@ public final class RowBatch {
   }
 
   public boolean isRejected(int row) {
-    return rejectedRows.get(row);
+    return messages.length > 0 && rejectedRows.get(row);
   }
 
   public int getRejectedCount() {
