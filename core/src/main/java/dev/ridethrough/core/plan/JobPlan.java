@@ -21,6 +21,20 @@ public record JobPlan(
     RecoveryPlan recovery,
     long resultRetentionMillis,
     @Nullable KafkaEndpoint resultSink) {
+  public JobPlan withLayout(PartitionLayout newLayout) {
+    return new JobPlan(
+        name,
+        source,
+        derivedColumns,
+        newLayout,
+        paneMillis,
+        aggregations,
+        queries,
+        recovery,
+        resultRetentionMillis,
+        resultSink);
+  }
+
   /** Returns the columns of a block: the source columns, then the derived columns. */
   public List<Column> listLogColumns() {
     return Stream.concat(

@@ -25,6 +25,7 @@ public final class WorkerServer {
         new NodeRouting(config, () -> caller.readState(worker.getMember()::isReady), List::of);
     HttpServers.startServer(config, server -> routing.configureServer(server, _ -> {}));
     runtime.startAgent(worker);
+    WarmUpThread.startThread(runtime, worker.getMember().getControlClient());
     NodeDrain.installShutdownHook(runtime, worker.getMember(), () -> {});
   }
 }
