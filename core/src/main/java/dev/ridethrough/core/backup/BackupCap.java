@@ -16,7 +16,7 @@ final class BackupCap {
   private static final double BYTE_BURST_SECONDS = 2;
 
   /** The share of its time that a saturated worker may spend. */
-  private static final double CPU_FRACTION = 0.015;
+  private static final double CPU_FRACTION = 0.01;
 
   /** The further share of an idle worker, which falls steeply with its load. */
   private static final double IDLE_CPU_FRACTION = 0.4;
