@@ -354,6 +354,7 @@ components:
         closed_until: {$ref: "#/components/schemas/OptionalTime"}
         holding_producer: {type: [string, "null"]}
         source_error: {type: [string, "null"]}
+        sink_error: {type: [string, "null"]}
         producers:
           type: array
           items:

@@ -99,6 +99,11 @@ final class Settings {
     if (name.startsWith("ridethrough.") || name.startsWith("__")) {
       throw topic.createError("topics that start with 'ridethrough.' or '__' are internal");
     }
+    if (name.matches("ridethrough_(control|probe)")) {
+      throw topic.createError(
+          "'%s' collides with a topic that is internal, because Kafka equates '_' with '.'"
+              .formatted(name));
+    }
     return new KafkaEndpoint(
         name, value.findChild("bootstrap_servers").map(Settings::readServers).orElse(null));
   }

@@ -101,6 +101,7 @@ class JobFileTest {
           timestamp_format: bogus   | not epoch_seconds, epoch_millis or a date-time pattern
           time_zone: Mars           | not a time zone
           kafka: {topic: ridethrough.control} | are internal
+          kafka: {topic: ridethrough_probe} | collides with
           kafka: {topic: a, bootstrap_servers: b} | host:port
           event_time: ts            | the key appears twice
           a: b: c                   | invalid YAML

@@ -1,7 +1,9 @@
 package dev.ridethrough.core.cluster;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.ridethrough.core.cluster.ClusterSnapshot.JobSnapshot;
 import dev.ridethrough.core.cluster.ControlRecord.Barrier;
+import dev.ridethrough.core.cluster.ControlRecord.JobAbandoned;
 import dev.ridethrough.core.cluster.ControlRecord.JobClosed;
 import dev.ridethrough.core.cluster.ControlRecord.JobDeleted;
 import dev.ridethrough.core.cluster.ControlRecord.JobProgress;
@@ -16,6 +18,7 @@ import dev.ridethrough.core.cluster.ControlRecord.SuspicionRefuted;
 import dev.ridethrough.core.cluster.ControlRecord.Tick;
 import dev.ridethrough.core.cluster.NodeState.Status;
 import dev.ridethrough.core.node.NodeIdentity;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,6 +59,32 @@ public final class ClusterState {
     return membership.listNodes();
   }
 
+  public List<NodeIdentity> listMembers(NodeIdentity.Role role) {
+    return listNodes().stream()
+        .filter(NodeState::hasMembership)
+        .map(NodeState::identity)
+        .filter(node -> node.role() == role)
+        .toList();
+  }
+
+  /**
+   * Returns the jobs whose Kafka source and sink {@code gateway} should run. Rendezvous hashing
+   * moves a job only when its owner leaves or a gateway joins.
+   */
+  public List<JobState> listOwnedJobs(NodeIdentity gateway) {
+    List<NodeIdentity> gateways = listMembers(NodeIdentity.Role.GATEWAY);
+    return jobList.stream()
+        .filter(
+            job ->
+                gateways.stream()
+                    .max(
+                        Comparator.comparingLong(
+                            node -> Hashing.xxh3_64().hashCharsToLong(node.id() + job.getId())))
+                    .filter(gateway::equals)
+                    .isPresent())
+        .toList();
+  }
+
   public boolean isMember(NodeIdentity node) {
     return membership.findMember(node) != null;
   }
@@ -89,6 +118,11 @@ public final class ClusterState {
     switch (record) {
       case JobSubmitted submission -> addJob(submission, offset, placement);
       case JobDeleted deletion -> retireJob(deletion.jobId());
+      case JobAbandoned(UUID jobId) -> {
+        if (!jobs.containsKey(jobId)) {
+          retireJob(jobId);
+        }
+      }
       case JobClosed close -> updateJob(close.jobId(), job -> job.applyClose(close));
       case JobProgress progress -> updateJob(progress.jobId(), job -> job.applyProgress(progress));
       case PartitionsReady ready ->

@@ -18,6 +18,7 @@ import java.util.UUID;
 @JsonSubTypes({
   @JsonSubTypes.Type(value = ControlRecord.JobSubmitted.class, name = "job_submitted"),
   @JsonSubTypes.Type(value = ControlRecord.JobDeleted.class, name = "job_deleted"),
+  @JsonSubTypes.Type(value = ControlRecord.JobAbandoned.class, name = "job_abandoned"),
   @JsonSubTypes.Type(value = ControlRecord.JobClosed.class, name = "job_closed"),
   @JsonSubTypes.Type(value = ControlRecord.JobProgress.class, name = "job_progress"),
   @JsonSubTypes.Type(value = ControlRecord.PartitionsReady.class, name = "partitions_ready"),
@@ -46,6 +47,9 @@ public sealed interface ControlRecord {
 
   /** Deletes a job. */
   record JobDeleted(UUID jobId) implements ControlRecord {}
+
+  /** Refuses any later submission with this ID, unless the job exists already. */
+  record JobAbandoned(UUID jobId) implements ControlRecord {}
 
   /** States that every log partition has a durable seal at {@code closedTimeMillis} or later. */
   record JobClosed(UUID jobId, long closedTimeMillis, boolean live) implements ControlRecord {}

@@ -39,6 +39,7 @@ public final class GatewayNode implements Agent {
   private final ResultService resultService;
   private final JobStatusClient statusClient;
   private final TopicCleaner topicCleaner;
+  private final OrphanSweeper orphanSweeper;
   private final List<JobSubmission> submissions = new ArrayList<>();
   private final Set<UUID> openJobIds = new TreeSet<>();
   private long openedStateVersion;
@@ -52,6 +53,7 @@ public final class GatewayNode implements Agent {
     resultService = new ResultService(environment);
     statusClient = new JobStatusClient(environment, controlClient);
     topicCleaner = new TopicCleaner(environment);
+    orphanSweeper = new OrphanSweeper(environment, controlClient);
   }
 
   public ClusterMember getMember() {
@@ -147,11 +149,12 @@ public final class GatewayNode implements Agent {
     int workCount = member.doWork();
     if (controlClient.isReady()) {
       openJobs();
+      orphanSweeper.sweepIfDue();
     }
     workCount += ingestService.doWork() + resultService.doWork() + statusClient.doWork();
     List.copyOf(submissions).forEach(submission -> submission.doWork(this::hasStarted));
     submissions.removeIf(JobSubmission::isDone);
-    publishOverdueWindows();
+    checkResults();
     return workCount + topicCleaner.doWork();
   }
 
@@ -190,13 +193,16 @@ public final class GatewayNode implements Agent {
             .allMatch(partition -> job.getAssignment(partition).primary() != null);
   }
 
-  private void publishOverdueWindows() {
+  /** Publishes overdue windows, and pauses backfills that have too many results. */
+  private void checkResults() {
     long nowMillis = environment.clock().getMonotonicMillis();
     if (nowMillis < nextOverdueCheckMillis) {
       return;
     }
     nextOverdueCheckMillis = nowMillis + OVERDUE_CHECK_INTERVAL_MILLIS;
     for (JobState job : controlClient.getState().listJobs()) {
+      ingestService.setResultRefusal(
+          job.getId(), resultService.findBackfillRefusal(job.getId()).orElse(null));
       if (job.isLive()) {
         ingestService
             .findClosedInput(job.getId())

@@ -8,6 +8,7 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.serving.ServingException;
 import java.util.UUID;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 
 /**
@@ -107,7 +108,11 @@ final class JobSubmission {
 
   private void handleDecision() {
     if (controlClient.getState().findJob(record.jobId()) == null) {
-      abandonTopics(createConflictException());
+      boolean isNameTaken = controlClient.getState().findJob(record.plan().name()) != null;
+      abandonTopics(
+          isNameTaken
+              ? createConflictException()
+              : new TimeoutException("the submission was abandoned or deleted; submit it again"));
     } else {
       state = State.STARTING;
       dueMillis = environment.clock().getMonotonicMillis() + START_TIMEOUT_MILLIS;

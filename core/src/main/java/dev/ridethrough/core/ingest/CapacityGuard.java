@@ -31,6 +31,7 @@ final class CapacityGuard {
   private long previousAppendedBytes;
   private long nextPollTimeMillis = Long.MIN_VALUE;
   private int unfinishedPollCount;
+  private @Nullable String resultRefusal;
 
   CapacityGuard(NodeEnvironment environment, UUID jobId, JobPlan plan) {
     this.environment = environment;
@@ -41,6 +42,10 @@ final class CapacityGuard {
   void addAppendedBytes(long byteCount) {
     logBytes += byteCount;
     appendedBytes += byteCount;
+  }
+
+  void setResultRefusal(@Nullable String message) {
+    resultRefusal = message;
   }
 
   boolean isNearLimit() {
@@ -66,7 +71,7 @@ final class CapacityGuard {
       return "the job has reached %d deduplicated batches in 10 minutes; send larger batches"
           .formatted(BatchTable.MAX_BATCH_COUNT);
     }
-    return null;
+    return state.getWatermark().isLive() ? null : resultRefusal;
   }
 
   private static boolean isHolder(

@@ -1,11 +1,9 @@
 package dev.ridethrough.core.ingest;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.cluster.ClusterState;
 import dev.ridethrough.core.cluster.ControlClient;
 import dev.ridethrough.core.cluster.JobState;
-import dev.ridethrough.core.cluster.NodeState;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -13,7 +11,6 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -165,9 +162,14 @@ public final class IngestService implements Agent {
     callJob(jobId, callback, job -> job.updateSource(checkpoint, callback));
   }
 
-  /** Shows in every gateway's status why the source cannot be read; null clears it. Best effort. */
-  public void setSourceError(UUID jobId, @Nullable String message) {
-    findJob(jobId).ifPresent(job -> job.setSourceError(message));
+  /** Logs a changed error and shows it in every gateway's status; null clears it. Best effort. */
+  public void setEndpointError(UUID jobId, EndpointRole role, @Nullable String message) {
+    findJob(jobId).ifPresent(job -> job.setEndpointError(role, message));
+  }
+
+  /** Refuses a backfill's records with {@code message} until it is set to null. */
+  public void setResultRefusal(UUID jobId, @Nullable String message) {
+    findJob(jobId).ifPresent(job -> job.setResultRefusal(message));
   }
 
   public void readRejectedPage(UUID jobId, long startOffset, Callback<RejectedPage> callback) {
@@ -177,8 +179,8 @@ public final class IngestService implements Agent {
   /** Returns the jobs whose Kafka source this gateway should read. A second reader is harmless. */
   public List<JobState> listAssignedSources() {
     updateJobs();
-    return controlClient.getState().listJobs().stream()
-        .filter(job -> job.getPlan().source().kafka() != null && isSourceReader(job))
+    return controlClient.getState().listOwnedJobs(environment.identity()).stream()
+        .filter(job -> controlClient.isReady() && job.getPlan().source().kafka() != null)
         .toList();
   }
 
@@ -193,16 +195,6 @@ public final class IngestService implements Agent {
 
   public Optional<ClosedInput> findClosedInput(UUID jobId) {
     return findJob(jobId).map(job -> job.getState().getClosedInput());
-  }
-
-  /** Rendezvous hashing moves a source only when its reader leaves or a gateway joins. */
-  private boolean isSourceReader(JobState job) {
-    return memberGateways.stream()
-        .max(
-            Comparator.comparingLong(
-                node -> Hashing.xxh3_64().hashCharsToLong(node.id() + job.getId())))
-        .filter(environment.identity()::equals)
-        .isPresent();
   }
 
   private Optional<JobIngest> findJob(UUID jobId) {
@@ -255,12 +247,7 @@ public final class IngestService implements Agent {
         departures.addLast(new Departure(gateway, nowMillis + REJOIN_GRACE_MILLIS));
       }
     }
-    memberGateways =
-        state.listNodes().stream()
-            .filter(NodeState::hasMembership)
-            .map(NodeState::identity)
-            .filter(node -> node.role() == NodeIdentity.Role.GATEWAY)
-            .toList();
+    memberGateways = state.listMembers(NodeIdentity.Role.GATEWAY);
   }
 
   /**

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param closedUntil every window that ends by this time has closed; null before the first close
  * @param holdingProducer the producer or source topic that limits the watermark, if any does
  * @param sourceError why the Kafka source cannot be read, if it cannot
+ * @param sinkError why the Kafka sink cannot be written, if it cannot
  */
 public record IngestStatus(
     Mode mode,
@@ -18,6 +19,7 @@ public record IngestStatus(
     @Nullable Instant closedUntil,
     @Nullable String holdingProducer,
     @Nullable String sourceError,
+    @Nullable String sinkError,
     List<Producer> producers) {
   /** Whether windows close by event time alone, or by the clock. */
   public enum Mode {
@@ -43,7 +45,8 @@ public record IngestStatus(
         convertTime(Math.max(state.getClosingMillis(), watermark.computeWatermark(clockMillis))),
         convertTime(state.getClosedMillis()),
         watermark.findHolderName(clockMillis),
-        state.getSourceError(),
+        state.findEndpointError(EndpointRole.SOURCE),
+        state.findEndpointError(EndpointRole.SINK),
         state.getProducers().listProducers().stream()
             .map(producer -> describeProducer(producer, state.getClosingMillis()))
             .toList());

@@ -8,15 +8,21 @@ import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import java.util.EnumSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One job's ingest on one gateway: admission, append, commit, answer; and closing and sealing. */
 final class JobIngest implements LedgerReader.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JobIngest.class);
+
   /** After a longer pause of this process, the other gateways may have closed panes without it. */
   private static final long PAUSE_MILLIS = 500;
 
@@ -34,12 +40,15 @@ final class JobIngest implements LedgerReader.Listener {
   private final Sealer sealer;
   private final CapacityGuard capacity;
   private final RejectedLog rejectedLog;
+  private final String jobName;
+  private final Set<EndpointRole> unappliedErrors = EnumSet.noneOf(EndpointRole.class);
   private long workTimeMillis;
   private long slowCheckTimeMillis;
   private long batchingEndMillis = Long.MIN_VALUE;
 
   JobIngest(NodeEnvironment environment, ControlClient controlClient, JobState job) {
     this.environment = environment;
+    jobName = job.getPlan().name();
     reader = new LedgerReader(environment.log(), job.getId(), job.getPlan());
     writer = new LedgerWriter(environment, job.getId());
     conditions = new ConditionQueue(environment.clock());
@@ -209,9 +218,19 @@ final class JobIngest implements LedgerReader.Listener {
     }
   }
 
-  void setSourceError(@Nullable String message) {
-    if (!Objects.equals(message, getState().getSourceError()) && !writer.hasCommands()) {
-      submitCommand(new LedgerCommand.SetSourceError(message), _ -> {}, _ -> {});
+  void setResultRefusal(@Nullable String message) {
+    capacity.setResultRefusal(message);
+  }
+
+  void setEndpointError(EndpointRole role, @Nullable String message) {
+    if (!Objects.equals(message, getState().findEndpointError(role)) && unappliedErrors.add(role)) {
+      submitCommand(
+          new LedgerCommand.SetEndpointError(role, message),
+          _ -> unappliedErrors.remove(role),
+          _ -> unappliedErrors.remove(role));
+      if (message != null) {
+        LOGGER.warn("job={} {}", jobName, message);
+      }
     }
   }
 

@@ -9,7 +9,7 @@ import dev.ridethrough.core.ingest.LedgerCommand.DeleteProducer;
 import dev.ridethrough.core.ingest.LedgerCommand.ForceClose;
 import dev.ridethrough.core.ingest.LedgerCommand.RemoveWriter;
 import dev.ridethrough.core.ingest.LedgerCommand.RenewProducer;
-import dev.ridethrough.core.ingest.LedgerCommand.SetSourceError;
+import dev.ridethrough.core.ingest.LedgerCommand.SetEndpointError;
 import dev.ridethrough.core.ingest.LedgerCommand.UpdateSource;
 import dev.ridethrough.core.ingest.LedgerRecord.Entry;
 import dev.ridethrough.core.ingest.LedgerRecord.Snapshot;
@@ -26,7 +26,7 @@ final class LedgerCodec {
   private static final int FORCE_CLOSE_TAG = 4;
   private static final int UPDATE_SOURCE_TAG = 5;
   private static final int REMOVE_WRITER_TAG = 6;
-  private static final int SET_SOURCE_ERROR_TAG = 7;
+  private static final int SET_ENDPOINT_ERROR_TAG = 7;
   private static final int ANNOUNCE_SEQUENCE_TAG = 8;
 
   private LedgerCodec() {}
@@ -84,9 +84,10 @@ final class LedgerCodec {
       case ForceClose(long timeMillis) ->
           writer.writeByte(FORCE_CLOSE_TAG).writeSignedVarLong(timeMillis);
       case RemoveWriter(long writerId) -> writer.writeByte(REMOVE_WRITER_TAG).writeLong(writerId);
-      case SetSourceError error ->
+      case SetEndpointError error ->
           writer
-              .writeByte(SET_SOURCE_ERROR_TAG)
+              .writeByte(SET_ENDPOINT_ERROR_TAG)
+              .writeByte(error.role().ordinal())
               .writeOptional(error.message(), writer::writeString);
       case UpdateSource(SourceCheckpoint checkpoint) ->
           checkpoint.writeTo(writer.writeByte(UPDATE_SOURCE_TAG));
@@ -109,7 +110,9 @@ final class LedgerCodec {
       case DELETE_PRODUCER_TAG -> new DeleteProducer(reader.readString());
       case FORCE_CLOSE_TAG -> new ForceClose(reader.readSignedVarLong());
       case REMOVE_WRITER_TAG -> new RemoveWriter(reader.readLong());
-      case SET_SOURCE_ERROR_TAG -> new SetSourceError(reader.readOptional(reader::readString));
+      case SET_ENDPOINT_ERROR_TAG ->
+          new SetEndpointError(
+              EndpointRole.values()[reader.readByte()], reader.readOptional(reader::readString));
       case UPDATE_SOURCE_TAG -> new UpdateSource(SourceCheckpoint.readFrom(reader));
       default -> throw new FormatException("ledger command has unknown tag=" + tag);
     };

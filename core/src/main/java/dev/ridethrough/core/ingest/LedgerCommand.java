@@ -47,8 +47,8 @@ sealed interface LedgerCommand {
   /** Stops closes from waiting for a gateway that has left the cluster or failed. */
   record RemoveWriter(long writerId) implements LedgerCommand {}
 
-  /** Records why the Kafka source cannot be read; null clears the error. */
-  record SetSourceError(@Nullable String message) implements LedgerCommand {}
+  /** Records why a user's Kafka topic cannot be read or written; null clears the error. */
+  record SetEndpointError(EndpointRole role, @Nullable String message) implements LedgerCommand {}
 
   record UpdateSource(SourceCheckpoint checkpoint) implements LedgerCommand {}
 }

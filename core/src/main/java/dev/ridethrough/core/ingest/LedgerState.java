@@ -9,9 +9,10 @@ import dev.ridethrough.core.ingest.LedgerCommand.DeleteProducer;
 import dev.ridethrough.core.ingest.LedgerCommand.ForceClose;
 import dev.ridethrough.core.ingest.LedgerCommand.RemoveWriter;
 import dev.ridethrough.core.ingest.LedgerCommand.RenewProducer;
-import dev.ridethrough.core.ingest.LedgerCommand.SetSourceError;
+import dev.ridethrough.core.ingest.LedgerCommand.SetEndpointError;
 import dev.ridethrough.core.ingest.LedgerCommand.UpdateSource;
 import dev.ridethrough.core.plan.JobPlan;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,7 @@ final class LedgerState {
   private final JobWatermark watermark;
   private ClosedInput closedInput = ClosedInput.INITIAL;
   private long closingMillis;
-  private @Nullable String sourceError;
+  private final @Nullable String[] endpointErrors = new String[EndpointRole.values().length];
 
   LedgerState(JobPlan plan) {
     this.plan = plan;
@@ -50,7 +51,7 @@ final class LedgerState {
     state.producers.readFrom(reader);
     state.watermark.readFrom(reader);
     state.closedInput = ClosedInput.readFrom(reader);
-    state.sourceError = reader.readOptional(reader::readString);
+    Arrays.setAll(state.endpointErrors, _ -> reader.readOptional(reader::readString));
     state.closingMillis = reader.readVarLong();
     state.producers.updateHolder(state.closingMillis);
     return state;
@@ -63,7 +64,9 @@ final class LedgerState {
     producers.writeTo(writer);
     watermark.writeTo(writer);
     closedInput.writeTo(writer);
-    writer.writeOptional(sourceError, writer::writeString);
+    for (String error : endpointErrors) {
+      writer.writeOptional(error, writer::writeString);
+    }
     return writer.writeVarLong(closingMillis).toByteArray();
   }
 
@@ -121,8 +124,8 @@ final class LedgerState {
     return closedInput;
   }
 
-  @Nullable String getSourceError() {
-    return sourceError;
+  @Nullable String findEndpointError(EndpointRole role) {
+    return endpointErrors[role.ordinal()];
   }
 
   LedgerTime getTime() {
@@ -172,7 +175,7 @@ final class LedgerState {
           producers.restartTimeouts();
         }
       }
-      case SetSourceError error -> sourceError = error.message();
+      case SetEndpointError error -> endpointErrors[error.role().ordinal()] = error.message();
       case UpdateSource(SourceCheckpoint checkpoint) -> watermark.updateSource(checkpoint);
     }
   }

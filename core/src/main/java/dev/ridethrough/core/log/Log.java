@@ -67,6 +67,9 @@ public interface Log {
   /** Creates the topics that do not exist, and reports their count once all accept appends. */
   void createTopics(List<TopicSpec> topics, Callback<Integer> callback);
 
+  /** Reports the names of all topics, also those that are not Ridethrough's. */
+  void listTopics(Callback<List<String>> callback);
+
   /** Deletes the topics that exist, and reports their count. */
   void deleteTopics(List<String> topics, Callback<Integer> callback);
 }

@@ -1,13 +1,26 @@
 package dev.ridethrough.core.log;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The names of the topics. A job's topics carry its ID, so a reused job name shares nothing. */
 public final class Topics {
   public static final LogPartition CONTROL = new LogPartition("ridethrough.control", 0);
 
+  private static final Pattern JOB_TOPIC =
+      Pattern.compile(
+          "ridethrough\\.([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})\\.(?:input|ledger|results|rejected)");
+
   private Topics() {}
+
+  /** Returns the job that a topic belongs to, if it is a job's topic. */
+  public static Optional<UUID> findJobId(String topic) {
+    Matcher matcher = JOB_TOPIC.matcher(topic);
+    return matcher.matches() ? Optional.of(UUID.fromString(matcher.group(1))) : Optional.empty();
+  }
 
   public static LogPartition getInput(UUID jobId, int logPartition) {
     return new LogPartition(formatName(jobId, "input"), logPartition);

@@ -1,5 +1,7 @@
 package dev.ridethrough.core.merge;
 
+import dev.ridethrough.core.node.TaskRunner;
+import dev.ridethrough.core.operator.PartialMerger;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
@@ -18,11 +20,17 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** At the root, joins the merged operators of one query into candidate results. */
 final class QueryAssembler {
   private static final ReducedTable EMPTY_TABLE = new ReducedTable(List.of(), Map.of(), Set.of());
+
+  /** An estimate of the objects that hold one row, and each of its values, during a build. */
+  private static final long ROW_BYTES = 400;
+
+  private static final long VALUE_BYTES = 200;
 
   /** What one of the query's operators has delivered and the query has not yet used up. */
   private static final class Input {
@@ -35,6 +43,8 @@ final class QueryAssembler {
     }
   }
 
+  private final int queryIndex;
+  private final TaskRunner tasks;
   private final QueryPlan query;
   private final ResultBuilder builder;
   private final Map<Integer, Input> inputsByAggregation = new TreeMap<>();
@@ -43,10 +53,29 @@ final class QueryAssembler {
   private TimeRanges assembledEnds = TimeRanges.EMPTY;
   private boolean hasNewExactInput;
 
-  /** A result, if there is one to publish, and the windows that are finished once it is durable. */
-  record Candidate(@Nullable WindowResult result, TimeRanges finishedEnds) {}
+  /**
+   * A window's result before it is built.
+   *
+   * @param resultBuilder may run on any thread, and returns null if there is nothing to publish
+   * @param finishedEnds the windows that are finished once the result is durable
+   */
+  record Candidate(
+      int rowCount, Supplier<@Nullable WindowResult> resultBuilder, TimeRanges finishedEnds) {}
 
-  QueryAssembler(JobPlan plan, int queryIndex, List<OperatorPlan> operators) {
+  /** The mergers of a window's reductions; null stands for one without rows. */
+  private record WindowInput(
+      long endMillis, long closedAtMillis, List<@Nullable PartialMerger> mergers) {
+    int countRows() {
+      return mergers.stream()
+          .mapToInt(merger -> merger == null ? 0 : merger.countTableRows())
+          .max()
+          .orElse(0);
+    }
+  }
+
+  QueryAssembler(JobPlan plan, int queryIndex, List<OperatorPlan> operators, TaskRunner tasks) {
+    this.queryIndex = queryIndex;
+    this.tasks = tasks;
     query = plan.queries().get(queryIndex);
     builder = new ResultBuilder(plan, queryIndex);
     for (OperatorPlan operator : operators) {
@@ -82,7 +111,14 @@ final class QueryAssembler {
     usableEnds.removeIf(ends::containsTime);
   }
 
-  /** Builds the next candidate, or returns null if there is none. */
+  /** Ends the approximations of a window once every group has been served. */
+  void markUsable(long endMillis) {
+    if (!assembledEnds.containsTime(endMillis)) {
+      usableEnds.add(endMillis);
+    }
+  }
+
+  /** Returns the next candidate, or null if there is none. */
   @Nullable Candidate pollCandidate() {
     Candidate candidate = hasNewExactInput ? pollExactCandidate() : null;
     hasNewExactInput = candidate != null;
@@ -90,7 +126,7 @@ final class QueryAssembler {
         candidate == null && ends.hasNext(); ) {
       long endMillis = ends.next();
       ends.remove();
-      candidate = buildApproximateCandidate(endMillis);
+      candidate = createApproximateCandidate(endMillis);
     }
     return candidate;
   }
@@ -116,13 +152,23 @@ final class QueryAssembler {
         hasRows = true;
       }
     }
-    WindowResult result = hasRows ? buildResult(endMillis, true) : null;
+    WindowInput window = hasRows ? collectWindow(endMillis) : null;
     TimeRanges finishedEnds = TimeRanges.of(range.startMillis(), endMillis + 1);
     dropWindows(finishedEnds);
-    return new Candidate(result == null || result.groups().isEmpty() ? null : result, finishedEnds);
+    if (window == null) {
+      return new Candidate(0, () -> null, finishedEnds);
+    }
+    if (!fitsHeap(window)) {
+      // The window stays unfinished, so its input is kept for a root with a larger heap.
+      WindowResult result = createOversizedResult(window);
+      return new Candidate(
+          0, () -> result, finishedEnds.subtractRanges(TimeRanges.of(endMillis, endMillis + 1)));
+    }
+    return new Candidate(
+        window.countRows(), () -> buildResult(window, ResultStatus.EXACT), finishedEnds);
   }
 
-  private @Nullable Candidate buildApproximateCandidate(long endMillis) {
+  private @Nullable Candidate createApproximateCandidate(long endMillis) {
     boolean answered =
         inputsByAggregation.values().stream()
             .allMatch(
@@ -130,31 +176,71 @@ final class QueryAssembler {
     if (!answered || usableEnds.contains(endMillis)) {
       return null;
     }
-    WindowResult result = buildResult(endMillis, false);
-    if (result.status() != ResultStatus.APPROXIMATE || result.groups().isEmpty()) {
-      return null;
-    }
-    if (result.groups().stream().noneMatch(group -> group.status() == ResultStatus.UNAVAILABLE)) {
-      usableEnds.add(endMillis);
-    }
-    return new Candidate(result, TimeRanges.EMPTY);
+    WindowInput window = collectWindow(endMillis);
+    return fitsHeap(window)
+        ? new Candidate(
+            window.countRows(),
+            () -> buildResult(window, ResultStatus.APPROXIMATE),
+            TimeRanges.EMPTY)
+        : null;
   }
 
-  private WindowResult buildResult(long endMillis, boolean exact) {
+  private WindowInput collectWindow(long endMillis) {
     long closedAtMillis = Long.MAX_VALUE;
-    List<ReducedTable> tables = new ArrayList<>();
+    List<@Nullable PartialMerger> mergers = new ArrayList<>();
     for (Reduction reduction : query.reductions()) {
       Input input = getInput(reduction.aggregationIndex());
       MergedBatch.Window window = input.windows.get(endMillis);
       if (window == null) {
-        tables.add(EMPTY_TABLE);
+        mergers.add(null);
       } else {
         closedAtMillis = Math.min(closedAtMillis, window.closedAtMillis());
-        tables.add(
-            window.reductions().get(input.operator.reductions().indexOf(reduction)).buildTable());
+        mergers.add(window.reductions().get(input.operator.reductions().indexOf(reduction)));
       }
     }
-    return builder.buildResult(endMillis, closedAtMillis, exact, tables);
+    return new WindowInput(endMillis, closedAtMillis, mergers);
+  }
+
+  /** Returns null if the result has no groups, or an approximation serves none. */
+  private @Nullable WindowResult buildResult(WindowInput window, ResultStatus expectedStatus) {
+    List<ReducedTable> tables =
+        window.mergers.stream()
+            .map(merger -> merger == null ? EMPTY_TABLE : merger.buildTable())
+            .toList();
+    boolean exact = expectedStatus == ResultStatus.EXACT;
+    WindowResult result =
+        builder.buildResult(window.endMillis, window.closedAtMillis, exact, tables);
+    return result.groups().isEmpty() || (!exact && result.status() != expectedStatus)
+        ? null
+        : result;
+  }
+
+  /** A root that ran out of memory would move to the next worker, and end that one too. */
+  private boolean fitsHeap(WindowInput window) {
+    return computeRequiredHeapBytes(window) <= tasks.getHeapBytes();
+  }
+
+  /** Leaves a quarter of the heap to everything else. */
+  private long computeRequiredHeapBytes(WindowInput window) {
+    int columnCount = query.output().keyColumns().size() + query.output().rowColumns().size();
+    return window.countRows() * (ROW_BYTES + VALUE_BYTES * columnCount) * 4 / 3;
+  }
+
+  private WindowResult createOversizedResult(WindowInput window) {
+    String reason =
+        ("the window has %d rows, which need a worker heap of %d MiB, and the worker has %d MiB;"
+                + " the exact result follows once the workers have restarted with a larger -Xmx")
+            .formatted(
+                window.countRows(),
+                Math.ceilDiv(computeRequiredHeapBytes(window), 1 << 20),
+                tasks.getHeapBytes() >> 20);
+    return new WindowResult(
+        queryIndex,
+        window.endMillis,
+        window.closedAtMillis,
+        ResultStatus.UNAVAILABLE,
+        reason,
+        List.of());
   }
 
   private Input getInput(int aggregationIndex) {

@@ -7,12 +7,16 @@ import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.serving.ResultRecordCodec;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
 
 /**
@@ -28,7 +32,14 @@ final class ResultPublisher {
   /** Lets the queries of one close share a progress record. */
   private static final long PROGRESS_LINGER_MILLIS = 60;
 
+  /** A larger result is built off the event loop, where it would delay heartbeats. */
+  private static final int MAX_INLINE_ROW_COUNT = 20_000;
+
+  /** {@code usableEndMillis} names the window if every group is served. */
+  private record EncodedCandidate(List<byte[]> fragments, OptionalLong usableEndMillis) {}
+
   private final NodeEnvironment environment;
+  private final BitSet buildingQueries = new BitSet();
   private final ControlClient controlClient;
   private final UUID jobId;
   private final ResultRecordCodec codec;
@@ -52,7 +63,7 @@ final class ResultPublisher {
     jobId = job.getId();
     codec = new ResultRecordCodec(job.getPlan());
     for (int queryIndex = 0; queryIndex < job.getPlan().queries().size(); queryIndex++) {
-      assemblers.add(new QueryAssembler(job.getPlan(), queryIndex, operators));
+      assemblers.add(new QueryAssembler(job.getPlan(), queryIndex, operators, environment.tasks()));
       durableEnds.add(TimeRanges.EMPTY);
     }
   }
@@ -83,7 +94,8 @@ final class ResultPublisher {
         count--) {
       int queryIndex = nextQueryIndex;
       nextQueryIndex = (nextQueryIndex + 1) % assemblers.size();
-      QueryAssembler.Candidate candidate = assemblers.get(queryIndex).pollCandidate();
+      QueryAssembler.Candidate candidate =
+          buildingQueries.get(queryIndex) ? null : assemblers.get(queryIndex).pollCandidate();
       if (candidate != null) {
         publishCandidate(queryIndex, candidate);
         return 1;
@@ -93,19 +105,49 @@ final class ResultPublisher {
   }
 
   private void publishCandidate(int queryIndex, QueryAssembler.Candidate candidate) {
-    if (candidate.result() == null) {
-      addDurableEnds(queryIndex, candidate.finishedEnds());
+    long candidateId = environment.random().nextLong();
+    TimeRanges finishedEnds = candidate.finishedEnds();
+    if (candidate.rowCount() <= MAX_INLINE_ROW_COUNT) {
+      appendCandidate(queryIndex, encodeCandidate(candidate, candidateId), finishedEnds);
       return;
     }
-    List<byte[]> fragments =
-        codec.encodeCandidate(candidate.result(), environment.random().nextLong());
+    buildingQueries.set(queryIndex);
+    environment
+        .tasks()
+        .runTask(
+            () -> encodeCandidate(candidate, candidateId),
+            encoded -> {
+              buildingQueries.clear(queryIndex);
+              appendCandidate(queryIndex, encoded, finishedEnds);
+            });
+  }
+
+  private EncodedCandidate encodeCandidate(QueryAssembler.Candidate candidate, long candidateId) {
+    WindowResult result = candidate.resultBuilder().get();
+    if (result == null) {
+      return new EncodedCandidate(List.of(), OptionalLong.empty());
+    }
+    boolean isUsable =
+        result.groups().stream().noneMatch(group -> group.status() == ResultStatus.UNAVAILABLE);
+    return new EncodedCandidate(
+        codec.encodeCandidate(result, candidateId),
+        isUsable ? OptionalLong.of(result.windowEndMillis()) : OptionalLong.empty());
+  }
+
+  private void appendCandidate(int queryIndex, EncodedCandidate encoded, TimeRanges finishedEnds) {
+    encoded.usableEndMillis.ifPresent(assemblers.get(queryIndex)::markUsable);
+    List<byte[]> fragments = encoded.fragments;
+    if (fragments.isEmpty()) {
+      addDurableEnds(queryIndex, finishedEnds);
+      return;
+    }
     int[] remainingCount = {fragments.size()};
     for (byte[] fragment : fragments) {
       appendUntilDurable(
           fragment,
           () -> {
             if (--remainingCount[0] == 0) {
-              addDurableEnds(queryIndex, candidate.finishedEnds());
+              addDurableEnds(queryIndex, finishedEnds);
             }
           });
     }

@@ -63,6 +63,16 @@ public final class PartialMerger {
     return TableBuilder.buildTable(schema, reduction, getMergedPartial());
   }
 
+  /**
+   * Returns the row count of the merged table. Until the next partial is added, other threads may
+   * then build the table.
+   */
+  public int countTableRows() {
+    Partial partial = getMergedPartial();
+    return (reduction instanceof Reduction.TopMembers ? partial.members() : partial.groups())
+        .getRowCount();
+  }
+
   Reduction getReduction() {
     return reduction;
   }

@@ -62,6 +62,10 @@ final class JobResults {
     return reader.getFold().getQuery(queryIndex);
   }
 
+  int countWindows() {
+    return reader.getFold().countWindows();
+  }
+
   JobPlan getPlan() {
     return plan;
   }

@@ -5,13 +5,16 @@ import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -61,20 +64,32 @@ final class QueryFold {
     return fold;
   }
 
-  void writeTo(ByteWriter writer) {
-    finishedEnds.writeTo(writer);
-    writer.writeVarLong(versionsByEnd.size());
-    versionsByEnd.forEach(
-        (endMillis, version) -> {
-          version.writeTo(writer);
-          writer.writeBytes(groupStatusesByEnd.getOrDefault(endMillis, new byte[0]));
-        });
-    writer.writeVarLong(assembliesByEnd.size());
+  /** Returns a writer of the current state that may run later, on any thread. */
+  Consumer<ByteWriter> captureState() {
+    TimeRanges capturedEnds = finishedEnds;
+    List<ResultVersion> versions = new ArrayList<>(versionsByEnd.values());
+    Map<Long, byte[]> groupStatuses = new TreeMap<>(groupStatusesByEnd);
+    byte[] assemblyBytes = encodeAssemblies();
+    return writer -> {
+      capturedEnds.writeTo(writer);
+      writer.writeList(
+          versions,
+          version -> {
+            version.writeTo(writer);
+            writer.writeBytes(groupStatuses.getOrDefault(version.windowEndMillis(), new byte[0]));
+          });
+      writer.writeRawBytes(assemblyBytes, 0, assemblyBytes.length);
+    };
+  }
+
+  private byte[] encodeAssemblies() {
+    ByteWriter writer = new ByteWriter().writeVarLong(assembliesByEnd.size());
     assembliesByEnd.forEach(
         (endMillis, assemblies) -> {
           writer.writeVarLong(endMillis).writeVarLong(assemblies.size());
           assemblies.forEach((id, assembly) -> assembly.writeTo(writer.writeLong(id)));
         });
+    return writer.toByteArray();
   }
 
   void applyCandidate(long offset, long timeMillis, ResultRecord.Candidate candidate) {
@@ -123,10 +138,14 @@ final class QueryFold {
     }
   }
 
-  /** Drops the exact versions that were published before {@code cutoffMillis}. */
-  void expireVersions(long cutoffMillis) {
+  /**
+   * Drops up to {@code maxCount} exact versions published before {@code cutoffMillis}, oldest
+   * first.
+   */
+  void expireVersions(long cutoffMillis, int maxCount) {
+    int minWindowCount = getWindowCount() - maxCount;
     Iterator<ResultVersion> versions = versionsByChange.values().iterator();
-    while (versions.hasNext()) {
+    while (versions.hasNext() && getWindowCount() > minWindowCount) {
       ResultVersion version = versions.next();
       if (version.publishedAtMillis() >= cutoffMillis) {
         return;

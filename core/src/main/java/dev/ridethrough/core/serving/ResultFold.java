@@ -3,7 +3,11 @@ package dev.ridethrough.core.serving;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.JobPlan;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -11,6 +15,12 @@ import java.util.stream.Stream;
  * alone, so every gateway gives one version one content, and equal prefixes give equal snapshots.
  */
 final class ResultFold {
+  /** Bounds the memory of a job's index. Beyond it the oldest results expire early. */
+  static final int MAX_WINDOW_COUNT = 1_000_000;
+
+  /** Bounds the time for which one barrier occupies the event loop. */
+  private static final int MAX_EXPIRED_COUNT_PER_BARRIER = 100_000;
+
   private static final int SNAPSHOT_VERSION = 1;
 
   private final long retentionMillis;
@@ -38,10 +48,21 @@ final class ResultFold {
     return fold;
   }
 
-  byte[] encodeSnapshot() {
-    ByteWriter writer = new ByteWriter().writeByte(SNAPSHOT_VERSION);
-    writer.writeList(queries, query -> query.writeTo(writer));
-    return writer.writeVarLong(nextOffset).writeVarLong(maxAppendTimeMillis).toByteArray();
+  /** Returns an encoder of the current state that may run later, on any thread. */
+  Supplier<byte[]> captureSnapshot() {
+    List<Consumer<ByteWriter>> queryWriters =
+        queries.stream().map(QueryFold::captureState).toList();
+    long capturedOffset = nextOffset;
+    long capturedTimeMillis = maxAppendTimeMillis;
+    return () -> {
+      ByteWriter writer = new ByteWriter().writeByte(SNAPSHOT_VERSION);
+      writer.writeList(queryWriters, queryWriter -> queryWriter.accept(writer));
+      return writer.writeVarLong(capturedOffset).writeVarLong(capturedTimeMillis).toByteArray();
+    };
+  }
+
+  int countWindows() {
+    return queries.stream().mapToInt(QueryFold::getWindowCount).sum();
   }
 
   long getNextOffset() {
@@ -65,8 +86,14 @@ final class ResultFold {
     long offset = nextOffset++;
     maxAppendTimeMillis = Math.max(maxAppendTimeMillis, appendTimeMillis);
     switch (record) {
-      case ResultRecord.Candidate candidate ->
-          getQuery(candidate.queryIndex()).applyCandidate(offset, maxAppendTimeMillis, candidate);
+      case ResultRecord.Candidate candidate -> {
+        getQuery(candidate.queryIndex()).applyCandidate(offset, maxAppendTimeMillis, candidate);
+        int excessCount = countWindows() - MAX_WINDOW_COUNT;
+        if (excessCount > 0) {
+          Collections.max(queries, Comparator.comparingInt(QueryFold::getWindowCount))
+              .expireVersions(Long.MAX_VALUE, excessCount);
+        }
+      }
       case ResultRecord.Progress(var finishedEnds) -> {
         for (int queryIndex = 0; queryIndex < queries.size(); queryIndex++) {
           getQuery(queryIndex)
@@ -75,7 +102,7 @@ final class ResultFold {
       }
       case ResultRecord.Barrier(long writerTimeMillis) -> {
         long cutoffMillis = Math.min(appendTimeMillis, writerTimeMillis) - retentionMillis;
-        queries.forEach(query -> query.expireVersions(cutoffMillis));
+        queries.forEach(query -> query.expireVersions(cutoffMillis, MAX_EXPIRED_COUNT_PER_BARRIER));
       }
       case ResultRecord.Snapshot _ -> {}
     }

@@ -26,6 +26,7 @@ final class ResultReader {
   private @Nullable SnapshotSearch search;
   private @Nullable LogCursor cursor;
   private long nextSearchMillis = Long.MIN_VALUE;
+  private boolean decodingSnapshot;
 
   ResultReader(
       NodeEnvironment environment,
@@ -52,7 +53,7 @@ final class ResultReader {
       return followLog(cursor);
     }
     if (search != null) {
-      return continueSearch(search);
+      return decodingSnapshot ? 0 : continueSearch(search);
     }
     long nowMillis = environment.clock().getMonotonicMillis();
     if (nowMillis < nextSearchMillis) {
@@ -82,9 +83,18 @@ final class ResultReader {
     if (!activeSearch.isDone()) {
       return recordCount;
     }
-    byte[] snapshot = activeSearch.getSnapshot();
+    byte[] snapshot = activeSearch.takeSnapshot();
     if (snapshot != null) {
-      fold = ResultFold.decodeSnapshot(plan, snapshot);
+      decodingSnapshot = true;
+      environment
+          .tasks()
+          .runTask(
+              () -> ResultFold.decodeSnapshot(plan, snapshot),
+              decodedFold -> {
+                fold = decodedFold;
+                decodingSnapshot = false;
+              });
+      return 1;
     }
     search = null;
     cursor = environment.log().openCursor(partition, fold.getNextOffset(), Log.ReadClass.CONTROL);

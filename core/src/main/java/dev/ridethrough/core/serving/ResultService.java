@@ -7,6 +7,7 @@ import dev.ridethrough.core.plan.JobPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResultService implements Agent {
   private static final long CACHE_BYTES = 64 << 20;
+  private static final int MAX_BACKFILL_WINDOW_COUNT = ResultFold.MAX_WINDOW_COUNT / 2;
 
   /**
    * One query's windows as this gateway knows them, without a barrier.
@@ -112,6 +114,18 @@ public final class ResultService implements Agent {
     if (publisher != null) {
       publisher.publishOverdueWindows(closedWindows);
     }
+  }
+
+  /** Returns why a backfill must pause, well before its results would expire early. */
+  public Optional<String> findBackfillRefusal(UUID jobId) {
+    return Optional.ofNullable(jobs.get(jobId))
+        .filter(job -> job.countWindows() >= MAX_BACKFILL_WINDOW_COUNT)
+        .map(
+            _ ->
+                ("the job retains %d or more result windows, which is the limit of a backfill; it"
+                     + " continues as they expire, so use a shorter results.retention or longer"
+                     + " windows")
+                    .formatted(MAX_BACKFILL_WINDOW_COUNT));
   }
 
   public List<QuerySummary> summarizeQueries(UUID jobId) {

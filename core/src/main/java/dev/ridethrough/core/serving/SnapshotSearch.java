@@ -44,8 +44,11 @@ final class SnapshotSearch {
     return done;
   }
 
-  byte @Nullable [] getSnapshot() {
-    return snapshot;
+  /** Returns the snapshot once, if one was found. */
+  byte @Nullable [] takeSnapshot() {
+    byte[] found = snapshot;
+    snapshot = null;
+    return found;
   }
 
   /** Reads one record, and returns whether there was one. */

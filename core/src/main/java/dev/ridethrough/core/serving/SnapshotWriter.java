@@ -5,6 +5,7 @@ import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import java.util.Iterator;
+import java.util.function.Supplier;
 
 /**
  * Appends snapshots of the fold, and trims the topic once a snapshot is durable. Every gateway runs
@@ -59,12 +60,16 @@ final class SnapshotWriter {
         bytesSinceSnapshot >= thresholdFactor * thresholdBytes
             || (bytesSinceSnapshot > 0 && elapsedMillis >= thresholdFactor * intervalMillis);
     if (due && !writing) {
-      byte[] state = fold.encodeSnapshot();
-      resetInterval(state.length);
       writing = true;
-      appendFragments(
-          codec.encodeSnapshot(fold.getNextOffset(), state).iterator(),
-          fold.findFirstRequiredOffset());
+      resetInterval(snapshotBytes);
+      long nextOffset = fold.getNextOffset();
+      long trimOffset = fold.findFirstRequiredOffset();
+      Supplier<byte[]> encoder = fold.captureSnapshot();
+      environment
+          .tasks()
+          .runTask(
+              () -> codec.encodeSnapshot(nextOffset, encoder.get()),
+              fragments -> appendFragments(fragments.iterator(), trimOffset));
     }
   }
 

@@ -138,7 +138,7 @@ class ResultFoldTest {
     for (byte[] fragment : fragments) {
       assertThat(fold.getQuery(0).hasVersion(END_MILLIS)).isFalse();
       appendRecord(fragment);
-      fold = ResultFold.decodeSnapshot(PLAN, fold.encodeSnapshot());
+      fold = ResultFold.decodeSnapshot(PLAN, fold.captureSnapshot().get());
     }
 
     assertThat(readWindow().equals(result)).isTrue();
@@ -150,7 +150,7 @@ class ResultFoldTest {
     appendCandidate(createResult(EXACT, EXACT));
     appendTimeMillis += RETENTION_MILLIS + 1;
     appendRecord(codec.encodeBarrier(appendTimeMillis));
-    fold = ResultFold.decodeSnapshot(PLAN, fold.encodeSnapshot());
+    fold = ResultFold.decodeSnapshot(PLAN, fold.captureSnapshot().get());
 
     appendCandidate(createResult(APPROXIMATE, APPROXIMATE));
 
@@ -177,6 +177,29 @@ class ResultFoldTest {
     appendRecord(codec.encodeBarrier(appendTimeMillis));
 
     assertThat(getVersion().status()).isEqualTo(APPROXIMATE);
+  }
+
+  @Test
+  void encodesACapturedSnapshotAfterTheFoldHasAdvanced() {
+    appendCandidate(createResult(APPROXIMATE, APPROXIMATE));
+    byte[] expected = fold.captureSnapshot().get();
+    var encoder = fold.captureSnapshot();
+    appendCandidate(createResult(EXACT, EXACT));
+    assertThat(encoder.get()).isEqualTo(expected);
+  }
+
+  @Test
+  void expiresTheOldestResultForGoodBeyondTheWindowLimit() {
+    var payload = new ResultRecord.Fragment(0, 1, new byte[1]);
+    for (int index = 0; index <= ResultFold.MAX_WINDOW_COUNT; index++) {
+      fold.applyRecord(
+          appendTimeMillis,
+          new ResultRecord.Candidate(
+              0, END_MILLIS * (index + 1), 1, 0, EXACT, new byte[0], payload));
+    }
+    appendCandidate(createResult(APPROXIMATE, APPROXIMATE));
+    assertThat(fold.countWindows()).isEqualTo(ResultFold.MAX_WINDOW_COUNT);
+    assertThat(getVersion()).isNull();
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.ingest.IngestRoutes;
+import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.node.HttpServers;
 import dev.ridethrough.runtime.node.NodeDrain;
 import dev.ridethrough.runtime.node.NodeRuntime;
@@ -17,6 +18,7 @@ import io.helidon.webserver.http.HttpRouting;
 import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.nio.file.Path;
 import java.util.List;
 
 /** Runs a {@link GatewayNode} and serves the HTTP API. */
@@ -40,11 +42,13 @@ public final class GatewayServer {
       """;
 
   private final NodeConfig config;
+  private final EndpointSettings endpointSettings;
   private final NodeRuntime runtime;
   private final GatewayNode gateway;
   private final AgentCaller caller;
 
-  private GatewayServer(NodeConfig config) {
+  private GatewayServer(NodeConfig config, List<Path> externalKafkaConfigFiles) {
+    this.endpointSettings = new EndpointSettings(config, externalKafkaConfigFiles);
     this.config = config;
     this.runtime = new NodeRuntime(config, NodeIdentity.Role.GATEWAY);
     this.gateway = new GatewayNode(runtime.getEnvironment());
@@ -52,12 +56,12 @@ public final class GatewayServer {
   }
 
   /** Returns once the server is listening. The gateway then runs until the process exits. */
-  public static void startGateway(NodeConfig config) {
+  public static void startGateway(NodeConfig config, List<Path> externalKafkaConfigFiles) {
     Thread.ofPlatform()
         .name("planner-warm-up")
         .daemon()
         .start(() -> JobPlanner.planJob(WARM_UP_JOB, new ClusterSize(1, 1)));
-    new GatewayServer(config).startServer();
+    new GatewayServer(config, externalKafkaConfigFiles).startServer();
   }
 
   private void startServer() {
@@ -66,12 +70,13 @@ public final class GatewayServer {
         HttpServers.startServer(
             config, builder -> routing.configureServer(builder, this::addRoutes));
     runtime.startAgent(gateway);
-    new ResultSinks(config, runtime, gateway).startSinks();
+    new ResultSinks(endpointSettings, runtime, gateway).startSinks();
     NodeDrain.installShutdownHook(runtime, gateway.getMember(), server::stop);
   }
 
   private void addRoutes(HttpRouting.Builder routing) {
-    IngestRoutes ingestRoutes = new IngestRoutes(runtime, config, gateway.getIngestService());
+    IngestRoutes ingestRoutes =
+        new IngestRoutes(runtime, endpointSettings, gateway.getIngestService());
     ResultRoutes resultRoutes = new ResultRoutes(caller, gateway);
     PrometheusRegistry.defaultRegistry.register(
         new GatewayMetrics(

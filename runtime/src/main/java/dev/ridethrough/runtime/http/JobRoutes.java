@@ -94,11 +94,7 @@ final class JobRoutes implements HttpService {
   }
 
   private static int countWorkers(ClusterState state) {
-    return (int)
-        state.listNodes().stream()
-            .filter(node -> node.hasMembership())
-            .filter(node -> node.identity().role() == NodeIdentity.Role.WORKER)
-            .count();
+    return state.listMembers(NodeIdentity.Role.WORKER).size();
   }
 
   private void listJobs(ServerRequest request, ServerResponse response) {

@@ -32,6 +32,7 @@ record JobView(
     @Nullable Instant exactUntil,
     @Nullable String holdingProducer,
     @Nullable String sourceError,
+    @Nullable String sinkError,
     List<IngestStatus.Producer> producers,
     @Nullable Double inputRowsPerSecond,
     @Nullable Long lagMillis,
@@ -125,6 +126,7 @@ record JobView(
         findExactUntil(job),
         ingest == null ? null : ingest.holdingProducer(),
         ingest == null ? null : ingest.sourceError(),
+        ingest == null ? null : ingest.sinkError(),
         ingest == null ? List.of() : ingest.producers(),
         partitions.stream().map(JobView::findInputRate).reduce(Double::sum).orElse(null),
         gateway

@@ -132,7 +132,11 @@ final class ResultRoutes implements HttpService {
     // Lets a client resume without a gap when it is disconnected before the first event.
     response.header("Start-Event-ID", subscription.position().formatEventId());
     response.header("X-Accel-Buffering", "no");
-    sendBody(response, "text/event-stream", output -> writeEvents(output, subscription, filter));
+    boolean isHead = HeadFilter.isHeadRequest(request);
+    sendBody(
+        response,
+        "text/event-stream",
+        isHead ? _ -> {} : output -> writeEvents(output, subscription, filter));
   }
 
   /** Fetches the next versions only after the client has accepted the previous ones. */

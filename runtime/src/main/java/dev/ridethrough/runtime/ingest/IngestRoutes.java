@@ -4,10 +4,10 @@ import dev.ridethrough.core.ingest.IngestService;
 import dev.ridethrough.core.ingest.IngestStatus;
 import dev.ridethrough.core.ingest.RejectedPage;
 import dev.ridethrough.core.ingest.RejectedRecord;
-import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.http.TimeParameters;
+import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import io.helidon.http.Status;
 import io.helidon.webserver.http.HttpRules;
@@ -34,9 +34,9 @@ public final class IngestRoutes implements HttpService {
   private final IngestCounters counters = new IngestCounters();
   private final SourceSupervisor sources;
 
-  public IngestRoutes(NodeRuntime runtime, NodeConfig config, IngestService service) {
+  public IngestRoutes(NodeRuntime runtime, EndpointSettings settings, IngestService service) {
     client = new IngestClient(runtime, service);
-    sources = new SourceSupervisor(client, counters, config);
+    sources = new SourceSupervisor(client, counters, settings);
   }
 
   public IngestCounters getCounters() {

@@ -1,12 +1,11 @@
 package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.ingest.EndpointRole;
 import dev.ridethrough.core.ingest.IngestService;
-import dev.ridethrough.core.ingest.IngestStatus;
 import dev.ridethrough.core.plan.KafkaEndpoint;
-import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.http.ProblemException;
-import dev.ridethrough.runtime.kafka.KafkaClientSettings;
+import dev.ridethrough.runtime.kafka.EndpointSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -30,7 +29,7 @@ final class SourceSupervisor {
 
   private final IngestClient client;
   private final IngestCounters counters;
-  private final NodeConfig config;
+  private final EndpointSettings settings;
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("source-supervisor").daemon().factory());
@@ -40,10 +39,10 @@ final class SourceSupervisor {
 
   private final Set<UUID> runningJobIds = ConcurrentHashMap.newKeySet();
 
-  SourceSupervisor(IngestClient client, IngestCounters counters, NodeConfig config) {
+  SourceSupervisor(IngestClient client, IngestCounters counters, EndpointSettings settings) {
     this.client = client;
     this.counters = counters;
-    this.config = config;
+    this.settings = settings;
   }
 
   void startReaders() {
@@ -74,7 +73,8 @@ final class SourceSupervisor {
   /** After a failure the next reader continues from the ledger's checkpoint. */
   private void runReader(JobState job) {
     KafkaEndpoint endpoint = Objects.requireNonNull(job.getPlan().source().kafka());
-    try (SourceConsumer consumer = new SourceConsumer(createSettings(endpoint), endpoint.topic())) {
+    try (SourceConsumer consumer =
+        new SourceConsumer(settings.chooseSettings(endpoint), endpoint.topic())) {
       SourceReader reader = new SourceReader(client, counters, job, consumer);
       while (assignedJobIds.contains(job.getId())) {
         reader.runCycle();
@@ -88,23 +88,8 @@ final class SourceSupervisor {
     }
   }
 
-  /** Logs an error only when it changes, because a missing topic fails at every restart. */
   private void reportError(JobState job, @Nullable String message) {
     client.runService(
-        service -> {
-          String previous =
-              service.findStatus(job.getId()).map(IngestStatus::sourceError).orElse(null);
-          if (message != null && !message.equals(previous)) {
-            LOGGER.warn("job={} {}", job.getPlan().name(), message);
-          }
-          service.setSourceError(job.getId(), message);
-        });
-  }
-
-  /** The node's credentials are not presented to another cluster. */
-  private KafkaClientSettings createSettings(KafkaEndpoint endpoint) {
-    return endpoint.bootstrapServers() == null
-        ? KafkaClientSettings.fromNodeConfig(config)
-        : KafkaClientSettings.fromConnection(endpoint.bootstrapServers(), null, null);
+        service -> service.setEndpointError(job.getId(), EndpointRole.SOURCE, message));
   }
 }

@@ -111,7 +111,7 @@ public final class KafkaClientSettings {
     return properties;
   }
 
-  private static Map<String, Object> readProperties(Path file) {
+  static Map<String, Object> readProperties(Path file) {
     try {
       return Utils.propsToMap(Utils.loadProps(file.toString()));
     } catch (IOException e) {

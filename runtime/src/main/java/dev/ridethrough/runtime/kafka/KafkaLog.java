@@ -141,6 +141,11 @@ public final class KafkaLog implements Log, AutoCloseable {
   }
 
   @Override
+  public void listTopics(Callback<List<String>> callback) {
+    callAdmin(admin -> List.copyOf(admin.listTopics().names().get()), callback);
+  }
+
+  @Override
   public void deleteTopics(List<String> topics, Callback<Integer> callback) {
     callAdmin(admin -> new TopicOperations(admin).deleteTopics(topics), callback);
   }

@@ -41,7 +41,12 @@ public final class NodeRuntime implements AutoCloseable {
     log = new KafkaLog(KafkaClientSettings.fromNodeConfig(config), eventLoop, eventLoop::wakeUp);
     environment =
         new NodeEnvironment(
-            identity, new SystemClock(), new SplittableRandom(seeds.nextLong()), log, transport);
+            identity,
+            new SystemClock(),
+            new SplittableRandom(seeds.nextLong()),
+            log,
+            transport,
+            new BackgroundTaskRunner(eventLoop));
   }
 
   /** Returns the environment, for one thread: the caller's until the agent starts. */

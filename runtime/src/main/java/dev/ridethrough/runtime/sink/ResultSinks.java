@@ -2,19 +2,16 @@ package dev.ridethrough.runtime.sink;
 
 import dev.ridethrough.core.cluster.ClusterState;
 import dev.ridethrough.core.cluster.JobState;
-import dev.ridethrough.core.cluster.NodeState;
 import dev.ridethrough.core.gateway.GatewayNode;
-import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.ingest.EndpointRole;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.serving.ServingException;
-import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.http.AgentCaller;
-import dev.ridethrough.runtime.kafka.KafkaClientSettings;
+import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -22,6 +19,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.errors.InterruptException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +32,7 @@ public final class ResultSinks {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResultSinks.class);
   private static final long CHECK_INTERVAL_MILLIS = 1_000;
 
-  private final NodeConfig config;
+  private final EndpointSettings settings;
   private final NodeRuntime runtime;
   private final GatewayNode gateway;
   private final AgentCaller caller;
@@ -45,8 +44,8 @@ public final class ResultSinks {
           .labelNames("job_name")
           .register();
 
-  public ResultSinks(NodeConfig config, NodeRuntime runtime, GatewayNode gateway) {
-    this.config = config;
+  public ResultSinks(EndpointSettings settings, NodeRuntime runtime, GatewayNode gateway) {
+    this.settings = settings;
     this.runtime = runtime;
     this.gateway = gateway;
     this.caller = new AgentCaller(runtime);
@@ -81,16 +80,8 @@ public final class ResultSinks {
   }
 
   private Map<UUID, JobPlan> findOwnedJobs(ClusterState state) {
-    List<NodeIdentity> gateways =
-        state.listNodes().stream()
-            .filter(NodeState::hasMembership)
-            .map(NodeState::identity)
-            .filter(node -> node.role() == NodeIdentity.Role.GATEWAY)
-            .toList();
-    int ownIndex = gateways.indexOf(runtime.getEnvironment().identity());
-    return state.listJobs().stream()
-        .filter(job -> job.getPlan().resultSink() != null && ownIndex >= 0)
-        .filter(job -> Math.floorMod(job.getId().hashCode(), gateways.size()) == ownIndex)
+    return state.listOwnedJobs(runtime.getEnvironment().identity()).stream()
+        .filter(job -> job.getPlan().resultSink() != null)
         .collect(Collectors.toMap(JobState::getId, JobState::getPlan));
   }
 
@@ -106,23 +97,20 @@ public final class ResultSinks {
 
   private void runSession(UUID jobId, JobPlan plan) {
     KafkaEndpoint sink = Objects.requireNonNull(plan.resultSink());
-    String bootstrapServers = sink.bootstrapServers();
-    // The cluster's own credentials never go to an address that a job file names.
-    KafkaClientSettings settings =
-        bootstrapServers == null
-            ? KafkaClientSettings.fromNodeConfig(config)
-            : new KafkaClientSettings(Map.of("bootstrap.servers", bootstrapServers));
-    try (SinkTopic topic = new SinkTopic(settings, sink.topic(), jobId)) {
-      new SinkSession(runtime, gateway.getResultService(), topic).copyResults(jobId, plan);
-    } catch (InterruptedException e) {
+    try (SinkTopic topic = new SinkTopic(settings.chooseSettings(sink), sink.topic(), jobId)) {
+      new SinkSession(runtime, gateway.getResultService(), topic)
+          .copyResults(jobId, plan, () -> reportError(jobId, null));
+    } catch (InterruptedException | InterruptException e) {
       LOGGER.info("Stopped writing job={} to topic={}", plan.name(), sink.topic());
     } catch (ExecutionException | RuntimeException e) {
       failures.labelValues(plan.name()).inc();
-      LOGGER.warn(
-          "Writing job={} to topic={} failed, and will be retried: {}",
-          plan.name(),
-          sink.topic(),
-          e.toString());
+      reportError(jobId, "cannot write topic=%s: %.500s".formatted(sink.topic(), e.getMessage()));
     }
+  }
+
+  private void reportError(UUID jobId, @Nullable String message) {
+    var _ =
+        runtime.callAsync(
+            _ -> gateway.getIngestService().setEndpointError(jobId, EndpointRole.SINK, message));
   }
 }

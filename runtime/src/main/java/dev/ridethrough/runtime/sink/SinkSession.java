@@ -30,8 +30,9 @@ final class SinkSession {
     this.topic = topic;
   }
 
-  /** Runs until it fails or is interrupted. */
-  void copyResults(UUID jobId, JobPlan plan) throws ExecutionException, InterruptedException {
+  /** Runs until it fails or is interrupted. {@code progressHandler} follows each good cycle. */
+  void copyResults(UUID jobId, JobPlan plan, Runnable progressHandler)
+      throws ExecutionException, InterruptedException {
     topic.fenceOtherWriters();
     List<CompletableFuture<Subscription.Batch>> polls = new ArrayList<>();
     for (int queryIndex = 0; queryIndex < plan.queries().size(); queryIndex++) {
@@ -50,6 +51,7 @@ final class SinkSession {
       if (!batches.isEmpty()) {
         topic.writeBatches(batches);
       }
+      progressHandler.run();
     }
   }
 

@@ -51,7 +51,9 @@ final class SinkTopic implements AutoCloseable {
     Map<String, Object> properties = settings.createProducerProperties();
     properties.putAll(PRODUCER_PROPERTIES);
     properties.put("transactional.id", "ridethrough." + jobId + ".sink");
-    admin = Admin.create(settings.createAdminProperties());
+    Map<String, Object> adminProperties = settings.createAdminProperties();
+    adminProperties.put("default.api.timeout.ms", 10_000);
+    admin = Admin.create(adminProperties);
     try {
       producer = new KafkaProducer<>(properties);
     } catch (RuntimeException e) {

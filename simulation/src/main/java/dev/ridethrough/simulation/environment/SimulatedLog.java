@@ -128,6 +128,13 @@ public final class SimulatedLog implements Log {
   }
 
   @Override
+  public void listTopics(Callback<List<String>> callback) {
+    callCluster(
+        () -> broker.listPartitions().stream().map(LogPartition::topic).distinct().toList(),
+        callback);
+  }
+
+  @Override
   public void deleteTopics(List<String> topics, Callback<Integer> callback) {
     callCluster(() -> topics.stream().filter(broker::deleteTopic).toList().size(), callback);
   }

@@ -3,16 +3,20 @@ package dev.ridethrough.simulation.environment;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.node.TaskRunner;
 import dev.ridethrough.core.node.Transport;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a node: an agent, its event loop and its environment. */
-public final class SimulatedProcess<A extends Agent> implements Transport {
+public final class SimulatedProcess<A extends Agent> implements Transport, TaskRunner {
+  private static final long TASK_DURATION_MILLIS = 50;
   private static final long IDLE_INTERVAL_MICROS = Agent.IDLE_INTERVAL_MILLIS * 1_000;
   private static final long BUSY_INTERVAL_MICROS = 200;
 
@@ -27,6 +31,7 @@ public final class SimulatedProcess<A extends Agent> implements Transport {
   private boolean alive = true;
   private boolean stepScheduled;
   private long resumeMicros;
+  private long heapBytes = Long.MAX_VALUE;
 
   SimulatedProcess(
       SimulatedCluster cluster, NodeIdentity identity, Function<NodeEnvironment, A> agentFactory) {
@@ -37,7 +42,7 @@ public final class SimulatedProcess<A extends Agent> implements Transport {
     log = new SimulatedLog(scheduler, cluster.getBroker(), this);
     agent =
         agentFactory.apply(
-            new NodeEnvironment(identity, clock, scheduler.getRandom().split(), log, this));
+            new NodeEnvironment(identity, clock, scheduler.getRandom().split(), log, this, this));
     scheduler.scheduleMicros(
         scheduler.getRandom().nextLong(IDLE_INTERVAL_MICROS), this::runIdleStep);
   }
@@ -89,6 +94,21 @@ public final class SimulatedProcess<A extends Agent> implements Transport {
       inbox.add(task);
       requestStep(0);
     }
+  }
+
+  public void setHeapBytes(long byteCount) {
+    heapBytes = byteCount;
+  }
+
+  @Override
+  public long getHeapBytes() {
+    return heapBytes;
+  }
+
+  @Override
+  public <T> void runTask(Supplier<T> task, Consumer<T> resultHandler) {
+    scheduler.scheduleMillis(
+        TASK_DURATION_MILLIS, () -> submitTask(() -> resultHandler.accept(task.get())));
   }
 
   @Override

@@ -4,16 +4,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.ingest.BatchRequest;
+import dev.ridethrough.core.ingest.IngestReply;
+import dev.ridethrough.core.ingest.IngestService;
+import dev.ridethrough.core.ingest.IngestStatus;
 import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.serving.QueryHandle;
+import dev.ridethrough.core.serving.ResultRecordCodec;
 import dev.ridethrough.core.serving.ServedResult;
+import dev.ridethrough.core.worker.WorkerNode;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
 import dev.ridethrough.sql.ClusterSize;
@@ -24,6 +33,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -125,6 +135,98 @@ class GatewayNodeTest {
 
     cluster.getScheduler().runFor(10_000);
     assertThat(hasTopics(jobId)).isFalse();
+  }
+
+  @Test
+  void deletesTheEmptyTopicsOfAGatewayThatFailedBeforeItsSubmission() {
+    UUID jobId = awaitOutcome(submitJob(first));
+    UUID orphanId = new UUID(1, 2);
+    this.<Integer>startCall(
+        first,
+        (_, callback) -> first.getLog().createTopics(Topics.listJobTopics(orphanId, 2), callback));
+    cluster.getScheduler().runFor(1_000);
+    cluster.getBroker().appendRecord(Topics.getRejected(orphanId), 0, new byte[1]);
+    first.cutPower();
+    cluster.getScheduler().runFor(250_000);
+    assertThat(cluster.getBroker().listPartitions())
+        .filteredOn(partition -> partition.topic().contains(orphanId.toString()))
+        .containsExactly(Topics.getRejected(orphanId));
+    assertThat(hasTopics(jobId)).isTrue();
+  }
+
+  @Test
+  void refusesASubmissionThatResumesAfterItsTopicsWereDeleted() {
+    CompletableFuture<UUID> outcome = submitJob(first);
+    cluster.getScheduler().runUntil(() -> cluster.getBroker().listPartitions().size() > 1, 1_000);
+    first.pauseProcess(260_000);
+    cluster.getScheduler().runFor(290_000);
+    assertThat(outcome.exceptionNow()).hasMessageContaining("submit it again");
+    assertThat(cluster.getBroker().listPartitions()).containsExactly(Topics.CONTROL);
+    assertThat(hasTopics(awaitOutcome(submitJob(first)))).isTrue();
+  }
+
+  @Test
+  void refusesRecordsOfABackfillThatRetainsTooManyWindows() {
+    UUID jobId = awaitOutcome(submitJob(first));
+    second.killProcess();
+    ResultRecordCodec codec = new ResultRecordCodec(PLAN);
+    for (long index = 1; index <= 500_000; index++) {
+      WindowResult result =
+          new WindowResult(0, index * 1_000, 0, ResultStatus.EXACT, null, List.of());
+      cluster
+          .getBroker()
+          .appendRecord(Topics.getResults(jobId), 0, codec.encodeCandidate(result, 1).getFirst());
+    }
+    IngestService ingest = first.getAgent().getIngestService();
+    assertThat(ingest.registerRequest(jobId, null, true)).isEmpty();
+    cluster
+        .getScheduler()
+        .runUntil(() -> ingest.registerRequest(jobId, null, true).isPresent(), 600_000);
+    assertThat(ingest.registerRequest(jobId, null, true).orElseThrow())
+        .contains("results.retention");
+  }
+
+  @Test
+  void servesALargeWindowOnlyOnceAWorkerHasTheHeapToBuildIt() {
+    SimulatedProcess<WorkerNode> worker =
+        cluster.startProcess("worker", Role.WORKER, "rack", WorkerNode::new);
+    worker.setHeapBytes(8 << 20);
+    String text = SOURCE_TEXT.replace("window_start, window_end", "window_start, window_end, id");
+    JobPlan plan = JobPlanner.planJob(text, new ClusterSize(1, 1));
+    UUID jobId =
+        awaitOutcome(
+            this.<UUID>startCall(
+                first, (gateway, callback) -> gateway.submitJob(text, plan, callback)));
+    RowBatch rows =
+        RowBatch.fromRows(
+            plan, LongStream.range(0, 25_000).mapToObj(id -> List.of(id, 5_000L)).toList());
+    IngestService ingest = first.getAgent().getIngestService();
+    awaitOutcome(
+        this.<IngestReply>startCall(
+            first,
+            (_, callback) -> ingest.ingestBatch(jobId, new BatchRequest(null, 0), rows, callback)));
+    awaitOutcome(
+        this.<IngestStatus>startCall(
+            first, (_, callback) -> ingest.closeWindows(jobId, 60_000, callback)));
+    QueryHandle query = new QueryHandle(jobId, plan, 0);
+    assertThat(readSettledResult(query).reason()).contains("25000 rows", "has 8 MiB");
+
+    worker.killProcess();
+    cluster.startProcess("worker", Role.WORKER, "rack", WorkerNode::new);
+    WindowResult result = readSettledResult(query);
+    assertThat(result.status()).isEqualTo(ResultStatus.EXACT);
+    assertThat(result.groups()).hasSize(25_000);
+  }
+
+  private WindowResult readSettledResult(QueryHandle query) {
+    cluster.getScheduler().runFor(20_000);
+    return awaitOutcome(
+            this.<List<ServedResult>>startCall(
+                first,
+                (gateway, callback) ->
+                    gateway.getResultService().listLatestResults(query, 1, callback)))
+        .getFirst()
+        .decodeResult();
   }
 
   private SimulatedProcess<GatewayNode> startGateway(String id) {

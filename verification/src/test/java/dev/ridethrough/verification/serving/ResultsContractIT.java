@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -166,6 +167,16 @@ class ResultsContractIT {
   }
 
   @Test
+  void answersHeadLikeGetWithoutABody() throws IOException {
+    job.publishWindow(0, 1);
+    assertThat(sendHead("/healthz")).startsWith("HTTP/1.1 200");
+    assertThat(sendHead("/")).startsWith("HTTP/1.1 200").contains("text/html");
+    assertThat(sendHead(job.getResultsPath("/latest"))).startsWith("HTTP/1.1 200");
+    assertThat(sendHead(job.getResultsPath("/stream"))).contains("text/event-stream");
+    assertThat(sendHead("/v1/jobs/absent")).startsWith("HTTP/1.1 404");
+  }
+
+  @Test
   void namesTheCauseOfEachError() {
     assertProblem(second.submitJob(SalesJob.formatYaml(job.name(), "")), 409, job.name());
     assertProblem(second.submitJob(SalesJob.formatYaml("other", "colour: red")), 400, "colour");
@@ -181,6 +192,21 @@ class ResultsContractIT {
     assertProblem(second.sendGet(job.getResultsPath("?key.item_id=x")), 400, "BIGINT");
     assertProblem(
         second.sendGet(job.getResultsPath("/stream"), "Last-Event-ID", "7"), 400, "Last-Event-ID");
+  }
+
+  /** Uses a socket, because an HTTP client would hide a body. */
+  private String sendHead(String path) throws IOException {
+    URI url = second.getBaseUrl();
+    try (Socket socket = new Socket(url.getHost(), url.getPort())) {
+      socket.setSoTimeout(30_000);
+      String request =
+          "HEAD %s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n".formatted(path);
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+      String response =
+          new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII);
+      assertThat(response).containsOnlyOnce("\r\n\r\n").endsWith("\r\n\r\n");
+      return response;
+    }
   }
 
   private JsonNode getJson(String suffix) {

@@ -12,10 +12,16 @@ import dev.ridethrough.verification.http.ApiClient;
 import dev.ridethrough.verification.http.ApiResponse;
 import dev.ridethrough.verification.http.EventStream;
 import dev.ridethrough.verification.http.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -94,6 +100,58 @@ class ServingFaultsIT {
   }
 
   @Test
+  void writesEveryWindowOnceWhenTheWriterIsPausedInsideATransaction() {
+    String settings = "results: {kafka: {topic: aborted}}";
+    try (SalesJob job = SalesJob.submitJob(cluster.getGateway(0), "aborted", settings)) {
+      waitForMessage("aborted", job.publishWindow(0, 1));
+      int windowCount = 1;
+      // An aborted message proves that a pause interrupted a transaction.
+      for (int round = 0; countAbortedMessages("aborted") == 0; round++) {
+        assertThat(round).as("attempts to interrupt a transaction").isLessThan(20);
+        SalesJob survivor = job.selectGateway(cluster.getGateway(1 - round % 2));
+        survivor.postLines(
+            IntStream.range(windowCount, windowCount + 3_000)
+                .mapToObj(index -> SalesJob.formatItems(SalesJob.getStartMillis(index), 1))
+                .collect(Collectors.joining()));
+        Waits.waitUntil(
+            "a result of this round", TIMEOUT, createResultCheck(survivor, windowCount));
+        windowCount += 3_000;
+        cluster.pauseNode("gateway-" + round % 2);
+        waitForMessage("aborted", survivor.finishWindow(windowCount - 1));
+        cluster.resumeNode("gateway-" + round % 2);
+        waitForMessage("aborted", survivor.publishWindow(windowCount++, 1));
+      }
+      assertThat(readMessages("aborted", "read_committed"))
+          .map(SalesJob::parseStartMillis)
+          .hasSize(windowCount)
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void showsASinkErrorInEveryGatewaysStatus() throws IOException {
+    try (ServerSocket silentServer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        SalesJob job =
+            SalesJob.submitJob(
+                cluster.getGateway(0),
+                "unreachable",
+                "results: {kafka: {topic: absent, bootstrap_servers: '127.0.0.1:%d'}}"
+                    .formatted(silentServer.getLocalPort()))) {
+      for (ApiClient gateway : List.of(cluster.getGateway(0), cluster.getGateway(1))) {
+        Waits.waitUntil(
+            "sink_error",
+            TIMEOUT,
+            () ->
+                gateway
+                    .getJobStatus(job.name())
+                    .get("sink_error")
+                    .asString("")
+                    .startsWith("cannot write topic=absent"));
+      }
+    }
+  }
+
+  @Test
   void dividesALargeResultIntoParts() {
     String settings = "results: {kafka: {topic: large}}";
     try (SalesJob job = SalesJob.submitJob(cluster.getGateway(0), "large", settings)) {
@@ -111,6 +169,20 @@ class ServingFaultsIT {
           parts.stream().flatMap(part -> part.get("groups").valueStream()).toList();
       assertThat(groups.equals(result.get("groups").valueStream().toList())).isTrue();
     }
+  }
+
+  private static BooleanSupplier createResultCheck(SalesJob job, int windowIndex) {
+    return () ->
+        !job.gateway()
+            .sendGet(job.getResultsPath("?limit=1&from=" + SalesJob.getStartMillis(windowIndex)))
+            .parseJson()
+            .path("results")
+            .isEmpty();
+  }
+
+  private static int countAbortedMessages(String topic) {
+    return readMessages(topic, "read_uncommitted").size()
+        - readMessages(topic, "read_committed").size();
   }
 
   private static void waitForMessage(String topic, JsonNode result) {
