@@ -65,8 +65,11 @@ once the control client had passed its own start-up barrier. A request's barrier
 first, so the name resolved to a job without a fold. `GatewayNodeTest` sends a request in each of the first 60 ms, and fails
 without the fix.
 
-## Open
+## Topics of a failed submission
 
-- The index has no limit besides the retention. A backfill of millions of windows costs each gateway memory in
-  proportion, and its snapshot is encoded on the event loop.
-- A gateway that dies between creating a job's topics and appending the submission leaves those empty topics behind.
+A gateway that died between creating a job's topics and appending the submission left them behind. Deleting unknown topics
+after a delay would make safety depend on that delay, since the submitter may only be paused. So a gateway that has seen
+an empty topic without a job in two sweeps, two minutes apart, first appends `JobAbandoned`. Whichever of the two records comes
+first wins. Topics with records are never swept, so that a lost control topic does not take the input with it.
+
+The size of the index is in [oversized-results](oversized-results.md).

@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** A cluster's directory: cluster.json, one subdirectory per node, logs and witness files. */
 public final class ClusterDirectory {
@@ -53,6 +55,13 @@ public final class ClusterDirectory {
     } catch (IOException e) {
       throw new ConfigurationException("data-dir=%s is not usable: %s".formatted(directory, e), e);
     }
+  }
+
+  /** Stores the descriptor for a start: {@code creator}'s, unless a node has started before. */
+  ClusterDescriptor prepareDescriptor(
+      UnaryOperator<ClusterDescriptor> resumer, Supplier<ClusterDescriptor> creator) {
+    return updateDescriptor(
+        stored -> stored.filter(ClusterDescriptor::hasEverStarted).map(resumer).orElseGet(creator));
   }
 
   /** Returns the rotated file of the node's log messages. */

@@ -56,12 +56,7 @@ final class ClusterJoinCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     ClusterDirectory directory = directoryOption.createDirectory();
     ClusterDescriptor cluster =
-        directory.updateDescriptor(
-            stored ->
-                stored
-                    .filter(ClusterDescriptor::hasEverStarted)
-                    .map(this::resumeMachine)
-                    .orElseGet(this::createMachine));
+        directory.prepareDescriptor(this::resumeMachine, this::createMachine);
     new ClusterLauncher(directory).startNodes(cluster.nodes());
     System.out.printf("%d nodes are running on this machine.%n", cluster.nodes().size());
     return ExitCode.OK;

@@ -29,12 +29,7 @@ final class ClusterStartCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     ClusterDirectory directory = directoryOption.createDirectory();
     ClusterDescriptor cluster =
-        directory.updateDescriptor(
-            stored ->
-                stored
-                    .filter(ClusterDescriptor::hasEverStarted)
-                    .map(this::resumeCluster)
-                    .orElseGet(this::createCluster));
+        directory.prepareDescriptor(this::resumeCluster, this::createCluster);
     ClusterLauncher launcher = new ClusterLauncher(directory);
     launcher.startNodes(cluster.nodes());
     launcher.awaitReady(cluster.nodes());

@@ -123,8 +123,8 @@ public final class ResultService implements Agent {
         .map(
             _ ->
                 ("the job retains %d or more result windows, which is the limit of a backfill; it"
-                     + " continues as they expire, so use a shorter results.retention or longer"
-                     + " windows")
+                        + " continues as they expire, so use a shorter results.retention or longer"
+                        + " windows")
                     .formatted(MAX_BACKFILL_WINDOW_COUNT));
   }
 

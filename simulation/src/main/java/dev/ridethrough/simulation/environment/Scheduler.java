@@ -51,10 +51,6 @@ public final class Scheduler {
     return START_EPOCH_MILLIS + getElapsedMillis();
   }
 
-  public long getEventCount() {
-    return eventCount;
-  }
-
   /**
    * Returns a hash of every event time, message and record so far. Equal seeds give equal hashes.
    */

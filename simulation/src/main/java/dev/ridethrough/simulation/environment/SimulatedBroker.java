@@ -119,7 +119,7 @@ public final class SimulatedBroker {
     return true;
   }
 
-  boolean createTopic(TopicSpec topic) {
+  public boolean createTopic(TopicSpec topic) {
     List<StoredPartition> partitions =
         Stream.generate(() -> new StoredPartition(topic.usesAppendTime()))
             .limit(topic.partitionCount())

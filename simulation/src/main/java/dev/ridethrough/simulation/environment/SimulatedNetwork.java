@@ -40,11 +40,6 @@ public final class SimulatedNetwork {
     return byteCounts[channel.ordinal()];
   }
 
-  /** Returns how many processes have ever sent to {@code address}. */
-  public int countSenders(String address) {
-    return sendersByAddress.getOrDefault(address, Set.of()).size();
-  }
-
   void addListener(SimulatedProcess<?> process) {
     listeners.put(process.getIdentity().address(), process);
     refusingAddresses.remove(process.getIdentity().address());

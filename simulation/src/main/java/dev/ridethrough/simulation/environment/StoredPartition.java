@@ -3,6 +3,7 @@ package dev.ridethrough.simulation.environment;
 import dev.ridethrough.core.log.Log.OffsetRange;
 import dev.ridethrough.core.log.LogRecord;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** The durable records of one log partition. Trimmed records stay, for stale leaders and checks. */
@@ -23,6 +24,16 @@ public final class StoredPartition {
 
   public LogRecord getRecord(long offset) {
     return records.get((int) offset);
+  }
+
+  /** Stores a record at its own offset, and treats any gap before it as trimmed. */
+  public void restoreRecord(LogRecord record) {
+    if (record.offset() > records.size()) {
+      records.addAll(Collections.nCopies((int) record.offset() - records.size(), record));
+      startOffset = record.offset();
+    }
+    records.add(record);
+    retainedBytes += record.value().length;
   }
 
   long getRetainedBytes() {

@@ -156,11 +156,17 @@ class GatewayNodeTest {
 
   @Test
   void refusesASubmissionThatResumesAfterItsTopicsWereDeleted() {
+    cluster
+        .getScheduler()
+        .scheduleMillis(
+            7_000,
+            cluster.getBroker().addOutage(_ -> cluster.getBroker().listPartitions().size() > 1));
     CompletableFuture<UUID> outcome = submitJob(first);
-    cluster.getScheduler().runUntil(() -> cluster.getBroker().listPartitions().size() > 1, 1_000);
+    cluster.getScheduler().runFor(1_000);
     first.pauseProcess(260_000);
     cluster.getScheduler().runFor(290_000);
-    assertThat(outcome.exceptionNow()).hasMessageContaining("submit it again");
+    assertThat(outcome).isCompletedExceptionally();
+    assertThatThrownBy(() -> findJob(second)).hasMessageContaining("does not exist");
     assertThat(cluster.getBroker().listPartitions()).containsExactly(Topics.CONTROL);
     assertThat(hasTopics(awaitOutcome(submitJob(first)))).isTrue();
   }

@@ -202,6 +202,7 @@ class ResultsContractIT {
       String request =
           "HEAD %s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n".formatted(path);
       socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+      socket.shutdownOutput();
       String response =
           new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII);
       assertThat(response).containsOnlyOnce("\r\n\r\n").endsWith("\r\n\r\n");

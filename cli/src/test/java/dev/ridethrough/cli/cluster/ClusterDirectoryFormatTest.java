@@ -1,0 +1,43 @@
+package dev.ridethrough.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterDirectoryFormatTest {
+  @Test
+  void opensVersion1InAnotherDirectory(@TempDir Path directory) throws IOException {
+    Files.copy(
+        Path.of("src/test/resources/stored-formats/v1/cluster.json"),
+        directory.resolve("cluster.json"));
+    Path root = directory.toRealPath();
+    List<NodeEntry> nodes =
+        List.of(
+            new NodeEntry(
+                "broker-0",
+                NodeRole.BROKER,
+                "rack-0",
+                4242L,
+                "kafka://127.0.0.1:8100",
+                root.resolve("broker-0").toString()),
+            new NodeEntry(
+                "worker-0",
+                NodeRole.WORKER,
+                "rack-1",
+                null,
+                "http://127.0.0.1:8113",
+                root.resolve("worker-0").toString()));
+    LaunchSettings settings =
+        new LaunchSettings("127.0.0.1", "127.0.0.1", null, null, Map.of("worker", "-Xmx2g"));
+    assertThat(ClusterDirectory.openDirectory(directory).readDescriptor())
+        .isEqualTo(
+            new ClusterDescriptor(
+                "127.0.0.1:8100", nodes, List.of("rack-0", "rack-1"), "", 8100, settings));
+  }
+}

@@ -1,0 +1,25 @@
+package dev.ridethrough.cli.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.cli.config.JsonFiles;
+import dev.ridethrough.core.time.TimeRange;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class LoadProgressFormatTest {
+  @Test
+  void readsVersion1() {
+    Path file = Path.of("src/test/resources/stored-formats/v1/load-progress.json");
+    RejectionSummary rejections =
+        new RejectionSummary(
+            Map.of("invalid", 1L),
+            List.of(new RejectionSummary.Example(0, 12, "invalid", "ts is missing")));
+    TimeRange range = new TimeRange(1_700_000_000_000L, 1_700_000_010_000L);
+    assertThat(JsonFiles.readFile(file, LoadProgress.FORMAT_VERSION, LoadProgress.class))
+        .hasValue(
+            new LoadProgress(List.of("/data/readings.csv"), 3, true, 2_999, range, rejections));
+  }
+}

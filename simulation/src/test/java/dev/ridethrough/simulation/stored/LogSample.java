@@ -1,0 +1,55 @@
+package dev.ridethrough.simulation.stored;
+
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.simulation.environment.SimulatedBroker;
+import dev.ridethrough.simulation.environment.StoredPartition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+
+/** A file with a line for each retained record: topic, partition, offset, timestamp and Base64. */
+final class LogSample {
+  static final Path DIRECTORY = Path.of("src/test/resources/stored-formats");
+
+  private LogSample() {}
+
+  static void writeSample(SimulatedBroker broker, Path file) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (LogPartition partition : broker.listPartitions()) {
+      StoredPartition stored = broker.findPartition(partition);
+      var range = stored.getOffsetRange();
+      for (long offset = range.startOffset(); offset < range.endOffset(); offset++) {
+        LogRecord record = stored.getRecord(offset);
+        String value = Base64.getEncoder().encodeToString(record.value());
+        lines.add(
+            "%s %d %d %d %s"
+                .formatted(
+                    partition.topic(), partition.index(), offset, record.timestampMillis(), value));
+      }
+    }
+    Files.createDirectories(file.getParent());
+    Files.write(file, lines);
+  }
+
+  /** Fills empty topics, and returns the latest timestamp. */
+  static long loadSample(SimulatedBroker broker, Path file) throws IOException {
+    long latestMillis = 0;
+    for (String line : Files.readAllLines(file)) {
+      String[] fields = line.split(" ", -1);
+      LogRecord record =
+          new LogRecord(
+              Long.parseLong(fields[2]),
+              Long.parseLong(fields[3]),
+              Base64.getDecoder().decode(fields[4]));
+      broker
+          .findPartition(new LogPartition(fields[0], Integer.parseInt(fields[1])))
+          .restoreRecord(record);
+      latestMillis = Math.max(latestMillis, record.timestampMillis());
+    }
+    return latestMillis;
+  }
+}

@@ -1,0 +1,107 @@
+package dev.ridethrough.simulation.stored;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.expression.DerivedColumnEvaluator;
+import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.ingest.BatchRequest;
+import dev.ridethrough.core.ingest.IngestReply;
+import dev.ridethrough.core.ingest.IngestStatus;
+import dev.ridethrough.core.ingest.ProducerHeaders;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.worker.WorkerNode;
+import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.simulation.environment.SimulatedProcess;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/** The job of the samples, and the calls that both write and read them. */
+final class SampleCluster {
+  static final long START_MILLIS = 1_700_000_000_000L;
+  static final long WINDOW_MILLIS = 10_000;
+  static final String JOB_FILE =
+      """
+      name: sales
+      source:
+        name: sales
+        columns: {item: BIGINT, shop: VARCHAR, ts: TIMESTAMP, amount: BIGINT}
+        partition_key: item
+        event_time: ts
+        partitions: 2
+      error_budget: 1%
+      queries:
+        totals:
+          sql: >
+            SELECT window_start, window_end, shop, SUM(amount * 2) AS total, COUNT(DISTINCT item) AS item_count
+            FROM TABLE(TUMBLE(TABLE sales, DESCRIPTOR(ts), INTERVAL '10' SECOND))
+            WHERE item <> 4
+            GROUP BY window_start, window_end, shop
+        top_item:
+          sql: >
+            SELECT window_start, window_end, item, SUM(amount) AS total
+            FROM TABLE(TUMBLE(TABLE sales, DESCRIPTOR(ts), INTERVAL '10' SECOND))
+            GROUP BY window_start, window_end, item
+            QUALIFY ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY SUM(amount) DESC) <= 1
+      """;
+
+  final SimulatedCluster cluster;
+  final SimulatedProcess<GatewayNode> gateway;
+
+  SampleCluster(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    gateway = cluster.startProcess("gateway", Role.GATEWAY, "rack-0", GatewayNode::new);
+  }
+
+  SimulatedProcess<WorkerNode> startWorker() {
+    return cluster.startProcess("worker", Role.WORKER, "rack-1", WorkerNode::new);
+  }
+
+  JobState findJob() {
+    return callGateway((node, callback) -> node.findJob("sales", callback));
+  }
+
+  /** Posts the same batch for the same index. Its last row is invalid. */
+  IngestReply postWindow(int windowIndex) {
+    long timeMillis = START_MILLIS + windowIndex * WINDOW_MILLIS;
+    JobState job = findJob();
+    RowBatch rows =
+        RowBatch.fromRows(
+            job.getPlan(),
+            List.of(
+                Arrays.asList(1L, "Zürich", timeMillis, 100L + windowIndex),
+                Arrays.asList(2L, "Zürich", timeMillis + 1, null),
+                Arrays.asList(Long.MIN_VALUE, "Oslo", timeMillis + 2, -7L),
+                Arrays.asList(4L, "Oslo", timeMillis + 3, 5L),
+                Arrays.asList(null, "Oslo", timeMillis, 1L)));
+    new DerivedColumnEvaluator(job.getPlan()).addDerivedColumns(rows);
+    BatchRequest request =
+        new BatchRequest(new ProducerHeaders("till", (long) windowIndex, null), windowIndex);
+    return callGateway(
+        (node, callback) ->
+            node.getIngestService().ingestBatch(job.getId(), request, rows, callback));
+  }
+
+  void closeWindow(int windowIndex) {
+    long endMillis = START_MILLIS + (windowIndex + 1) * WINDOW_MILLIS;
+    JobState job = findJob();
+    this.<IngestStatus>callGateway(
+        (node, callback) -> node.getIngestService().closeWindows(job.getId(), endMillis, callback));
+    cluster.getScheduler().runFor(2_000);
+  }
+
+  <T> T callGateway(BiConsumer<GatewayNode, Callback<T>> call) {
+    CompletableFuture<T> outcome = new CompletableFuture<>();
+    gateway.submitTask(
+        () ->
+            call.accept(
+                gateway.getAgent(),
+                Callback.of(outcome::complete, outcome::completeExceptionally)));
+    assertThat(cluster.getScheduler().runUntil(outcome::isDone, 60_000)).isTrue();
+    return outcome.join();
+  }
+}
