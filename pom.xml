@@ -266,6 +266,9 @@
                   <includePluginDependencies>true</includePluginDependencies>
                   <arguments>
                     <argument>-XX:TieredStopAtLevel=1</argument>
+                    <!-- The class path also has the logger of the module. -->
+                    <argument>-Dslf4j.provider=org.slf4j.simple.SimpleServiceProvider</argument>
+                    <argument>-Dslf4j.internal.verbosity=WARN</argument>
                     <argument>-classpath</argument>
                     <classpath/>
                     <argument>com.puppycrawl.tools.checkstyle.Main</argument>
