@@ -48,3 +48,18 @@ its bound needs key identity: fingerprints give a certain lower bound but no cer
   ranges, and a partial batch says "these windows are empty" without listing them.
 - Rewinding the live cursor for a new partition would delay the partitions that are already on it. A
   new partition gets its own cursor and joins the old one when it has caught up.
+
+## Measured afterwards
+
+- **Repair competed with the takeover.** In a silent rack loss at 8M readings/s, detection took 0.59 s,
+  restoring four partitions 0.13 s, and reading the open pane 1.43 s, while two replay scans of the same
+  log partition ran beside it (planning had started between two restores). Repairs now wait until the
+  live cursor has caught up, and planning waits for the last restore. At about the same time checkpoints
+  got the safety factor that window backups had. The worst delay went from 2,746 ms (first run) to
+  1,591 ms with the safety factor, both over 4 losses, and was 1,596 ms over 20 losses with both. The
+  machine's other load differed between these runs, so neither gain is established by itself.
+- **The first null poll is not "caught up".** A cursor returns nothing between two fetches too. A scan
+  now has to reach the end offset that the log had when it started.
+- **Replay on idle workers was not built.** A standby could replay closed windows from the newest
+  backwards with no new protocol. It would at most halve the time, and only for a backlog of several long
+  windows; by default every worker owns partitions, and a lost worker's are scattered already.
