@@ -60,9 +60,9 @@ public record MachineSize(int coreCount, long memoryMib) {
     if (crowded && (role == NodeRole.WORKER || coreCount <= 2)) {
       return List.of("-XX:TieredStopAtLevel=1");
     }
-    // With a spare core for each node, code reaches its optimized form early. Without, only loops
+    // With half a spare core per node, code reaches its optimized form early. Without, only loops
     // do, and the compilation of the remaining code is spread over minutes.
-    return coreCount >= 2 * totalNodeCount
+    return 2 * coreCount >= 3 * totalNodeCount
         ? List.of(
             "-XX:Tier4InvocationThreshold=600",
             "-XX:Tier4MinInvocationThreshold=300",
