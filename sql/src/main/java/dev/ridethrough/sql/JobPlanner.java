@@ -1,6 +1,7 @@
 package dev.ridethrough.sql;
 
 import dev.ridethrough.core.codec.JsonCodec;
+import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
@@ -64,6 +65,7 @@ public final class JobPlanner {
                 .map(value -> Settings.readMillis(value, 1000, 3650 * DAY_MILLIS))
                 .orElse(DAY_MILLIS),
             findSetting(results, "kafka").map(value -> readSink(value, source)).orElse(null));
+    checkLogSize(root.getChild("source"), plan);
     int planByteCount = JsonCodec.encodeValue(0, plan).length;
     if (planByteCount > Limits.MAX_PLAN_BYTES) {
       throw root.getChild("queries")
@@ -72,6 +74,20 @@ public final class JobPlanner {
                   .formatted(planByteCount, Limits.MAX_PLAN_BYTES));
     }
     return plan;
+  }
+
+  /** Below this size, the segments that trimming cannot free could refuse all input for good. */
+  private static void checkLogSize(YamlValue source, JobPlan plan) {
+    int logPartitionCount = plan.layout().logPartitionCount();
+    long minLogBytes = 2L * Log.MAX_SEGMENT_BYTES * logPartitionCount;
+    if (plan.source().maxLogBytes() < minLogBytes) {
+      throw source
+          .findChild("max_log_size")
+          .orElse(source)
+          .createError(
+              "max_log_size must be at least %dMiB with log_partitions=%d"
+                  .formatted(minLogBytes >> 20, logPartitionCount));
+    }
   }
 
   private static List<QueryPlan> planQueries(

@@ -49,7 +49,7 @@ class JobFileTest {
                     producer_timeout: 2m
                     partitions: 10
                     log_partitions: 2
-                    max_log_size: 3MiB
+                    max_log_size: 300MiB
                     csv_separator: "\\t"
                     timestamp_format: dd/MM/yyyy HH:mm
                     time_zone: Europe/London
@@ -66,7 +66,7 @@ class JobFileTest {
 
     assertThat(plan.source().watermarkDelayMillis()).isEqualTo(1500);
     assertThat(plan.source().producerTimeoutMillis()).isEqualTo(120_000);
-    assertThat(plan.source().maxLogBytes()).isEqualTo(3 << 20);
+    assertThat(plan.source().maxLogBytes()).isEqualTo(300 << 20);
     assertThat(plan.source().textFormat())
         .isEqualTo(new TextFormat('\t', "dd/MM/yyyy HH:mm", "Europe/London"));
     assertThat(plan.source().kafka()).isEqualTo(new KafkaEndpoint("input", "a:1,b:2"));
@@ -97,6 +97,7 @@ class JobFileTest {
           watermark_delay: 500      | one of the units ms, s, m, h, d
           watermark_delay:          | expected a single value
           max_log_size: 1KiB        | outside the range 1MiB to 1024TiB
+          max_log_size: 63MiB       | max_log_size must be at least
           csv_separator: ab         | not one ASCII punctuation character
           timestamp_format: bogus   | not epoch_seconds, epoch_millis or a date-time pattern
           time_zone: Mars           | not a time zone

@@ -8,6 +8,9 @@ public interface Log {
   /** The largest value that {@link #appendRecord} accepts. */
   int MAX_RECORD_BYTES = 1 << 20;
 
+  /** The largest segment. Trimming frees whole segments, and never the newest of a partition. */
+  int MAX_SEGMENT_BYTES = 32 << 20;
+
   /** How long an append may wait for others to share its disk sync. */
   enum AppendMode {
     IMMEDIATE,

@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.kafka;
 
+import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.util.Map;
@@ -19,7 +20,9 @@ final class TopicSettings {
     Map<String, String> settings = getRequiredSettings(topic);
     settings.put(MIN_IN_SYNC_REPLICAS, Integer.toString(getMajority(replicationFactor)));
     // Disk space is freed by whole segments, and each new segment costs several disk syncs.
-    settings.put("segment.bytes", Integer.toString(topic.usesAppendTime() ? 8 << 20 : 32 << 20));
+    settings.put(
+        "segment.bytes",
+        Integer.toString(topic.usesAppendTime() ? 8 << 20 : Log.MAX_SEGMENT_BYTES));
     // Kafka compares segment.ms with record timestamps, which are event times here.
     settings.put("segment.ms", UNLIMITED);
     settings.put("segment.index.bytes", Integer.toString(256 << 10));

@@ -18,6 +18,8 @@ import dev.ridethrough.core.ingest.RejectedRecord;
 import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.simulation.environment.StoredPartition;
 import java.util.ArrayList;
 import java.util.List;
@@ -156,7 +158,7 @@ class AcknowledgementTest {
 
   @Test
   void servesOnlyTheHolderNearTheLogLimitAndKeepsARefusedProducersHold() {
-    IngestFixture small = new IngestFixture(1, IngestFixture.planJob("max_log_size: 1MiB", 10));
+    IngestFixture small = new IngestFixture(1, planSmallLog());
     small.postHeartbeat("holder", HISTORY_MILLIS);
     long[] times =
         new SplittableRandom(1)
@@ -278,5 +280,31 @@ class AcknowledgementTest {
         fixture.callGateway(
             1,
             (gateway, callback) -> gateway.service().readRejectedPage(JOB_ID, offset, callback)));
+  }
+
+  /** Returns a plan with a log limit of 1 MiB, which is below the minimum of a job file. */
+  private static JobPlan planSmallLog() {
+    JobPlan plan = IngestFixture.planJob("", 10);
+    SourcePlan source = plan.source();
+    return new JobPlan(
+        plan.name(),
+        new SourcePlan(
+            source.name(),
+            source.columns(),
+            source.partitionKeyIndex(),
+            source.eventTimeIndex(),
+            source.watermarkDelayMillis(),
+            source.producerTimeoutMillis(),
+            1 << 20,
+            source.textFormat(),
+            source.kafka()),
+        plan.derivedColumns(),
+        plan.layout(),
+        plan.paneMillis(),
+        plan.aggregations(),
+        plan.queries(),
+        plan.recovery(),
+        plan.resultRetentionMillis(),
+        plan.resultSink());
   }
 }
