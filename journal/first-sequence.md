@@ -26,3 +26,6 @@ a producer's first requests, and nothing afterwards or with `Producer-Watermark`
 The remaining case cannot be told from a producer that starts higher, so the second is a trade between it and the 2 s
 in which a live window must be served. The rows of such a request are answered as `late`, never dropped silently. It does not count as
 a restart either, which would have held the windows for another timeout.
+
+The second at first ran from the first answer. [The audit](interface-audit.md) sent sequences 3, 2, 1 and 0 about 0.3 s apart on
+a busy machine, and one batch was late. Each answer below all earlier ones now starts the second again.

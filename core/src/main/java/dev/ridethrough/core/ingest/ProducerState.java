@@ -101,6 +101,10 @@ final class ProducerState {
         commitActiveMillis - runStartActiveMillis < source.producerTimeoutMillis();
     if (run.getNextSequence() == 0 && !run.isStartUndecided()) {
       runStartActiveMillis = commitActiveMillis + RUN_START_DELAY_MILLIS;
+    } else if (headers.sequence() != null && run.precedesAllAnswers(headers.sequence())) {
+      // The requests are being reordered, so a still earlier one may follow.
+      runStartActiveMillis =
+          Math.max(runStartActiveMillis, commitActiveMillis + RUN_START_DELAY_MILLIS);
     }
     if (headers.sequence() == null) {
       run.getTracker().addSummary(commit.summary(), time.getAppendTimeMillis());

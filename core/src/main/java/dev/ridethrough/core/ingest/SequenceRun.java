@@ -65,6 +65,13 @@ final class SequenceRun {
     return nextSequence == 0 && firstSequence > 0 && !pendingByStart.isEmpty();
   }
 
+  /**
+   * Returns whether the start is undecided, and every answered sequence is above {@code sequence}.
+   */
+  boolean precedesAllAnswers(long sequence) {
+    return isStartUndecided() && sequence < pendingByStart.firstKey();
+  }
+
   /** Returns whether announcing {@code sequence} would lower the start of the run. */
   boolean isBeforeStart(long sequence) {
     return nextSequence == 0 && sequence < firstSequence;

@@ -32,7 +32,17 @@ class RunStartTest {
     fixture.postHistory(createHeaders("a", 8), 21, 22, 23, 24);
     fixture.scheduler.runFor(800);
     assertThat(fixture.postHistory(createHeaders("a", 7), 1, 2)).isEmpty();
-    assertThat(fixture.runAndGetSealed(500)).isEqualTo(HISTORY_MILLIS + 20_000);
+    assertThat(fixture.runAndGetSealed(1_300)).isEqualTo(HISTORY_MILLIS + 20_000);
+  }
+
+  @Test
+  void restartsTheStartDelayWithEachEarlierSequence() {
+    for (int sequence = 4; sequence >= 0; sequence--) {
+      int second = 10 * sequence + 1;
+      assertThat(fixture.postHistory(createHeaders("a", sequence), second, second)).isEmpty();
+      fixture.scheduler.runFor(700);
+    }
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 40_000);
   }
 
   @ParameterizedTest
