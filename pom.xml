@@ -106,6 +106,8 @@
             </goals>
             <configuration>
               <version>[25,)</version>
+              <!-- Also when Maven runs on this JDK, or the checks would take java from the PATH. -->
+              <useJdk>Never</useJdk>
             </configuration>
           </execution>
         </executions>
@@ -239,6 +241,8 @@
                   <executable>java</executable>
                   <includePluginDependencies>true</includePluginDependencies>
                   <arguments>
+                    <argument>-Dslf4j.provider=org.slf4j.simple.SimpleServiceProvider</argument>
+                    <argument>-Dslf4j.internal.verbosity=WARN</argument>
                     <argument>--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</argument>
                     <argument>--add-exports=jdk.compiler/com.sun.tools.javac.code=ALL-UNNAMED</argument>
                     <argument>--add-exports=jdk.compiler/com.sun.tools.javac.file=ALL-UNNAMED</argument>

@@ -22,6 +22,9 @@ queue behind a large one. The heap check uses 400 bytes a row plus 200 a column,
 build allocates, not measured. A window that does not fit is published as `unavailable` with the sizes, and is *not* marked
 finished: that would trim its input and serve it as exact and empty. A root with more heap then builds it.
 
+One run with 2 million groups of a key and a sum (3 workers with `-Xmx3g`, 12 shared cores at a load average near 40) had its exact result
+10.9 s after the close was requested, with no recovery and no false suspicion in that time. The version before was not timed on that setup.
+
 ## Many windows
 
 | option | why not |

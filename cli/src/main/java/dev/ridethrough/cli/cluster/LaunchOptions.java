@@ -1,5 +1,6 @@
 package dev.ridethrough.cli.cluster;
 
+import dev.ridethrough.cli.config.ExternalKafkaOption;
 import dev.ridethrough.cli.config.SecurityOptions;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.security.Credentials;
@@ -36,6 +37,8 @@ final class LaunchOptions {
   @Option(names = "--broker-java-options", paramLabel = "OPTIONS")
   private @Nullable String brokerJavaOptions;
 
+  @Mixin private ExternalKafkaOption externalKafka;
+
   @Mixin private SecurityOptions security;
 
   int getBasePort() {
@@ -49,6 +52,7 @@ final class LaunchOptions {
         listenHost,
         credentials == null ? null : credentials.getDirectory().toString(),
         Objects.toString(security.getKafkaConfigFile(), null),
+        externalKafka.formatFiles(),
         mergeJavaOptions(Map.of()));
   }
 
@@ -79,6 +83,9 @@ final class LaunchOptions {
             stored.listenHost(),
             given.credentialsDir() == null ? stored.credentialsDir() : given.credentialsDir(),
             given.kafkaConfigFile() == null ? stored.kafkaConfigFile() : given.kafkaConfigFile(),
+            given.externalKafkaConfigFiles() == null
+                ? stored.externalKafkaConfigFiles()
+                : given.externalKafkaConfigFiles(),
             mergeJavaOptions(stored.javaOptions())));
   }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param host the name under which other nodes and clients reach this machine
  * @param listenHost the address that the nodes bind
+ * @param externalKafkaConfigFiles the comma-separated files for the gateways
  * @param javaOptions the user's JVM options, by the role's command name
  */
 public record LaunchSettings(
@@ -17,11 +18,12 @@ public record LaunchSettings(
     String listenHost,
     @Nullable String credentialsDir,
     @Nullable String kafkaConfigFile,
+    @Nullable String externalKafkaConfigFiles,
     Map<String, String> javaOptions) {
   static final String LOOPBACK_HOST = "127.0.0.1";
 
   public static final LaunchSettings LOOPBACK =
-      new LaunchSettings(LOOPBACK_HOST, LOOPBACK_HOST, null, null, Map.of());
+      new LaunchSettings(LOOPBACK_HOST, LOOPBACK_HOST, null, null, null, Map.of());
 
   @Nullable Credentials loadCredentials() {
     return credentialsDir == null ? null : Credentials.loadCredentials(Path.of(credentialsDir));

@@ -103,6 +103,9 @@ final class NodeProcesses {
     addOption(command, "--bootstrap-servers", cluster.bootstrapServers());
     addOption(command, "--credentials", settings.credentialsDir());
     addOption(command, "--kafka-config", settings.kafkaConfigFile());
+    if (node.role() == NodeRole.GATEWAY) {
+      addOption(command, "--external-kafka-config", settings.externalKafkaConfigFiles());
+    }
     if (node.role() != NodeRole.BROKER) {
       addOption(command, "--transport-port", node.getTransportPort());
     } else if (cluster.listNodes(NodeRole.BROKER).size()

@@ -34,7 +34,7 @@ class ClusterDirectoryFormatTest {
                 "http://127.0.0.1:8113",
                 root.resolve("worker-0").toString()));
     LaunchSettings settings =
-        new LaunchSettings("127.0.0.1", "127.0.0.1", null, null, Map.of("worker", "-Xmx2g"));
+        new LaunchSettings("127.0.0.1", "127.0.0.1", null, null, null, Map.of("worker", "-Xmx2g"));
     assertThat(ClusterDirectory.openDirectory(directory).readDescriptor())
         .isEqualTo(
             new ClusterDescriptor(

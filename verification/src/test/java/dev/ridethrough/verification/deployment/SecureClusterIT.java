@@ -25,13 +25,32 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Three machines, each with a broker, a gateway and a small worker, under TLS. */
 class SecureClusterIT {
+  private static final String ENDPOINT_JOB =
+      """
+      name: %s
+      source:
+        name: events
+        columns: {id: BIGINT, ts: TIMESTAMP}
+        partition_key: id
+        event_time: ts
+        %s
+      error_budget: 0
+      queries:
+        totals:
+          sql: >
+            SELECT window_start, window_end, COUNT(*) AS external_count
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))
+            GROUP BY window_start, window_end
+      %s
+      """;
+
   @TempDir private static Path directory;
   private static Path credentials;
   private static PortRange ports;
   private static List<Machine> machines;
 
   @BeforeAll
-  static void startMachines() {
+  static void startMachines() throws IOException {
     credentials = directory.resolve("credentials");
     Commands.runCli("credentials", "create", credentials.toString()).requireSuccess();
     ports = PortRange.reserveRange();
@@ -41,6 +60,7 @@ class SecureClusterIT {
             ports.getBasePort(),
             "--gateways=1",
             "--worker-java-options=-Xmx96m",
+            "--external-kafka-config=" + writeExternalConfig(),
             "--credentials=" + credentials);
     machines.forEach(Machine::joinCluster);
     Waits.waitUntil(
@@ -71,6 +91,27 @@ class SecureClusterIT {
     producer
         .sendGet(ApiClient.getResultsPath(CountingJob.NAME, CountingJob.QUERY))
         .requireStatus(403);
+  }
+
+  /** The sink's message is no valid record, so the source shows it in its rejected list. */
+  @Test
+  void writesAndReadsAnExternalClusterUnderTls() {
+    ApiClient admin = createClient(machines.getFirst().getUrl("gateway"), "admin");
+    String endpoint =
+        "{topic: external, bootstrap_servers: '%s'}"
+            .formatted(Machine.formatBootstrapServers(ports.getBasePort()));
+    admin
+        .submitJob(ENDPOINT_JOB.formatted("writer", "", "results: {kafka: " + endpoint + "}"))
+        .requireStatus(201);
+    admin.submitJob(ENDPOINT_JOB.formatted("reader", "kafka: " + endpoint, "")).requireStatus(201);
+    admin.postRecords("writer", "text/csv", "id,ts\n1,1000\n").requireStatus(200);
+    admin.postWatermark("writer", 2_000).requireStatus(200);
+
+    Waits.waitUntil(
+        "the writer's result in the reader's rejected list",
+        Duration.ofMinutes(2),
+        () -> admin.sendGet("/v1/jobs/reader/rejected").body().contains("external_count"));
+    List.of("writer", "reader").forEach(admin::deleteJob);
   }
 
   @Test
@@ -122,6 +163,20 @@ class SecureClusterIT {
     assertThat(text)
         .contains("--credentials=" + credentials)
         .doesNotContain(readToken("admin"), readToken("read"), readToken("ingest"));
+  }
+
+  /** Describes the cluster's own brokers as an external cluster. */
+  private static Path writeExternalConfig() throws IOException {
+    return Files.write(
+        directory.resolve("external.properties"),
+        List.of(
+            "bootstrap.servers=" + Machine.formatBootstrapServers(ports.getBasePort()),
+            "security.protocol=SSL",
+            "ssl.keystore.type=PKCS12",
+            "ssl.keystore.location=" + credentials.resolve("node.p12"),
+            "ssl.keystore.password=ridethrough",
+            "ssl.truststore.type=PEM",
+            "ssl.truststore.location=" + credentials.resolve("ca.pem")));
   }
 
   private static ApiClient createClient(URI url, String right) {
