@@ -57,3 +57,16 @@ scenarios to fixed limits.
   stayed 0. It counted only rejoins within 2 s, and probably each rejoin took longer, so no timeout was raised either.
   The count now includes every rejoin, and a node that is evicted without a long stall doubles its own timeout. This was
   tested in the simulation only.
+
+## A takeover that caused the next failover
+
+In `trade` with 50M meters (three workers on two slow cores), restoring one partition of a million keys took 0.58 s,
+so the survivor was evicted in the middle of its takeover. It rejoined 31 ms later, but had dropped all its state. The
+long window came after 39 s, against 8 s with no backups at all. The adaptive timeout could not help: it learns from a
+long step only after that step.
+
+| option | decision |
+| --- | --- |
+| The standby announces a longer timeout before it restores | No: the first restore starts before the next heartbeat. |
+| Watchers allow 1.5 s more for 3 s after any worker's failure, to targets that answered in the last 250 ms | Built. The condition keeps the rest of a silent rack, and two silent racks, as quick as before. |
+| An evicted worker keeps computing until the new primary is ready | Built too. Its partials are exact and mergers drop duplicates, so a false suspicion costs CPU and no delay. |

@@ -81,6 +81,21 @@ class FailureDetectionTest {
   }
 
   @Test
+  void toleratesLongStepOfSurvivorDuringTakeover() {
+    MemberFleet fleet = new MemberFleet(3, 9, 3);
+    List<SimulatedProcess<ClusterMember>> survivors = fleet.listRack("rack-0");
+    fleet.listRack("rack-1").forEach(SimulatedProcess::killProcess);
+    fleet.waitUntil(() -> fleet.countMembers(fleet.listRack("rack-1")) == 0, 50);
+    fleet.scheduler.runFor(50);
+    long startMillis = fleet.scheduler.getEpochMillis();
+
+    survivors.forEach(member -> member.pauseProcess(1_200));
+    fleet.scheduler.runFor(5_000);
+
+    assertThat(fleet.countChangedNodes(startMillis)).isZero();
+  }
+
+  @Test
   void evictsKilledRackWithoutWaitingForTimeout() {
     MemberFleet fleet = new MemberFleet(3, 12, 3);
     fleet.listRack("rack-1").forEach(SimulatedProcess::killProcess);

@@ -28,6 +28,7 @@ final class FailureDetector implements Agent, Transport.Handler {
   private long minTimeoutMillis;
   private boolean member;
   private long membershipVersion;
+  private long updatedOffset;
   private long quickRejoinCount;
   private long lastStepMillis;
   private long runningMillis;
@@ -121,6 +122,16 @@ final class FailureDetector implements Agent, Transport.Handler {
       newEntries.add(entry);
     }
     entries = newEntries;
+    if (state.listNodes().stream().anyMatch(this::isNewWorkerFailure)) {
+      entries.forEach(entry -> entry.watch().handleWorkerFailure(runningMillis));
+    }
+    updatedOffset = client.getNextOffset();
+  }
+
+  private boolean isNewWorkerFailure(NodeState node) {
+    return node.status() == NodeState.Status.FAILED
+        && node.identity().role() == NodeIdentity.Role.WORKER
+        && node.sinceOffset() >= updatedOffset;
   }
 
   private Entry findOrCreateEntry(NodeState target) {

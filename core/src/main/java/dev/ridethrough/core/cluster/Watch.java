@@ -19,6 +19,8 @@ final class Watch {
   /** How long the other watchers have to refute a single report. */
   private static final long REFUTATION_PERIOD_MILLIS = 250;
 
+  private static final long TAKEOVER_PERIOD_MILLIS = 3_000;
+  private static final long TAKEOVER_GRACE_MILLIS = 1_500;
   private static final long MIN_REPORT_DELAY_MILLIS = 100;
   private static final long MAX_REPORT_DELAY_MILLIS = 5_000;
   private static final long NEVER = Long.MAX_VALUE;
@@ -27,6 +29,7 @@ final class Watch {
   private NodeState target;
   private long timeoutMillis = FIRST_RESPONSE_TIMEOUT_MILLIS;
   private long lastResponseMillis;
+  private long takeoverEndMillis = Long.MIN_VALUE;
   private boolean responded;
   private boolean disconnected;
 
@@ -86,6 +89,13 @@ final class Watch {
   /**
    * Only a node that expects suspensions asks for a longer timeout, and those close connections.
    */
+  /** Tolerates the long steps of a takeover, unless the target fell silent with the failed node. */
+  void handleWorkerFailure(long nowMillis) {
+    if (nowMillis - lastResponseMillis < AdaptiveTimeout.BASE_MILLIS / 2) {
+      takeoverEndMillis = nowMillis + TAKEOVER_PERIOD_MILLIS;
+    }
+  }
+
   void handleDisconnect() {
     disconnected = timeoutMillis <= AdaptiveTimeout.MAX_MILLIS;
   }
@@ -115,8 +125,9 @@ final class Watch {
   }
 
   private boolean isFailing(long nowMillis) {
+    long graceMillis = lastResponseMillis < takeoverEndMillis ? TAKEOVER_GRACE_MILLIS : 0;
     return disconnected
-        || nowMillis - lastResponseMillis > timeoutMillis
+        || nowMillis - lastResponseMillis > timeoutMillis + graceMillis
         || nowMillis - expectedSinceMillis > timeoutMillis + MAX_FOLD_LAG_MILLIS;
   }
 }

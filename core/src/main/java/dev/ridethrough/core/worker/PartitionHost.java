@@ -44,6 +44,7 @@ final class PartitionHost {
   private final ReplayScheduler replay;
   private final Map<Integer, PartitionState> partitions = new TreeMap<>();
   private final Set<Integer> successorPartitions = new TreeSet<>();
+  private final Set<Integer> lostPartitions = new TreeSet<>();
   private final Map<Integer, Long> laggingSinceMillis = new HashMap<>();
   private final TreeSet<Integer> partitionsToRestore = new TreeSet<>();
   private final List<PartitionState> partitionsToStart = new ArrayList<>();
@@ -75,6 +76,7 @@ final class PartitionHost {
       placementVersion = job.getPlacementVersion();
       applyAssignments(job);
     }
+    List.copyOf(lostPartitions).forEach(partition -> releasePartition(job, partition));
     partitions.values().forEach(state -> state.dropFinishedWindows(finishedEndsByOperator));
   }
 
@@ -84,9 +86,10 @@ final class PartitionHost {
       Assignment assignment = job.getAssignment(partition);
       boolean primary = identity.equals(assignment.primary());
       if (!primary && !identity.equals(assignment.successor())) {
-        stopPartition(partition);
+        releasePartition(job, partition);
         continue;
       }
+      lostPartitions.remove(partition);
       // A successor that is promoted before it has caught up is faster from its backups.
       if (primary
           && successorPartitions.remove(partition)
@@ -102,6 +105,20 @@ final class PartitionHost {
         // One step may fold both the end of this worker's time as primary and a move back to it.
         successorPartitions.add(partition);
       }
+    }
+  }
+
+  /**
+   * Keeps a lost partition running until its new primary is ready. If this worker was suspected
+   * falsely, its partials are then still on time, and the mergers drop the duplicates.
+   */
+  private void releasePartition(JobState job, int partition) {
+    PartitionState state = partitions.get(partition);
+    if (state == null || job.isPartitionReady(partition) || state.findMissingPanes().hasAny()) {
+      stopPartition(partition);
+    } else {
+      successorPartitions.remove(partition);
+      lostPartitions.add(partition);
     }
   }
 
@@ -151,6 +168,7 @@ final class PartitionHost {
             s ->
                 successorPartitions.contains(s.getPartition())
                     || !job.isPartitionReady(s.getPartition()))
+        .filter(state -> !lostPartitions.contains(state.getPartition()))
         .filter(state -> live.hasCaughtUp(state) && !state.findUnreadPanes().hasAny())
         .filter(
             state ->
@@ -214,6 +232,7 @@ final class PartitionHost {
     PartitionState state = partitions.remove(partition);
     if (state != null) {
       successorPartitions.remove(partition);
+      lostPartitions.remove(partition);
       laggingSinceMillis.remove(partition);
       partitionsToStart.remove(state);
       live.stopPartition(state);
