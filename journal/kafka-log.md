@@ -15,6 +15,7 @@ froze. A synced append cost the brokers 1 to 2 ms of CPU whatever its size.
 | Readers | One consumer thread per read class, and another when a partition gets a second cursor | A consumer has one position per partition. One consumer per cursor would multiply connections and fetch requests. Replay has its own connections, with one bounded fetch in flight per broker. |
 | Prefetch | Pause a partition at 1/512 of the heap (512 KB to 4 MB) | The same code must serve a 96 MB and a 24 GB worker. |
 | An offset out of range | Reset to the start, and skip what precedes the cursor | The error does not say whether the offset was trimmed or is beyond a stale leader's end. Skipping is right in both cases. |
+| Metadata age | 500 ms for producers and consumers | It was 3 s in the measurements below; see `pipeline-cpu.md`. |
 | Admin calls | 2.5 s an attempt, and a new client after a timeout | A client created beside a frozen controller had kept timing out. |
 | Replication factor | The larger of the brokers' default and min(3, registered brokers) | Counting live brokers would create a topic with one replica while a new cluster is still starting, or with two during an outage. |
 | Preferred leaders | Each broker takes its partitions back after 15 s in sync | Kafka's automatic election ignores whether a recovery is in progress. |
