@@ -49,6 +49,7 @@ final class JobRunner {
   private final BackupScheduler backups;
   private final LiveReader live;
   private final ReplayScheduler replay;
+  private final ReplayPause replayPause;
   private final PartitionHost host;
   private JobState job;
   private long firstUnfinishedEndMillis;
@@ -80,6 +81,11 @@ final class JobRunner {
     backups = new BackupScheduler(environment, job.getPlan(), mergeService, speed);
     live = new LiveReader(environment, job, codec);
     replay = new ReplayScheduler(environment, job, codec, speed);
+    replayPause =
+        new ReplayPause(
+            job.getPlan().paneMillis(),
+            job.getPlan().source().watermarkDelayMillis(),
+            operators.stream().map(OperatorPlan::window).toList());
     host =
         new PartitionHost(
             environment, operators, mergeService, standbyStore, backups, live, replay);
@@ -170,6 +176,10 @@ final class JobRunner {
     long nowMillis = environment.clock().getMonotonicMillis();
     if (!replay.isActive()) {
       replayIdleAtMillis = nowMillis;
+      return false;
+    }
+    if (job.isLive()
+        && replayPause.isPaused(environment.clock().getEpochMillis(), host::findUnreadPanes)) {
       return false;
     }
     int period =

@@ -71,6 +71,12 @@ final class PartitionHost {
     return partitions.values();
   }
 
+  TimeRanges findUnreadPanes() {
+    return partitions.values().stream()
+        .map(PartitionState::findUnreadPanes)
+        .reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
+  }
+
   void handleJobChange(JobState job, List<TimeRanges> finishedEndsByOperator) {
     if (placementVersion != job.getPlacementVersion()) {
       placementVersion = job.getPlacementVersion();
