@@ -1,0 +1,97 @@
+# Running 600 workers
+
+The machines are described in `docs/sizing.md`. Every figure here is from one run unless it says otherwise.
+
+## What was expected, and what happened
+
+The design expected the append rate, shared log partitions, the burst at each close and the control topic to fail first.
+None of them stopped the first run: 600 workers with TLS gave exact results 1.1 to 1.4 s after the window's end at 1M
+readings/s. What failed was the JVM at this size, and everything that a takeover does for the first time.
+
+## Memory
+
+An idle worker with `-Xmx112m` had 205 MB resident before it had a job, and up to 263 MB with one. Native memory
+tracking showed 49 MB of heap, 42 MB of metaspace, 22 MB of code, and a peak of 33 MB in the optimizing compiler (C2).
+Twenty JVMs needed over a minute to start on 8 vCPUs, C2 was their busiest thread, and they evicted each other about
+110 times meanwhile. Racks restarted with different options, one minute later:
+
+| options | median peak | cores per rack | evictions |
+| --- | --- | --- | --- |
+| G1 and C2 | 217 MB | 7.0 | 8 |
+| serial, C2 | 201 MB | 5.0 | 2 |
+| serial, C2 without tiering | 184 MB | 7.2 | 3 |
+| G1, C1 only | 170 MB | 3.3 | 0 |
+| serial, C1 only | 158 MB | 2.0 | 0 |
+
+C1 alone looked like the answer, and was wrong. It has no AES or GHASH intrinsics, so a worker decrypted about 30 MB/s,
+a third of its CPU at the peak. Compiler directives now give C2 to the cryptography, the blocks and the operators only.
+
+With a fixed heap of 96 MB, the median was then 211 MB, but mergers and standbys peaked at 279 MB, about 25 MB above their
+steady size. The live heap after a full collection was 26 to 30 MB, and that collection took 80 to 210 ms. So the heap
+became 72 MB, and one compilation may use 12 MB. MEMORY
+
+## The takeover
+
+A rack of workers froze 1 s before the end of a 1-minute window, at 8M readings/s.
+
+| step | worst delay |
+| --- | --- |
+| C1 only, 60 log partitions | 6.4 s, 8.5 s |
+| directives, 120 log partitions, one TLS context, handshakes on their own thread | 6.2 s; 1.4 s at the end of a 10 s window |
+| fetch speed estimated from the fetch size, 512 KB fetches, repairs after the catch-up | 2.7 s, 2.0 s, 2.2 s |
+| 16 producers on machines of their own, 5-minute windows | see the results |
+
+The changes of one row were not measured apart.
+
+- **Each new Kafka client loaded the key store**, and a takeover creates up to two. They now share one `SSLContext`.
+- **Handshakes ran on the heartbeat thread.** Two healthy workers were evicted just after the first rack loss, and a new
+  merger gets 25 handshakes at once. The connection is a guess that was not confirmed.
+- **The backup controller assumed that a standby fetches 400 MB/s** until a replay had measured it, which never happens
+  before the first failure. It therefore left the long window to replay. A small worker read 9 MB in about 0.45 s.
+  The prior is now one fetch in 10 ms: the same for a large heap, and 52 MB/s for a small one.
+- **A false eviction doubles every node's timeout for 15 s or more.** In the 2.7 s run, detection took 1.0 s instead of 0.5 s.
+
+Timestamps from all workers gave this for that run, in seconds after the window's end:
+
+| event | median | last |
+| --- | --- | --- |
+| standby starts | 0.2 | 0.4 |
+| seal arrives | 0.84 | 1.64 |
+| partials are sent | 1.03 | 1.94 |
+| leaf merger is done | 1.36 | 1.84 |
+
+Twenty workers seal at once on 8 vCPUs, which is the 0.2 s between the seal and the partials.
+
+What remains is ingest. A producer's watermark passes a window's end only in a request that is sent after the last
+earlier one was answered, so a window closes two acknowledgement times after its end. That is 0.52 s at 2M readings/s,
+where the watermark delay hides it, and 0.7 to 1.4 s at 8M/s. Brokers were half idle then, with 3,700 disk flushes a
+second each. No single thread of a broker or a gateway was saturated.
+
+LATER
+
+## Throughput
+
+Each machine ran a broker, a gateway, two workers and two producers, with 1M meters for each machine, in an unpaced backfill.
+
+The first attempt collapsed to 40,000 readings/s for each of 32 machines. The cold cluster took over 1 s to answer, so
+each producer hedged its 3 MB requests to one gateway after another, and brokers dropped out of sync. The runs below
+send to the local gateway only. A producer that hedges needs a budget for it; the generator has none.
+
+| log partitions for each machine | 4 machines | 32 machines | of linear |
+| --- | --- | --- | --- |
+| 1 | 8.2M/s | 36.8M/s | 0.56 |
+| 3 | 11.2M/s | 67.4M/s | 0.75 |
+| 4 | 10.6M/s | 72.3M/s | 0.85 |
+
+The runs followed each other on the same JVMs, so the later ones were also warmer. With 4 machines a quarter of the
+traffic stays on loopback and avoids the tunnels.
+
+## Power loss
+
+Three machines, each a rack with a broker, a gateway and two workers, at 200,000 readings/s. A power loss discards what
+was not synced. The first run reported 303 violations, all of one kind: the checker's subscribers had no idle timeout,
+and waited forever on connections that the dead gateway had never closed. SIGKILL closes them, so no local test had
+shown it. The Java client has that timeout.
+
+That run also lost the first machine 0.7 s before a window's end and restarted it 4 s later. The window took 6.5 s, and
+two later ones 4.2 and 4.4 s while the machine rejoined. The cause of those two was not found.
