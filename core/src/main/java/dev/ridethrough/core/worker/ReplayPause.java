@@ -1,7 +1,6 @@
 package dev.ridethrough.core.worker;
 
 import dev.ridethrough.core.plan.WindowSpec;
-import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
 import java.util.function.Supplier;
@@ -25,7 +24,7 @@ record ReplayPause(long paneMillis, long watermarkDelayMillis, List<WindowSpec> 
     TimeRanges unread = unreadPanes.get();
     return windows.stream()
         .filter(window -> window.getFirstEnd(endMillis - 1) == endMillis)
-        .map(window -> new TimeRange(Math.max(0, endMillis - window.sizeMillis()), endMillis))
-        .noneMatch(range -> unread.intersectRanges(new TimeRanges(List.of(range))).hasAny());
+        .map(window -> TimeRanges.of(Math.max(0, endMillis - window.sizeMillis()), endMillis))
+        .noneMatch(panes -> unread.intersectRanges(panes).hasAny());
   }
 }

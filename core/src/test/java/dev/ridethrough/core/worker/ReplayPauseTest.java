@@ -3,14 +3,13 @@ package dev.ridethrough.core.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.plan.WindowSpec;
-import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ReplayPauseTest {
-  private static final TimeRanges UNREAD_PANES = new TimeRanges(List.of(new TimeRange(0, 50_000)));
+  private static final TimeRanges UNREAD_PANES = TimeRanges.of(0, 50_000);
 
   private final ReplayPause pause =
       new ReplayPause(
