@@ -54,6 +54,8 @@ final class GatewayPool implements AutoCloseable {
     for (int index = 0; index < gatewayUrls.size(); index++) {
       gateways.add(gatewayUrls.get((preferredIndex + index) % gatewayUrls.size()));
     }
+    // Producers that prefer one gateway fail over to different ones, so none gets twice the load.
+    Collections.rotate(gateways.subList(1, gateways.size()), preferredIndex / gateways.size());
     prober = Thread.startVirtualThread(this::probeSuspectedGateways);
   }
 
