@@ -28,7 +28,12 @@ a third of its CPU at the peak. Compiler directives now give C2 to the cryptogra
 
 With a fixed heap of 96 MB, the median was then 211 MB, but mergers and standbys peaked at 279 MB, about 25 MB above their
 steady size. The live heap after a full collection was 26 to 30 MB, and that collection took 80 to 210 ms. So the heap
-became 72 MB, and one compilation may use 12 MB. MEMORY
+became 72 MB, and one compilation may use 12 MB. The peak over 15 minutes with five rack losses was then 240 MB.
+
+A later change to the launcher limited the young generation to 128 MB, for the heap that it had chosen itself. With
+`-Xmx72m` that left almost no old generation: a worker ran up to 63 full collections in three minutes, and windows took up to
+3.9 s without any fault. The first suspect, a shorter Kafka metadata age, was 4% of a worker's CPU. The small profile
+now sets the young generation last.
 
 ## The takeover
 
@@ -67,7 +72,25 @@ earlier one was answered, so a window closes two acknowledgement times after its
 where the watermark delay hides it, and 0.7 to 1.4 s at 8M/s. Brokers were half idle then, with 3,700 disk flushes a
 second each. No single thread of a broker or a gateway was saturated.
 
-LATER
+## False evictions
+
+None fell in the rise or the peak of five surges. They do occur at other times:
+
+| when | evictions |
+| --- | --- |
+| a job was submitted within a minute of the start of all 600 JVMs | about 130 in 5 s |
+| an unpaced backlog, 50 s later | 2 |
+| a rack's 20 JVMs had just restarted | 3 in four restarts; 6 at once on one machine in another run |
+
+The connection between cold code and these evictions is plain from their timing, but the stall itself was not profiled.
+
+## A rack with a broker and a gateway
+
+Both losses took Kafka's active controller too. The window closed after 6.6 and 7.4 s, and its result followed within
+1.1 s, so the time goes to ingest. The new controller was active after 1.1 s, and then needs a 2 s session to fence the broker.
+In the second run the next two windows took 9.9 and 5.5 s. The generator moved all producers of the lost gateway
+to the same next one, and the three gateways then acknowledged only about 8.5M readings/s, which hardly drained the backlog.
+Producers now spread over the remaining gateways.
 
 ## Throughput
 
