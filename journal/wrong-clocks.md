@@ -36,7 +36,8 @@ That rule trails by one record, which three cases cannot accept:
   start of a backfill, so the decision waits until its window is due. A test with a record 50 s old
   showed that this can be no wait at all, so such a record waits for `producer_timeout`.
 - The last record of a backfill. It counts after `producer_timeout` without input, if it is within a
-  minute. At once would let a clock that is 30 s fast close three 10 s windows.
+  minute. At once would let a clock that is 30 s fast close three 10 s windows. [The audit](interface-audit.md) added the
+  longest window to that minute, because one record in the next 5-minute window could not close the one before.
 
 Where a doubt remains the window stays open, because `POST /watermark` can close it and nothing can
 reopen it.

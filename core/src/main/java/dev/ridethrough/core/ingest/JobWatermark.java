@@ -85,13 +85,15 @@ final class JobWatermark {
 
   /**
    * Returns whether a backfill's last record would close a window, but no second record agrees with
-   * it. If it is within the clock tolerance, it counts once input has stopped for the timeout.
+   * it. If it is within the longest window plus the clock tolerance, it counts once input has
+   * stopped for the timeout.
    */
   boolean isAwaitingCorroboration() {
     long reachedMillis = progress.getTracker().getReachedMillis();
     long leadingMillis = progress.getTracker().getLeadingMillis();
     return !isLive
-        && leadingMillis - reachedMillis <= EventTimeSummary.CLOCK_TOLERANCE_MILLIS
+        && leadingMillis - reachedMillis
+            <= plan.getLongestWindowMillis() + EventTimeSummary.CLOCK_TOLERANCE_MILLIS
         && plan.getLastWindowEnd(leadingMillis - delayMillis)
             > plan.getLastWindowEnd(reachedMillis - delayMillis);
   }

@@ -69,6 +69,15 @@ class BackfillClosingTest {
   }
 
   @Test
+  void countsALoneRecordInTheNextLongWindowOnceInputHasStopped() {
+    IngestFixture longWindow = new IngestFixture(1, IngestFixture.planJob("", 10, 90));
+    longWindow.postHistory(createHeaders("a", 0), 1, 2, 3);
+    longWindow.postHistory(createHeaders("a", 1), 121);
+    assertThat(longWindow.runAndGetSealed(9_000)).isEqualTo(HISTORY_MILLIS);
+    assertThat(longWindow.runAndGetSealed(3_000)).isEqualTo(HISTORY_MILLIS + 120_000);
+  }
+
+  @Test
   void rejectsARowOnlyAfterAWindowThatHoldsItHasClosed() {
     IngestFixture mixed = new IngestFixture(1, IngestFixture.planJob("", 4, 6));
     mixed.awaitResult(mixed.closeWindows(0, HISTORY_MILLIS + 11_000));
