@@ -15,10 +15,11 @@ tell seconds from tens of seconds, and no more.
 | HTTP and input edge cases | 103 | keep-alive after errors, exactly 64 MiB, chunked bodies, odd producer IDs, Arrow from pyarrow, 150,000 groups, windows of 7 s beside 10 s and 1 h, retention |
 | Cases reported for other engines | 30 | 429, sums beyond 64 bits, a wrong clock, a producer with a backlog, a stalled subscriber |
 | Outages | 511, and 85 with one rack and one broker | both gateways paused or killed, two brokers paused, a stale gateway, all workers killed and their directories deleted, `cluster stop` with paused nodes and a restart |
-| Recovery with replay at 500 to 1,500 records/s | 11 to 781 in each of 19 runs | a worker or a rack killed or paused at 10% to 100% of a long window, in the first and second window, once and twice, live and backfill; eight value distributions; `full`, `none` and a budget of 0 |
+| Recovery with replay at 500 to 1,500 records/s | 11 to 781 in each of 18 runs | a worker or a rack killed or paused at 10% to 100% of a long window, in the first and second window, once and twice, live and backfill; seven value distributions; `full`, `none` and a budget of 0 |
 
 Every version that a subscriber received in the recovery runs was held to the oracle and to each rule for bounds. No
-value and no bound was wrong, and every window with records became exact.
+value and no bound was wrong, and every window with records became exact. Two runs failed through the client's own
+mistakes: a producer left idle past its timeout, and a window expected to close within the watermark delay.
 
 From a clean clone and from the archive, these ran as documented: the demo with and without rack kills, the README's job,
 a new job written from `docs/` with a Kafka sink, both HTTP examples, the three foreground roles, and `cluster join` and
