@@ -19,6 +19,8 @@ public final class HttpServers {
         WebServer.builder()
             .address(config.listen().resolveAddress().getAddress())
             .port(config.listen().port())
+            // With Nagle's algorithm, a chunked response waits 40 ms for a delayed acknowledgement.
+            .connectionOptions(options -> options.tcpNoDelay(true))
             // The node's own hook drains it first, and needs the server until then.
             .shutdownHook(false);
     Credentials credentials = config.credentials();
