@@ -37,12 +37,8 @@ public record MachineSize(int coreCount, long memoryMib) {
           case WORKER -> Math.clamp(memoryMib / 2 / nodeCount, 96L, MAX_WORKER_HEAP_MIB);
         };
     List<String> options = new ArrayList<>(List.of("-Xmx" + heapMib + "m"));
-    options.add("-XX:MaxNewSize=" + Math.min(heapMib / 2, getMaxYoungMib(role)) + "m");
     if (heapMib < SMALL_HEAP_MIB) {
       options.add("-XX:-UseTransparentHugePages");
-    } else if (role != NodeRole.WORKER) {
-      // Keeps request bodies and fetched batches out of G1's humongous allocation path.
-      options.add("-XX:G1HeapRegionSize=16m");
     }
     // The processor count sizes the collector's and the compiler's thread pools.
     int sharedCoreCount = Math.clamp(2L * coreCount / nodeCount, Math.min(2, coreCount), coreCount);
@@ -68,10 +64,5 @@ public record MachineSize(int coreCount, long memoryMib) {
             "-XX:Tier4MinInvocationThreshold=300",
             "-XX:Tier4CompileThreshold=3000")
         : List.of("-XX:Tier4InvocationThreshold=50000", "-XX:Tier4CompileThreshold=75000");
-  }
-
-  /** Without a limit, G1 grows to most of the heap, and each new page costs a fault. */
-  private static long getMaxYoungMib(NodeRole role) {
-    return role == NodeRole.GATEWAY ? 256 : 128;
   }
 }
