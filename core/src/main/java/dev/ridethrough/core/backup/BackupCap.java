@@ -28,17 +28,24 @@ final class BackupCap {
 
   private static final long SAMPLE_MILLIS = 5_000;
   private static final int MAX_SAMPLE_COUNT = 120;
+  private static final int MIN_LATE_SAMPLE_COUNT = 24;
 
   private final Clock clock;
   private final double factor;
   private final TokenBucket bytes;
   private final TokenBucket cpuSeconds;
   private final Deque<Double> samples = new ArrayDeque<>();
+
+  /** With fewer samples of its own, a worker keeps to the lowest cap. */
+  private int minSampleCount;
+
   private double baselineBytesPerSecond;
   private long sampleStartMillis;
   private long sampleStartBytes;
 
-  BackupCap(Clock clock, boolean constrained) {
+  /** {@code joinedLate} says that the job was running before this worker, perhaps in a surge. */
+  BackupCap(Clock clock, boolean constrained, boolean joinedLate) {
+    minSampleCount = joinedLate ? MIN_LATE_SAMPLE_COUNT : 0;
     this.clock = clock;
     factor = constrained ? CONSTRAINED_FACTOR : 1;
     bytes = new TokenBucket(clock, getJobBytesPerSecond(), BYTE_BURST_SECONDS);
@@ -51,14 +58,19 @@ final class BackupCap {
   }
 
   BackupEntry.InputBaseline getBaseline() {
-    return new BackupEntry.InputBaseline((long) baselineBytesPerSecond, samples.size());
+    return new BackupEntry.InputBaseline((long) baselineBytesPerSecond, countTrustedSamples());
+  }
+
+  private int countTrustedSamples() {
+    return samples.size() < minSampleCount ? 0 : samples.size();
   }
 
   /**
    * Adopts a far longer history, so that a worker that starts in a surge does not think it usual.
    */
   void adoptBaseline(BackupEntry.InputBaseline other) {
-    if (other.sampleCount() > 2 * samples.size() + 1) {
+    if (other.sampleCount() > 2 * countTrustedSamples() + 1) {
+      minSampleCount = 0;
       baselineBytesPerSecond = other.bytesPerSecond();
       samples.clear();
       samples.addAll(Collections.nCopies(other.sampleCount(), baselineBytesPerSecond));
@@ -103,7 +115,9 @@ final class BackupCap {
     if (samples.size() > MAX_SAMPLE_COUNT) {
       samples.removeFirst();
     }
-    baselineBytesPerSecond =
-        samples.stream().sorted().skip(samples.size() / 4).findFirst().orElseThrow();
+    if (countTrustedSamples() > 0) {
+      baselineBytesPerSecond =
+          samples.stream().sorted().skip(samples.size() / 4).findFirst().orElseThrow();
+    }
   }
 }

@@ -35,7 +35,8 @@ public final class BackupScheduler {
   private long sentBytes;
 
   public BackupScheduler(
-      NodeEnvironment environment, JobPlan plan, MergeService mergeService, WorkerSpeed speed) {
+      NodeEnvironment environment, JobState job, MergeService mergeService, WorkerSpeed speed) {
+    JobPlan plan = job.getPlan();
     this.environment = environment;
     this.mergeService = mergeService;
     estimator = new RecoveryEstimator(environment, speed);
@@ -44,7 +45,9 @@ public final class BackupScheduler {
         plan.queries().stream().noneMatch(query -> query.errorBudget().allowsError());
     cap =
         new BackupCap(
-            environment.clock(), exactOnly || plan.recovery().maxReplayRowsPerSecond() != null);
+            environment.clock(),
+            exactOnly || plan.recovery().maxReplayRowsPerSecond() != null,
+            job.getClosedTimeMillis() > 0);
     capped = plan.recovery().backupMode() == RecoveryPlan.BackupMode.ADAPTIVE;
   }
 

@@ -78,7 +78,7 @@ final class JobRunner {
     InputRecordCodec codec = new InputRecordCodec(job.getPlan());
     mergeService = new MergeService(environment, controlClient, job, operators);
     standbyStore = new StandbyStore(environment);
-    backups = new BackupScheduler(environment, job.getPlan(), mergeService, speed);
+    backups = new BackupScheduler(environment, job, mergeService, speed);
     live = new LiveReader(environment, job, codec);
     replay = new ReplayScheduler(environment, job, codec, speed);
     replayPause =

@@ -212,12 +212,13 @@ final class PartitionHost {
     partitions.put(partition, state);
     backups.addPartition(job, state);
     LOGGER.info(
-        "Started job={} partition={} as {} from {} at startMillis={}",
+        "Started job={} partition={} as {} from {} at startMillis={}, with missingMillis={}",
         job.getPlan().name(),
         partition,
         primary ? "primary" : "successor",
         copy == null ? "the log" : "backups",
-        startMillis);
+        startMillis,
+        state.findMissingPanes().sumLengths());
     return state;
   }
 

@@ -11,20 +11,19 @@ class BackupCapTest {
 
   private long nowMillis;
   private long inputBytes;
-  private final BackupCap cap =
-      new BackupCap(
-          new Clock() {
-            @Override
-            public long getEpochMillis() {
-              return nowMillis;
-            }
+  private final Clock clock =
+      new Clock() {
+        @Override
+        public long getEpochMillis() {
+          return nowMillis;
+        }
 
-            @Override
-            public long getNanos() {
-              return nowMillis * 1_000_000;
-            }
-          },
-          false);
+        @Override
+        public long getNanos() {
+          return nowMillis * 1_000_000;
+        }
+      };
+  private BackupCap cap = new BackupCap(clock, false, false);
 
   @Test
   void limitsTrafficToTenPercentOfInputBeforeSurge() {
@@ -40,6 +39,14 @@ class BackupCapTest {
     sendForSeconds(60, 400e6);
 
     assertThat(sendForSeconds(10, 400e6)).isBetween(50_000_000L, 100_000_000L);
+  }
+
+  @Test
+  void keepsLowestCapWhenStartedInSurgeWithoutPeers() {
+    cap = new BackupCap(clock, false, true);
+    sendForSeconds(60, 400e6);
+
+    assertThat(sendForSeconds(10, 400e6)).isBetween(15_000_000L, 25_000_000L);
   }
 
   @Test
