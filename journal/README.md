@@ -1,0 +1,61 @@
+# Journal
+
+One file for each design decision: the problem, every option with its numbers, and what failed.
+Figures here are as measured at the time; the current ones are in [docs/](../docs/benchmarks.md).
+
+## Recovery
+
+- [What a backup covers, and how a takeover uses it](recovery-model.md)
+- [The backup controller](backup-controller.md)
+- [Capping backups without starving them](backup-cap.md)
+- [What a backup keeps, and its certificate](backup-encoding.md)
+- [From merged intervals to a served result](result-bounds.md)
+- [Mergers without backups](merge-tree.md)
+
+## Cluster
+
+- [A deterministic fold in place of a coordinator](control-fold.md)
+- [Placement](placement.md)
+- [Failure detection](failure-detection.md)
+- [Messages between nodes](transport.md)
+- [The log on Kafka's clients](kafka-log.md)
+- [Trimming the input gradually](log-trimming.md)
+- [A broker that returns with an empty or old disk](broker-disk-rollback.md)
+- [Building, starting and sizing the processes](launcher.md)
+- [Running 600 workers](fleet.md)
+
+## Ingest
+
+- [The block format](block-format.md)
+- [Closing a window in two steps](closing-windows.md)
+- [Where a producer's sequences start](first-sequence.md)
+- [Event time that one wrong clock cannot move](wrong-clocks.md)
+- [Parsers: libraries, or our own](text-parsers.md)
+- [Ambiguous input is rejected, not guessed](ambiguous-input.md)
+- [Loading files](file-ingest.md)
+- [Reading a user's topic exactly once](kafka-source.md)
+- [The Java client's retries and watermark](java-client.md)
+
+## SQL and results
+
+- [SQL front end: Calcite's parser, with our own binder](sql-front-end.md)
+- [Sharing aggregations between queries](shared-aggregations.md)
+- [The results fold and the read barrier](results-fold.md)
+- [Results that outgrow a node](oversized-results.md)
+- [The Kafka result sink](kafka-sink.md)
+- [The dashboard](dashboard.md)
+
+## Verification
+
+- [The generator and the oracle](generator.md)
+- [The history checker and its faults](history-checker.md)
+- [The deterministic simulation](simulation.md)
+- [An audit of the interface from outside](interface-audit.md)
+
+## Speed and other topics
+
+- [The baseline](baseline.md)
+- [The first windows of a new cluster](cold-start.md)
+- [The fold: from blocks to per-key measures](fold-kernel.md)
+- [What a reading costs in the gateway](gateway-ingest-cost.md)
+- [The pipeline's CPU](pipeline-cpu.md)
