@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends one producer's requests until a gateway answers definitively. A slow attempt stays open
  * while the next gateway is tried, so a frozen gateway costs {@link #HEDGE_DELAY} once, and a stall
- * of the whole cluster costs at most one open attempt per gateway.
+ * of the whole cluster, such as a broker failover, costs one more copy of each request.
  */
 final class GatewayPool implements AutoCloseable {
   /** A definitive response, and whether any other attempt may have stored records. */
@@ -36,6 +36,7 @@ final class GatewayPool implements AutoCloseable {
   private record Completion(URI gateway, @Nullable HttpResponse<String> response) {}
 
   private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
+  private static final Duration LATER_HEDGE_DELAY = Duration.ofSeconds(7);
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration SINGLE_ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(3);
@@ -81,7 +82,9 @@ final class GatewayPool implements AutoCloseable {
         URI gateway = order.get(turn % order.size());
         openAttempts.computeIfAbsent(
             gateway, _ -> startAttempt(gateway, path, completer, completions));
-        Completion completion = completions.poll(HEDGE_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+        // When all gateways stall, each further copy of the request adds to their backlog.
+        Duration hedgeDelay = openAttempts.size() == 1 ? HEDGE_DELAY : LATER_HEDGE_DELAY;
+        Completion completion = completions.poll(hedgeDelay.toMillis(), TimeUnit.MILLISECONDS);
         if (completion == null) {
           suspectedGateways.add(gateway);
           continue;
