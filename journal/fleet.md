@@ -74,11 +74,11 @@ second each. No single thread of a broker or a gateway was saturated.
 
 ## False evictions
 
-None fell in the rise or the peak of five surges. They do occur at other times:
+None fell in the rise or the peak of 14 surges. They do occur at other times:
 
 | when | evictions |
 | --- | --- |
-| a job was submitted within a minute of the start of all 600 JVMs | about 130 in 5 s |
+| a job was submitted within a minute of the start of all 600 JVMs | about 130 in 5 s; about 60 in another run |
 | an unpaced backlog, 50 s later | 2 |
 | a rack's 20 JVMs had just restarted | 3 in four restarts; 6 at once on one machine in another run |
 
@@ -91,6 +91,21 @@ Both losses took Kafka's active controller too. The window closed after 6.6 and 
 In the second run the next two windows took 9.9 and 5.5 s. The generator moved all producers of the lost gateway
 to the same next one, and the three gateways then acknowledged only about 8.5M readings/s, which hardly drained the backlog.
 Producers now spread over the remaining gateways.
+
+That change, two more gateways and a Kafka metadata age of 500 ms were expected to reach 6 s. Three more losses took 10.5,
+13.1 and 6.1 s, so it got worse. The likely cause is hedging: while every gateway stalls, the generator sent each open
+request to one more gateway every second, so six gateways got more copies than four. It now waits 7 s before a third copy.
+
+## Baselines
+
+Waiting for 5-minute window ends would have taken 30 minutes, so `none` and `full` ran with 1-minute windows. That favors
+`none`, whose replay grows with the window: it took 2.5 to 3.6 s, and repairing a 5-minute window took 6.6 to 8.6 s.
+`full` was as fast as `adaptive` and exact at once. One rack's counters over one minute each:
+
+| mode | backup bytes a reading | event-loop time in backups, 20 workers |
+| --- | --- | --- |
+| `full` every 3 s | 7.6 | 3.6 s |
+| `adaptive` | 0.19 | 2.1 s |
 
 ## Throughput
 
