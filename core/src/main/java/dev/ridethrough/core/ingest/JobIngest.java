@@ -334,10 +334,18 @@ final class JobIngest implements LedgerReader.Listener {
         () -> {
           long fromMillis = answer.get().fromMillis();
           return extent.minTimeMillis() >= fromMillis
-              || sealer.getSealedMillis() > Math.min(fromMillis - 1, extent.maxTimeMillis());
+              || getFinalizedMillis() > Math.min(fromMillis - 1, extent.maxTimeMillis());
         },
         () -> answerRange(commit, answer.get(), callback),
         callback::handleFailure);
+  }
+
+  /**
+   * Returns the event time before which rows are sealed and every commit that acknowledges them is
+   * folded. The sealed time comes from the control topic, so it can be ahead of the ledger's fold.
+   */
+  private long getFinalizedMillis() {
+    return Math.min(sealer.getSealedMillis(), getState().getClosedMillis());
   }
 
   /** A row that was stored but is not acknowledged may precede a seal, so it is never "late". */

@@ -26,6 +26,7 @@ public final class SimulatedLog implements Log {
   private final SimulatedBroker broker;
   private final SimulatedProcess<?> process;
   private final Set<ReadClass> blockedReadClasses = EnumSet.noneOf(ReadClass.class);
+  private Set<LogPartition> blockedReadPartitions = Set.of();
   private boolean requestsBlocked;
 
   SimulatedLog(Scheduler scheduler, SimulatedBroker broker, SimulatedProcess<?> process) {
@@ -43,6 +44,11 @@ public final class SimulatedLog implements Log {
   public void setBlockedReads(Set<ReadClass> readClasses) {
     blockedReadClasses.clear();
     blockedReadClasses.addAll(readClasses);
+  }
+
+  /** Stalls the cursors of exactly these partitions, in addition to those of blocked classes. */
+  public void setBlockedReadPartitions(Set<LogPartition> partitions) {
+    blockedReadPartitions = Set.copyOf(partitions);
   }
 
   @Override
@@ -75,7 +81,10 @@ public final class SimulatedLog implements Log {
         process,
         partition,
         offset,
-        () -> blockedReadClasses.contains(readClass) || (replaysInput && broker.isReplayBlocked()));
+        () ->
+            blockedReadClasses.contains(readClass)
+                || blockedReadPartitions.contains(partition)
+                || (replaysInput && broker.isReplayBlocked()));
   }
 
   @Override

@@ -105,6 +105,30 @@ class AcknowledgementTest {
   }
 
   @Test
+  void acknowledgesARetryWhenTheSealIsReportedBeforeTheFirstAttemptIsFolded() {
+    fixture.postHistory(null, 1);
+    Runnable endOutage = fixture.cluster.getBroker().addOutage(p -> p.topic().endsWith("input"));
+    IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS);
+    CompletableFuture<IngestReply> firstAttempt = fixture.sendBatch(0, batch);
+    fixture.scheduler.runFor(100);
+    CompletableFuture<IngestStatus> close = fixture.closeWindows(1, HISTORY_MILLIS + 10_000);
+    fixture.scheduler.runFor(100);
+    CompletableFuture<IngestReply> retry = fixture.sendBatch(1, batch);
+    fixture.scheduler.runFor(300);
+
+    // Gateway 1 folds JobClosed from the control topic, but not the commit of firstAttempt.
+    fixture.getGateway(1).getLog().setBlockedReadPartitions(Set.of(Topics.getLedger(JOB_ID)));
+    endOutage.run();
+    assertThat(fixture.runAndGetSealed(2_000)).isEqualTo(HISTORY_MILLIS + 10_000);
+    fixture.getGateway(1).getLog().setBlockedReadPartitions(Set.of());
+
+    fixture.awaitResult(close);
+    assertThat(fixture.listCountedKeys()).containsOnlyOnce(batch.firstKey());
+    assertThat(fixture.awaitResult(firstAttempt).rejections()).isEmpty();
+    assertThat(fixture.awaitResult(retry).rejections()).isEmpty();
+  }
+
+  @Test
   void sealsForAGatewayThatDiesAfterItsClose() {
     fixture.postHistory(null, 1);
     fixture
