@@ -31,4 +31,12 @@ all their partials until replay ended.
 A first idea for bounding the senders' memory was to drop kept partials and recompute them by replay.
 That breaks with sliding windows: a pane that is read again would be added twice to the windows that
 still hold it. Instead, a worker that keeps more than 64 MiB of partials reads only what the oldest
-unfinished window needs, which cannot deadlock. Live input of a live job is never paused.
+unfinished window needs. We believed that this could not deadlock, and that the live input of a live job
+should never pause. A review of the code showed both to be wrong, and `RetainedPartialsTest` repeats each case:
+
+- Partials grow during a seal, so a scan tended to pause in the middle of one. Replay waits until no scan
+  is sealing, so a backfill whose oldest window needed replay stopped for good. A scan now completes its seal.
+  The simulation's jobs are too small to reach the limit.
+- A live job whose windows could not finish, such as windows too large for the root's heap, kept partials
+  until its workers ran out of memory. Its live input now pauses at a third of the heap. The first limit is
+  at most an eighth of the heap, so that replay pauses well before that.

@@ -32,6 +32,12 @@ final class JobRunner {
   /** Beyond this many bytes of unfinished partials, only the oldest window's input is read. */
   private static final long MAX_RETAINED_PARTIAL_BYTES = 64 << 20;
 
+  /** A small heap lowers that limit to its size divided by this. */
+  private static final int PARTIAL_HEAP_DIVISOR = 8;
+
+  /** A live job's live input is exempt until its partials take the heap size divided by this. */
+  private static final int LIVE_PARTIAL_HEAP_DIVISOR = 3;
+
   /** While live input saturates the worker, replay gets one step in this many. */
   private static final int SATURATED_REPLAY_PERIOD = 10;
 
@@ -123,13 +129,13 @@ final class JobRunner {
   }
 
   int doWork() {
+    long heapBytes = environment.tasks().getHeapBytes();
     long pauseTimeMillis =
-        mergeService.getRetainedBytes() > MAX_RETAINED_PARTIAL_BYTES
-            ? firstUnfinishedEndMillis
-            : Long.MAX_VALUE;
+        findPauseTimeMillis(Math.min(MAX_RETAINED_PARTIAL_BYTES, heapBytes / PARTIAL_HEAP_DIVISOR));
+    long livePauseTimeMillis =
+        job.isLive() ? findPauseTimeMillis(heapBytes / LIVE_PARTIAL_HEAP_DIVISOR) : pauseTimeMillis;
     int workCount = host.startPartitions(job);
-    workCount +=
-        measureFold(true, () -> live.readRecords(job.isLive() ? Long.MAX_VALUE : pauseTimeMillis));
+    workCount += measureFold(true, () -> live.readRecords(livePauseTimeMillis));
     workCount += mergeService.doWork();
     if (!live.isSealing()) {
       long startNanos = environment.clock().getNanos();
@@ -141,7 +147,7 @@ final class JobRunner {
       workCount +=
           backupCount + (isReplayDue(workCount > 0) ? measureFold(false, replay::readRecords) : 0);
     }
-    runTimers();
+    runTimers(livePauseTimeMillis != Long.MAX_VALUE);
     return workCount;
   }
 
@@ -160,6 +166,11 @@ final class JobRunner {
 
   long getStandbyBytes() {
     return standbyStore.getRetainedBytes();
+  }
+
+  /** Returns the event time at which reading pauses, or Long.MAX_VALUE within the limit. */
+  private long findPauseTimeMillis(long limitBytes) {
+    return mergeService.getRetainedBytes() > limitBytes ? firstUnfinishedEndMillis : Long.MAX_VALUE;
   }
 
   /** After a takeover, repairs wait until the open pane has been read, but not for long. */
@@ -200,11 +211,11 @@ final class JobRunner {
     return workCount;
   }
 
-  private void runTimers() {
+  private void runTimers(boolean liveIsPaused) {
     long nowMillis = environment.clock().getMonotonicMillis();
     if (nowMillis >= nextMaintenanceMillis) {
       nextMaintenanceMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
-      host.restartStalledPartitions(job);
+      host.restartStalledPartitions(job, job.isLive() && !liveIsPaused);
       reportReadyPartitions();
     }
     if (nowMillis >= nextStatusMillis && !live.isSealing()) {

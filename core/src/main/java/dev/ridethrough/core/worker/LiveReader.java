@@ -96,9 +96,14 @@ final class LiveReader {
         count--) {
       firstScanIndex = (firstScanIndex + 1) % scans.size();
       LogScan scan = scans.get(firstScanIndex);
-      if (pauseTimeMillis == Long.MAX_VALUE || scan.getSealedTimeMillis() < pauseTimeMillis) {
-        workCount += scan.readRecords(deadlineNanos, () -> true);
-      }
+      // A scan never pauses within a seal, because replay waits until no scan is sealing.
+      workCount +=
+          scan.readRecords(
+              deadlineNanos,
+              () ->
+                  pauseTimeMillis == Long.MAX_VALUE
+                      || scan.isSealing()
+                      || scan.getSealedTimeMillis() < pauseTimeMillis);
     }
     for (int newer = scans.size() - 1; newer > 0; newer--) {
       for (int older = 0; older < newer; older++) {

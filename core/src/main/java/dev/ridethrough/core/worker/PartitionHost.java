@@ -148,8 +148,8 @@ final class PartitionHost {
     return !partitionsToRestore.isEmpty() || !partitionsToStart.isEmpty();
   }
 
-  /** Moves the live position of partitions that lag, or that had to leave panes to replay. */
-  void restartStalledPartitions(JobState job) {
+  /** Moves the live position of partitions that left panes to replay or, if skipsLag, that lag. */
+  void restartStalledPartitions(JobState job, boolean skipsLag) {
     long nowMillis = environment.clock().getMonotonicMillis();
     long minSealedMillis =
         job.getClosedTimeMillis() - Math.max(MAX_LAG_MILLIS, 2 * job.getPlan().paneMillis());
@@ -157,7 +157,7 @@ final class PartitionHost {
       PaneAssembler assembler = state.getLiveAssembler();
       if (assembler.isComplete()) {
         restartLive(state, assembler.getSealedTimeMillis());
-      } else if (!job.isLive() || assembler.getSealedTimeMillis() >= minSealedMillis) {
+      } else if (!skipsLag || assembler.getSealedTimeMillis() >= minSealedMillis) {
         laggingSinceMillis.remove(state.getPartition());
       } else if (nowMillis
               - laggingSinceMillis.computeIfAbsent(state.getPartition(), _ -> nowMillis)

@@ -1,0 +1,113 @@
+package dev.ridethrough.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.ingest.BatchRequest;
+import dev.ridethrough.core.log.Log.ReadClass;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.worker.WorkerNode;
+import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.simulation.environment.SimulatedProcess;
+import dev.ridethrough.sql.ClusterSize;
+import dev.ridethrough.sql.JobPlanner;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Workers whose partials reach their limit, because the results topic takes no appends. */
+class RetainedPartialsTest {
+  private static final String JOB_FILE =
+      """
+      name: job
+      source:
+        name: events
+        columns: {item: BIGINT, ts: TIMESTAMP}
+        partition_key: item
+        event_time: ts
+        partitions: 48
+      queries:
+        counts:
+          sql: >
+            SELECT window_start, window_end, COUNT(*) AS row_count
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))
+            GROUP BY window_start, window_end
+      """;
+
+  private final SimulatedCluster cluster = new SimulatedCluster(1);
+  private final Scheduler scheduler = cluster.getScheduler();
+  private final GatewayNode gateway =
+      cluster.startProcess("gateway", Role.GATEWAY, "rack-0", GatewayNode::new).getAgent();
+  private final SimulatedProcess<WorkerNode> worker =
+      cluster.startProcess("worker", Role.WORKER, "rack-0", WorkerNode::new);
+
+  @Test
+  void replaysAfterTakeoverWhileBackfillIsPaused() {
+    worker.setHeapBytes(8 << 20);
+    var failedWorker = cluster.startProcess("failed", Role.WORKER, "rack-1", WorkerNode::new);
+    JobState job = submitJob();
+    Runnable endOutage = startResultsOutage(job);
+    LongStream.range(0, 30).forEach(second -> postRows(job, second * 1_000, 500));
+
+    // The worker then reads consecutive seals, so that its time slice ends within one.
+    worker.getLog().setBlockedReads(Set.of(ReadClass.LIVE));
+    LongStream.range(30, 300).forEach(second -> postRows(job, second * 1_000, 500));
+    worker.getLog().setBlockedReads(Set.of());
+    scheduler.runFor(2_000);
+    failedWorker.killProcess();
+    scheduler.runFor(2_000);
+    endOutage.run();
+
+    assertFinishedThrough(job, 298_000);
+  }
+
+  @Test
+  void boundsPartialsOfLiveJobWhoseWindowsCannotFinish() {
+    long heapBytes = 1 << 20;
+    worker.setHeapBytes(heapBytes);
+    JobState job = submitJob();
+    Runnable endOutage = startResultsOutage(job);
+    for (int index = 0; index < 150; index++) {
+      postRows(job, scheduler.getEpochMillis(), 1_000);
+    }
+    assertThat(job.isLive()).isTrue();
+    assertThat(worker.getAgent().getMetrics().stateBytes()).isLessThan(heapBytes / 2);
+
+    endOutage.run();
+    assertFinishedThrough(job, scheduler.getEpochMillis());
+  }
+
+  private JobState submitJob() {
+    scheduler.runFor(500);
+    gateway.submitJob(
+        JOB_FILE, JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1)), Callback.ignoreOutcome());
+    scheduler.runFor(3_000);
+    return gateway.getMember().getControlClient().getState().findJob("job");
+  }
+
+  private Runnable startResultsOutage(JobState job) {
+    return cluster.getBroker().addOutage(Topics.getResults(job.getId())::equals);
+  }
+
+  private void postRows(JobState job, long timeMillis, long durationMillis) {
+    RowBatch rows =
+        RowBatch.fromRows(
+            job.getPlan(),
+            LongStream.range(0, 4).mapToObj(item -> List.of(item, timeMillis)).toList());
+    gateway
+        .getIngestService()
+        .ingestBatch(job.getId(), new BatchRequest(null, 0), rows, Callback.ignoreOutcome());
+    scheduler.runFor(durationMillis);
+  }
+
+  private void assertFinishedThrough(JobState job, long endMillis) {
+    scheduler.runUntil(() -> job.getFinishedEnds(0).findFirstAbsent(1) > endMillis, 300_000);
+    assertThat(job.getFinishedEnds(0).findFirstAbsent(1)).isGreaterThan(endMillis);
+  }
+}
