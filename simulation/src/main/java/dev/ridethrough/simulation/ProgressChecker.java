@@ -8,11 +8,11 @@ import dev.ridethrough.core.log.Log.OffsetRange;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.simulation.client.JobDriver;
-import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.StoredPartition;
 import dev.ridethrough.simulation.fault.Fleet;
 import dev.ridethrough.simulation.fault.Machine;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -34,12 +34,9 @@ record ProgressChecker(SimulatedCluster cluster, Fleet fleet, List<JobDriver> jo
   private static final double CLEANUP_CHECK_PROBABILITY = 0.2;
 
   void checkProgress() {
-    long throttledMillis =
-        jobs.stream().mapToLong(JobDriver::getThrottledReplayMillis).max().orElse(0);
-    long deadlineMillis =
-        cluster.getScheduler().getElapsedMillis()
-            + Math.max(TIMEOUT_MILLIS, throttledMillis + THROTTLE_MARGIN_MILLIS);
-    waitUntilDone(this::continueShutdown, deadlineMillis);
+    List<Long> jobDeadlines = jobs.stream().map(this::computeDeadlineMillis).toList();
+    long deadlineMillis = Collections.max(jobDeadlines);
+    waitUntilDone(() -> continueShutdown(jobDeadlines), deadlineMillis);
     waitUntilDone(this::findAbsentMember, deadlineMillis);
     boolean checksCleanup = cluster.getScheduler().drawBoolean(CLEANUP_CHECK_PROBABILITY);
     for (JobState job : fleet.getClusterState().listJobs()) {
@@ -51,24 +48,36 @@ record ProgressChecker(SimulatedCluster cluster, Fleet fleet, List<JobDriver> jo
     }
   }
 
+  private long computeDeadlineMillis(JobDriver job) {
+    return cluster.getScheduler().getElapsedMillis()
+        + Math.max(TIMEOUT_MILLIS, job.getThrottledReplayMillis() + THROTTLE_MARGIN_MILLIS);
+  }
+
   /** {@code taskFinder} describes what is outstanding, or returns null. */
   private void waitUntilDone(Supplier<@Nullable String> taskFinder, long deadlineMillis) {
-    Scheduler scheduler = cluster.getScheduler();
     for (String task = taskFinder.get(); task != null; task = taskFinder.get()) {
-      checkPromise(
-          scheduler.getElapsedMillis() < deadlineMillis,
-          "progress: at the deadline of %d ms, %s",
-          deadlineMillis,
-          task);
-      scheduler.runFor(CHECK_INTERVAL_MILLIS);
+      checkDeadline(task, deadlineMillis);
+      cluster.getScheduler().runFor(CHECK_INTERVAL_MILLIS);
     }
   }
 
-  private @Nullable String continueShutdown() {
+  private void checkDeadline(String task, long deadlineMillis) {
+    checkPromise(
+        cluster.getScheduler().getElapsedMillis() < deadlineMillis,
+        "progress: at the deadline of %d ms, %s",
+        deadlineMillis,
+        task);
+  }
+
+  /** Holds each job to its own deadline, so that one job's replay limit extends no other's. */
+  private @Nullable String continueShutdown(List<Long> jobDeadlines) {
     String task = null;
-    for (JobDriver job : jobs) {
-      String jobTask = job.continueShutdown();
-      task = task == null ? jobTask : task;
+    for (int index = 0; index < jobs.size(); index++) {
+      String jobTask = jobs.get(index).continueShutdown();
+      if (jobTask != null) {
+        checkDeadline(jobTask, jobDeadlines.get(index));
+        task = jobTask;
+      }
     }
     return task;
   }
