@@ -55,3 +55,7 @@ deadline. Only the same producer's later sequence can contradict, since other pr
 
 The first version treated every job's first time as such an advance, and five tests that start a backfill with two records
 saw their windows close a second late. A first time now waits only if it matches the clock. Sparse one-record input still pays up to 2 s.
+
+The wait also broke a test of a leader whose clock jumps ahead, and the test was first changed from two records to four. That hid a
+real fault: confirmed under the wrong clock, the job stayed a backfill, and no entry followed once the clock was right, so its window
+stayed open until the next record. A gateway now writes entries while its own clock says that the job is live. The test runs with both counts.

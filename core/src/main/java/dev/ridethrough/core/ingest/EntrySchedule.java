@@ -68,7 +68,8 @@ final class EntrySchedule {
 
   private boolean isTickDue(LedgerState state) {
     long quietMillis = clock.getMonotonicMillis() - foldTimeMillis - delayMillis;
-    if (state.hasShortTimeout()) {
+    // A leader whose clock is ahead keeps a job from turning live, and only an entry retests that.
+    if (state.hasShortTimeout() || state.isLiveModeDue(clock.getEpochMillis())) {
       return quietMillis >= SHORT_TICK_INTERVAL_MILLIS;
     }
     return state.getClosedMillis() < state.getClosingMillis()

@@ -73,10 +73,19 @@ final class JobWatermark {
       progress.getTracker().acceptLeadingTime();
     }
     progress.updateConfirmedTime();
+    isLive |= isNearTime(time.getAppendTimeMillis(), clockMillis);
+  }
+
+  /** Returns whether a backfill would turn live if the leader's clock were {@code clockMillis}. */
+  boolean isLiveModeDue(long clockMillis) {
+    return !isLive && isNearTime(clockMillis, clockMillis);
+  }
+
+  private boolean isNearTime(long timeMillis, long clockMillis) {
     long liveLagMillis =
         Math.max(EventTimeSummary.CLOCK_TOLERANCE_MILLIS, delayMillis + LIVE_MARGIN_MILLIS);
     long unclampedMillis = Math.min(computeProgress(clockMillis), getHoldMillis());
-    isLive |= Math.max(forcedMillis, unclampedMillis) >= time.getAppendTimeMillis() - liveLagMillis;
+    return Math.max(forcedMillis, unclampedMillis) >= timeMillis - liveLagMillis;
   }
 
   boolean isAwaitingConfirmation() {

@@ -112,6 +112,10 @@ final class LedgerState {
     return producers.hasUndecidedRunStart() || watermark.isAwaitingConfirmation();
   }
 
+  boolean isLiveModeDue(long clockMillis) {
+    return watermark.isLiveModeDue(clockMillis);
+  }
+
   long getClosingMillis() {
     return closingMillis;
   }

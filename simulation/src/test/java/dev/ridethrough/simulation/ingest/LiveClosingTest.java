@@ -58,9 +58,10 @@ class LiveClosingTest {
     assertThat(runUntilAndGetSealed(WINDOW_END_MILLIS + 800)).isEqualTo(WINDOW_END_MILLIS);
   }
 
-  @Test
-  void closesNothingEarlyWhenTheLeadersClockJumpsAhead() {
-    postCurrentRows(null, 4);
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void closesNothingEarlyWhenTheLeadersClockJumpsAhead(int rowCount) {
+    postCurrentRows(null, rowCount);
     fixture.cluster.getBroker().getClock().setSkewMillis(3_600_000);
     assertThat(postCurrentRows(null, 2)).isEmpty();
     assertThat(runUntilAndGetSealed(WINDOW_END_MILLIS + 499)).isLessThan(WINDOW_END_MILLIS);
