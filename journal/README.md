@@ -59,3 +59,5 @@ Figures here are as measured at the time; the current ones are in [docs/](../doc
 - [The fold: from blocks to per-key measures](fold-kernel.md)
 - [What a reading costs in the gateway](gateway-ingest-cost.md)
 - [The pipeline's CPU](pipeline-cpu.md)
+- [Comparing with Flink](flink-comparison.md)
+- [Gaps that timing every interface showed](interface-speeds.md)
