@@ -56,8 +56,9 @@ Figures here are as measured at the time; the current ones are in [docs/](../doc
 
 - [The baseline](baseline.md)
 - [The first windows of a new cluster](cold-start.md)
+- [Comparing with Flink](flink-comparison.md)
 - [The fold: from blocks to per-key measures](fold-kernel.md)
 - [What a reading costs in the gateway](gateway-ingest-cost.md)
-- [The pipeline's CPU](pipeline-cpu.md)
-- [Comparing with Flink](flink-comparison.md)
 - [Gaps that timing every interface showed](interface-speeds.md)
+- [The pipeline's CPU](pipeline-cpu.md)
+- [A wall clock that is set back](wall-clock-steps.md)

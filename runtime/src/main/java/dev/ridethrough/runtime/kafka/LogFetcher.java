@@ -35,6 +35,7 @@ final class LogFetcher implements AutoCloseable {
   private final Thread thread;
   private volatile @Nullable Consumer<byte[], byte[]> activeConsumer;
   private volatile boolean closed;
+  private volatile boolean consumerOutdated;
 
   /** The cursors that the consumer is positioned for. Confined to {@link #thread}. */
   private Map<TopicPartition, KafkaCursor> assignedCursors = Map.of();
@@ -96,9 +97,16 @@ final class LogFetcher implements AutoCloseable {
     LockSupport.unpark(thread);
   }
 
+  /** Continues every cursor at its next offset, on a new consumer. */
+  void replaceConsumer() {
+    consumerOutdated = true;
+    wakeUp();
+  }
+
   private void runUntilClosed() {
     while (!closed) {
       try {
+        consumerOutdated = false;
         runConsumer(new KafkaConsumer<>(consumerProperties));
       } catch (RuntimeException e) {
         LOGGER.warn(
@@ -112,7 +120,7 @@ final class LogFetcher implements AutoCloseable {
     activeConsumer = consumer;
     assignedCursors = Map.of();
     try {
-      while (!closed) {
+      while (!closed && !consumerOutdated) {
         updateAssignment(consumer);
         if (assignedCursors.isEmpty()) {
           LockSupport.parkNanos(POLL_TIMEOUT.toNanos());

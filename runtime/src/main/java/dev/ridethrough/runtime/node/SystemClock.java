@@ -3,7 +3,7 @@ package dev.ridethrough.runtime.node;
 import dev.ridethrough.core.node.Clock;
 
 /** The operating system's clocks. */
-final class SystemClock implements Clock {
+public final class SystemClock implements Clock {
   @Override
   public long getEpochMillis() {
     return System.currentTimeMillis();

@@ -1,0 +1,22 @@
+# A wall clock that is set back
+
+## Problem
+
+The first one-hour fault run (134 faults, at 6089166) had no wrong value, but 69 late results. Apart from the first two windows
+of the cold cluster, they followed the two faults in which a gateway's clock ran an hour ahead and was then corrected. From then
+on, every close took about 5.5 s, the time for which a close waits for a gateway that keeps writing but does not drain. One later
+rack loss took 17 s. The simulation jumps clocks too, but it does not run Kafka's clients.
+
+Our own timers are monotonic. Kafka's clients keep linger, backoff, metadata age and delivery deadlines in wall-clock time, so
+the likely cause is a batch that was created before the step, and that neither lingered out nor timed out. That was inferred
+from the pattern, not traced inside the client.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Give the clients a monotonic time source | Their public constructors take none. |
+| A monotonic deadline on each append | It would fail the append, but leave the batch blocking its partition, and the consumers' metadata stale. |
+| **Replace all of a node's clients when its wall clock steps back by 500 ms or more** | Chosen. Appends in flight fail as unknown, which every caller handles. |
+
+The Kafka source and sink have clients of their own, which are not replaced.
