@@ -141,7 +141,9 @@ public final class ResultHistory {
           Promise.WINDOW_CLOSES_AFTER_ITS_END,
           result + " closed_at=" + Instant.ofEpochMilli(result.closedAtMillis()));
     }
-    if (result.query().kind() == QueryKind.DISTRICT_TOP20 || result.status() != Status.EXACT) {
+    if (result.query().kind() == QueryKind.DISTRICT_TOP20
+        || result.status() != Status.EXACT
+        || receivedAtMillis - result.closedAtMillis() > 1_000) {
       printer.accept(
           "%s usable=%s close_delay_ms=%d delay_ms=%d"
               .formatted(
