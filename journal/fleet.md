@@ -94,7 +94,8 @@ Producers now spread over the remaining gateways.
 
 That change, two more gateways and a Kafka metadata age of 500 ms were expected to reach 6 s. Three more losses took 10.5,
 13.1 and 6.1 s, so it got worse. The likely cause is hedging: while every gateway stalls, the generator sent each open
-request to one more gateway every second, so six gateways got more copies than four. It now waits 7 s before a third copy.
+request to one more gateway every second, so six gateways got more copies than four. It now waits 7 s before a third copy,
+which has not been measured under a rack loss.
 
 ## Baselines
 
@@ -106,6 +107,30 @@ Waiting for 5-minute window ends would have taken 30 minutes, so `none` and `ful
 | --- | --- | --- |
 | `full` every 3 s | 7.6 | 3.6 s |
 | `adaptive` | 0.19 | 2.1 s |
+
+## The long replay failed
+
+All workers were frozen, 632 s of input entered the log at up to five times its rate, and the workers were resumed.
+
+| heap | what happened |
+| --- | --- |
+| 72 MB | 75 workers were down after 27 s, and 395 after 80 s |
+| 200 MB, all restarted, with 16 minutes of backlog | 405 were down after 8 minutes; full collections freed nothing at 189 MB |
+
+No window became usable: 282 violations, of which none was a wrong value. The exits were silent, because the option that
+hid the compiler directives' start-up line also hid the JVM's out-of-memory message. That option is gone.
+
+No heap dump was taken. The likely cause is in `OperatorMerger`: it holds a full merge state for every window that some
+input has delivered and another has not. Nothing limits that number, inputs replay at different speeds, and a partition that
+moves starts again from the oldest window. Some workers that had started only one partition died too. A dead
+merger's role moves at once and its inputs send everything again, which would explain the cascade. Kept partials add up
+to 64 MiB, whatever the heap. A fix would let replay run only a few windows ahead of the oldest unfinished one, and
+derive both limits from the heap.
+
+The guess before the run was that replay would delay live results at the brokers and mergers, so replay now pauses around
+each close. The run failed before it could show whether that helps.
+
+The run on 600 one-core machines did not take place. Creating them took over 7 minutes, and the machine budget ended.
 
 ## Throughput
 
