@@ -20,3 +20,9 @@ from the pattern, not traced inside the client.
 | **Replace all of a node's clients when its wall clock steps back by 500 ms or more** | Chosen. Appends in flight fail as unknown, which every caller handles. |
 
 The Kafka source and sink have clients of their own, which are not replaced.
+
+## Result
+
+`verification/run faults --faults wrong-clock:gateway --duration 150s --max-fault-duration 5s`, on cores shared with a build: 15
+steps, three of them an hour ahead. The lasting stall did not return. Two windows just after a step took 2.2 and 2.5 s, which
+still counts as 6 late results; whether the replaced clients or the busy machine caused that is not known.
