@@ -3,7 +3,9 @@
 ## Problem
 
 The baseline took 0.77M readings per CPU-second over all processes, and the target is 3M: two thirds of a core at 2M
-readings/s. **The target is missed.** The final figures and the rooflines are in `docs/performance.md`.
+readings/s. **The target is missed.** Alternating runs gave a median of 0.97M against the baseline's 0.63M, and one run after a
+warm-up gave 1.14M. Those runs and the rooflines are in `docs/performance.md`. At 8M readings/s the acknowledgement's p99 was
+447 and 585 ms in two runs, against 250; we did not find out why.
 
 ## Method
 
@@ -33,6 +35,10 @@ Kept: G1, less inlining, a bounded young generation, and the low thresholds wher
 took the compiler threads from 48% to 24%. It left the fold at 33 to 34 ns a reading. "Much less" seemed to slow the
 parsers of string IDs, in one noisy run, so it was not kept. The Serial collector was no cheaper for brokers once
 compared in the same round (89 against 90), and its full collections grow with a worker's state.
+
+One mistake reached the main branch: the launcher derived the young generation's limit from its own choice of heap, so a
+worker that the user gave `-Xmx72m` had almost no old generation and thrashed. `bin/ridethrough` now derives it from the
+last `-Xmx`.
 
 ## Gateways promoted every request body
 
