@@ -26,3 +26,13 @@ The Kafka source and sink have clients of their own, which are not replaced.
 `verification/run faults --faults wrong-clock:gateway --duration 150s --max-fault-duration 5s`, on cores shared with a build: 15
 steps, three of them an hour ahead. The lasting stall did not return. Two windows just after a step took 2.2 and 2.5 s, which
 still counts as 6 late results; whether the replaced clients or the busy machine caused that is not known.
+
+A second one-hour run (139 faults, seed 3, at 765af43, before the fix) had 33 late results, all in the 95 s between such a step and
+that gateway's restart. No one-hour run has been made with the fix.
+
+## Open: the brokers
+
+`faults --once --seed 4` at c8ceac0 stopped at its fifth fault. One broker's clock had been an hour ahead, and was corrected. A minute
+later the active controller was killed: the slowest acknowledgement took 26 s, and the topics were not fully replicated again within
+5 minutes. Values stayed right. A broker's own fetchers use the same wall-clock deadlines as its clients, which is the suspected cause.
+A broker that restarts itself after a backward step would be the analogous fix.
