@@ -36,3 +36,13 @@ that gateway's restart. No one-hour run has been made with the fix.
 later the active controller was killed: the slowest acknowledgement took 26 s, and the topics were not fully replicated again within
 5 minutes. Values stayed right. A broker's own fetchers use the same wall-clock deadlines as its clients, which is the suspected cause.
 A broker that restarts itself after a backward step would be the analogous fix.
+
+A second one-hour run (139 faults, seed 3, at 765af43, before the fix) had 33 late results, all in the 95 s between such a step and
+that gateway's restart. No one-hour run has been made with the fix.
+
+## Open: the brokers
+
+`faults --once --seed 4` at c8ceac0 stopped at its fifth fault. One broker's clock had been an hour ahead, and was corrected. 47 s
+later the active controller was killed: the slowest acknowledgement took 26 s, and the topics were not fully replicated again within
+5 minutes. Values stayed right. A broker's own fetchers use the same wall-clock deadlines as its clients, which is the suspected cause.
+A broker that restarts itself after a backward step would be the analogous fix.
