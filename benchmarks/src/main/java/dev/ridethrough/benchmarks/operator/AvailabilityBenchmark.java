@@ -38,7 +38,6 @@ import tools.jackson.databind.json.JsonMapper;
     description = "Prints backup size and availability by window phase.")
 final class AvailabilityBenchmark implements Callable<Integer> {
   private static final int STEP_COUNT = 30;
-  private static final List<Integer> BACKUP_STEPS = List.of(3, 9, 15, 21, 27, 29);
 
   /** The source of a backup's hints. */
   enum HintSource {
@@ -63,6 +62,12 @@ final class AvailabilityBenchmark implements Callable<Integer> {
 
   @Option(names = "--window-millis")
   long windowMillis = 300_000;
+
+  @Option(
+      names = "--backup-steps",
+      split = ",",
+      description = "Phases, in thirtieths of the window.")
+  private List<Integer> backupSteps = List.of(3, 9, 15, 21, 27, 29);
 
   @Override
   public Integer call() throws IOException {
@@ -101,7 +106,7 @@ final class AvailabilityBenchmark implements Callable<Integer> {
               input, aggregation, windowMillis + (step - 1) * windowMillis / STEP_COUNT, endMillis);
       PartitionedAggregation.addSegments(window, rows);
       suffixes.values().forEach(suffix -> PartitionedAggregation.addSegments(suffix, rows));
-      if (BACKUP_STEPS.contains(step)) {
+      if (backupSteps.contains(step)) {
         suffixes.put(step, aggregation.createSegments());
         long paneEndMillis = endMillis / paneMillis * paneMillis;
         hints.put(

@@ -13,6 +13,10 @@ import java.util.Deque;
 final class BackupCap {
   private static final double INPUT_FRACTION = 0.075;
   private static final double MIN_JOB_BYTES_PER_SECOND = 2e6;
+
+  /** Lets a new standby receive a dictionary of 64-bit keys in 45 s, however low the input is. */
+  private static final double MIN_BYTES_PER_KEY_SECOND = 0.2;
+
   private static final double BYTE_BURST_SECONDS = 2;
 
   /** The share of its time that a saturated worker may spend. */
@@ -25,6 +29,12 @@ final class BackupCap {
 
   /** Raises the cap of a job that cannot trade precision or replay for fewer backup bytes. */
   private static final double CONSTRAINED_FACTOR = 4;
+
+  /** The share of the burst that a task with a risk of 1 must leave. */
+  private static final double DUE_RESERVED_FRACTION = 0.7;
+
+  private static final double MAX_RESERVED_FRACTION = 0.9;
+  private static final double UNRESERVED_RISK = 2;
 
   private static final long SAMPLE_MILLIS = 5_000;
   private static final int MAX_SAMPLE_COUNT = 120;
@@ -40,6 +50,7 @@ final class BackupCap {
   private int minSampleCount;
 
   private double baselineBytesPerSecond;
+  private double jobKeyCount;
   private long sampleStartMillis;
   private long sampleStartBytes;
 
@@ -54,7 +65,9 @@ final class BackupCap {
   }
 
   double getJobBytesPerSecond() {
-    return factor * Math.max(MIN_JOB_BYTES_PER_SECOND, INPUT_FRACTION * baselineBytesPerSecond);
+    double minBytesPerSecond =
+        Math.max(MIN_JOB_BYTES_PER_SECOND, MIN_BYTES_PER_KEY_SECOND * jobKeyCount);
+    return factor * Math.max(minBytesPerSecond, INPUT_FRACTION * baselineBytesPerSecond);
   }
 
   BackupEntry.InputBaseline getBaseline() {
@@ -81,10 +94,12 @@ final class BackupCap {
    * Takes new measurements.
    *
    * @param inputBytes the log bytes of this worker's partitions that it has read so far
+   * @param keyCount the keys in those partitions
    * @param jobShare this worker's fraction of the job's partitions
    * @param utilization the fraction of time in which the worker is busy
    */
-  void updateCap(long inputBytes, double jobShare, double utilization) {
+  void updateCap(long inputBytes, long keyCount, double jobShare, double utilization) {
+    jobKeyCount = jobShare > 0 ? keyCount / jobShare : 0;
     cpuSeconds.setRate(
         factor * CPU_FRACTION + IDLE_CPU_FRACTION * StrictMath.pow(1 - utilization, 4));
     long elapsedMillis = clock.getMonotonicMillis() - sampleStartMillis;
@@ -98,11 +113,15 @@ final class BackupCap {
     bytes.setRate(getJobBytesPerSecond() * jobShare);
   }
 
-  /** Work for spare capacity is admitted only while the burst stays available for due backups. */
+  /**
+   * The lower a task's risk, the more of the burst it must leave. Backups that are barely due then
+   * cannot use up the tokens that the last ones before a window's end need.
+   */
   boolean admitsTask(BackupTask task) {
-    return task.risk() > 0
-        ? bytes.exceedsFraction(0) && cpuSeconds.exceedsFraction(0)
-        : bytes.exceedsFraction(0.9) && cpuSeconds.exceedsFraction(0.5);
+    double reservedFraction =
+        Math.clamp(
+            DUE_RESERVED_FRACTION * (UNRESERVED_RISK - task.risk()), 0, MAX_RESERVED_FRACTION);
+    return bytes.exceedsFraction(reservedFraction) && cpuSeconds.exceedsFraction(reservedFraction);
   }
 
   void recordCost(long byteCount, long nanos) {

@@ -31,6 +31,14 @@ final class BackupController {
   /** At this ratio, rounding saves nothing that matters beside the input. */
   private static final double EXACT_RATE_RATIO = 256;
 
+  /** With fewer rows for each key in a window, one more row can lift an omitted key to the top. */
+  private static final double MIN_OMISSION_ROWS_PER_KEY = 6;
+
+  /**
+   * Scales the safety factor for catching up, which has priority and so varies less than replay.
+   */
+  private static final double CATCH_UP_SAFETY_SHARE = 0.7;
+
   /** The rise in input for which the standby gets the key dictionary in advance. */
   private static final double SURGE_FACTOR = 4;
 
@@ -75,10 +83,16 @@ final class BackupController {
     if (backsUpEveryPane(load)) {
       return Double.POSITIVE_INFINITY;
     }
-    long spareMillis = uses(ControllerInput.WINDOW_PHASE) ? remainingMillis - paneMillis : 0;
-    return safetyFactor
-        * estimateRecoveryMillis(load, unbackedMillis)
-        / getAvailableMillis(load, spareMillis);
+    return computeRecoveryRisk(load, unbackedMillis, remainingMillis);
+  }
+
+  /**
+   * Returns whether replay could read the open pane again before the window ends, together with the
+   * sealed panes that the standby lacks. The window then needs nothing from a checkpoint.
+   */
+  boolean canReplayOpenPane(Load load, long unbackedMillis, long remainingMillis) {
+    return remainingMillis > paneMillis
+        && computeRecoveryRisk(load, unbackedMillis + paneMillis, remainingMillis) < 1;
   }
 
   /**
@@ -93,7 +107,7 @@ final class BackupController {
     double rereadMillis =
         paneMillis > MAX_LIVE_PANE_MILLIS
             ? 1e3 * rowCount / load.conditions().replayRowsPerSecond()
-            : estimateCatchUpMillis(load, rowCount);
+            : CATCH_UP_SAFETY_SHARE * estimateCatchUpMillis(load, rowCount);
     return safetyFactor * rereadMillis / getAvailableMillis(load, spareMillis);
   }
 
@@ -140,9 +154,15 @@ final class BackupController {
   /**
    * Returns how much of {@code coveredMillis} of input a backup keeps. Each lossy backup in a chain
    * of failures gets half of the budget that the ones before it left.
+   *
+   * @param allowsOmission false to keep every key
    */
   Completeness chooseCompleteness(
-      Load load, long coveredMillis, int lossCount, @Nullable ScaleHints hints) {
+      Load load,
+      long coveredMillis,
+      int lossCount,
+      boolean allowsOmission,
+      @Nullable ScaleHints hints) {
     if (!uses(ControllerInput.ERROR_BUDGET)
         || !operator.errorBudget().allowsError()
         || getRateRatio(load) >= EXACT_RATE_RATIO) {
@@ -156,9 +176,12 @@ final class BackupController {
             / 1e3
             / load.conditions().eventSpeed();
     boolean omitsLightKeys =
-        uses(ControllerInput.WINDOW_PHASE)
+        allowsOmission
+            && uses(ControllerInput.WINDOW_PHASE)
             && !load.conditions().isLimitedBackfill()
             && load.trend() < MAX_STEADY_TREND
+            && getRateRatio(load) * operator.window().sizeMillis() / paneMillis
+                >= MIN_OMISSION_ROWS_PER_KEY
             && load.keyCount() > paneBytes / 8;
     return new Completeness(
         operator.reductions(),
@@ -175,6 +198,13 @@ final class BackupController {
     return uses(ControllerInput.RATE_RATIO)
         ? load.rowsPerMilli() * paneMillis / Math.max(1, load.keyCount())
         : 1;
+  }
+
+  private double computeRecoveryRisk(Load load, long unbackedMillis, long remainingMillis) {
+    long spareMillis = uses(ControllerInput.WINDOW_PHASE) ? remainingMillis - paneMillis : 0;
+    return safetyFactor
+        * estimateRecoveryMillis(load, unbackedMillis)
+        / getAvailableMillis(load, spareMillis);
   }
 
   private double estimateRecoveryMillis(Load load, long unbackedMillis) {

@@ -50,6 +50,7 @@ sealed interface BackupEntry {
       long startMillis,
       long rowCount,
       int lossCount,
+      boolean omitsLightKeys,
       int knownIdCount,
       List<Long> blockIds,
       Map<Long, Long> admittedLimits,
@@ -110,6 +111,7 @@ sealed interface BackupEntry {
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarInt(),
+        reader.readBoolean(),
         reader.readVarInt(),
         new LongArrayList(reader.readList(reader::readLong)),
         readLimits(reader),
@@ -126,7 +128,8 @@ sealed interface BackupEntry {
 
   private static void writePane(ByteWriter writer, OpenPane pane) {
     writer.writeVarLong(pane.startMillis()).writeVarLong(pane.rowCount());
-    writer.writeVarLong(pane.lossCount()).writeVarLong(pane.knownIdCount());
+    writer.writeVarLong(pane.lossCount()).writeBoolean(pane.omitsLightKeys());
+    writer.writeVarLong(pane.knownIdCount());
     writer.writeList(pane.blockIds(), writer::writeLong);
     writer.writeList(
         pane.admittedLimits().entrySet(),

@@ -123,6 +123,7 @@ public final class BackupScheduler {
   private void planTasks(JobState job) {
     cap.updateCap(
         input.byteCount(),
+        partitions.values().stream().mapToLong(PartitionBackups::countKeys).sum(),
         (double) partitions.size() / job.getPlan().layout().partitionCount(),
         speed.getBusyFraction());
     RecoveryConditions conditions = estimateConditions(job);

@@ -16,11 +16,12 @@ import dev.ridethrough.core.partition.PartitionState;
 import dev.ridethrough.core.partition.WindowContent;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** Sends one partition's backups to one standby, and tracks what that standby holds. */
 final class BackupStream {
@@ -30,6 +31,9 @@ final class BackupStream {
   private record WindowKey(int operatorIndex, long endMillis) {}
 
   private record HeldWindow(TimeRanges panes, boolean exact, int incrementCount) {}
+
+  /** An open pane's backup of each aggregation. */
+  record EncodedPane(List<byte[]> segments, boolean omitsLightKeys) {}
 
   private final NodeEnvironment environment;
   private final UUID jobId;
@@ -42,6 +46,7 @@ final class BackupStream {
   private final Map<WindowKey, HeldWindow> heldWindows = new HashMap<>();
   private final List<BackupEntry> pendingEntries = new ArrayList<>();
   private Map<Pane, Integer> heldIdCounts = Map.of();
+  private final BitSet lossyCheckpointAggregations = new BitSet();
   private long checkpointSealedTimeMillis;
   private long checkpointRowCount;
   private long nextSequence;
@@ -98,29 +103,31 @@ final class BackupStream {
 
   boolean holdsApproximation(OperatorPlan operator, long endMillis) {
     HeldWindow held = heldWindows.get(new WindowKey(operator.index(), endMillis));
-    return held != null && !held.exact();
+    return (held != null && !held.exact())
+        || (holdsCheckpoint() && lossyCheckpointAggregations.get(operator.aggregationIndex()));
   }
 
   /** Returns the rows of the open panes that no usable checkpoint holds. */
   long countUnbackedRows() {
-    boolean usable = checkpointSealedTimeMillis == state.getLiveAssembler().getSealedTimeMillis();
     return Math.max(
-        0, state.getLiveAssembler().countOpenRows() - (usable ? checkpointRowCount : 0));
+        0, state.getLiveAssembler().countOpenRows() - (holdsCheckpoint() ? checkpointRowCount : 0));
   }
 
-  void addKeys(int aggregationIndex) {
+  /** Adds the next keys that the standby lacks, and returns their size. */
+  int addKeys(int aggregationIndex) {
     if (countUnheldKeys(aggregationIndex) == 0) {
-      return;
+      return 0;
     }
     int fromId = heldKeyCounts[aggregationIndex];
     int toId = fromId + Math.min(KEYS_PER_MESSAGE, countUnheldKeys(aggregationIndex));
     byte[] keys = state.listAggregations().get(aggregationIndex).encodeKeys(fromId, toId);
     pendingEntries.add(new BackupEntry.Keys(aggregationIndex, keys));
     heldKeyCounts[aggregationIndex] = toId;
+    return keys.length;
   }
 
-  /** Adds a backup of {@code window}: its last pane alone if that is all an exact copy lacks. */
-  void addWindow(OperatorPlan operator, WindowContent window, Completeness completeness) {
+  /** Adds {@code window}, or its last pane if an exact copy lacks only that; returns the size. */
+  int addWindow(OperatorPlan operator, WindowContent window, Completeness completeness) {
     WindowKey key = new WindowKey(operator.index(), window.endMillis());
     HeldWindow held = heldWindows.get(key);
     Pane pane = state.getLastSealedPane();
@@ -154,21 +161,21 @@ final class BackupStream {
     heldWindows.put(
         key,
         new HeldWindow(window.panes(), AggregationState.isExactBackup(segment), incrementCount));
+    return segment.length;
   }
 
-  /** Adds the open panes, each aggregation with the completeness that the function gives it. */
-  void addCheckpoint(BiFunction<Pane, Integer, Completeness> completenessByAggregation) {
+  /** Adds the open panes. */
+  void addCheckpoint(Function<Pane, EncodedPane> encoder) {
+    lossyCheckpointAggregations.clear();
     PaneAssembler live = state.getLiveAssembler();
     List<BackupEntry.OpenPane> panes = new ArrayList<>();
     Map<Pane, Integer> idCounts = new HashMap<>();
     for (Pane pane : live.listOpenPanes()) {
-      List<byte[]> segments = new ArrayList<>();
+      EncodedPane encoded = encoder.apply(pane);
       for (int index = 0; index < heldKeyCounts.length; index++) {
-        segments.add(
-            encodeSegments(
-                index,
-                List.of(pane.getSegment(index)),
-                completenessByAggregation.apply(pane, index)));
+        if (!AggregationState.isExactBackup(encoded.segments().get(index))) {
+          lossyCheckpointAggregations.set(index);
+        }
       }
       BlockDeduplicator deduplicator = pane.getDeduplicator();
       int knownIdCount = heldIdCounts.getOrDefault(pane, 0);
@@ -177,10 +184,11 @@ final class BackupStream {
               pane.getStartMillis(),
               pane.getRowCount(),
               pane.getLossCount() + 1,
+              pane.omitsLightKeys() || encoded.omitsLightKeys(),
               knownIdCount,
               deduplicator.listIds(knownIdCount),
               deduplicator.getAdmittedLimits(),
-              segments));
+              encoded.segments()));
       idCounts.put(pane, deduplicator.getIdCount());
     }
     heldIdCounts = idCounts;
@@ -210,11 +218,14 @@ final class BackupStream {
     return bytes.length;
   }
 
-  private byte[] encodeSegments(
-      int aggregationIndex, List<Segment> segments, Completeness completeness) {
+  byte[] encodeSegments(int aggregationIndex, List<Segment> segments, Completeness completeness) {
     return state
         .listAggregations()
         .get(aggregationIndex)
         .encodeBackup(segments, heldKeyCounts[aggregationIndex], completeness);
+  }
+
+  private boolean holdsCheckpoint() {
+    return checkpointSealedTimeMillis == state.getLiveAssembler().getSealedTimeMillis();
   }
 }

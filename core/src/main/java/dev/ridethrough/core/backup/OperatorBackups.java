@@ -2,6 +2,7 @@ package dev.ridethrough.core.backup;
 
 import dev.ridethrough.core.merge.MergeService;
 import dev.ridethrough.core.merge.OperatorPlan;
+import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.operator.Completeness;
 import dev.ridethrough.core.partition.InputRate;
 import dev.ridethrough.core.partition.PartitionState;
@@ -14,10 +15,12 @@ import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.status.OperatorStatus;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One operator instance's controller, its latest load, and what its backups have cost. */
 final class OperatorBackups {
+  private final Clock clock;
   private final WindowOperator operator;
   private final PartitionState state;
   private final BackupController controller;
@@ -28,11 +31,13 @@ final class OperatorBackups {
   private long backupNanos;
 
   OperatorBackups(
+      Clock clock,
       WindowOperator operator,
       PartitionState state,
       BackupController controller,
       MergeService mergeService,
       RecoveryConditions conditions) {
+    this.clock = clock;
     this.operator = operator;
     this.state = state;
     this.controller = controller;
@@ -76,29 +81,39 @@ final class OperatorBackups {
     return controller.expectsBackups(load);
   }
 
-  /** With {@code predictive} false, as in the fixed modes, every key is kept. */
-  Completeness chooseCompleteness(long coveredMillis, int lossCount, boolean predictive) {
-    Completeness chosen =
-        controller.chooseCompleteness(
-            load, Math.max(1, coveredMillis), lossCount, mergeService.findHints(getPlan()));
-    if (predictive || !chosen.omitsLightKeys()) {
-      return chosen;
-    }
-    return new Completeness(
-        chosen.reductions(),
-        chosen.relativeError(),
-        chosen.absoluteError(),
-        chosen.fanIn(),
-        chosen.coveredMillis(),
-        chosen.windowMillis(),
-        false,
-        chosen.hints());
+  /** Returns whether every open window would be on time without a checkpoint of the open pane. */
+  boolean canReplayOpenPane(BackupStream stream) {
+    long sealedTimeMillis = getSealedTimeMillis();
+    return controller.canReplayOpenPane(load, 0, getNextEnd() - sealedTimeMillis)
+        && listOpenWindows().stream()
+            .allMatch(
+                window ->
+                    controller.canReplayOpenPane(
+                        load,
+                        stream.getUnbackedMillis(getPlan(), window),
+                        window.endMillis() - sealedTimeMillis));
   }
 
-  void recordCost(long byteCount, long nanos) {
+  /** Returns the span of event time in which {@code rowCount} rows arrive, a low estimate. */
+  long estimateSpanMillis(long rowCount) {
+    return (long) (rowCount / load.rowsPerMilli());
+  }
+
+  Completeness chooseCompleteness(long coveredMillis, int lossCount, boolean allowsOmission) {
+    return controller.chooseCompleteness(
+        load,
+        Math.max(1, coveredMillis),
+        lossCount,
+        allowsOmission,
+        mergeService.findHints(getPlan()));
+  }
+
+  /** Runs {@code encoder}, which returns a size, and charges its cost to this operator. */
+  void measureBackup(IntSupplier encoder) {
+    long startNanos = clock.getNanos();
+    backupBytes += encoder.getAsInt();
+    backupNanos += clock.getNanos() - startNanos;
     backupCount++;
-    backupBytes += byteCount;
-    backupNanos += nanos;
   }
 
   OperatorStatus describeStatus(JobPlan plan, @Nullable BackupStream stream, long eventTimeMillis) {

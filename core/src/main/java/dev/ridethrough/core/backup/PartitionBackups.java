@@ -5,8 +5,8 @@ import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.merge.MergeService;
 import dev.ridethrough.core.merge.WindowEnds;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.operator.AggregationState;
 import dev.ridethrough.core.operator.Completeness;
-import dev.ridethrough.core.partition.Pane;
 import dev.ridethrough.core.partition.PaneAssembler;
 import dev.ridethrough.core.partition.PartitionState;
 import dev.ridethrough.core.partition.WindowContent;
@@ -16,7 +16,6 @@ import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
 import dev.ridethrough.core.status.OperatorStatus;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +35,7 @@ final class PartitionBackups {
   private final BackupMode mode;
   private final PartitionState state;
   private final List<OperatorBackups> operators = new ArrayList<>();
+  private final OpenPaneEncoder paneEncoder;
   private @Nullable BackupStream stream;
   private int sessionCount;
   private long sealedTimeMillis;
@@ -63,8 +63,11 @@ final class PartitionBackups {
       BackupController controller =
           new BackupController(
               operator.getPlan(), plan.paneMillis(), plan.recovery().ignoredInputs(), safetyFactor);
-      operators.add(new OperatorBackups(operator, state, controller, mergeService, conditions));
+      operators.add(
+          new OperatorBackups(
+              environment.clock(), operator, state, controller, mergeService, conditions));
     }
+    paneEncoder = new OpenPaneEncoder(plan, state, operators);
     backedTimeMillis = state.getLiveAssembler().getSealedTimeMillis();
     sealedAtMillis = environment.clock().getMonotonicMillis();
     nextFixedBackupMillis =
@@ -121,6 +124,10 @@ final class PartitionBackups {
     return stream.sendEntries();
   }
 
+  long countKeys() {
+    return state.listAggregations().stream().mapToLong(AggregationState::getFoldedKeyCount).sum();
+  }
+
   List<OperatorStatus> describeOperators() {
     return operators.stream()
         .map(operator -> operator.describeStatus(plan, stream, eventTimeMillis))
@@ -173,40 +180,32 @@ final class PartitionBackups {
         keyRisk = Math.max(keyRisk, risk);
         if (risk >= 1 && unheldCount <= MAX_UNHELD_KEYS) {
           tasks.add(
-              createTask(
-                  risk, target, operator, () -> addWindow(target, operator, window.endMillis())));
+              createTask(risk, target, () -> addWindow(target, operator, window.endMillis())));
         }
       }
       if (unheldCount > MAX_UNHELD_KEYS / 4 && (keyRisk >= 1 || operator.expectsBackups())) {
         BackupTask task =
-            createTask(
-                keyRisk >= 1 ? keyRisk : 0,
-                target,
-                operator,
-                () -> target.addKeys(aggregationIndex));
+            createTask(keyRisk >= 1 ? keyRisk : 0, target, () -> addKeys(target, operator));
         tasks.addAll(
             Collections.nCopies(Math.ceilDiv(unheldCount, BackupStream.KEYS_PER_MESSAGE), task));
       }
     }
     if (checkpointRisk >= 1 && keysComplete) {
-      tasks.add(
-          createTask(checkpointRisk, target, operators.getFirst(), () -> addCheckpoint(target)));
+      tasks.add(createTask(checkpointRisk, target, () -> addCheckpoint(target)));
     }
     return tasks;
   }
 
-  private BackupTask createTask(
-      double risk, BackupStream target, OperatorBackups operator, Runnable encoder) {
+  private BackupTask createTask(double risk, BackupStream target, Runnable encoder) {
     return new BackupTask(
-        risk, () -> isCurrent(target) ? sendMeasured(target, operator, encoder) : 0);
-  }
-
-  private int sendMeasured(BackupStream target, OperatorBackups operator, Runnable encoder) {
-    long startNanos = environment.clock().getNanos();
-    encoder.run();
-    int byteCount = target.sendEntries();
-    operator.recordCost(byteCount, environment.clock().getNanos() - startNanos);
-    return byteCount;
+        risk,
+        () -> {
+          if (!isCurrent(target)) {
+            return 0;
+          }
+          encoder.run();
+          return target.sendEntries();
+        });
   }
 
   private boolean isCurrent(BackupStream target) {
@@ -236,21 +235,26 @@ final class PartitionBackups {
     if (mode == BackupMode.FULL || stream == null || !stream.hasCurrentDictionary()) {
       stream = openStream(job);
     }
-    BackupStream target = stream;
-    return target == null
-        ? 0
-        : sendMeasured(target, operators.getFirst(), () -> addAllState(target));
+    if (stream == null) {
+      return 0;
+    }
+    addAllState(stream);
+    return stream.sendEntries();
   }
 
   private void addAllState(BackupStream target) {
     for (OperatorBackups operator : operators) {
       while (target.countUnheldKeys(operator.getPlan().aggregationIndex()) > 0) {
-        target.addKeys(operator.getPlan().aggregationIndex());
+        addKeys(target, operator);
       }
       operator.listOpenWindows().forEach(window -> addWindow(target, operator, window.endMillis()));
     }
     addCheckpoint(target);
     target.addPosition(state.getLiveAssembler().getSealedTimeMillis());
+  }
+
+  private static void addKeys(BackupStream target, OperatorBackups operator) {
+    operator.measureBackup(() -> target.addKeys(operator.getPlan().aggregationIndex()));
   }
 
   private void addWindow(BackupStream target, OperatorBackups operator, long endMillis) {
@@ -262,41 +266,15 @@ final class PartitionBackups {
                 ? Completeness.EXACT
                 : operator.chooseCompleteness(
                     window.panes().sumLengths(), window.lossCount(), mode == BackupMode.ADAPTIVE);
-        target.addWindow(operator.getPlan(), window, completeness);
+        operator.measureBackup(() -> target.addWindow(operator.getPlan(), window, completeness));
       }
     }
   }
 
   private void addCheckpoint(BackupStream target) {
     if (canCheckpoint()) {
-      target.addCheckpoint(this::choosePaneCompleteness);
+      target.addCheckpoint(pane -> paneEncoder.encodePane(target, pane, eventTimeMillis));
     }
-  }
-
-  /** A pane feeds every operator of its aggregation, so it takes the strictest of their choices. */
-  private Completeness choosePaneCompleteness(Pane pane, int aggregationIndex) {
-    long coveredMillis = Math.clamp(eventTimeMillis - pane.getStartMillis(), 1, plan.paneMillis());
-    List<Completeness> choices =
-        operators.stream()
-            .filter(operator -> operator.getPlan().aggregationIndex() == aggregationIndex)
-            .map(
-                operator ->
-                    operator.chooseCompleteness(coveredMillis, pane.getLossCount() + 1, false))
-            .toList();
-    if (mode == BackupMode.FULL || choices.contains(Completeness.EXACT)) {
-      return Completeness.EXACT;
-    }
-    Completeness shortest =
-        Collections.min(choices, Comparator.comparingLong(Completeness::windowMillis));
-    return new Completeness(
-        choices.stream().flatMap(choice -> choice.reductions().stream()).distinct().toList(),
-        choices.stream().mapToDouble(Completeness::relativeError).min().orElseThrow(),
-        choices.stream().mapToDouble(Completeness::absoluteError).min().orElseThrow(),
-        shortest.fanIn(),
-        coveredMillis,
-        shortest.windowMillis(),
-        false,
-        shortest.hints());
   }
 
   private boolean canCheckpoint() {

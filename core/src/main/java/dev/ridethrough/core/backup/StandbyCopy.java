@@ -125,7 +125,13 @@ public final class StandbyCopy {
     for (int index = 0; index < aggregations.size(); index++) {
       segments.add(aggregations.get(index).decodeBackup(entry.segments().get(index)));
     }
-    Pane pane = new Pane(entry.startMillis(), segments, entry.rowCount(), entry.lossCount());
+    Pane pane =
+        new Pane(
+            entry.startMillis(),
+            segments,
+            entry.rowCount(),
+            entry.lossCount(),
+            entry.omitsLightKeys());
     pane.getDeduplicator()
         .restoreState(
             Objects.requireNonNull(blockIdsByPane.get(entry.startMillis())),

@@ -12,6 +12,7 @@ public final class Pane {
   private final long startMillis;
   private final List<Segment> segments;
   private final int lossCount;
+  private final boolean omitsLightKeys;
   private final BlockDeduplicator deduplicator = new BlockDeduplicator();
   private long rowCount;
 
@@ -19,8 +20,15 @@ public final class Pane {
    * Creates a pane that already holds {@code rowCount} rows.
    *
    * @param lossCount how many lossy backups its segments have passed through
+   * @param omitsLightKeys whether one of them kept only the keys that this pane's own window needs
    */
-  public Pane(long startMillis, List<Segment> segments, long rowCount, int lossCount) {
+  public Pane(
+      long startMillis,
+      List<Segment> segments,
+      long rowCount,
+      int lossCount,
+      boolean omitsLightKeys) {
+    this.omitsLightKeys = omitsLightKeys;
     this.startMillis = startMillis;
     this.segments = segments;
     this.rowCount = rowCount;
@@ -37,6 +45,10 @@ public final class Pane {
 
   public int getLossCount() {
     return lossCount;
+  }
+
+  public boolean omitsLightKeys() {
+    return omitsLightKeys;
   }
 
   public long getRowCount() {

@@ -138,7 +138,11 @@ public final class PartitionState {
 
   Pane createPane(long startMillis) {
     return new Pane(
-        startMillis, aggregations.stream().map(AggregationState::createSegment).toList(), 0, 0);
+        startMillis,
+        aggregations.stream().map(AggregationState::createSegment).toList(),
+        0,
+        0,
+        false);
   }
 
   void removeAssembler(PaneAssembler assembler) {

@@ -181,8 +181,11 @@ public final class WindowOperator {
       return;
     }
     if (!segment.isExact()) {
-      TimeRanges panes = TimeRanges.of(startMillis, startMillis + paneMillis);
-      restoreWindow(endMillis, panes, segment, pane.getLossCount());
+      // A longer window may rank the omitted keys, so it leaves the pane missing until replay.
+      if (!pane.omitsLightKeys() || plan.window().sizeMillis() == paneMillis) {
+        TimeRanges panes = TimeRanges.of(startMillis, startMillis + paneMillis);
+        restoreWindow(endMillis, panes, segment, pane.getLossCount());
+      }
     } else if (plan.window().sizeMillis() == paneMillis && !windows.containsKey(endMillis)) {
       readyPartials.put(endMillis, encodePartials(List.of(segment)));
     } else {

@@ -58,9 +58,10 @@ class BackupControllerTest {
     Load fewKeys = createLoad(200, REPLAY_ROWS_PER_SECOND, 1, 48);
 
     assertThat(listBackupTimes(controller, fewKeys)).hasSize(29);
-    assertThat(controller.chooseCompleteness(fewKeys, 290_000, 0, null))
+    assertThat(controller.chooseCompleteness(fewKeys, 290_000, 0, true, null))
         .isEqualTo(Completeness.EXACT);
-    assertThat(controller.chooseCompleteness(load, 290_000, 0, null).relativeError()).isPositive();
+    assertThat(controller.chooseCompleteness(load, 290_000, 0, true, null).relativeError())
+        .isPositive();
   }
 
   @Test
@@ -74,19 +75,19 @@ class BackupControllerTest {
   void dividesBudgetAmongFanIn() {
     Load wide = createLoad(KEY_COUNT, REPLAY_ROWS_PER_SECOND, 1, 200);
 
-    assertThat(controller.chooseCompleteness(load, 290_000, 0, null).fanIn()).isEqualTo(48);
-    assertThat(controller.chooseCompleteness(wide, 290_000, 0, null).fanIn()).isEqualTo(200);
+    assertThat(controller.chooseCompleteness(load, 290_000, 0, true, null).fanIn()).isEqualTo(48);
+    assertThat(controller.chooseCompleteness(wide, 290_000, 0, true, null).fanIn()).isEqualTo(200);
   }
 
   @Test
   void scalesPrecisionWithErrorBudget() {
     ErrorBudget loose = new ErrorBudget(new BigDecimal("0.05"), BigDecimal.TEN);
 
-    assertThat(createController(ErrorBudget.ZERO).chooseCompleteness(load, 290_000, 0, null))
+    assertThat(createController(ErrorBudget.ZERO).chooseCompleteness(load, 290_000, 0, true, null))
         .isEqualTo(Completeness.EXACT);
-    assertThat(controller.chooseCompleteness(load, 290_000, 0, null).relativeError())
+    assertThat(controller.chooseCompleteness(load, 290_000, 0, true, null).relativeError())
         .isEqualTo(0.0025);
-    assertThat(createController(loose).chooseCompleteness(load, 290_000, 0, null))
+    assertThat(createController(loose).chooseCompleteness(load, 290_000, 0, true, null))
         .extracting(Completeness::relativeError, Completeness::absoluteError)
         .containsExactly(0.025, 5.0);
   }
@@ -97,7 +98,9 @@ class BackupControllerTest {
         IntStream.range(0, 10)
             .mapToDouble(
                 losses ->
-                    controller.chooseCompleteness(load, 290_000, losses, null).relativeError())
+                    controller
+                        .chooseCompleteness(load, 290_000, losses, true, null)
+                        .relativeError())
             .sum();
 
     assertThat(totalError).isLessThan(0.005);
@@ -108,9 +111,20 @@ class BackupControllerTest {
     Load surge = new Load(ROWS_PER_MILLI, 2, KEY_COUNT, load.conditions());
     Load small = createLoad(20_000, REPLAY_ROWS_PER_SECOND, 1, 48);
 
-    assertThat(controller.chooseCompleteness(load, 290_000, 0, null).omitsLightKeys()).isTrue();
-    assertThat(controller.chooseCompleteness(surge, 290_000, 0, null).omitsLightKeys()).isFalse();
-    assertThat(controller.chooseCompleteness(small, 290_000, 0, null).omitsLightKeys()).isFalse();
+    assertThat(controller.chooseCompleteness(load, 290_000, 0, true, null).omitsLightKeys())
+        .isTrue();
+    assertThat(controller.chooseCompleteness(surge, 290_000, 0, true, null).omitsLightKeys())
+        .isFalse();
+    assertThat(controller.chooseCompleteness(small, 290_000, 0, true, null).omitsLightKeys())
+        .isFalse();
+  }
+
+  @Test
+  void keepsEveryKeyWhenWindowHasFewRowsForEachKey() {
+    Load sparse = createLoad(20 * KEY_COUNT, REPLAY_ROWS_PER_SECOND, 1, 48);
+
+    assertThat(controller.chooseCompleteness(sparse, 290_000, 0, true, null).omitsLightKeys())
+        .isFalse();
   }
 
   @Test
@@ -121,11 +135,22 @@ class BackupControllerTest {
   }
 
   @Test
+  void leavesOpenPaneToReplayOnlyWhenItWouldFinishBeforeWindowEnd() {
+    Load limited = createLoad(KEY_COUNT, 1_000, 1, 48);
+
+    assertThat(controller.canReplayOpenPane(load, 100_000, 200_000)).isTrue();
+    assertThat(controller.canReplayOpenPane(load, 0, 2 * PANE_MILLIS)).isTrue();
+    assertThat(controller.canReplayOpenPane(load, 0, PANE_MILLIS)).isFalse();
+    assertThat(controller.canReplayOpenPane(limited, 0, 200_000)).isFalse();
+  }
+
+  @Test
   void ignoresRemainingEventTimeInBackfillWithReplayLimit() {
     Load limited = createBackfillLoad(200_000);
 
     assertThat(listBackupTimes(controller, limited)).hasSize(29);
-    assertThat(controller.chooseCompleteness(limited, 290_000, 0, null).omitsLightKeys()).isFalse();
+    assertThat(controller.chooseCompleteness(limited, 290_000, 0, true, null).omitsLightKeys())
+        .isFalse();
     assertThat(listBackupTimes(controller, createBackfillLoad(REPLAY_ROWS_PER_SECOND)))
         .containsExactly(290_000L);
   }
