@@ -5,34 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.log.Log.ReadClass;
-import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.worker.WorkerNode;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
-import dev.ridethrough.sql.ClusterSize;
-import dev.ridethrough.sql.JobPlanner;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class DrainTest {
-  private static final String JOB_FILE =
-      """
-      name: job
-      source:
-        name: events
-        columns: {item: BIGINT, ts: TIMESTAMP}
-        partition_key: item
-        event_time: ts
-        partitions: 2
-      queries:
-        counts:
-          sql: >
-            SELECT window_start, window_end, COUNT(*) AS row_count
-            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))
-            GROUP BY window_start, window_end
-      """;
-
   @Test
   void completesWhenSuccessorHasNotSeenThatItStoppedBeingPrimary() {
     SimulatedCluster cluster = new SimulatedCluster(1);
@@ -40,11 +20,7 @@ class DrainTest {
     GatewayNode gateway =
         cluster.startProcess("gateway", Role.GATEWAY, "rack-0", GatewayNode::new).getAgent();
     var first = cluster.startProcess("first", Role.WORKER, "rack-0", WorkerNode::new);
-    scheduler.runFor(500);
-    gateway.submitJob(
-        JOB_FILE, JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1)), Callback.ignoreOutcome());
-    scheduler.runFor(3_000);
-    JobState job = gateway.getMember().getControlClient().getState().findJob("job");
+    JobState job = CountingJob.submitJob(scheduler, gateway, 2);
 
     first.getLog().setBlockedReads(Set.of(ReadClass.CONTROL));
     var second = cluster.startProcess("second", Role.WORKER, "rack-1", WorkerNode::new);

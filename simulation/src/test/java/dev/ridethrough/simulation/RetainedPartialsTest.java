@@ -8,38 +8,24 @@ import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.ingest.BatchRequest;
 import dev.ridethrough.core.log.Log.ReadClass;
 import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.merge.MergeMessage;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.node.Transport.Channel;
 import dev.ridethrough.core.worker.WorkerNode;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
-import dev.ridethrough.sql.ClusterSize;
-import dev.ridethrough.sql.JobPlanner;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Workers whose partials reach their limit, because the results topic takes no appends. */
+/** Workers whose partials reach their limit, because windows cannot finish. */
 class RetainedPartialsTest {
-  private static final String JOB_FILE =
-      """
-      name: job
-      source:
-        name: events
-        columns: {item: BIGINT, ts: TIMESTAMP}
-        partition_key: item
-        event_time: ts
-        partitions: 48
-      queries:
-        counts:
-          sql: >
-            SELECT window_start, window_end, COUNT(*) AS row_count
-            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))
-            GROUP BY window_start, window_end
-      """;
-
   private final SimulatedCluster cluster = new SimulatedCluster(1);
   private final Scheduler scheduler = cluster.getScheduler();
   private final GatewayNode gateway =
@@ -83,12 +69,56 @@ class RetainedPartialsTest {
     assertFinishedThrough(job, scheduler.getEpochMillis());
   }
 
+  @Test
+  void boundsMergerWhileOneInputLags() {
+    long heapBytes = 256 << 10;
+    List<SimulatedProcess<WorkerNode>> workers = new ArrayList<>(List.of(worker));
+    for (int index = 1; index < 8; index++) {
+      workers.add(
+          cluster.startProcess("worker-" + index, Role.WORKER, "rack-" + index, WorkerNode::new));
+    }
+    JobState job = CountingJob.submitJob(scheduler, gateway, workers.size());
+    workers.forEach(process -> process.setHeapBytes(heapBytes));
+    NodeIdentity root = job.getMergerAssignment(job.getMergeTree().getRoot()).primary();
+    var laggingWorker =
+        workers.stream().filter(process -> !process.getIdentity().equals(root)).findFirst().get();
+
+    laggingWorker.getLog().setBlockedReads(Set.of(ReadClass.LIVE, ReadClass.REPLAY));
+    LongStream.range(0, 300).forEach(second -> postRows(job, second * 1_000, 300));
+    assertThat(workers)
+        .allSatisfy(
+            process ->
+                assertThat(process.getAgent().getMetrics().stateBytes()).isLessThan(heapBytes / 2));
+
+    laggingWorker.getLog().setBlockedReads(Set.of());
+    assertFinishedThrough(job, 298_000);
+  }
+
+  @Test
+  void boundsBatchesInFlightToMergerThatDoesNotAnswer() {
+    long heapBytes = 1 << 20;
+    var other = cluster.startProcess("other", Role.WORKER, "rack-1", WorkerNode::new);
+    JobState job = CountingJob.submitJob(scheduler, gateway, 2);
+    List.of(worker, other).forEach(process -> process.setHeapBytes(heapBytes));
+    NodeIdentity root = job.getMergerAssignment(job.getMergeTree().getRoot()).primary();
+    var merger = worker.getIdentity().equals(root) ? worker : other;
+    Set<Long> sequences = new HashSet<>();
+    merger.setHandler(
+        Channel.MERGE,
+        (_, bytes) -> {
+          if (MergeMessage.decodeMessage(bytes) instanceof MergeMessage.Delivery delivery) {
+            sequences.add(delivery.sequence());
+          }
+        });
+
+    LongStream.range(0, 300).forEach(second -> postRows(job, second * 1_000, 300));
+
+    // Each of the two senders counts at least 256 bytes a batch, and adds one oldest and one last.
+    assertThat(sequences).hasSizeBetween(2, (int) (heapBytes / 32 / 256) + 4);
+  }
+
   private JobState submitJob() {
-    scheduler.runFor(500);
-    gateway.submitJob(
-        JOB_FILE, JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1)), Callback.ignoreOutcome());
-    scheduler.runFor(3_000);
-    return gateway.getMember().getControlClient().getState().findJob("job");
+    return CountingJob.submitJob(scheduler, gateway, 48);
   }
 
   private Runnable startResultsOutage(JobState job) {

@@ -6,7 +6,6 @@ import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
-import dev.ridethrough.core.plan.WindowSpec;
 import java.util.function.Consumer;
 
 /**
@@ -31,13 +30,13 @@ final class InputTrimmer {
     this.environment = environment;
   }
 
-  void trimInput(JobState job) {
+  void trimInput(JobState job, FinishedWindows finished) {
     long nowMillis = environment.clock().getMonotonicMillis();
     if (nowMillis < nextTrimMillis) {
       return;
     }
     nextTrimMillis = nowMillis + INTERVAL_MILLIS;
-    long floorMillis = findFloorMillis(job);
+    long floorMillis = finished.findFirstUnfinishedStartMillis();
     if (floorMillis <= 0 || (floorMillis <= trimmedTimeMillis && nowMillis < nextRepeatMillis)) {
       return;
     }
@@ -61,15 +60,5 @@ final class InputTrimmer {
   private long chooseLiveTarget(JobState job, long floorMillis) {
     long oldestMillis = floorMillis - job.getPlan().getLongestWindowMillis();
     return Math.min(floorMillis, Math.max(trimmedTimeMillis, oldestMillis) + STEP_MILLIS);
-  }
-
-  private static long findFloorMillis(JobState job) {
-    long floorMillis = Long.MAX_VALUE;
-    for (int queryIndex = 0; queryIndex < job.getPlan().queries().size(); queryIndex++) {
-      WindowSpec window = job.getPlan().queries().get(queryIndex).window();
-      long endMillis = WindowEnds.findFirstAbsentEnd(window, job.getFinishedEnds(queryIndex));
-      floorMillis = Math.min(floorMillis, endMillis - window.sizeMillis());
-    }
-    return floorMillis;
   }
 }

@@ -21,8 +21,13 @@ public sealed interface MergeMessage {
   record Delivery(UUID jobId, long sequence, long epoch, MergerId target, PartialBatch batch)
       implements MergeMessage {}
 
-  /** Confirms a delivery. It holds only while the merger's assignment has that epoch. */
-  record Acknowledgement(UUID jobId, long sequence, long epoch) implements MergeMessage {}
+  /**
+   * Answers a delivery. It holds only while the merger's assignment has that epoch.
+   *
+   * @param accepted false if the merger had no memory for the batch, which must be sent again
+   */
+  record Acknowledgement(UUID jobId, long sequence, long epoch, boolean accepted)
+      implements MergeMessage {}
 
   /**
    * Carries the root's scale hints down the tree.
@@ -46,7 +51,9 @@ public sealed interface MergeMessage {
               reader.readSignedVarLong(),
               readMergerId(reader),
               PartialBatch.readFrom(reader));
-      case 1 -> new Acknowledgement(jobId, reader.readLong(), reader.readSignedVarLong());
+      case 1 ->
+          new Acknowledgement(
+              jobId, reader.readLong(), reader.readSignedVarLong(), reader.readBoolean());
       case 2 ->
           new Hints(
               jobId,
@@ -70,7 +77,8 @@ public sealed interface MergeMessage {
           writer
               .writeByte(1)
               .writeLong(acknowledgement.sequence())
-              .writeSignedVarLong(acknowledgement.epoch());
+              .writeSignedVarLong(acknowledgement.epoch())
+              .writeBoolean(acknowledgement.accepted());
       case Hints hints -> {
         writer.writeByte(2).writeBoolean(hints.target() != null);
         if (hints.target() != null) {

@@ -25,6 +25,15 @@ import org.jspecify.annotations.Nullable;
 public final class MergeService {
   private static final int MAX_DELIVERIES_PER_STEP = 32;
 
+  /** Mergers refuse to open a backlog window once they hold the heap size divided by this. */
+  private static final int NEW_BACKLOG_HEAP_DIVISOR = 12;
+
+  /** The same for a further partial of a pending backlog window. */
+  private static final int PENDING_BACKLOG_HEAP_DIVISOR = 6;
+
+  /** The same for a current window. */
+  private static final int CURRENT_HEAP_DIVISOR = 3;
+
   private final class Merger {
     final List<OperatorMerger> operatorMergers = new ArrayList<>();
     final @Nullable ResultPublisher publisher;
@@ -43,9 +52,16 @@ public final class MergeService {
       dropFinishedWindows();
     }
 
+    long getRetainedBytes() {
+      return operatorMergers.stream().mapToLong(OperatorMerger::getRetainedBytes).sum()
+          + (publisher == null ? 0 : publisher.getRetainedBytes());
+    }
+
     void dropFinishedWindows() {
       for (OperatorPlan operator : operators) {
-        operatorMergers.get(operator.index()).dropFinishedWindows(operator.getFinishedEnds(job));
+        operatorMergers
+            .get(operator.index())
+            .dropFinishedWindows(finished.getEnds(operator.index()));
       }
       if (publisher != null) {
         publisher.dropFinishedWindows(job);
@@ -65,6 +81,7 @@ public final class MergeService {
   private final Map<MergerId, Merger> mergers = new LinkedHashMap<>();
   private final Deque<QueuedDelivery> deliveries = new ArrayDeque<>();
   private JobState job;
+  private FinishedWindows finished;
 
   public MergeService(
       NodeEnvironment environment,
@@ -76,6 +93,7 @@ public final class MergeService {
     this.job = job;
     tree = job.getMergeTree();
     this.operators = operators;
+    finished = FinishedWindows.fromJob(job, operators);
     outbox = new PartialOutbox(environment);
     hintChannel = new HintChannel(environment, job.getPlan(), tree, operators);
     trimmer = new InputTrimmer(environment);
@@ -91,6 +109,11 @@ public final class MergeService {
     return outbox.getRetainedBytes();
   }
 
+  /** Returns the memory of the windows that this worker's mergers have not passed on. */
+  public long getPendingBytes() {
+    return mergers.values().stream().mapToLong(Merger::getRetainedBytes).sum();
+  }
+
   public @Nullable ScaleHints findHints(OperatorPlan operator) {
     return hintChannel.findHints(operator);
   }
@@ -100,10 +123,10 @@ public final class MergeService {
     return hintChannel.takeSentBytes();
   }
 
-  public void handleJobChange(JobState changedJob) {
+  public void handleJobChange(JobState changedJob, FinishedWindows finishedWindows) {
     job = changedJob;
-    outbox.handleJobChange(
-        operators.stream().map(operator -> operator.getFinishedEnds(job)).toList());
+    finished = finishedWindows;
+    outbox.handleJobChange(finished);
     // Senders repeat their batches for each new epoch, so state of older epochs is not needed.
     mergers
         .entrySet()
@@ -134,9 +157,9 @@ public final class MergeService {
       workCount += advanceMerger(entry.getKey(), entry.getValue());
     }
     if (isLocal(job.getMergerAssignment(tree.getRoot()))) {
-      trimmer.trimInput(job);
+      trimmer.trimInput(job, finished);
     }
-    return workCount + outbox.sendDueBatches(job);
+    return workCount + outbox.sendDueBatches(job, finished);
   }
 
   private void mergeDelivery(QueuedDelivery queued) {
@@ -147,13 +170,34 @@ public final class MergeService {
     }
     Merger merger = mergers.computeIfAbsent(delivery.target(), Merger::new);
     merger.highestEpoch = Math.max(merger.highestEpoch, delivery.epoch());
-    merger.operatorMergers.get(delivery.batch().operatorIndex()).addBatch(delivery.batch());
+    OperatorMerger operatorMerger = merger.operatorMergers.get(delivery.batch().operatorIndex());
+    boolean accepted = admitsBatch(operatorMerger, delivery.batch());
+    if (accepted) {
+      operatorMerger.addBatch(delivery.batch());
+    }
     MergeMessage acknowledgement =
-        new MergeMessage.Acknowledgement(job.getId(), delivery.sequence(), delivery.epoch());
+        new MergeMessage.Acknowledgement(
+            job.getId(), delivery.sequence(), delivery.epoch(), accepted);
     environment
         .transport()
         .sendMessage(
             queued.senderAddress(), Transport.Channel.MERGE, acknowledgement.encodeMessage());
+  }
+
+  /** A refused batch stays with its sender, which stops reading once it keeps too many. */
+  private boolean admitsBatch(OperatorMerger merger, PartialBatch batch) {
+    List<Long> growingEnds = merger.listGrowingEnds(batch);
+    long heapBytes = environment.tasks().getHeapBytes();
+    long limitBytes =
+        switch (BatchPriority.classifyBatch(batch, job, finished)) {
+          case OLDEST -> Long.MAX_VALUE;
+          case CURRENT -> heapBytes / CURRENT_HEAP_DIVISOR;
+          case BACKLOG ->
+              growingEnds.stream().allMatch(merger::isPending)
+                  ? heapBytes / PENDING_BACKLOG_HEAP_DIVISOR
+                  : heapBytes / NEW_BACKLOG_HEAP_DIVISOR;
+        };
+    return growingEnds.isEmpty() || getPendingBytes() + outbox.getMergedBytes() < limitBytes;
   }
 
   private int advanceMerger(MergerId id, Merger merger) {

@@ -11,6 +11,18 @@ import java.util.NavigableMap;
  * @param windows the windows in {@code ends} that have rows, by their end
  */
 record MergedBatch(TimeRanges ends, boolean exact, NavigableMap<Long, Window> windows) {
+  private static final long REDUCTION_OVERHEAD_BYTES = 1_024;
+
   /** A merger for each of the operator's reductions. */
-  record Window(long closedAtMillis, List<PartialMerger> reductions) {}
+  record Window(long closedAtMillis, List<PartialMerger> reductions, long byteCount) {
+    Window(long closedAtMillis, List<PartialMerger> reductions) {
+      this(closedAtMillis, reductions, countBytes(reductions));
+    }
+  }
+
+  static long countBytes(List<PartialMerger> reductions) {
+    return reductions.stream()
+        .mapToLong(reduction -> REDUCTION_OVERHEAD_BYTES + reduction.getRetainedBytes())
+        .sum();
+  }
 }

@@ -26,6 +26,15 @@ final class OperatorMerger {
     final Map<Integer, WindowPartial> approximatePartials = new TreeMap<>();
     long closedAtMillis = Long.MAX_VALUE;
     long nextApproximationMillis = Long.MIN_VALUE;
+    long byteCount;
+
+    void updateByteCount() {
+      retainedBytes -= byteCount;
+      byteCount =
+          MergedBatch.countBytes(exactReductions)
+              + approximatePartials.values().stream().mapToLong(WindowPartial::countBytes).sum();
+      retainedBytes += byteCount;
+    }
   }
 
   private final JobPlan plan;
@@ -36,6 +45,7 @@ final class OperatorMerger {
   private final Set<Long> changedApproximateEnds = new TreeSet<>();
   private TimeRanges completedEnds = TimeRanges.EMPTY;
   private boolean hasNewExactInput;
+  private long retainedBytes;
 
   OperatorMerger(JobPlan plan, OperatorPlan operator, int firstInput, int inputCount) {
     this.plan = plan;
@@ -45,10 +55,27 @@ final class OperatorMerger {
     Arrays.fill(exactEndsByInput, TimeRanges.EMPTY);
   }
 
+  /** Returns the memory of the windows that some input has not answered exactly. */
+  long getRetainedBytes() {
+    return retainedBytes;
+  }
+
+  /** Returns the ends of the windows to which {@code batch} would add rows. */
+  List<Long> listGrowingEnds(PartialBatch batch) {
+    TimeRanges newEnds = findNewEnds(batch);
+    return batch.partials().stream()
+        .map(WindowPartial::endMillis)
+        .filter(newEnds::containsTime)
+        .toList();
+  }
+
+  boolean isPending(long endMillis) {
+    return windows.containsKey(endMillis);
+  }
+
   void addBatch(PartialBatch batch) {
     int input = batch.inputIndex() - firstInput;
-    TimeRanges newEnds =
-        batch.ends().subtractRanges(exactEndsByInput[input]).subtractRanges(completedEnds);
+    TimeRanges newEnds = findNewEnds(batch);
     for (WindowPartial partial : batch.partials()) {
       if (!newEnds.containsTime(partial.endMillis())) {
         continue;
@@ -74,12 +101,13 @@ final class OperatorMerger {
               if (!window.approximatePartials.isEmpty()) {
                 changedApproximateEnds.add(endMillis);
               }
+              window.updateByteCount();
             });
   }
 
   void dropFinishedWindows(TimeRanges finishedEnds) {
     completedEnds = completedEnds.addRanges(finishedEnds);
-    WindowEnds.removeWindows(windows, finishedEnds);
+    removeWindows(finishedEnds);
   }
 
   /** Passes each window that has become answerable, or better, to {@code output}. */
@@ -89,6 +117,17 @@ final class OperatorMerger {
       emitExactWindows(output);
     }
     changedApproximateEnds.removeIf(endMillis -> emitApproximation(endMillis, nowMillis, output));
+  }
+
+  private TimeRanges findNewEnds(PartialBatch batch) {
+    TimeRanges answeredEnds = exactEndsByInput[batch.inputIndex() - firstInput];
+    return batch.ends().subtractRanges(answeredEnds).subtractRanges(completedEnds);
+  }
+
+  private NavigableMap<Long, PendingWindow> removeWindows(TimeRanges ends) {
+    NavigableMap<Long, PendingWindow> removed = WindowEnds.removeWindows(windows, ends);
+    removed.values().forEach(window -> retainedBytes -= window.byteCount);
+    return removed;
   }
 
   private void emitExactWindows(Consumer<MergedBatch> output) {
@@ -101,7 +140,7 @@ final class OperatorMerger {
     }
     completedEnds = completedEnds.addRanges(ends);
     NavigableMap<Long, MergedBatch.Window> merged = new TreeMap<>();
-    WindowEnds.removeWindows(windows, ends)
+    removeWindows(ends)
         .forEach(
             (endMillis, window) ->
                 merged.put(

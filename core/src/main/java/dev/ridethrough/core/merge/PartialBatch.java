@@ -45,9 +45,6 @@ public record PartialBatch(
   }
 
   int countBytes() {
-    return partials.stream()
-        .flatMap(partial -> partial.reductions().stream())
-        .mapToInt(reduction -> reduction.length)
-        .sum();
+    return partials.stream().mapToInt(WindowPartial::countBytes).sum();
   }
 }

@@ -2,13 +2,13 @@ package dev.ridethrough.core.merge;
 
 import dev.ridethrough.core.cluster.Assignment;
 import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.cluster.MergeTree;
 import dev.ridethrough.core.cluster.MergerId;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.Transport;
-import dev.ridethrough.core.time.TimeRanges;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 
@@ -19,7 +19,12 @@ import java.util.OptionalLong;
 final class PartialOutbox {
   private static final long FIRST_RETRY_MILLIS = 1_000;
   private static final long MAX_RETRY_MILLIS = 4_000;
+  private static final long REFUSAL_RETRY_MILLIS = 200;
   private static final long MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
+
+  /** The batches in flight from all of a merger's inputs fit in the heap size divided by this. */
+  private static final int UNACKNOWLEDGED_HEAP_DIVISOR = 32;
+
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   private static final class Entry {
@@ -38,10 +43,14 @@ final class PartialOutbox {
     }
   }
 
+  /** Each lane has its own limit of unacknowledged bytes, so that a backlog delays no other. */
+  private record Lane(MergerId target, BatchPriority priority) {}
+
   private final NodeEnvironment environment;
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
   private long nextSequence;
   private long retainedBytes;
+  private long mergedBytes;
   private long nextScanMillis = Long.MIN_VALUE;
 
   PartialOutbox(NodeEnvironment environment) {
@@ -54,40 +63,50 @@ final class PartialOutbox {
     return retainedBytes;
   }
 
+  /** Returns the part of the retained bytes that this worker's mergers have added. */
+  long getMergedBytes() {
+    return mergedBytes;
+  }
+
   void addBatch(MergerId target, PartialBatch batch) {
     Entry entry = new Entry(target, batch);
     entries.put(nextSequence++, entry);
-    retainedBytes += entry.byteCount;
+    countEntry(entry, 1);
     nextScanMillis = Long.MIN_VALUE;
   }
 
   void handleAcknowledgement(MergeMessage.Acknowledgement acknowledgement) {
     Entry entry = entries.get(acknowledgement.sequence());
     if (entry != null && entry.sentEpoch.equals(OptionalLong.of(acknowledgement.epoch()))) {
-      entry.acknowledged = true;
+      entry.acknowledged |= acknowledgement.accepted();
+      entry.retryIntervalMillis = FIRST_RETRY_MILLIS / 2;
+      entry.retryAtMillis = environment.clock().getMonotonicMillis() + REFUSAL_RETRY_MILLIS;
       nextScanMillis = Long.MIN_VALUE;
     }
   }
 
   /** Drops finished batches, and schedules those whose merger has changed. */
-  void handleJobChange(List<TimeRanges> finishedEndsByOperator) {
-    entries
-        .values()
-        .removeIf(
-            e -> finishedEndsByOperator.get(e.batch.operatorIndex()).containsAll(e.batch.ends()));
-    retainedBytes = entries.values().stream().mapToLong(entry -> entry.byteCount).sum();
+  void handleJobChange(FinishedWindows finished) {
+    for (Iterator<Entry> iterator = entries.values().iterator(); iterator.hasNext(); ) {
+      Entry entry = iterator.next();
+      if (finished.getEnds(entry.batch.operatorIndex()).containsAll(entry.batch.ends())) {
+        iterator.remove();
+        countEntry(entry, -1);
+      }
+    }
     nextScanMillis = Long.MIN_VALUE;
   }
 
   /** Sends the batches that are new, overdue, or unknown to their current merger. */
-  int sendDueBatches(JobState job) {
+  int sendDueBatches(JobState job, FinishedWindows finished) {
     long nowMillis = environment.clock().getMonotonicMillis();
     if (nowMillis < nextScanMillis) {
       return 0;
     }
-    nextScanMillis = nowMillis + FIRST_RETRY_MILLIS / 4;
+    nextScanMillis = nowMillis + REFUSAL_RETRY_MILLIS / 2;
     int sentCount = 0;
-    Map<MergerId, Long> unacknowledgedBytes = new HashMap<>();
+    long laneLimitBytes = getLaneLimitBytes(job);
+    Map<Lane, Long> unacknowledgedBytes = new HashMap<>();
     for (Map.Entry<Long, Entry> item : entries.entrySet()) {
       Entry entry = item.getValue();
       Assignment assignment = job.getMergerAssignment(entry.target);
@@ -95,11 +114,11 @@ final class PartialOutbox {
       if (assignment.primary() == null || (sentToCurrent && entry.acknowledged)) {
         continue;
       }
+      Lane lane = new Lane(entry.target, BatchPriority.classifyBatch(entry.batch, job, finished));
       long precedingBytes =
-          unacknowledgedBytes.merge(entry.target, (long) entry.byteCount, Long::sum)
-              - entry.byteCount;
-      if (precedingBytes > MAX_UNACKNOWLEDGED_BYTES
-          || (sentToCurrent && nowMillis < entry.retryAtMillis)) {
+          unacknowledgedBytes.merge(lane, (long) entry.byteCount, Long::sum) - entry.byteCount;
+      boolean isLaneFull = lane.priority != BatchPriority.OLDEST && precedingBytes > laneLimitBytes;
+      if (isLaneFull || (sentToCurrent && nowMillis < entry.retryAtMillis)) {
         continue;
       }
       entry.sentEpoch = OptionalLong.of(assignment.epoch());
@@ -119,5 +138,17 @@ final class PartialOutbox {
       sentCount++;
     }
     return sentCount;
+  }
+
+  private long getLaneLimitBytes(JobState job) {
+    long sharedBytes = environment.tasks().getHeapBytes() / UNACKNOWLEDGED_HEAP_DIVISOR;
+    MergeTree tree = job.getMergeTree();
+    return Math.min(
+        MAX_UNACKNOWLEDGED_BYTES, sharedBytes / tree.getInputCount(tree.getLeafMerger(0)));
+  }
+
+  private void countEntry(Entry entry, int sign) {
+    retainedBytes += sign * entry.byteCount;
+    mergedBytes += entry.target.level() == 0 ? 0 : sign * entry.byteCount;
   }
 }

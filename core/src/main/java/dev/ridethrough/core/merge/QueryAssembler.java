@@ -37,9 +37,21 @@ final class QueryAssembler {
     final OperatorPlan operator;
     final NavigableMap<Long, MergedBatch.Window> windows = new TreeMap<>();
     TimeRanges exactEnds = TimeRanges.EMPTY;
+    long retainedBytes;
 
     Input(OperatorPlan operator) {
       this.operator = operator;
+    }
+
+    void putWindow(long endMillis, MergedBatch.Window window) {
+      MergedBatch.Window replaced = windows.put(endMillis, window);
+      retainedBytes += window.byteCount() - (replaced == null ? 0 : replaced.byteCount());
+    }
+
+    void removeWindows(TimeRanges ends) {
+      WindowEnds.removeWindows(windows, ends)
+          .values()
+          .forEach(window -> retainedBytes -= window.byteCount());
     }
   }
 
@@ -89,11 +101,11 @@ final class QueryAssembler {
     Input input = getInput(operator.aggregationIndex());
     TimeRanges newEnds = batch.ends().subtractRanges(assembledEnds);
     if (batch.exact()) {
-      WindowEnds.removeWindows(input.windows, newEnds);
+      input.removeWindows(newEnds);
       input.exactEnds = input.exactEnds.addRanges(batch.ends());
       hasNewExactInput = true;
     }
-    input.windows.putAll(WindowEnds.selectWindows(batch.windows(), newEnds));
+    WindowEnds.selectWindows(batch.windows(), newEnds).forEach(input::putWindow);
     if (query.errorBudget().allowsError()) {
       for (Input other : inputsByAggregation.values()) {
         TimeRanges inexactEnds = newEnds.subtractRanges(other.exactEnds);
@@ -103,10 +115,15 @@ final class QueryAssembler {
     }
   }
 
+  /** Returns the memory of the merged windows that have no exact candidate yet. */
+  long getRetainedBytes() {
+    return inputsByAggregation.values().stream().mapToLong(input -> input.retainedBytes).sum();
+  }
+
   /** Forgets windows that need no further candidate. */
   void dropWindows(TimeRanges ends) {
     assembledEnds = assembledEnds.addRanges(ends);
-    inputsByAggregation.values().forEach(input -> WindowEnds.removeWindows(input.windows, ends));
+    inputsByAggregation.values().forEach(input -> input.removeWindows(ends));
     changedApproximateEnds.removeIf(ends::containsTime);
     usableEnds.removeIf(ends::containsTime);
   }

@@ -72,6 +72,10 @@ final class ResultPublisher {
     operator.queryIndexes().forEach(index -> assemblers.get(index).addBatch(operator, batch));
   }
 
+  long getRetainedBytes() {
+    return assemblers.stream().mapToLong(QueryAssembler::getRetainedBytes).sum();
+  }
+
   void dropFinishedWindows(JobState job) {
     for (int queryIndex = 0; queryIndex < assemblers.size(); queryIndex++) {
       TimeRanges finishedEnds = job.getFinishedEnds(queryIndex);

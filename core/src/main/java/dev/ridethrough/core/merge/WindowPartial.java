@@ -7,4 +7,8 @@ import java.util.List;
  *
  * @param reductions an encoded partial for each of the operator's reductions
  */
-public record WindowPartial(long endMillis, long closedAtMillis, List<byte[]> reductions) {}
+public record WindowPartial(long endMillis, long closedAtMillis, List<byte[]> reductions) {
+  int countBytes() {
+    return reductions.stream().mapToInt(reduction -> reduction.length).sum();
+  }
+}

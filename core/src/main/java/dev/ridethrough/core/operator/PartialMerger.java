@@ -73,6 +73,14 @@ public final class PartialMerger {
         .getRowCount();
   }
 
+  /** Returns the memory of the partials added so far. */
+  public long getRetainedBytes() {
+    return groups.getRetainedBytes()
+        + members.getRetainedBytes()
+        + Arrays.stream(groupValues).mapToLong(MeasureColumn::getRetainedBytes).sum()
+        + Arrays.stream(memberValues).mapToLong(MeasureColumn::getRetainedBytes).sum();
+  }
+
   Reduction getReduction() {
     return reduction;
   }

@@ -9,16 +9,15 @@ import dev.ridethrough.core.cluster.Assignment;
 import dev.ridethrough.core.cluster.ControlClient;
 import dev.ridethrough.core.cluster.ControlRecord;
 import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.merge.FinishedWindows;
 import dev.ridethrough.core.merge.MergeMessage;
 import dev.ridethrough.core.merge.MergeService;
 import dev.ridethrough.core.merge.OperatorPlan;
-import dev.ridethrough.core.merge.WindowEnds;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.partition.PartitionState;
 import dev.ridethrough.core.status.PartitionStatus;
 import dev.ridethrough.core.status.StatusRelay;
-import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
@@ -27,7 +26,6 @@ import java.util.function.IntSupplier;
 final class JobRunner {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
   private static final long STATUS_INTERVAL_MILLIS = 1_000;
-  private static final long MAX_REPAIR_DEFERRAL_MILLIS = 5_000;
 
   /** Beyond this many bytes of unfinished partials, only the oldest window's input is read. */
   private static final long MAX_RETAINED_PARTIAL_BYTES = 64 << 20;
@@ -58,11 +56,10 @@ final class JobRunner {
   private final ReplayPause replayPause;
   private final PartitionHost host;
   private JobState job;
-  private long firstUnfinishedEndMillis;
+  private FinishedWindows finished;
   private long nextMaintenanceMillis = Long.MIN_VALUE;
   private long nextStatusMillis = Long.MIN_VALUE;
   private long replayIdleAtMillis;
-  private long caughtUpAtMillis;
   private int stepsSinceReplay;
   private boolean readyReportInFlight;
 
@@ -79,8 +76,8 @@ final class JobRunner {
     this.speed = speed;
     this.counters = counters;
     this.job = job;
-    caughtUpAtMillis = environment.clock().getMonotonicMillis();
     operators = OperatorPlan.listOperators(job.getPlan());
+    finished = FinishedWindows.fromJob(job, operators);
     InputRecordCodec codec = new InputRecordCodec(job.getPlan());
     mergeService = new MergeService(environment, controlClient, job, operators);
     standbyStore = new StandbyStore(environment);
@@ -92,27 +89,16 @@ final class JobRunner {
             job.getPlan().paneMillis(),
             job.getPlan().source().watermarkDelayMillis(),
             operators.stream().map(OperatorPlan::window).toList());
-    host =
-        new PartitionHost(
-            environment, operators, mergeService, standbyStore, backups, live, replay);
+    host = new PartitionHost(environment, mergeService, standbyStore, backups, live, replay);
   }
 
   void handleJobChange(JobState changedJob) {
     job = changedJob;
-    List<TimeRanges> finishedEnds =
-        operators.stream().map(operator -> operator.getFinishedEnds(job)).toList();
-    firstUnfinishedEndMillis =
-        operators.stream()
-            .mapToLong(
-                operator ->
-                    WindowEnds.findFirstAbsentEnd(
-                        operator.window(), finishedEnds.get(operator.index())))
-            .min()
-            .orElseThrow();
-    mergeService.handleJobChange(job);
-    standbyStore.handleJobChange(job, finishedEnds);
+    finished = FinishedWindows.fromJob(job, operators);
+    mergeService.handleJobChange(job, finished);
+    standbyStore.handleJobChange(job, finished.endsByOperator());
     backups.handleJobChange(job);
-    host.handleJobChange(job, finishedEnds);
+    host.handleJobChange(job, finished);
   }
 
   void handleMergeMessage(String senderAddress, MergeMessage message) {
@@ -134,18 +120,16 @@ final class JobRunner {
         findPauseTimeMillis(Math.min(MAX_RETAINED_PARTIAL_BYTES, heapBytes / PARTIAL_HEAP_DIVISOR));
     long livePauseTimeMillis =
         job.isLive() ? findPauseTimeMillis(heapBytes / LIVE_PARTIAL_HEAP_DIVISOR) : pauseTimeMillis;
-    int workCount = host.startPartitions(job);
+    int workCount = host.startPartitions(job, finished);
     workCount += measureFold(true, () -> live.readRecords(livePauseTimeMillis));
     workCount += mergeService.doWork();
     if (!live.isSealing()) {
       long startNanos = environment.clock().getNanos();
       int backupCount = backups.doWork(job, live.getCounters()::getTotals);
       counters.addBackupCost(backups.takeSentBytes(), environment.clock().getNanos() - startNanos);
-      if (!host.isStartingPartitions()) {
-        replay.planScans(host.listPartitions(), awaitsCurrentResult() ? 0 : pauseTimeMillis);
-      }
       workCount +=
-          backupCount + (isReplayDue(workCount > 0) ? measureFold(false, replay::readRecords) : 0);
+          backupCount
+              + runReplay(pauseTimeMillis, livePauseTimeMillis == Long.MAX_VALUE, workCount > 0);
     }
     runTimers(livePauseTimeMillis != Long.MAX_VALUE);
     return workCount;
@@ -161,6 +145,7 @@ final class JobRunner {
 
   long getStateBytes() {
     return mergeService.getRetainedBytes()
+        + mergeService.getPendingBytes()
         + host.listPartitions().stream().mapToLong(PartitionState::getRetainedBytes).sum();
   }
 
@@ -170,27 +155,26 @@ final class JobRunner {
 
   /** Returns the event time at which reading pauses, or Long.MAX_VALUE within the limit. */
   private long findPauseTimeMillis(long limitBytes) {
-    return mergeService.getRetainedBytes() > limitBytes ? firstUnfinishedEndMillis : Long.MAX_VALUE;
+    return mergeService.getRetainedBytes() > limitBytes
+        ? finished.findFirstUnfinishedEndMillis()
+        : Long.MAX_VALUE;
   }
 
-  /** After a takeover, repairs wait until the open pane has been read, but not for long. */
-  private boolean awaitsCurrentResult() {
-    long nowMillis = environment.clock().getMonotonicMillis();
-    if (!job.isLive() || !live.isCatchingUp()) {
-      caughtUpAtMillis = nowMillis;
-      return false;
+  private int runReplay(long pauseTimeMillis, boolean allowsUrgentScans, boolean liveIsBusy) {
+    if (job.isLive()
+        && replayPause.isPaused(environment.clock(), live.isCatchingUp(), host::findMissingPanes)) {
+      return 0;
     }
-    return nowMillis - caughtUpAtMillis < MAX_REPAIR_DEFERRAL_MILLIS;
+    if (!host.isStartingPartitions()) {
+      replay.planScans(host.listPartitions(), pauseTimeMillis, allowsUrgentScans);
+    }
+    return isReplayDue(liveIsBusy) ? measureFold(false, replay::readRecords) : 0;
   }
 
   private boolean isReplayDue(boolean liveIsBusy) {
     long nowMillis = environment.clock().getMonotonicMillis();
     if (!replay.isActive()) {
       replayIdleAtMillis = nowMillis;
-      return false;
-    }
-    if (job.isLive()
-        && replayPause.isPaused(environment.clock().getEpochMillis(), host::findUnreadPanes)) {
       return false;
     }
     int period =

@@ -1,11 +1,10 @@
 package dev.ridethrough.core.worker;
 
 import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.merge.FinishedWindows;
 import dev.ridethrough.core.merge.OperatorPlan;
-import dev.ridethrough.core.merge.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
-import java.util.List;
 import java.util.OptionalLong;
 
 /** Chooses the event time at which live processing of a partition starts. Replay does the rest. */
@@ -21,10 +20,7 @@ final class LiveStart {
    * @param backedTimeMillis the previous primary's position, if this worker holds its backups
    */
   static long chooseStartMillis(
-      JobState job,
-      List<OperatorPlan> operators,
-      OptionalLong backedTimeMillis,
-      long nowEpochMillis) {
+      JobState job, FinishedWindows finished, OptionalLong backedTimeMillis, long nowEpochMillis) {
     long paneMillis = job.getPlan().paneMillis();
     long closedMillis = job.getClosedTimeMillis();
     long startMillis = backedTimeMillis.orElse(job.isLive() ? closedMillis : 0);
@@ -33,17 +29,12 @@ final class LiveStart {
     }
     long recentMillis =
         Math.max(1, (job.isLive() ? nowEpochMillis : startMillis) - RECOVERY_DEADLINE_MILLIS);
-    long floorMillis = Long.MAX_VALUE;
-    for (OperatorPlan operator : operators) {
+    for (OperatorPlan operator : finished.operators()) {
       WindowSpec window = operator.window();
-      TimeRanges finishedEnds = operator.getFinishedEnds(job);
-      floorMillis =
-          Math.min(
-              floorMillis,
-              WindowEnds.findFirstAbsentEnd(window, finishedEnds) - window.sizeMillis());
+      TimeRanges finishedEnds = finished.getEnds(operator.index());
       long endMillis = window.getFirstEnd(finishedEnds.findFirstAbsent(recentMillis) - 1);
       startMillis = Math.min(startMillis, endMillis - paneMillis);
     }
-    return Math.max(Math.max(0, floorMillis), startMillis);
+    return Math.max(Math.max(0, finished.findFirstUnfinishedStartMillis()), startMillis);
   }
 }

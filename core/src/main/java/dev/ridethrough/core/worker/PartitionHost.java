@@ -5,8 +5,8 @@ import dev.ridethrough.core.backup.StandbyCopy;
 import dev.ridethrough.core.backup.StandbyStore;
 import dev.ridethrough.core.cluster.Assignment;
 import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.merge.FinishedWindows;
 import dev.ridethrough.core.merge.MergeService;
-import dev.ridethrough.core.merge.OperatorPlan;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.partition.PaneAssembler;
@@ -36,7 +36,6 @@ final class PartitionHost {
   private static final long LAG_PERSISTENCE_MILLIS = 2_000;
 
   private final NodeEnvironment environment;
-  private final List<OperatorPlan> operators;
   private final MergeService mergeService;
   private final StandbyStore standbyStore;
   private final BackupScheduler backups;
@@ -52,14 +51,12 @@ final class PartitionHost {
 
   PartitionHost(
       NodeEnvironment environment,
-      List<OperatorPlan> operators,
       MergeService mergeService,
       StandbyStore standbyStore,
       BackupScheduler backups,
       LiveReader live,
       ReplayScheduler replay) {
     this.environment = environment;
-    this.operators = operators;
     this.mergeService = mergeService;
     this.standbyStore = standbyStore;
     this.backups = backups;
@@ -71,19 +68,19 @@ final class PartitionHost {
     return partitions.values();
   }
 
-  TimeRanges findUnreadPanes() {
+  TimeRanges findMissingPanes() {
     return partitions.values().stream()
-        .map(PartitionState::findUnreadPanes)
+        .map(PartitionState::findMissingPanes)
         .reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
   }
 
-  void handleJobChange(JobState job, List<TimeRanges> finishedEndsByOperator) {
+  void handleJobChange(JobState job, FinishedWindows finished) {
     if (placementVersion != job.getPlacementVersion()) {
       placementVersion = job.getPlacementVersion();
       applyAssignments(job);
     }
     List.copyOf(lostPartitions).forEach(partition -> releasePartition(job, partition));
-    partitions.values().forEach(state -> state.dropFinishedWindows(finishedEndsByOperator));
+    partitions.values().forEach(state -> state.dropFinishedWindows(finished.endsByOperator()));
   }
 
   private void applyAssignments(JobState job) {
@@ -129,10 +126,10 @@ final class PartitionHost {
   }
 
   /** Restores one partition, so that heartbeats go on, and starts reading after the last. */
-  int startPartitions(JobState job) {
+  int startPartitions(JobState job, FinishedWindows finished) {
     Integer partition = partitionsToRestore.pollFirst();
     if (partition != null) {
-      partitionsToStart.add(restorePartition(job, partition));
+      partitionsToStart.add(restorePartition(job, finished, partition));
       return 1;
     }
     if (partitionsToStart.isEmpty()) {
@@ -188,21 +185,20 @@ final class PartitionHost {
     List.copyOf(partitions.keySet()).forEach(this::stopPartition);
   }
 
-  private PartitionState restorePartition(JobState job, int partition) {
+  private PartitionState restorePartition(JobState job, FinishedWindows finished, int partition) {
     boolean primary = environment.identity().equals(job.getAssignment(partition).primary());
     // A successor starts from the log alone, so that a planned move causes no approximate result.
     StandbyCopy copy = primary ? standbyStore.takeCopy(partition) : null;
     long startMillis =
         LiveStart.chooseStartMillis(
             job,
-            operators,
+            finished,
             copy == null ? OptionalLong.empty() : copy.getSealedTimeMillis(),
             environment.clock().getEpochMillis());
     PartitionState state =
         new PartitionState(
-            job.getPlan(), operators, partition, startMillis, mergeService::sendBatch);
-    state.dropFinishedWindows(
-        operators.stream().map(operator -> operator.getFinishedEnds(job)).toList());
+            job.getPlan(), finished.operators(), partition, startMillis, mergeService::sendBatch);
+    state.dropFinishedWindows(finished.endsByOperator());
     if (copy != null) {
       copy.restoreInto(state);
     }

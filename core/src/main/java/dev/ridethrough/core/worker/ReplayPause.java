@@ -1,19 +1,50 @@
 package dev.ridethrough.core.worker;
 
+import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Pauses a live job's replay around each close, for at most a fifth of the time. A worker that puts
- * its own live input first still shares the brokers and the mergers with all other workers' replay.
+ * Pauses a live job's replay while a current result is due: after a takeover, and around each
+ * close. A worker that puts its own live input first still shares the brokers, the mergers and its
+ * machine with all other workers' replay.
  */
-record ReplayPause(long paneMillis, long watermarkDelayMillis, List<WindowSpec> windows) {
+final class ReplayPause {
+  private static final long MAX_CATCH_UP_MILLIS = 5_000;
   private static final long MAX_MARGIN_MILLIS = 1_000;
 
-  /** Returns false outside the pause, and if a window that closes now needs an unread pane. */
-  boolean isPaused(long nowEpochMillis, Supplier<TimeRanges> unreadPanes) {
+  private final long paneMillis;
+  private final long watermarkDelayMillis;
+  private final List<WindowSpec> windows;
+  private long catchUpDeadlineMillis = Long.MAX_VALUE;
+
+  ReplayPause(long paneMillis, long watermarkDelayMillis, List<WindowSpec> windows) {
+    this.paneMillis = paneMillis;
+    this.watermarkDelayMillis = watermarkDelayMillis;
+    this.windows = windows;
+  }
+
+  /**
+   * Returns whether replay must neither start nor read a scan in this step.
+   *
+   * @param catchingUp whether a live cursor has not yet reached the end of its log partition
+   * @param missingPanes the panes without which a current window has no result
+   */
+  boolean isPaused(Clock clock, boolean catchingUp, Supplier<TimeRanges> missingPanes) {
+    long nowMillis = clock.getMonotonicMillis();
+    catchUpDeadlineMillis =
+        catchingUp
+            ? Math.min(catchUpDeadlineMillis, nowMillis + MAX_CATCH_UP_MILLIS)
+            : Long.MAX_VALUE;
+    return catchingUp && nowMillis < catchUpDeadlineMillis
+        ? !missingPanes.get().hasAny()
+        : isPausedForClose(clock.getEpochMillis(), missingPanes);
+  }
+
+  /** Pauses for at most a fifth of a pane, and not if a closing window has a missing pane. */
+  private boolean isPausedForClose(long nowEpochMillis, Supplier<TimeRanges> missingPanes) {
     long marginMillis = Math.min(MAX_MARGIN_MILLIS, paneMillis / 10);
     long shiftedMillis = nowEpochMillis - watermarkDelayMillis + marginMillis;
     long phaseMillis = Math.floorMod(shiftedMillis, paneMillis);
@@ -21,10 +52,10 @@ record ReplayPause(long paneMillis, long watermarkDelayMillis, List<WindowSpec> 
     if (phaseMillis >= 2 * marginMillis || endMillis <= 0) {
       return false;
     }
-    TimeRanges unread = unreadPanes.get();
+    TimeRanges missing = missingPanes.get();
     return windows.stream()
         .filter(window -> window.getFirstEnd(endMillis - 1) == endMillis)
         .map(window -> TimeRanges.of(Math.max(0, endMillis - window.sizeMillis()), endMillis))
-        .noneMatch(panes -> unread.intersectRanges(panes).hasAny());
+        .noneMatch(panes -> missing.intersectRanges(panes).hasAny());
   }
 }

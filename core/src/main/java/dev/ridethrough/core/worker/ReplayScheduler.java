@@ -63,6 +63,8 @@ final class ReplayScheduler {
   private final List<Run> runs = new ArrayList<>();
   private long limitedRowCount;
   private long nextPlanningMillis = Long.MIN_VALUE;
+  private long pauseTimeMillis = Long.MAX_VALUE;
+  private boolean allowsUrgentScans = true;
   private int runIndex;
 
   ReplayScheduler(
@@ -104,17 +106,23 @@ final class ReplayScheduler {
     stopRuns(run -> run.scan.listAssemblers().isEmpty());
   }
 
-  /** Starts scans as needed. Unless urgent, none reads from {@code pauseTimeMillis} on. */
-  void planScans(Collection<PartitionState> partitions, long pauseTimeMillis) {
+  /**
+   * Starts scans as needed. Unless urgent, none reads from {@code pauseTimeMillis} on.
+   *
+   * @param allowsUrgentScans false once the worker keeps too many partials even for current windows
+   */
+  void planScans(
+      Collection<PartitionState> partitions, long pauseTimeMillis, boolean allowsUrgentScans) {
+    this.pauseTimeMillis = pauseTimeMillis;
+    this.allowsUrgentScans = allowsUrgentScans;
     long nowMillis = environment.clock().getMonotonicMillis();
     if (nowMillis < nextPlanningMillis) {
       return;
     }
     nextPlanningMillis = nowMillis + PLANNING_INTERVAL_MILLIS;
-    List<Task> tasks = listTasks(partitions);
+    List<Task> tasks = listTasks(partitions, allowsUrgentScans);
     boolean hasUrgentTask = tasks.stream().anyMatch(Task::urgent);
-    stopRuns(
-        run -> !run.urgent && (hasUrgentTask || run.scan.getSealedTimeMillis() >= pauseTimeMillis));
+    stopRuns(run -> isPaused(run) || (hasUrgentTask && !run.urgent));
     for (Task task : tasks) {
       boolean allowed =
           task.urgent() || (!hasUrgentTask && task.range().startMillis() < pauseTimeMillis);
@@ -146,7 +154,7 @@ final class ReplayScheduler {
   }
 
   private boolean admitsRecord(Run run) {
-    if (isComplete(run)) {
+    if (isComplete(run) || (isPaused(run) && !run.scan.isSealing())) {
       return false;
     }
     if (rowLimit == null) {
@@ -155,6 +163,12 @@ final class ReplayScheduler {
     rowLimit.takeTokens(counters.getRowCount() - limitedRowCount);
     limitedRowCount = counters.getRowCount();
     return run.scan.isSealing() || rowLimit.exceedsFraction(0);
+  }
+
+  private boolean isPaused(Run run) {
+    return run.urgent
+        ? !allowsUrgentScans
+        : pauseTimeMillis != Long.MAX_VALUE && run.scan.getSealedTimeMillis() >= pauseTimeMillis;
   }
 
   private static boolean isComplete(Run run) {
@@ -175,7 +189,7 @@ final class ReplayScheduler {
   }
 
   /** Returns one task for each log partition with a backlog, in order of priority. */
-  private List<Task> listTasks(Collection<PartitionState> partitions) {
+  private List<Task> listTasks(Collection<PartitionState> partitions, boolean allowsUrgent) {
     Map<Integer, Map<PartitionState, TimeRanges>> unreadByLogPartition = new TreeMap<>();
     for (PartitionState partition : partitions) {
       TimeRanges unread = partition.findUnreadPanes();
@@ -187,27 +201,27 @@ final class ReplayScheduler {
       }
     }
     return unreadByLogPartition.entrySet().stream()
-        .map(entry -> createTask(entry.getKey(), entry.getValue()))
+        .map(entry -> createTask(entry.getKey(), entry.getValue(), allowsUrgent))
         .sorted(
             Comparator.comparing((Task task) -> !task.urgent())
                 .thenComparingLong(task -> task.range().startMillis()))
         .toList();
   }
 
-  private static Task createTask(int logPartition, Map<PartitionState, TimeRanges> unread) {
+  private static Task createTask(
+      int logPartition, Map<PartitionState, TimeRanges> unread, boolean allowsUrgent) {
     TimeRanges missing =
         unread.keySet().stream()
             .map(PartitionState::findMissingPanes)
             .reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
+    boolean urgent = allowsUrgent && missing.hasAny();
     TimeRanges candidates =
-        missing.hasAny()
-            ? missing
-            : unread.values().stream().reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
+        urgent ? missing : unread.values().stream().reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
     TimeRange range = candidates.ranges().getFirst();
     Map<PartitionState, TimeRanges> panes = new LinkedHashMap<>(unread);
     panes.replaceAll((_, all) -> all.intersectRanges(new TimeRanges(List.of(range))));
     panes.values().removeIf(selected -> !selected.hasAny());
-    return new Task(logPartition, missing.hasAny(), range, panes);
+    return new Task(logPartition, urgent, range, panes);
   }
 
   /** A partition has one replay at a time, but one that was taken over later starts its own. */

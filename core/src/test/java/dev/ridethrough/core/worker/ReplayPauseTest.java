@@ -2,6 +2,7 @@ package dev.ridethrough.core.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
@@ -9,7 +10,19 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ReplayPauseTest {
-  private static final TimeRanges UNREAD_PANES = TimeRanges.of(0, 50_000);
+  private static final TimeRanges MISSING_PANES = TimeRanges.of(0, 50_000);
+
+  private record FixedClock(long nowMillis) implements Clock {
+    @Override
+    public long getEpochMillis() {
+      return nowMillis;
+    }
+
+    @Override
+    public long getNanos() {
+      return nowMillis * 1_000_000;
+    }
+  }
 
   private final ReplayPause pause =
       new ReplayPause(
@@ -19,14 +32,31 @@ class ReplayPauseTest {
   void pausesOneSecondBeforeAndAfterClose() {
     assertThat(
             LongStream.of(99_499, 99_500, 101_499, 101_500)
-                .mapToObj(nowMillis -> pause.isPaused(nowMillis, () -> UNREAD_PANES)))
+                .mapToObj(
+                    nowMillis ->
+                        pause.isPaused(new FixedClock(nowMillis), false, () -> MISSING_PANES)))
         .containsExactly(false, true, true, false);
   }
 
   @Test
-  void continuesIfClosingWindowHasUnreadPanes() {
-    assertThat(pause.isPaused(300_500, () -> UNREAD_PANES)).isFalse();
-    assertThat(pause.isPaused(600_500, () -> UNREAD_PANES)).isTrue();
+  void continuesIfClosingWindowHasMissingPanes() {
+    assertThat(pause.isPaused(new FixedClock(300_500), false, () -> MISSING_PANES)).isFalse();
+    assertThat(pause.isPaused(new FixedClock(600_500), false, () -> MISSING_PANES)).isTrue();
+  }
+
+  @Test
+  void pausesRepairsForFirstFiveSecondsOfCatchUp() {
+    assertThat(
+            LongStream.of(102_000, 106_999, 107_000)
+                .mapToObj(
+                    nowMillis ->
+                        pause.isPaused(new FixedClock(nowMillis), true, () -> TimeRanges.EMPTY)))
+        .containsExactly(true, true, false);
+  }
+
+  @Test
+  void continuesDuringCatchUpIfPanesAreMissing() {
+    assertThat(pause.isPaused(new FixedClock(102_000), true, () -> MISSING_PANES)).isFalse();
   }
 
   @Test
@@ -34,7 +64,9 @@ class ReplayPauseTest {
     ReplayPause shortPause = new ReplayPause(1_000, 500, List.of(new WindowSpec(1_000, 1_000)));
     assertThat(
             LongStream.range(100_000, 110_000)
-                .filter(nowMillis -> shortPause.isPaused(nowMillis, () -> UNREAD_PANES)))
+                .filter(
+                    nowMillis ->
+                        shortPause.isPaused(new FixedClock(nowMillis), false, () -> MISSING_PANES)))
         .hasSize(2_000);
   }
 }

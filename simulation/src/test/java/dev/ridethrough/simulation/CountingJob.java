@@ -1,0 +1,40 @@
+package dev.ridethrough.simulation;
+
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.sql.ClusterSize;
+import dev.ridethrough.sql.JobPlanner;
+
+/** A job that counts rows in 1-second windows. */
+final class CountingJob {
+  private static final String JOB_FILE =
+      """
+      name: job
+      source:
+        name: events
+        columns: {item: BIGINT, ts: TIMESTAMP}
+        partition_key: item
+        event_time: ts
+        partitions: %d
+      queries:
+        counts:
+          sql: >
+            SELECT window_start, window_end, COUNT(*) AS row_count
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))
+            GROUP BY window_start, window_end
+      """;
+
+  private CountingJob() {}
+
+  /** Submits the job once the nodes have joined, and returns the gateway's view of it. */
+  static JobState submitJob(Scheduler scheduler, GatewayNode gateway, int partitionCount) {
+    String jobFile = JOB_FILE.formatted(partitionCount);
+    scheduler.runFor(500);
+    gateway.submitJob(
+        jobFile, JobPlanner.planJob(jobFile, new ClusterSize(1, 1)), Callback.ignoreOutcome());
+    scheduler.runFor(3_000);
+    return gateway.getMember().getControlClient().getState().findJob("job");
+  }
+}
