@@ -48,22 +48,30 @@ public final class WarmUp {
 
   /** Returns the encoded size of the results, which are discarded. */
   public long runQueries() {
-    ResultRecordCodec codec = new ResultRecordCodec(plan);
     long byteCount = 0;
     for (int index = 0; index < Math.min(MAX_QUERY_COUNT, plan.queries().size()); index++) {
-      QueryPlan query = plan.queries().get(index);
-      List<ReducedTable> tables = query.reductions().stream().map(this::reduceRows).toList();
-      WindowResult result =
-          new ResultBuilder(plan, index).buildResult(query.window().sizeMillis(), 0, true, tables);
-      for (byte[] fragment : codec.encodeCandidate(result, 0)) {
-        byteCount += fragment.length;
-      }
+      byteCount += runQuery(index, true) + runQuery(index, false);
     }
     return byteCount;
   }
 
+  private long runQuery(int queryIndex, boolean exact) {
+    QueryPlan query = plan.queries().get(queryIndex);
+    double relativeError = exact ? 0 : query.errorBudget().relative().doubleValue() / 2;
+
+    List<ReducedTable> tables =
+        query.reductions().stream().map(reduction -> reduceRows(reduction, relativeError)).toList();
+    WindowResult result =
+        new ResultBuilder(plan, queryIndex)
+            .buildResult(query.window().sizeMillis(), 0, exact, tables);
+    return new ResultRecordCodec(plan)
+        .encodeCandidate(result, 0).stream().mapToLong(fragment -> fragment.length).sum();
+  }
+
   /** Folds the rows, restores them from a backup, and merges the partials of both copies. */
-  private ReducedTable reduceRows(Reduction reduction) {
+  private ReducedTable reduceRows(Reduction reduction, double relativeError) {
+    Completeness completeness =
+        new Completeness(List.of(reduction), relativeError, 0, 1, 99, 100, true, null);
     AggregationState primary = new AggregationState(plan, reduction.aggregationIndex(), 0);
     Segment pane = primary.createSegment();
     blocks.forEach(pane::addRows);
@@ -74,7 +82,7 @@ public final class WarmUp {
     int keyCount = primary.getKeyCount();
     standby.appendKeys(primary.encodeKeys(0, keyCount));
     Segment restored =
-        standby.decodeBackup(primary.encodeBackup(List.of(window), keyCount, Completeness.EXACT));
+        standby.decodeBackup(primary.encodeBackup(List.of(window), keyCount, completeness));
 
     PartialMerger leaf = new PartialMerger(plan, reduction);
     leaf.addPartial(primary.encodePartial(reduction, List.of(pane)));
