@@ -45,6 +45,8 @@ final class RidethroughRun implements EngineRun {
   private static final long WARM_UP_START_MILLIS =
       BACKFILL_START_MILLIS - BaselineReadings.PERIOD_MILLIS;
 
+  private record Drain(double cpuSeconds, long durationMillis) {}
+
   private final ComparisonOptions options;
   private final BaselineReadings readings;
   private final ExpectedAnswers expected;
@@ -69,26 +71,26 @@ final class RidethroughRun implements EngineRun {
     workers = cluster.listNodes(Role.WORKER);
   }
 
-  /** The workers are stopped while the log is filled with one whole long window. */
+  /**
+   * Measures the second of two drains. The first is the warm-up at saturation that Flink's job has
+   * before it is measured, and is reported as a detail.
+   */
   @Override
   public Measurement measureDrain() {
-    long endMillis = BACKFILL_START_MILLIS + GRIDWELL_SHAPE.longWindowMillis();
+    long windowMillis = GRIDWELL_SHAPE.longWindowMillis();
+    long endMillis = BACKFILL_START_MILLIS + 2 * windowMillis;
+    long readingCount = readings.countReadings(windowMillis);
     try (ResultRecorder results = submitJob(GRIDWELL_SHAPE)) {
       runWarmUp(results, BatchFormat.ARROW);
+      Drain firstDrain = drainWindow(results, BACKFILL_START_MILLIS);
       long firstBackupBytes = sumWorkerMetric("backup_bytes");
-      cluster.pauseNodes(workers);
-      sendBackfill(BatchFormat.ARROW, BACKFILL_START_MILLIS, endMillis, _ -> 0);
-      options.confineHarness();
-      double firstCpuSeconds = ProcessUsage.sumCpuSeconds(workers);
-      long resumedAtMillis = System.currentTimeMillis();
-      cluster.resumeNodes(workers);
-      results.waitForExactResults(BACKFILL_START_MILLIS, endMillis);
-      double cpuSeconds = ProcessUsage.sumCpuSeconds(workers) - firstCpuSeconds;
-      long readingCount = readings.countReadings(endMillis - BACKFILL_START_MILLIS);
+      Drain drain = drainWindow(results, BACKFILL_START_MILLIS + windowMillis);
       Map<String, Long> details =
           Map.of(
+              "first_drain_readings_per_cpu_second",
+              Math.round(readingCount / firstDrain.cpuSeconds()),
               "readings_per_second",
-              1000 * readingCount / (System.currentTimeMillis() - resumedAtMillis),
+              1000 * readingCount / drain.durationMillis(),
               "backup_bytes",
               sumWorkerMetric("backup_bytes") - firstBackupBytes,
               "recovery_count",
@@ -96,7 +98,8 @@ final class RidethroughRun implements EngineRun {
               "replayed_row_count",
               sumWorkerMetric("replay_rows"));
       checkResults(results, GRIDWELL_SHAPE, WARM_UP_START_MILLIS, endMillis);
-      return createMeasurement(Math.round(readingCount / cpuSeconds), results, endMillis, details);
+      return createMeasurement(
+          Math.round(readingCount / drain.cpuSeconds()), results, endMillis, details);
     }
   }
 
@@ -193,6 +196,22 @@ final class RidethroughRun implements EngineRun {
         Testbed.RECOVERY_TIMEOUT,
         () -> new JobStatus(gateway.getJobStatus(JOB_NAME)).isSettled(workers));
     return new ResultRecorder(gateway, JOB_NAME, shape.listQueries());
+  }
+
+  /** Stops the workers while the log is filled with one long window, and then resumes them. */
+  private Drain drainWindow(ResultRecorder results, long startMillis) {
+    long endMillis = startMillis + GRIDWELL_SHAPE.longWindowMillis();
+    options.releaseHarness();
+    cluster.pauseNodes(workers);
+    sendBackfill(BatchFormat.ARROW, startMillis, endMillis, _ -> 0);
+    options.confineHarness();
+    double firstCpuSeconds = ProcessUsage.sumCpuSeconds(workers);
+    long resumedAtMillis = System.currentTimeMillis();
+    cluster.resumeNodes(workers);
+    results.waitForExactResults(startMillis, endMillis);
+    return new Drain(
+        ProcessUsage.sumCpuSeconds(workers) - firstCpuSeconds,
+        System.currentTimeMillis() - resumedAtMillis);
   }
 
   /** Spreads one period of the readings over the warm-up time. */
