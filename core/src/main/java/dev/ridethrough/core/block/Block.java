@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Block implements InputRecord {
   private final byte[] bytes;
+  private final int byteCount;
   private final List<Column> schema;
   private final int eventTimeIndex;
   private final long blockId;
@@ -34,6 +35,7 @@ public final class Block implements InputRecord {
     this.bytes = bytes;
     this.schema = schema;
     this.eventTimeIndex = eventTimeIndex;
+    byteCount = InputRecordCodec.PREFIX_BYTES + reader.getRemainingBytes();
     blockId = reader.readLong();
     paneStartMillis = reader.readVarLong();
     admittedUntilMillis = Long.MAX_VALUE - reader.readVarLong();
@@ -56,6 +58,7 @@ public final class Block implements InputRecord {
     this.schema = schema;
     this.firstRows = firstRows;
     this.columns = columns;
+    byteCount = 0;
     eventTimeIndex = 0;
     blockId = 0;
     paneStartMillis = 0;
@@ -81,7 +84,7 @@ public final class Block implements InputRecord {
   }
 
   public int getByteCount() {
-    return bytes.length;
+    return byteCount;
   }
 
   /** Returns the row count of all partitions. */

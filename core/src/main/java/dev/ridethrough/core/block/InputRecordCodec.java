@@ -33,7 +33,12 @@ public final class InputRecordCodec {
 
   /** A returned block is a view of {@code bytes}, which must not be modified afterwards. */
   public InputRecord decodeRecord(byte[] bytes) {
-    ByteReader reader = new ByteReader(bytes);
+    return decodeRecord(bytes, 0, bytes.length);
+  }
+
+  /** As {@link #decodeRecord(byte[])}, for {@code byteCount} bytes from {@code startIndex}. */
+  public InputRecord decodeRecord(byte[] bytes, int startIndex, int byteCount) {
+    ByteReader reader = new ByteReader(bytes, startIndex, byteCount);
     reader.checkVersion("input record", VERSION);
     int tag = reader.readByte();
     return switch (tag) {

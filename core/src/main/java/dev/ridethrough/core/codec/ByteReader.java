@@ -11,10 +11,18 @@ import org.jspecify.annotations.Nullable;
 /** Reads what {@link ByteWriter} wrote. Throws {@link FormatException} on malformed input. */
 public final class ByteReader {
   private final byte[] buffer;
+  private final int endIndex;
   private int position;
 
   public ByteReader(byte[] buffer) {
+    this(buffer, 0, buffer.length);
+  }
+
+  /** Reads {@code byteCount} bytes from {@code startIndex}. Positions are indexes of the buffer. */
+  public ByteReader(byte[] buffer, int startIndex, int byteCount) {
     this.buffer = buffer;
+    position = startIndex;
+    endIndex = startIndex + byteCount;
   }
 
   public int getPosition() {
@@ -22,7 +30,7 @@ public final class ByteReader {
   }
 
   public int getRemainingBytes() {
-    return buffer.length - position;
+    return endIndex - position;
   }
 
   /** Reads a format version byte and checks that it is {@code expectedVersion}. */
@@ -105,8 +113,7 @@ public final class ByteReader {
   public int skipBytes(int byteCount) {
     if (byteCount < 0 || byteCount > getRemainingBytes()) {
       throw new FormatException(
-          "byteCount=%d at position=%d exceeds length=%d"
-              .formatted(byteCount, position, buffer.length));
+          "byteCount=%d at position=%d exceeds length=%d".formatted(byteCount, position, endIndex));
     }
     position += byteCount;
     return position - byteCount;

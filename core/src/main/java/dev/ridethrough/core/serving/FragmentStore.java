@@ -46,7 +46,7 @@ final class FragmentStore {
 
   void cacheRecord(LogPartition partition, LogRecord record) {
     if (cache.put(new RecordKey(partition, record.offset()), record.value()) == null) {
-      cachedBytes += record.value().length + ENTRY_OVERHEAD_BYTES;
+      cachedBytes += record.byteCount() + ENTRY_OVERHEAD_BYTES;
     }
     while (cachedBytes > maxCachedBytes) {
       cachedBytes -= cache.pollFirstEntry().getValue().length + ENTRY_OVERHEAD_BYTES;

@@ -116,7 +116,7 @@ final class ResultReader {
         fragmentStore.cacheRecord(partition, logRecord);
       }
       fold.applyRecord(logRecord.timestampMillis(), record);
-      snapshotWriter.observeRecord(record, logRecord.value().length);
+      snapshotWriter.observeRecord(record, logRecord.byteCount());
       snapshotWriter.writeSnapshotIfDue(fold);
     }
     return MAX_RECORDS_PER_CYCLE;

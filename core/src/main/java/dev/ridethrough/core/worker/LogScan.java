@@ -137,8 +137,8 @@ final class LogScan {
       return false;
     }
     nextOffset = record.offset() + 1;
-    fetchedBytes += record.value().length;
-    switch (codec.decodeRecord(record.value())) {
+    fetchedBytes += record.byteCount();
+    switch (codec.decodeRecord(record.buffer(), record.startIndex(), record.byteCount())) {
       case Seal seal -> pendingSeal = seal;
       case Block block -> {
         int rowCount = 0;

@@ -2,6 +2,7 @@ package dev.ridethrough.runtime.kafka;
 
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogRecord;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -17,10 +18,13 @@ final class KafkaCursor implements LogCursor {
   /** The approximate heap size of a queued record apart from its value. */
   private static final int RECORD_OVERHEAD_BYTES = 80;
 
+  /** {@code retainedBytes} includes the buffer if the record is the buffer's last in the queue. */
+  private record QueuedRecord(LogRecord record, long retainedBytes) {}
+
   private final LogFetcher fetcher;
   private final TopicPartition partition;
   private final long prefetchLimitBytes;
-  private final Queue<LogRecord> records = new ConcurrentLinkedQueue<>();
+  private final Queue<QueuedRecord> records = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
 
   /** Confined to the fetcher's thread. */
@@ -35,16 +39,16 @@ final class KafkaCursor implements LogCursor {
 
   @Override
   public @Nullable LogRecord pollRecord() {
-    LogRecord record = records.poll();
-    if (record != null) {
-      long recordBytes = measureRecord(record);
-      long remainingBytes = queuedBytes.addAndGet(-recordBytes);
-      if (remainingBytes < prefetchLimitBytes
-          && remainingBytes + recordBytes >= prefetchLimitBytes) {
-        fetcher.wakeUp();
-      }
+    QueuedRecord queued = records.poll();
+    if (queued == null) {
+      return null;
     }
-    return record;
+    long remainingBytes = queuedBytes.addAndGet(-queued.retainedBytes());
+    if (remainingBytes < prefetchLimitBytes
+        && remainingBytes + queued.retainedBytes() >= prefetchLimitBytes) {
+      fetcher.wakeUp();
+    }
+    return queued.record();
   }
 
   @Override
@@ -65,18 +69,30 @@ final class KafkaCursor implements LogCursor {
    * Skips records before the next offset. The consumer returns those after it has reset to the
    * log's start, which it does for a trimmed offset, but also for one beyond a stale leader's end.
    */
-  void addRecords(List<ConsumerRecord<byte[], byte[]>> fetchedRecords) {
-    for (ConsumerRecord<byte[], byte[]> fetched : fetchedRecords) {
+  @SuppressWarnings("ByteBufferBackingArray") // Only the size and identity of the array are used.
+  void addRecords(List<ConsumerRecord<byte[], ByteBuffer>> fetchedRecords) {
+    for (int index = 0; index < fetchedRecords.size(); index++) {
+      ConsumerRecord<byte[], ByteBuffer> fetched = fetchedRecords.get(index);
       if (fetched.offset() >= nextOffset) {
-        LogRecord record = new LogRecord(fetched.offset(), fetched.timestamp(), fetched.value());
-        queuedBytes.addAndGet(measureRecord(record));
-        records.add(record);
+        byte[] buffer = fetched.value().array();
+        boolean endsBuffer =
+            index + 1 == fetchedRecords.size()
+                || fetchedRecords.get(index + 1).value().array() != buffer;
+        long retainedBytes = RECORD_OVERHEAD_BYTES + (endsBuffer ? buffer.length : 0L);
+        queuedBytes.addAndGet(retainedBytes);
+        records.add(new QueuedRecord(createView(fetched), retainedBytes));
         nextOffset = fetched.offset() + 1;
       }
     }
   }
 
-  private static long measureRecord(LogRecord record) {
-    return record.value().length + RECORD_OVERHEAD_BYTES;
+  private static LogRecord createView(ConsumerRecord<byte[], ByteBuffer> fetched) {
+    ByteBuffer value = fetched.value();
+    return new LogRecord(
+        fetched.offset(),
+        fetched.timestamp(),
+        value.array(),
+        value.arrayOffset() + value.position(),
+        value.remaining());
   }
 }

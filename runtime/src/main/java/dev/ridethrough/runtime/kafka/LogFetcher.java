@@ -2,6 +2,7 @@ package dev.ridethrough.runtime.kafka;
 
 import dev.ridethrough.core.log.Log.ReadClass;
 import dev.ridethrough.core.log.LogCursor;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -15,6 +16,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.WakeupException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +36,7 @@ final class LogFetcher implements AutoCloseable {
   private final Runnable recordListener;
   private final Map<TopicPartition, KafkaCursor> cursors = new ConcurrentHashMap<>();
   private final Thread thread;
-  private volatile @Nullable Consumer<byte[], byte[]> activeConsumer;
+  private volatile @Nullable Consumer<byte[], ByteBuffer> activeConsumer;
   private volatile boolean closed;
   private volatile boolean consumerOutdated;
 
@@ -90,7 +93,7 @@ final class LogFetcher implements AutoCloseable {
 
   /** Makes the thread reconsider which partitions to fetch. */
   void wakeUp() {
-    Consumer<byte[], byte[]> consumer = activeConsumer;
+    Consumer<byte[], ByteBuffer> consumer = activeConsumer;
     if (consumer != null) {
       consumer.wakeup();
     }
@@ -107,7 +110,9 @@ final class LogFetcher implements AutoCloseable {
     while (!closed) {
       try {
         consumerOutdated = false;
-        runConsumer(new KafkaConsumer<>(consumerProperties));
+        runConsumer(
+            new KafkaConsumer<>(
+                consumerProperties, new ByteArrayDeserializer(), new ByteBufferDeserializer()));
       } catch (RuntimeException e) {
         LOGGER.warn(
             "Fetching {} failed; recreating the consumer: {}", cursors.keySet(), e.toString());
@@ -116,7 +121,7 @@ final class LogFetcher implements AutoCloseable {
     }
   }
 
-  private void runConsumer(Consumer<byte[], byte[]> consumer) {
+  private void runConsumer(Consumer<byte[], ByteBuffer> consumer) {
     activeConsumer = consumer;
     assignedCursors = Map.of();
     try {
@@ -134,7 +139,7 @@ final class LogFetcher implements AutoCloseable {
     }
   }
 
-  private void updateAssignment(Consumer<byte[], byte[]> consumer) {
+  private void updateAssignment(Consumer<byte[], ByteBuffer> consumer) {
     if (!assignedCursors.equals(cursors)) {
       Map<TopicPartition, KafkaCursor> openCursors = Map.copyOf(cursors);
       consumer.assign(openCursors.keySet());
@@ -156,8 +161,8 @@ final class LogFetcher implements AutoCloseable {
         });
   }
 
-  private void fetchRecords(Consumer<byte[], byte[]> consumer) {
-    ConsumerRecords<byte[], byte[]> records;
+  private void fetchRecords(Consumer<byte[], ByteBuffer> consumer) {
+    ConsumerRecords<byte[], ByteBuffer> records;
     try {
       records = consumer.poll(POLL_TIMEOUT);
     } catch (WakeupException _) {
