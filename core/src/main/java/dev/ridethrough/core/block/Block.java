@@ -52,20 +52,6 @@ public final class Block implements InputRecord {
     }
   }
 
-  /** Creates a slice of a {@link RowQueue}: some rows and columns of partition 0, and no header. */
-  Block(byte[] bytes, List<Column> schema, int[] firstRows, PackedColumn[] columns) {
-    this.bytes = bytes;
-    this.schema = schema;
-    this.firstRows = firstRows;
-    this.columns = columns;
-    byteCount = 0;
-    eventTimeIndex = 0;
-    blockId = 0;
-    paneStartMillis = 0;
-    admittedUntilMillis = Long.MAX_VALUE;
-    firstPartition = 0;
-  }
-
   /** Returns the ID that every copy of this block shares, and no other block of its partitions. */
   public long getBlockId() {
     return blockId;
@@ -101,17 +87,8 @@ public final class Block implements InputRecord {
     return getFirstRow(partition + 1) - getFirstRow(partition);
   }
 
-  /** Copies values of a column that is not VARCHAR. The value of a NULL row is unspecified. */
-  public void readLongs(int column, int firstRow, int rowCount, long[] target, int targetOffset) {
-    columns[column].values().readValues(firstRow, rowCount, target, targetOffset);
-  }
-
   public long getLong(int column, int row) {
     return columns[column].values().getValue(row);
-  }
-
-  public boolean hasNulls(int column) {
-    return columns[column].nullFlags() != null;
   }
 
   public boolean isNull(int column, int row) {
@@ -119,18 +96,13 @@ public final class Block implements InputRecord {
     return nullFlags != null && nullFlags.getValue(row) != 0;
   }
 
-  /** Returns the array that holds the VARCHAR values of every column. It must not be modified. */
-  public byte[] getTextBytes() {
-    return bytes;
-  }
-
-  /** Returns the index in {@link #getTextBytes} of a VARCHAR value. */
-  public int getTextOffset(int column, int row) {
+  /** Returns the index in {@link #bytes} of a VARCHAR value. */
+  private int getTextOffset(int column, int row) {
     return columns[column].getTextOffset(row);
   }
 
   /** Returns the UTF-8 length of a VARCHAR value, which is 0 for NULL. */
-  public int getTextLength(int column, int row) {
+  private int getTextLength(int column, int row) {
     return getTextOffset(column, row + 1) - getTextOffset(column, row);
   }
 

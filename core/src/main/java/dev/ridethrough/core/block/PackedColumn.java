@@ -44,25 +44,6 @@ record PackedColumn(
         nullFlags, starts, minTextLength, reader.skipBytes(reader.readVarInt()));
   }
 
-  /** Writes some rows for {@link #readFrom}. {@code firstRow} must be a multiple of 8. */
-  void copyRows(ByteWriter writer, boolean text, int firstRow, int rowCount) {
-    writer.writeBoolean(nullFlags != null);
-    if (nullFlags != null) {
-      nullFlags.copyValues(writer, firstRow, rowCount, 0);
-    }
-    if (!text) {
-      values.copyValues(writer, firstRow, rowCount, 0);
-      return;
-    }
-    values.copyValues(writer, firstRow, rowCount + 1, values.getValue(firstRow));
-    int start = getTextOffset(firstRow);
-    int byteCount = getTextOffset(firstRow + rowCount) - start;
-    writer
-        .writeVarLong(minTextLength)
-        .writeVarLong(byteCount)
-        .writeRawBytes(values.bytes(), start, byteCount);
-  }
-
   int getTextOffset(int row) {
     return textOffset + row * minTextLength + (int) values.getValue(row);
   }

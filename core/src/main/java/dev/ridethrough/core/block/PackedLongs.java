@@ -60,55 +60,47 @@ record PackedLongs(byte[] bytes, int offset, long base, int bitWidth) {
     return new PackedLongs(bytes, offset, base, bitWidth);
   }
 
-  /**
-   * Writes {@code count} values less {@code subtrahend}, without unpacking them. {@code firstIndex}
-   * must be a multiple of 8, so that it starts at a byte.
-   */
-  void copyValues(ByteWriter writer, int firstIndex, int count, long subtrahend) {
-    writer.writeSignedVarLong(base - subtrahend).writeByte(bitWidth);
-    writer.writeRawBytes(
-        bytes,
-        offset + firstIndex / Byte.SIZE * bitWidth,
-        Math.ceilDiv(count * bitWidth, Byte.SIZE));
-  }
-
   long getValue(int index) {
-    return base + (loadBits(index * bitWidth) & getMask());
+    long mask = bitWidth == Long.SIZE ? -1L : (1L << bitWidth) - 1;
+    int bitPosition = index * bitWidth;
+    long word = (long) LONG_VIEW.get(bytes, offset + (bitPosition >>> 3));
+    return base + (word >>> (bitPosition & 7) & mask);
   }
 
-  void readValues(int firstIndex, int count, long[] target, int targetOffset) {
-    if (bitWidth == Long.SIZE) {
-      int start = offset + firstIndex * Long.BYTES;
-      for (int index = 0; index < count; index++) {
-        target[targetOffset + index] =
-            base + (long) LONG_VIEW.get(bytes, start + index * Long.BYTES);
+  /** Fills {@code target[fromIndex..toIndex)} with the values from {@code firstBit} on. */
+  static void unpackValues(
+      byte[] bytes, int firstBit, int width, long base, long[] target, int fromIndex, int toIndex) {
+    if (width == Long.SIZE) {
+      int start = firstBit / Byte.SIZE - fromIndex * Long.BYTES;
+      for (int index = fromIndex; index < toIndex; index++) {
+        target[index] = base + (long) LONG_VIEW.get(bytes, start + index * Long.BYTES);
       }
       return;
     }
-    long mask = getMask();
-    int bitPosition = firstIndex * bitWidth;
-    int index = 0;
-    if (4 * bitWidth <= MAX_UNALIGNED_WIDTH) {
-      for (; index < count - 3; index += 4) {
-        long bits = loadBits(bitPosition);
-        target[targetOffset + index] = base + (bits & mask);
-        target[targetOffset + index + 1] = base + (bits >>> bitWidth & mask);
-        target[targetOffset + index + 2] = base + (bits >>> 2 * bitWidth & mask);
-        target[targetOffset + index + 3] = base + (bits >>> 3 * bitWidth & mask);
-        bitPosition += 4 * bitWidth;
+    long mask = (1L << width) - 1;
+    int bitPosition = firstBit;
+    int index = fromIndex;
+    if (4 * width <= MAX_UNALIGNED_WIDTH) {
+      for (; index < toIndex - 3; index += 4, bitPosition += 4 * width) {
+        long bits = loadBits(bytes, bitPosition);
+        target[index] = base + (bits & mask);
+        target[index + 1] = base + ((bits >>>= width) & mask);
+        target[index + 2] = base + ((bits >>>= width) & mask);
+        target[index + 3] = base + (bits >>> width & mask);
+      }
+    } else if (2 * width <= MAX_UNALIGNED_WIDTH) {
+      for (; index < toIndex - 1; index += 2, bitPosition += 2 * width) {
+        long bits = loadBits(bytes, bitPosition);
+        target[index] = base + (bits & mask);
+        target[index + 1] = base + (bits >>> width & mask);
       }
     }
-    for (; index < count; index++) {
-      target[targetOffset + index] = base + (loadBits(bitPosition) & mask);
-      bitPosition += bitWidth;
+    for (; index < toIndex; index++, bitPosition += width) {
+      target[index] = base + (loadBits(bytes, bitPosition) & mask);
     }
   }
 
-  private long loadBits(int bitPosition) {
-    return (long) LONG_VIEW.get(bytes, offset + (bitPosition >>> 3)) >>> (bitPosition & 7);
-  }
-
-  private long getMask() {
-    return bitWidth == Long.SIZE ? -1L : (1L << bitWidth) - 1;
+  private static long loadBits(byte[] bytes, int bitPosition) {
+    return (long) LONG_VIEW.get(bytes, bitPosition >>> 3) >>> (bitPosition & 7);
   }
 }

@@ -128,7 +128,8 @@ public final class ByteWriter {
     return Arrays.copyOf(buffer, length);
   }
 
-  private void ensureRemaining(int byteCount) {
+  /** Makes the backing array extend at least {@code byteCount} bytes past the content. */
+  public void ensureRemaining(int byteCount) {
     if (buffer.length - length < byteCount) {
       buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(length, byteCount), 2 * buffer.length));
     }

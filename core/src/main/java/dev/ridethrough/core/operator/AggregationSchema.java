@@ -7,7 +7,7 @@ import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Measure;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Objects;
 
 /** An aggregation's plan with the types of its columns. */
 record AggregationSchema(
@@ -48,21 +48,14 @@ record AggregationSchema(
     return kind != ColumnType.Kind.TIMESTAMP && kind != ColumnType.Kind.BOOLEAN;
   }
 
-  /** Returns the log columns that the aggregation reads. */
-  int[] listInputColumns() {
-    return Stream.of(
-            Stream.ofNullable(plan.filterColumnIndex()),
-            plan.groupColumnIndexes().stream(),
-            plan.memberColumnIndexes().stream(),
-            plan.measures().stream().flatMap(measure -> Stream.ofNullable(measure.columnIndex())))
-        .flatMapToInt(columns -> columns.mapToInt(Integer::intValue))
-        .distinct()
-        .toArray();
+  /** Returns the first row in {@code [fromRow, toRow)} that passes the filter, or {@code toRow}. */
+  int findAcceptedRow(Block block, int fromRow, int toRow) {
+    return plan.filterColumnIndex() == null ? fromRow : findRow(block, fromRow, toRow, true);
   }
 
-  boolean acceptsRow(Block block, int row) {
-    Integer column = plan.filterColumnIndex();
-    return column == null || (!block.isNull(column, row) && block.getLong(column, row) != 0);
+  /** Returns the first row in {@code [fromRow, toRow)} that fails the filter, or {@code toRow}. */
+  int findRejectedRow(Block block, int fromRow, int toRow) {
+    return plan.filterColumnIndex() == null ? toRow : findRow(block, fromRow, toRow, false);
   }
 
   RowSet createGroupRows() {
@@ -71,6 +64,16 @@ record AggregationSchema(
 
   RowSet createMemberRows() {
     return new RowSet(memberTypes, true);
+  }
+
+  private int findRow(Block block, int fromRow, int toRow, boolean accepted) {
+    int column = Objects.requireNonNull(plan.filterColumnIndex());
+    int row = fromRow;
+    while (row < toRow
+        && (!block.isNull(column, row) && block.getLong(column, row) != 0) != accepted) {
+      row++;
+    }
+    return row;
   }
 
   private static ColumnType getMeasureType(Measure measure, List<ColumnType> types) {

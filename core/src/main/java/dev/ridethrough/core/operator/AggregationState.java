@@ -139,8 +139,8 @@ public final class AggregationState {
     return buffer.addRows(segment, block);
   }
 
-  void foldBufferedRows() {
-    buffer.foldRows();
+  void foldBufferedRows(Segment segment) {
+    buffer.foldRows(segment);
   }
 
   void recordReleasedKeys(int presentKeyCount) {

@@ -41,19 +41,14 @@ final class KeyDictionary {
         : keyIds.clone();
   }
 
-  /** Stores the ID of each row's key in {@code keyIds}, inserting the keys that are absent. */
-  void resolveKeys(RowSet groupRows, RowSet memberRows, int[] keyIds) {
-    if (schema.hasMembers()) {
-      groups.resolveKeys(groupRows, memberRows.getGroupIds());
-      members.resolveKeys(memberRows, keyIds);
-    } else {
-      groups.resolveKeys(groupRows, keyIds);
-    }
+  /** Stores the ID of each row's group in {@code groupIds}, inserting those that are absent. */
+  void resolveGroups(RowSet groupRows, int[] groupIds) {
+    groups.resolveKeys(groupRows, groupIds);
   }
 
-  void prefetchKeys(Prefetcher prefetcher) {
-    groups.prefetchKeys(prefetcher);
-    members.prefetchKeys(prefetcher);
+  void prefetchIndex(Prefetcher prefetcher) {
+    groups.prefetchIndex(prefetcher);
+    members.prefetchIndex(prefetcher);
   }
 
   /** Writes keys in a form that refers to no ID of this dictionary. */
@@ -83,7 +78,7 @@ final class KeyDictionary {
     return groups.getRetainedBytes() + members.getRetainedBytes();
   }
 
-  private KeyTable getKeyTable() {
+  KeyTable getKeyTable() {
     return schema.hasMembers() ? members : groups;
   }
 

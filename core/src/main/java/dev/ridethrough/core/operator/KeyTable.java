@@ -17,6 +17,9 @@ final class KeyTable {
   private static final int BATCH_SIZE = 4096;
   private static final int MAX_DIRECT_OVERHEAD = 8;
 
+  /** The index and the keys of this many numbers take about half of an L2 cache of 1 MB. */
+  private static final int MAX_CACHED_KEY_COUNT = 32_768;
+
   private final RowSet keys;
   private int[] index = IntArrays.EMPTY_ARRAY;
   private int indexBits;
@@ -76,11 +79,44 @@ final class KeyTable {
     return ids;
   }
 
-  void prefetchKeys(Prefetcher prefetcher) {
+  /**
+   * Stores the likely ID of each row, inserting the keys that are certainly absent. Returns true if
+   * the IDs are final, and false if they must pass {@link #verifyKeys}: a table that exceeds the
+   * cache accesses only its index here.
+   */
+  boolean proposeKeys(RowSet probes, int[] ids) {
+    if (resolvesInOnePass()) {
+      resolveKeys(probes, ids);
+      return true;
+    }
+    lookUpAbsentKeys(probes, ids, findCandidates(probes, ids), true);
+    return false;
+  }
+
+  /**
+   * Returns true if the proposed IDs are right, and false if they must pass {@link #correctKeys}.
+   * It does not read the group IDs of {@code probes}.
+   */
+  boolean verifyKeys(RowSet probes, int[] ids) {
+    keys.rejectDifferentColumns(probes, ids);
+    return hashImpliesGroup() && !hasAbsentId(ids, probes.getRowCount());
+  }
+
+  void correctKeys(RowSet probes, int[] ids) {
+    if (!hashImpliesGroup()) {
+      keys.rejectDifferentGroups(probes, ids);
+    }
+    lookUpAbsentKeys(probes, ids, computeHashes(probes), true);
+  }
+
+  /** Prefetches what {@link #proposeKeys} accesses. */
+  void prefetchIndex(Prefetcher prefetcher) {
     prefetcher.loadArray(directIds, directIds.length);
     if (!hitsDirectIds) {
       prefetcher.loadArray(index, index.length);
-      keys.prefetchColumns(prefetcher);
+      if (resolvesInOnePass()) {
+        keys.prefetchColumns(prefetcher);
+      }
     }
   }
 
@@ -112,30 +148,66 @@ final class KeyTable {
     }
   }
 
+  /** A table with {@link #directIds} needs final IDs to keep them up to date. */
+  private boolean resolvesInOnePass() {
+    return keys.getRowCount() <= MAX_CACHED_KEY_COUNT || directIds.length >= keys.getRowCount();
+  }
+
+  /** While every group ID fits in the spare hash bits, a candidate is in the right group. */
+  private boolean hashImpliesGroup() {
+    return groupIdBits >>> -indexBits == 0;
+  }
+
   private void lookUpKeys(RowSet probes, int[] ids, boolean inserts) {
-    int count = probes.getRowCount();
-    if (count == 0) {
+    if (probes.getRowCount() == 0) {
       return;
     }
-    updateIndex();
+    int[] hashes = findCandidates(probes, ids);
+    keys.rejectDifferentColumns(probes, ids);
+    if (!hashImpliesGroup()) {
+      keys.rejectDifferentGroups(probes, ids);
+    }
+    lookUpAbsentKeys(probes, ids, hashes, inserts);
+  }
+
+  private void lookUpAbsentKeys(RowSet probes, int[] ids, int[] hashes, boolean inserts) {
+    int count = probes.getRowCount();
+    if (hasAbsentId(ids, count)) {
+      for (int row = 0; row < count; row++) {
+        if (ids[row] == ABSENT) {
+          ids[row] = lookUpKey(probes, row, hashes[row], inserts);
+        }
+      }
+    }
+  }
+
+  private static boolean hasAbsentId(int[] ids, int count) {
+    int idBits = 0;
+    for (int row = 0; row < count; row++) {
+      idBits |= ids[row];
+    }
+    return idBits < 0;
+  }
+
+  private int[] computeHashes(RowSet probes) {
+    int count = probes.getRowCount();
     if (count <= BATCH_SIZE) {
       retainedHashes = Capacity.ensureLength(retainedHashes, count);
       retainedRows = Capacity.ensureLength(retainedRows, count);
     }
     int[] hashes = count <= BATCH_SIZE ? retainedHashes : new int[count];
     probes.computeHashes(0, count, hashes);
-    findCandidates(hashes, count, ids, count <= BATCH_SIZE ? retainedRows : new int[count]);
-    keys.rejectDifferentColumns(probes, ids);
+    return hashes;
+  }
+
+  /** Stores each row's candidate in {@code ids}, and returns the hashes. */
+  private int[] findCandidates(RowSet probes, int[] ids) {
+    updateIndex();
     groupIdBits |= probes.mergeGroupIdBits(0);
-    // While every group ID fits in the spare hash bits, a candidate is in the right group.
-    if (groupIdBits >>> -indexBits != 0) {
-      keys.rejectDifferentGroups(probes, ids);
-    }
-    for (int row = 0; row < count; row++) {
-      if (ids[row] == ABSENT) {
-        ids[row] = lookUpKey(probes, row, hashes[row], inserts);
-      }
-    }
+    int count = probes.getRowCount();
+    int[] hashes = computeHashes(probes);
+    findCandidates(hashes, count, ids, count <= BATCH_SIZE ? retainedRows : new int[count]);
+    return hashes;
   }
 
   /**

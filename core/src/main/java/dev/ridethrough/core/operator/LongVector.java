@@ -1,6 +1,6 @@
 package dev.ridethrough.core.operator;
 
-import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.block.ColumnQueue;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -16,26 +16,28 @@ final class LongVector extends ValueVector {
   }
 
   @Override
-  void appendBlockRows(Block block, int column, int firstRow, int count, int targetRow) {
-    values = Capacity.ensureLength(values, targetRow + count);
-    block.readLongs(column, firstRow, count, values, targetRow);
-    if (block.hasNulls(column)) {
-      for (int index = 0; index < count; index++) {
-        if (block.isNull(column, firstRow + index)) {
-          values[targetRow + index] = 0;
-          setNull(targetRow + index);
-        }
-      }
+  void loadRows(ColumnQueue queue, QueuedBatch batch) {
+    values = Capacity.ensureLength(values, batch.rowCount);
+    queue.readValues(batch.firstSlice, batch.endSlice, values);
+    loadNulls(queue, batch);
+    zeroNullRows(batch.rowCount);
+  }
+
+  /** Loads the input of a COUNT: 0 for a row that is NULL in {@code queue}, otherwise 1. */
+  void loadCounts(@Nullable ColumnQueue queue, QueuedBatch batch) {
+    values = Capacity.ensureLength(values, batch.rowCount);
+    Arrays.fill(values, 0, batch.rowCount, 1);
+    if (queue != null) {
+      loadNulls(queue, batch);
+      zeroNullRows(batch.rowCount);
+      clearNulls();
     }
   }
 
-  /** Appends the input of a COUNT: 0 for a row that is NULL in {@code column}, otherwise 1. */
-  void appendCounts(Block block, @Nullable Integer column, int firstRow, int count, int targetRow) {
-    values = Capacity.ensureLength(values, targetRow + count);
-    Arrays.fill(values, targetRow, targetRow + count, 1);
-    if (column != null && block.hasNulls(column)) {
-      for (int index = 0; index < count; index++) {
-        values[targetRow + index] = block.isNull(column, firstRow + index) ? 0 : 1;
+  private void zeroNullRows(int count) {
+    for (int row = 0; hasNulls() && row < count; row++) {
+      if (isNull(row)) {
+        values[row] = 0;
       }
     }
   }

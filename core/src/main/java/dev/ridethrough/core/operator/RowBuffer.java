@@ -1,10 +1,13 @@
 package dev.ridethrough.core.operator;
 
 import dev.ridethrough.core.block.Block;
-import dev.ridethrough.core.block.RowQueue;
+import dev.ridethrough.core.block.ColumnQueue;
 import dev.ridethrough.core.plan.Column;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Defers the rows of one state until there are about as many as it has keys. The fold then streams
@@ -20,69 +23,110 @@ final class RowBuffer {
 
   private final AggregationState state;
   private final int partition;
-  private final RowQueue queue;
+  private final ColumnQueue[] queues;
   private final BatchAggregator aggregator;
-  private final Prefetcher prefetcher = new Prefetcher();
 
-  /** The segment of each slice in the queue. */
-  private final List<Segment> sliceSegments = new ArrayList<>();
+  /** The batches that have not been folded. The queues are cleared when there is none. */
+  private final List<QueuedBatch> batches = new ArrayList<>();
 
+  private int sliceCount;
   private int rowCount;
 
   RowBuffer(AggregationState state, List<Column> logColumns, int partition) {
     this.state = state;
     this.partition = partition;
-    queue = new RowQueue(logColumns, state.getSchema().listInputColumns());
-    aggregator = new BatchAggregator(state.getSchema());
+    Map<Integer, ColumnQueue> queueByColumn = new TreeMap<>();
+    aggregator =
+        new BatchAggregator(
+            state.getSchema(),
+            column ->
+                queueByColumn.computeIfAbsent(column, _ -> new ColumnQueue(logColumns, column)));
+    queues = queueByColumn.values().toArray(ColumnQueue[]::new);
   }
 
-  /** Adds the partition's rows, and returns whether any of them passes the filter. */
+  /** Adds the partition's rows that pass the filter, and returns whether there is any. */
   boolean addRows(Segment segment, Block block) {
-    int row = block.getFirstRow(partition);
-    int endRow = row + block.getRowCount(partition);
-    while (row < endRow && !state.getSchema().acceptsRow(block, row)) {
-      row++;
-    }
-    if (row == endRow) {
+    AggregationSchema schema = state.getSchema();
+    int blockEndRow = block.getFirstRow(partition + 1);
+    int row = schema.findAcceptedRow(block, block.getFirstRow(partition), blockEndRow);
+    if (row == blockEndRow) {
       return false;
     }
-    rowCount += endRow - row;
-    segment.countBufferedRows(endRow - row);
-    for (; row < endRow; row += BATCH_ROW_COUNT) {
-      queue.appendSlice(block, row, Math.min(BATCH_ROW_COUNT, endRow - row));
-      sliceSegments.add(segment);
+    // A new pane means that an older one will soon be sealed, whose fold would delay its result.
+    if (segment.isEmpty()) {
+      foldRows();
     }
-    if (rowCount >= computeFoldRowCount() || queue.getByteCount() >= MAX_BYTES) {
+    while (row < blockEndRow) {
+      int endRow = schema.findRejectedRow(block, row, Math.min(blockEndRow, row + BATCH_ROW_COUNT));
+      appendSlice(segment, block, row, endRow - row);
+      row = schema.findAcceptedRow(block, endRow, blockEndRow);
+    }
+    if (rowCount >= computeFoldRowCount() || countQueuedBytes() >= MAX_BYTES) {
       foldRows();
     }
     return true;
   }
 
-  /** Folds the buffered rows into their segments. */
+  /** Folds all buffered rows into their segments. */
   void foldRows() {
-    if (rowCount == 0) {
-      return;
+    if (!batches.isEmpty()) {
+      aggregator.foldBatches(batches, state.getDictionary());
+      batches.clear();
+      clearQueues();
     }
-    KeyDictionary dictionary = state.getDictionary();
-    if (Prefetcher.isWorthwhile(rowCount, dictionary.getKeyCount())) {
-      dictionary.prefetchKeys(prefetcher);
+  }
+
+  /** Folds the buffered rows of {@code segment} only. */
+  void foldRows(Segment segment) {
+    List<QueuedBatch> selected =
+        batches.stream().filter(batch -> batch.segment == segment).toList();
+    if (selected.size() == batches.size()) {
+      foldRows();
+    } else if (!selected.isEmpty()) {
+      aggregator.foldBatches(selected, state.getDictionary());
+      batches.removeIf(batch -> batch.segment == segment);
     }
-    for (int index = 0; index < sliceSegments.size(); index++) {
-      Segment segment = sliceSegments.get(index);
-      aggregator.appendSlice(queue.readSlice());
-      boolean endsRun =
-          index + 1 == sliceSegments.size() || sliceSegments.get(index + 1) != segment;
-      if (endsRun || aggregator.getRowCount() >= BATCH_ROW_COUNT) {
-        aggregator.foldRows(dictionary, segment, prefetcher);
-      }
-    }
-    queue.clearSlices();
-    sliceSegments.clear();
-    rowCount = 0;
   }
 
   long getRetainedBytes() {
-    return queue.getCapacityBytes() + aggregator.getRetainedBytes();
+    return Arrays.stream(queues).mapToLong(ColumnQueue::getRetainedBytes).sum()
+        + aggregator.getRetainedBytes();
+  }
+
+  private void appendSlice(Segment segment, Block block, int firstRow, int count) {
+    if (batches.isEmpty() || !canExtend(batches.getLast(), segment)) {
+      batches.add(new QueuedBatch(segment, sliceCount, rowCount));
+    }
+    for (ColumnQueue queue : queues) {
+      queue.appendSlice(block, firstRow, count);
+    }
+    QueuedBatch batch = batches.getLast();
+    batch.endSlice = ++sliceCount;
+    batch.rowCount += count;
+    rowCount += count;
+    segment.countBufferedRows(count);
+  }
+
+  private boolean canExtend(QueuedBatch batch, Segment segment) {
+    return batch.segment == segment
+        && batch.endSlice == sliceCount
+        && batch.rowCount < BATCH_ROW_COUNT;
+  }
+
+  private void clearQueues() {
+    for (ColumnQueue queue : queues) {
+      queue.clearSlices();
+    }
+    sliceCount = 0;
+    rowCount = 0;
+  }
+
+  private int countQueuedBytes() {
+    int byteCount = 0;
+    for (ColumnQueue queue : queues) {
+      byteCount += queue.getByteCount();
+    }
+    return byteCount;
   }
 
   /** Partitions fill at the same rate, so their thresholds differ to keep their folds apart. */

@@ -1,6 +1,6 @@
 package dev.ridethrough.core.operator;
 
-import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.block.ColumnQueue;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.ColumnType;
@@ -48,19 +48,14 @@ final class RowSet {
     }
   }
 
-  void clearRows() {
-    rowCount = 0;
-    for (ValueVector column : columns) {
-      column.clearNulls();
-    }
-  }
-
-  /** Appends rows of a block. Their group IDs are unspecified. */
-  void appendBlockRows(Block block, int[] columnIndexes, int firstRow, int count) {
+  /** Replaces the rows with those of a batch, and returns this set. Group IDs are unspecified. */
+  RowSet loadRows(ColumnQueue[] queues, QueuedBatch batch) {
     for (int index = 0; index < columns.length; index++) {
-      columns[index].appendBlockRows(block, columnIndexes[index], firstRow, count, rowCount);
+      columns[index].loadRows(queues[index], batch);
     }
-    addRowCount(count);
+    rowCount = 0;
+    addRowCount(batch.rowCount);
+    return this;
   }
 
   void appendRow(RowSet source, int sourceRow) {

@@ -38,7 +38,7 @@ public final class Segment {
     checkOwner(state);
     other.checkOwner(state);
     if (!other.empty) {
-      slots.addAll(other.getSlots(), state.getKeyCount());
+      slots.addAll(other.getSlots(), state.getFoldedKeyCount());
       other.omissionsByGroupId.forEach(
           (groupId, omission) ->
               omissionsByGroupId.merge(groupId, omission, Omission::addOmission));
@@ -57,7 +57,7 @@ public final class Segment {
     return empty;
   }
 
-  /** Folds the state's buffered rows first, so it should not be called for each block. */
+  /** Folds the segment's buffered rows first, so it should not be called for each block. */
   public int getPresentKeyCount() {
     return getSlots().getPresentSlots().countBits();
   }
@@ -85,7 +85,9 @@ public final class Segment {
   }
 
   KeySlots getSlots() {
-    state.foldBufferedRows();
+    if (bufferedRowCount > 0) {
+      state.foldBufferedRows(this);
+    }
     return slots;
   }
 

@@ -2,7 +2,7 @@ package dev.ridethrough.core.operator;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.block.ColumnQueue;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import java.lang.invoke.MethodHandles;
@@ -21,31 +21,29 @@ final class TextVector extends ValueVector {
   private byte[] bytes = {};
   private int[] offsets = {0};
 
+  /** Scratch for {@link #loadRows}. */
+  private long[] queuedEnds = {};
+
   /** The range of the lengths of all rows, except rows of blocks, which are only used as probes. */
   private int minLength = Integer.MAX_VALUE;
 
   private int maxLength;
 
-  /** Keeps the compiler from removing the loads of {@link #loadRows}. */
+  /** Keeps the compiler from removing the loads of {@link #touchRows}. */
   private int checksum;
 
   @Override
-  void appendBlockRows(Block block, int column, int firstRow, int count, int targetRow) {
-    offsets = Capacity.ensureLength(offsets, targetRow + count + 1);
-    int sourceStart = block.getTextOffset(column, firstRow);
-    int displacement = offsets[targetRow] - sourceStart;
-    for (int index = 1; index <= count; index++) {
-      offsets[targetRow + index] = block.getTextOffset(column, firstRow + index) + displacement;
+  void loadRows(ColumnQueue queue, QueuedBatch batch) {
+    int count = batch.rowCount;
+    offsets = Capacity.ensureLength(offsets, count + 1);
+    queuedEnds = Capacity.ensureLength(queuedEnds, count);
+    queue.readValues(batch.firstSlice, batch.endSlice, queuedEnds);
+    int start = queue.getTextOffset(batch.firstSlice);
+    for (int row = 0; row < count; row++) {
+      offsets[row + 1] = (int) queuedEnds[row] - start;
     }
-    int byteCount = offsets[targetRow + count] - offsets[targetRow];
-    appendBytes(block.getTextBytes(), sourceStart, byteCount, offsets[targetRow]);
-    if (block.hasNulls(column)) {
-      for (int index = 0; index < count; index++) {
-        if (block.isNull(column, firstRow + index)) {
-          setNull(targetRow + index);
-        }
-      }
-    }
+    appendBytes(queue.getTextBytes(), start, offsets[count], 0);
+    loadNulls(queue, batch);
   }
 
   @Override
@@ -68,7 +66,7 @@ final class TextVector extends ValueVector {
       rejectDifferentWords(text, count, ids);
       return;
     }
-    loadRows(ids, count);
+    touchRows(ids, count);
     for (int row = 0; row < count; row++) {
       int id = ids[row];
       if (id != KeyTable.ABSENT
@@ -155,7 +153,7 @@ final class TextVector extends ValueVector {
   }
 
   /** Loads the first byte of each row in a loop short enough for the cache misses to overlap. */
-  private void loadRows(int[] ids, int count) {
+  private void touchRows(int[] ids, int count) {
     int sum = 0;
     for (int row = 0; row < count && bytes.length > 0; row++) {
       sum += bytes[Math.min(offsets[Math.max(ids[row], 0)], bytes.length - 1)];

@@ -1,6 +1,6 @@
 package dev.ridethrough.core.operator;
 
-import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.block.ColumnQueue;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.ColumnType;
@@ -18,8 +18,8 @@ abstract sealed class ValueVector permits LongVector, TextVector {
     return type.kind() == ColumnType.Kind.VARCHAR ? new TextVector() : new LongVector();
   }
 
-  /** Copies rows of a block to {@code targetRow} and after; every earlier row must be set. */
-  abstract void appendBlockRows(Block block, int column, int firstRow, int count, int targetRow);
+  /** Replaces the rows with those of a batch. */
+  abstract void loadRows(ColumnQueue queue, QueuedBatch batch);
 
   /** Mixes the value of each row from {@code firstRow} on into {@code hashes[0..count)}. */
   abstract void mixHashes(int firstRow, int count, int[] hashes);
@@ -63,6 +63,17 @@ abstract sealed class ValueVector permits LongVector, TextVector {
 
   final void clearNulls() {
     nulls = null;
+  }
+
+  /** Replaces the NULL flags with those of a batch. */
+  final void loadNulls(ColumnQueue queue, QueuedBatch batch) {
+    clearNulls();
+    int endRow = batch.getEndRow();
+    for (int row = queue.findNullRow(batch.firstRow, endRow);
+        row < endRow;
+        row = queue.findNullRow(row + 1, endRow)) {
+      setNull(row - batch.firstRow);
+    }
   }
 
   final void appendRow(ValueVector source, int sourceRow, int targetRow) {

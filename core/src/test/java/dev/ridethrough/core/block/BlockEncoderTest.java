@@ -178,13 +178,19 @@ class BlockEncoderTest {
         .encodeBlocks(RowBatch.fromRows(plan, rows), 42, admittedUntilMillis);
   }
 
+  /** Decodes the block from the middle of a larger buffer, as a worker does after a fetch. */
   private static Block decodeBlock(byte[] bytes) {
-    return (Block) new InputRecordCodec(PLAN).decodeRecord(bytes);
+    byte[] buffer = new byte[bytes.length + 20];
+    Arrays.fill(buffer, (byte) -1);
+    System.arraycopy(bytes, 0, buffer, 7, bytes.length);
+    return (Block) new InputRecordCodec(PLAN).decodeRecord(buffer, 7, bytes.length);
   }
 
   private static List<List<Object>> listRows(Block block, int partition) {
     long[] keys = new long[block.getRowCount(partition)];
-    block.readLongs(0, block.getFirstRow(partition), keys.length, keys, 0);
+    ColumnQueue queue = new ColumnQueue(PLAN.listLogColumns(), 0);
+    queue.appendSlice(block, block.getFirstRow(partition), keys.length);
+    queue.readValues(0, 1, keys);
     List<List<Object>> rows = new ArrayList<>();
     for (long key : keys) {
       int row = block.getFirstRow(partition) + rows.size();

@@ -1,0 +1,145 @@
+package dev.ridethrough.core.block;
+
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.ColumnType;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Copies of slices of one column of blocks, still packed, so that rows can wait at a fraction of
+ * their unpacked size and without keeping the blocks alive. Slices and rows are numbered from 0 in
+ * the order of appending. Nothing is allocated once the capacity suffices.
+ */
+public final class ColumnQueue {
+  /** A header has a slice's base value, then its bit position, row count and bit width. */
+  private static final int HEADER_LENGTH = 2;
+
+  private static final int POSITION_SHIFT = 32;
+  private static final int ROW_COUNT_SHIFT = 8;
+  private static final int WIDTH_MASK = (1 << ROW_COUNT_SHIFT) - 1;
+
+  private final int column;
+  private final boolean text;
+  private final ByteWriter packedValues = new ByteWriter();
+  private final BitSet nullRows = new BitSet();
+  private long[] headers = LongArrays.EMPTY_ARRAY;
+  private int sliceCount;
+  private int rowCount;
+
+  /** For VARCHAR, a packed value is the end of the row's bytes less the slice's minimum lengths. */
+  private final ByteWriter textBytes = new ByteWriter();
+
+  private final IntArrayList minTextLengths = new IntArrayList();
+  private final IntArrayList textOffsets = new IntArrayList();
+
+  /** {@code column} is an index into {@code schema}. */
+  public ColumnQueue(List<Column> schema, int column) {
+    this.column = column;
+    text = schema.get(column).type().kind() == ColumnType.Kind.VARCHAR;
+  }
+
+  public void appendSlice(Block block, int firstRow, int count) {
+    PackedColumn source = block.getPackedColumn(column);
+    if (text) {
+      int start = source.getTextOffset(firstRow);
+      long displacement = textBytes.getLength() - source.values().getValue(firstRow);
+      appendValues(source.values(), firstRow + 1, count, displacement);
+      textOffsets.add(textBytes.getLength());
+      minTextLengths.add(source.minTextLength());
+      textBytes.writeRawBytes(
+          source.values().bytes(), start, source.getTextOffset(firstRow + count) - start);
+    } else {
+      appendValues(source.values(), firstRow, count, 0);
+    }
+    if (source.nullFlags() != null) {
+      for (int index = 0; index < count; index++) {
+        nullRows.set(rowCount + index, block.isNull(column, firstRow + index));
+      }
+    }
+    rowCount += count;
+  }
+
+  /**
+   * Unpacks the slices {@code [fromSlice, toSlice)} to the start of {@code target}. The value of a
+   * NULL row is unspecified. For VARCHAR it is the end of the row in {@link #getTextBytes}.
+   */
+  public void readValues(int fromSlice, int toSlice, long[] target) {
+    int targetRow = 0;
+    for (int slice = fromSlice; slice < toSlice; slice++) {
+      long header = headers[HEADER_LENGTH * slice + 1];
+      int count = (int) header >>> ROW_COUNT_SHIFT;
+      PackedLongs.unpackValues(
+          packedValues.getBuffer(),
+          (int) (header >>> POSITION_SHIFT),
+          (int) header & WIDTH_MASK,
+          headers[HEADER_LENGTH * slice],
+          target,
+          targetRow,
+          targetRow + count);
+      if (text) {
+        addLengths(target, targetRow, count, minTextLengths.getInt(slice));
+      }
+      targetRow += count;
+    }
+  }
+
+  /** Returns the first NULL row in {@code [fromRow, toRow)}, or {@code toRow}. */
+  public int findNullRow(int fromRow, int toRow) {
+    int row = nullRows.nextSetBit(fromRow);
+    return row < 0 ? toRow : Math.min(row, toRow);
+  }
+
+  /** Returns the array that holds the VARCHAR values adjacently. It must not be modified. */
+  public byte[] getTextBytes() {
+    return textBytes.getBuffer();
+  }
+
+  /** Returns the index in {@link #getTextBytes} of a slice's first value. */
+  public int getTextOffset(int slice) {
+    return textOffsets.getInt(slice);
+  }
+
+  public void clearSlices() {
+    packedValues.clearBytes();
+    textBytes.clearBytes();
+    minTextLengths.clear();
+    textOffsets.clear();
+    nullRows.clear();
+    sliceCount = 0;
+    rowCount = 0;
+  }
+
+  public int getByteCount() {
+    return packedValues.getLength()
+        + textBytes.getLength()
+        + Long.BYTES * HEADER_LENGTH * sliceCount;
+  }
+
+  public long getRetainedBytes() {
+    return packedValues.getBuffer().length
+        + textBytes.getBuffer().length
+        + (long) Long.BYTES * headers.length;
+  }
+
+  private void appendValues(PackedLongs source, int firstIndex, int count, long addend) {
+    int firstBit = firstIndex * source.bitWidth();
+    int skippedBitCount = firstBit % Byte.SIZE;
+    long bitPosition = (long) Byte.SIZE * packedValues.getLength() + skippedBitCount;
+    int byteCount = Math.ceilDiv(skippedBitCount + count * source.bitWidth(), Byte.SIZE);
+    packedValues.ensureRemaining(byteCount + PackedLongs.PADDING_BYTES);
+    packedValues.writeRawBytes(source.bytes(), source.offset() + firstBit / Byte.SIZE, byteCount);
+    headers = LongArrays.grow(headers, HEADER_LENGTH * (sliceCount + 1));
+    headers[HEADER_LENGTH * sliceCount] = source.base() + addend;
+    headers[HEADER_LENGTH * sliceCount++ + 1] =
+        bitPosition << POSITION_SHIFT | (long) count << ROW_COUNT_SHIFT | source.bitWidth();
+  }
+
+  private static void addLengths(long[] ends, int firstRow, int count, int length) {
+    for (int index = 0; index < count; index++) {
+      ends[firstRow + index] += (index + 1L) * length;
+    }
+  }
+}
