@@ -43,7 +43,7 @@ final class KafkaServer {
             QuorumConfig.parseBootstrapServers(config.quorumConfig().bootstrapServers()),
             new StandardFaultHandlerFactory(),
             ServerSocketFactory.INSTANCE);
-    broker = new BrokerServer(sharedServer);
+    broker = new WallClockLogBroker(sharedServer);
     controller =
         runsController
             ? new ControllerServer(sharedServer, KafkaRaftServer.configSchema(), directories._2())

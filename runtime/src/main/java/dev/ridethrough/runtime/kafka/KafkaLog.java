@@ -7,7 +7,6 @@ import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.runtime.config.ConfigurationException;
-import dev.ridethrough.runtime.node.SystemClock;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -45,20 +44,6 @@ public final class KafkaLog implements Log, AutoCloseable {
     this.recordListener = recordListener;
     appender = new LogAppender(settings);
     retryingAdmin = new RetryingAdmin(settings);
-    ClockStepDetector detector = new ClockStepDetector(new SystemClock());
-    appender.schedulePeriodically(
-        () -> {
-          if (detector.detectBackwardStep()) {
-            agentExecutor.execute(this::replaceClients);
-          }
-        });
-  }
-
-  private void replaceClients() {
-    LOGGER.warn("The wall clock stepped back; replacing the Kafka clients");
-    appender.replaceProducers();
-    retryingAdmin.replaceClient();
-    fetchers.values().forEach(classFetchers -> classFetchers.forEach(LogFetcher::replaceConsumer));
   }
 
   @Override

@@ -66,16 +66,6 @@ final class LogAppender implements AutoCloseable {
     return append.offset();
   }
 
-  /** Runs a short task five times a second, on the appender's thread. */
-  void schedulePeriodically(Runnable task) {
-    executor.scheduleWithFixedDelay(task, 200, 200, TimeUnit.MILLISECONDS);
-  }
-
-  /** Fails the appends in flight. Later ones use new producers. */
-  void replaceProducers() {
-    executor.execute(this::closeProducers);
-  }
-
   private void closeProducers() {
     for (AppendMode mode : AppendMode.values()) {
       closeProducer(mode);

@@ -38,7 +38,6 @@ final class LogFetcher implements AutoCloseable {
   private final Thread thread;
   private volatile @Nullable Consumer<byte[], ByteBuffer> activeConsumer;
   private volatile boolean closed;
-  private volatile boolean consumerOutdated;
 
   /** The cursors that the consumer is positioned for. Confined to {@link #thread}. */
   private Map<TopicPartition, KafkaCursor> assignedCursors = Map.of();
@@ -100,16 +99,9 @@ final class LogFetcher implements AutoCloseable {
     LockSupport.unpark(thread);
   }
 
-  /** Continues every cursor at its next offset, on a new consumer. */
-  void replaceConsumer() {
-    consumerOutdated = true;
-    wakeUp();
-  }
-
   private void runUntilClosed() {
     while (!closed) {
       try {
-        consumerOutdated = false;
         runConsumer(
             new KafkaConsumer<>(
                 consumerProperties, new ByteArrayDeserializer(), new ByteBufferDeserializer()));
@@ -125,7 +117,7 @@ final class LogFetcher implements AutoCloseable {
     activeConsumer = consumer;
     assignedCursors = Map.of();
     try {
-      while (!closed && !consumerOutdated) {
+      while (!closed) {
         updateAssignment(consumer);
         if (assignedCursors.isEmpty()) {
           LockSupport.parkNanos(POLL_TIMEOUT.toNanos());

@@ -103,11 +103,6 @@ public final class RetryingAdmin implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
-    replaceClient();
-  }
-
-  /** Makes later calls use a new client. */
-  synchronized void replaceClient() {
     if (currentAdmin != null) {
       discardAdmin(currentAdmin);
     }

@@ -120,7 +120,9 @@ final class SinkTopic implements AutoCloseable {
             + "/"
             + Instant.ofEpochMilli(result.getWindowStartMillis());
     for (byte[] part : new RenderedResult(result).splitParts(MAX_PART_BYTES)) {
-      producer.send(new ProducerRecord<>(firstPartition.topic(), key.getBytes(UTF_8), part));
+      producer.send(
+          new ProducerRecord<>(
+              firstPartition.topic(), null, System.currentTimeMillis(), key.getBytes(UTF_8), part));
     }
   }
 
