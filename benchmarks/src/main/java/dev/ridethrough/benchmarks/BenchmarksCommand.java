@@ -16,6 +16,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       GridwellScenario.class,
+      ColdStartScenario.class,
       RackLossScenario.class,
       AllRolesRackLossScenario.class,
       SurgeScenario.class,
