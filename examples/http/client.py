@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Submits a job, sends records, and follows its results across gateways, with the standard library.
+"""Submits a job, sends records, and follows its results across gateways.
 
 Usage: examples/http/client.py [GATEWAY_URL...]
+It needs only the standard library of Python 3.10 or later.
 """
 
 import decimal
@@ -13,6 +14,8 @@ import sys
 import time
 import urllib.error
 import urllib.request
+from collections.abc import Iterator
+from typing import Any
 
 GATEWAY_URLS = sys.argv[1:] or ["http://127.0.0.1:8109", "http://127.0.0.1:8111"]
 JOB_PATH = "/v1/jobs/page_views"
@@ -20,12 +23,16 @@ MAX_ATTEMPT_COUNT = 30
 TIMEOUT_SECONDS = 30
 
 
-def send_request(method, path, body=None, headers=None):
+def send_request(
+    method: str, path: str, body: bytes | None = None, headers: dict[str, str] | None = None
+) -> http.client.HTTPResponse:
     """Tries the gateways in turn. Raises HTTPError for a status that a retry would not change."""
     for gateway_url in itertools.islice(itertools.cycle(GATEWAY_URLS), MAX_ATTEMPT_COUNT):
         request = urllib.request.Request(gateway_url + path, body, headers or {}, method=method)
         try:
-            return urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS)
+            response: http.client.HTTPResponse
+            response = urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS)
+            return response
         except OSError as error:
             if isinstance(error, urllib.error.HTTPError) and error.code < 429:
                 raise
@@ -33,7 +40,7 @@ def send_request(method, path, body=None, headers=None):
     raise ConnectionError(f"{method} {path} failed {MAX_ATTEMPT_COUNT} times")
 
 
-def send_records(sequence, records):
+def send_records(sequence: int, records: list[dict[str, Any]]) -> None:
     """The producer headers make a retry safe: the batch is counted once."""
     headers = {
         "Content-Type": "application/json",
@@ -43,10 +50,10 @@ def send_records(sequence, records):
     send_request("POST", f"{JOB_PATH}/records", json.dumps(records).encode(), headers).close()
 
 
-def follow_results(query):
+def follow_results(query: str) -> Iterator[dict[str, Any]]:
     """Yields each version of each window, and resumes when a stream ends."""
     path = f"{JOB_PATH}/queries/{query}/results/stream?from=0"
-    headers = {}
+    headers: dict[str, str] = {}
     while True:
         try:
             with send_request("GET", path, headers=headers) as stream:
@@ -61,17 +68,22 @@ def follow_results(query):
             continue
 
 
-def run_example():
+def run_example() -> None:
     job_file = pathlib.Path(__file__).with_name("page-views.yaml").read_bytes()
     send_request("POST", "/v1/jobs", job_file, {"Content-Type": "application/yaml"}).close()
     try:
-        send_records(0, [
-            {"user_id": 1, "page": "/home", "ts": "2026-03-01T12:00:05Z"},
-            {"user_id": 2, "page": "/home", "ts": "2026-03-01T12:00:20Z"},
-            {"user_id": 1, "page": "/pricing", "ts": "2026-03-01T12:00:41Z"},
-        ])
+        send_records(
+            0,
+            [
+                {"user_id": 1, "page": "/home", "ts": "2026-03-01T12:00:05Z"},
+                {"user_id": 2, "page": "/home", "ts": "2026-03-01T12:00:20Z"},
+                {"user_id": 1, "page": "/pricing", "ts": "2026-03-01T12:00:41Z"},
+            ],
+        )
         watermark = json.dumps({"timestamp": "2026-03-01T12:01:00Z"}).encode()
-        send_request("POST", f"{JOB_PATH}/watermark", watermark, {"Content-Type": "application/json"}).close()
+        send_request(
+            "POST", f"{JOB_PATH}/watermark", watermark, {"Content-Type": "application/json"}
+        ).close()
         for result in follow_results("views_per_minute"):
             for group in result["groups"]:
                 print(result["window_start"], group["status"], group["key"], group["rows"])
