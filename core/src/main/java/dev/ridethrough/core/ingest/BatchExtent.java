@@ -13,4 +13,10 @@ public record BatchExtent(long minTimeMillis, long maxTimeMillis) {
   boolean isWithin(AcceptedRange range) {
     return minTimeMillis >= range.fromMillis() && maxTimeMillis <= range.untilMillis();
   }
+
+  /** Returns whether every row that is late for {@code range} precedes {@code timeMillis}. */
+  boolean areLateRowsBefore(AcceptedRange range, long timeMillis) {
+    return minTimeMillis >= range.fromMillis()
+        || timeMillis > Math.min(range.fromMillis() - 1, maxTimeMillis);
+  }
 }

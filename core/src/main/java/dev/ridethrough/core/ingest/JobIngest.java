@@ -153,6 +153,28 @@ final class JobIngest implements LedgerReader.Listener {
   void commitBatch(PreparedBatch batch, Callback<AcceptedRange> requestCallback) {
     Admission admission = batch.admission();
     Callback<AcceptedRange> callback = renewOnFailure(admission.request(), requestCallback);
+    Long batchId = admission.request().batchId();
+    AcceptedRange range = admission.range();
+    if (batchId == null || admission.isRepeat() || batch.rejectedRecords().isEmpty()) {
+      storeBatch(batch, callback);
+      return;
+    }
+    // Until their panes close, another attempt may acknowledge the rows that this one finds late.
+    conditions.awaitCondition(
+        "the close of the late records' windows",
+        () -> admission.extent().areLateRowsBefore(range, getState().getClosedMillis()),
+        () -> {
+          boolean isListed = getState().getBatches().findAnswer(batchId) != null;
+          storeBatch(isListed ? batch.withoutRejectedRecords() : batch, callback);
+        },
+        cause -> {
+          admissions.removeAttempt(admission.attemptId());
+          callback.handleFailure(cause);
+        });
+  }
+
+  private void storeBatch(PreparedBatch batch, Callback<AcceptedRange> callback) {
+    Admission admission = batch.admission();
     batch.blocks().forEach(block -> capacity.addAppendedBytes(block.bytes().length));
     if (!batch.rejectedRecords().isEmpty()) {
       rejectedLog.markGrown();
@@ -328,14 +350,9 @@ final class JobIngest implements LedgerReader.Listener {
     // Until the late rows' panes are sealed, another attempt at the batch could still store them.
     Supplier<AcceptedRange> answer =
         () -> Objects.requireNonNullElse(getState().getBatches().findAnswer(batchId), range);
-    BatchExtent extent = admission.extent();
     conditions.awaitCondition(
         "the seal of the late records' windows",
-        () -> {
-          long fromMillis = answer.get().fromMillis();
-          return extent.minTimeMillis() >= fromMillis
-              || getFinalizedMillis() > Math.min(fromMillis - 1, extent.maxTimeMillis());
-        },
+        () -> admission.extent().areLateRowsBefore(answer.get(), getFinalizedMillis()),
         () -> answerRange(commit, answer.get(), callback),
         callback::handleFailure);
   }

@@ -64,6 +64,10 @@ public record PreparedBatch(
         + rejectedRecords.stream().mapToLong(record -> record.length).sum();
   }
 
+  PreparedBatch withoutRejectedRecords() {
+    return new PreparedBatch(admission, blocks, List.of(), summary, reply, rows);
+  }
+
   TimeRanges computeStoredPanes() {
     List<TimeRange> ranges = new ArrayList<>();
     for (EncodedBlock block : blocks) {

@@ -126,6 +126,7 @@ class AcknowledgementTest {
     assertThat(fixture.listCountedKeys()).containsOnlyOnce(batch.firstKey());
     assertThat(fixture.awaitResult(firstAttempt).rejections()).isEmpty();
     assertThat(fixture.awaitResult(retry).rejections()).isEmpty();
+    assertThat(readRejectedPage(0).records()).isEmpty();
   }
 
   @Test
