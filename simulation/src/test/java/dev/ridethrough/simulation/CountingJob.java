@@ -1,11 +1,15 @@
 package dev.ridethrough.simulation;
 
+import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.ingest.BatchRequest;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
+import java.util.List;
+import java.util.stream.LongStream;
 
 /** A job that counts rows in 1-second windows. */
 final class CountingJob {
@@ -36,5 +40,16 @@ final class CountingJob {
         jobFile, JobPlanner.planJob(jobFile, new ClusterSize(1, 1)), Callback.ignoreOutcome());
     scheduler.runFor(3_000);
     return gateway.getMember().getControlClient().getState().findJob("job");
+  }
+
+  /** Sends four rows at {@code timeMillis}, without waiting for the answer. */
+  static void postRows(GatewayNode gateway, JobState job, long timeMillis) {
+    RowBatch rows =
+        RowBatch.fromRows(
+            job.getPlan(),
+            LongStream.range(0, 4).mapToObj(item -> List.of(item, timeMillis)).toList());
+    gateway
+        .getIngestService()
+        .ingestBatch(job.getId(), new BatchRequest(null, 0), rows, Callback.ignoreOutcome());
   }
 }

@@ -2,14 +2,11 @@ package dev.ridethrough.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
-import dev.ridethrough.core.ingest.BatchRequest;
 import dev.ridethrough.core.log.Log.ReadClass;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.merge.MergeMessage;
-import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.node.Transport.Channel;
@@ -126,13 +123,7 @@ class RetainedPartialsTest {
   }
 
   private void postRows(JobState job, long timeMillis, long durationMillis) {
-    RowBatch rows =
-        RowBatch.fromRows(
-            job.getPlan(),
-            LongStream.range(0, 4).mapToObj(item -> List.of(item, timeMillis)).toList());
-    gateway
-        .getIngestService()
-        .ingestBatch(job.getId(), new BatchRequest(null, 0), rows, Callback.ignoreOutcome());
+    CountingJob.postRows(gateway, job, timeMillis);
     scheduler.runFor(durationMillis);
   }
 

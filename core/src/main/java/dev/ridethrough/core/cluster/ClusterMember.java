@@ -63,6 +63,14 @@ public final class ClusterMember implements Agent {
     detector.setMinTimeoutMillis(timeoutMillis);
   }
 
+  /**
+   * While {@code isStalled}, this node looks like one that cannot read the control topic. So its
+   * watchers evict it once it has lagged behind them for longer than a broker failover.
+   */
+  public void setInputStalled(boolean isStalled) {
+    detector.setInputStalled(isStalled);
+  }
+
   /** Moves all work to other workers, and then leaves the cluster permanently. */
   public void startDrain() {
     draining = true;
@@ -132,13 +140,14 @@ public final class ClusterMember implements Agent {
   }
 
   /**
-   * An evicted node that cannot reach its watchers stays out, since it would only be evicted again.
-   * It also yields to a newer process with its ID, for as long as that one is a member.
+   * An evicted node that cannot reach its watchers or its input stays out, since it would only be
+   * evicted again. It also yields to a newer process with its ID, for as long as that one is a
+   * member.
    */
   private boolean mayRejoin(long nowMillis) {
     NodeState current = client.getState().getMembership().findNode(identity.id());
     return (current == null || !current.hasMembership())
-        && (detector.hasReachedWatcher()
+        && ((detector.hasReachedWatcher() && !detector.isInputStalled())
             || nowMillis - lastTickMillis > TICK_TIMEOUT_MILLIS
             || !hasActiveWorker());
   }

@@ -18,6 +18,7 @@ import dev.ridethrough.core.cluster.ControlRecord.SuspicionRefuted;
 import dev.ridethrough.core.cluster.ControlRecord.Tick;
 import dev.ridethrough.core.cluster.NodeState.Status;
 import dev.ridethrough.core.node.NodeIdentity;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +85,16 @@ public final class ClusterState {
                     .filter(gateway::equals)
                     .isPresent())
         .toList();
+  }
+
+  /**
+   * Returns a random member other than {@code first} and {@code second}, or null if none exists.
+   */
+  public @Nullable NodeIdentity drawOtherMember(
+      RandomGenerator random, NodeIdentity first, NodeIdentity second) {
+    List<NodeIdentity> others = new ArrayList<>(membership.getRing().listMembers());
+    others.removeAll(List.of(first, second));
+    return others.isEmpty() ? null : others.get(random.nextInt(others.size()));
   }
 
   public boolean isMember(NodeIdentity node) {

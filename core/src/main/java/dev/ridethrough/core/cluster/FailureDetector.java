@@ -34,6 +34,9 @@ final class FailureDetector implements Agent, Transport.Handler {
   private long runningMillis;
   private long nextHeartbeatMillis;
 
+  /** The fold's offset when the input stalled, or Long.MAX_VALUE. */
+  private long stallOffset = Long.MAX_VALUE;
+
   FailureDetector(NodeEnvironment environment, ControlClient client) {
     this.environment = environment;
     this.client = client;
@@ -44,6 +47,14 @@ final class FailureDetector implements Agent, Transport.Handler {
 
   void setMinTimeoutMillis(long minTimeoutMillis) {
     this.minTimeoutMillis = minTimeoutMillis;
+  }
+
+  void setInputStalled(boolean isStalled) {
+    stallOffset = isStalled ? Math.min(stallOffset, client.getNextOffset()) : Long.MAX_VALUE;
+  }
+
+  boolean isInputStalled() {
+    return stallOffset != Long.MAX_VALUE;
   }
 
   /** Returns whether a probed member has responded, in another rack if one is probed. */
@@ -165,8 +176,8 @@ final class FailureDetector implements Agent, Transport.Handler {
         Math.max(
             minTimeoutMillis, timeout.getTimeoutMillis(environment.clock().getMonotonicMillis()));
     long incarnation = environment.identity().incarnation();
-    return new Heartbeat(response, incarnation, client.getNextOffset(), timeoutMillis)
-        .encodeHeartbeat();
+    long foldOffset = Math.min(stallOffset, client.getNextOffset());
+    return new Heartbeat(response, incarnation, foldOffset, timeoutMillis).encodeHeartbeat();
   }
 
   private void sendHeartbeat(String address, byte[] message) {

@@ -7,7 +7,8 @@ import dev.ridethrough.core.codec.ByteWriter;
  * A message of the HEARTBEAT channel. A watcher sends a request, and the target's event loop sends
  * a response, so one exchange tests both directions and the loop.
  *
- * @param foldOffset the sender's next control offset, which shows whether it can read the log
+ * @param foldOffset the sender's next control offset, which shows whether it can read the log; it
+ *     stands still while the sender cannot read its input
  * @param timeoutMillis the silence that the sender asks its watchers to tolerate
  */
 record Heartbeat(boolean response, long incarnation, long foldOffset, long timeoutMillis) {

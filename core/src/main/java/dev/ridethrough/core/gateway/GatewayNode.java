@@ -7,6 +7,7 @@ import dev.ridethrough.core.cluster.ControlRecord;
 import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.ingest.IngestService;
 import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.merge.MergeRelay;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -54,6 +55,8 @@ public final class GatewayNode implements Agent {
     statusClient = new JobStatusClient(environment, controlClient);
     topicCleaner = new TopicCleaner(environment);
     orphanSweeper = new OrphanSweeper(environment, controlClient);
+    // A gateway has no merger, and only forwards between workers.
+    MergeRelay.setHandler(environment, (_, _) -> {});
   }
 
   public ClusterMember getMember() {

@@ -38,6 +38,10 @@ public sealed interface MergeMessage {
   record Hints(UUID jobId, @Nullable MergerId target, int operatorIndex, byte[] hints)
       implements MergeMessage {}
 
+  /** Carries {@code content} through a third node. */
+  record Relayed(UUID jobId, String originAddress, String targetAddress, MergeMessage content)
+      implements MergeMessage {}
+
   static MergeMessage decodeMessage(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     reader.checkVersion("merge message", VERSION);
@@ -60,6 +64,9 @@ public sealed interface MergeMessage {
               reader.readBoolean() ? readMergerId(reader) : null,
               reader.readVarInt(),
               reader.readBytes());
+      case 3 ->
+          new Relayed(
+              jobId, reader.readString(), reader.readString(), decodeMessage(reader.readBytes()));
       default -> throw new FormatException("merge message has unknown kind=" + kind);
     };
   }
@@ -86,6 +93,12 @@ public sealed interface MergeMessage {
         }
         writer.writeVarLong(hints.operatorIndex()).writeBytes(hints.hints());
       }
+      case Relayed relayed ->
+          writer
+              .writeByte(3)
+              .writeString(relayed.originAddress())
+              .writeString(relayed.targetAddress())
+              .writeBytes(relayed.content().encodeMessage());
     }
     return writer.toByteArray();
   }

@@ -6,7 +6,6 @@ import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.cluster.MergeTree;
 import dev.ridethrough.core.cluster.MergerId;
 import dev.ridethrough.core.node.NodeEnvironment;
-import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.operator.PartialMerger;
 import dev.ridethrough.core.operator.ScaleHints;
 import java.util.ArrayDeque;
@@ -69,7 +68,7 @@ public final class MergeService {
     }
   }
 
-  private record QueuedDelivery(String senderAddress, MergeMessage.Delivery delivery) {}
+  private record QueuedDelivery(MergeRelay.Route returnRoute, MergeMessage.Delivery delivery) {}
 
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
@@ -94,7 +93,7 @@ public final class MergeService {
     tree = job.getMergeTree();
     this.operators = operators;
     finished = FinishedWindows.fromJob(job, operators);
-    outbox = new PartialOutbox(environment);
+    outbox = new PartialOutbox(environment, controlClient);
     hintChannel = new HintChannel(environment, job.getPlan(), tree, operators);
     trimmer = new InputTrimmer(environment);
   }
@@ -138,13 +137,14 @@ public final class MergeService {
     mergers.values().forEach(Merger::dropFinishedWindows);
   }
 
-  public void handleMessage(String senderAddress, MergeMessage message) {
+  public void handleMessage(MergeRelay.Route returnRoute, MergeMessage message) {
     switch (message) {
       case MergeMessage.Delivery delivery ->
-          deliveries.add(new QueuedDelivery(senderAddress, delivery));
+          deliveries.add(new QueuedDelivery(returnRoute, delivery));
       case MergeMessage.Acknowledgement acknowledgement ->
           outbox.handleAcknowledgement(acknowledgement);
       case MergeMessage.Hints hints -> hintChannel.handleHints(job, hints);
+      case MergeMessage.Relayed relayed -> handleMessage(returnRoute, relayed.content());
     }
   }
 
@@ -178,10 +178,7 @@ public final class MergeService {
     MergeMessage acknowledgement =
         new MergeMessage.Acknowledgement(
             job.getId(), delivery.sequence(), delivery.epoch(), accepted);
-    environment
-        .transport()
-        .sendMessage(
-            queued.senderAddress(), Transport.Channel.MERGE, acknowledgement.encodeMessage());
+    MergeRelay.sendMessage(environment, queued.returnRoute(), acknowledgement);
   }
 
   /** A refused batch stays with its sender, which stops reading once it keeps too many. */

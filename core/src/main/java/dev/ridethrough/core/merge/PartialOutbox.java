@@ -1,11 +1,13 @@
 package dev.ridethrough.core.merge;
 
 import dev.ridethrough.core.cluster.Assignment;
+import dev.ridethrough.core.cluster.ControlClient;
 import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.cluster.MergeTree;
 import dev.ridethrough.core.cluster.MergerId;
+import dev.ridethrough.core.merge.MergeRelay.Route;
 import dev.ridethrough.core.node.NodeEnvironment;
-import dev.ridethrough.core.node.Transport;
+import dev.ridethrough.core.node.NodeIdentity;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -33,6 +35,10 @@ final class PartialOutbox {
     final int byteCount;
     OptionalLong sentEpoch = OptionalLong.empty();
     boolean acknowledged;
+
+    /** The attempts in {@link #sentEpoch} since the merger's last answer. */
+    int unansweredCount;
+
     long retryAtMillis;
     long retryIntervalMillis = FIRST_RETRY_MILLIS;
 
@@ -47,14 +53,16 @@ final class PartialOutbox {
   private record Lane(MergerId target, BatchPriority priority) {}
 
   private final NodeEnvironment environment;
+  private final ControlClient controlClient;
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
   private long nextSequence;
   private long retainedBytes;
   private long mergedBytes;
   private long nextScanMillis = Long.MIN_VALUE;
 
-  PartialOutbox(NodeEnvironment environment) {
+  PartialOutbox(NodeEnvironment environment, ControlClient controlClient) {
     this.environment = environment;
+    this.controlClient = controlClient;
     // A random origin keeps a late acknowledgement for an earlier process from matching an entry.
     nextSequence = environment.random().nextLong();
   }
@@ -79,6 +87,7 @@ final class PartialOutbox {
     Entry entry = entries.get(acknowledgement.sequence());
     if (entry != null && entry.sentEpoch.equals(OptionalLong.of(acknowledgement.epoch()))) {
       entry.acknowledged |= acknowledgement.accepted();
+      entry.unansweredCount = 0;
       entry.retryIntervalMillis = FIRST_RETRY_MILLIS / 2;
       entry.retryAtMillis = environment.clock().getMonotonicMillis() + REFUSAL_RETRY_MILLIS;
       nextScanMillis = Long.MIN_VALUE;
@@ -131,13 +140,22 @@ final class PartialOutbox {
       MergeMessage delivery =
           new MergeMessage.Delivery(
               job.getId(), item.getKey(), assignment.epoch(), entry.target, entry.batch);
-      environment
-          .transport()
-          .sendMessage(
-              assignment.primary().address(), Transport.Channel.MERGE, delivery.encodeMessage());
+      entry.unansweredCount = sentToCurrent ? entry.unansweredCount : 0;
+      Route route = chooseRoute(assignment.primary(), entry.unansweredCount++);
+      MergeRelay.sendMessage(environment, route, delivery);
       sentCount++;
     }
     return sentCount;
+  }
+
+  /** Of every three attempts, the first is direct and the others go through a random member. */
+  private Route chooseRoute(NodeIdentity merger, int unansweredCount) {
+    NodeIdentity sender = environment.identity();
+    NodeIdentity relay =
+        unansweredCount % 3 == 0 || merger.equals(sender)
+            ? null
+            : controlClient.getState().drawOtherMember(environment.random(), sender, merger);
+    return new Route(merger.address(), relay == null ? null : relay.address());
   }
 
   private long getLaneLimitBytes(JobState job) {

@@ -11,6 +11,7 @@ import dev.ridethrough.core.cluster.ControlRecord;
 import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.merge.FinishedWindows;
 import dev.ridethrough.core.merge.MergeMessage;
+import dev.ridethrough.core.merge.MergeRelay;
 import dev.ridethrough.core.merge.MergeService;
 import dev.ridethrough.core.merge.OperatorPlan;
 import dev.ridethrough.core.node.Callback;
@@ -62,6 +63,7 @@ final class JobRunner {
   private long replayIdleAtMillis;
   private int stepsSinceReplay;
   private boolean readyReportInFlight;
+  private boolean inputStalled;
 
   JobRunner(
       NodeEnvironment environment,
@@ -101,8 +103,8 @@ final class JobRunner {
     host.handleJobChange(job, finished);
   }
 
-  void handleMergeMessage(String senderAddress, MergeMessage message) {
-    mergeService.handleMessage(senderAddress, message);
+  void handleMergeMessage(MergeRelay.Route returnRoute, MergeMessage message) {
+    mergeService.handleMessage(returnRoute, message);
   }
 
   void handleBackupMessage(String senderAddress, BackupMessage message) {
@@ -137,6 +139,11 @@ final class JobRunner {
 
   void close() {
     host.stopAllPartitions();
+  }
+
+  /** Returns whether a partition received no record lately, although its log holds a newer seal. */
+  boolean isInputStalled() {
+    return inputStalled;
   }
 
   int getPartitionCount() {
@@ -201,6 +208,7 @@ final class JobRunner {
       nextMaintenanceMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
       host.restartStalledPartitions(job, job.isLive() && !liveIsPaused);
       reportReadyPartitions();
+      inputStalled = host.isAnyAwaitingSeal(job, live.takeIdleAssemblers());
     }
     if (nowMillis >= nextStatusMillis && !live.isSealing()) {
       nextStatusMillis = nowMillis + STATUS_INTERVAL_MILLIS;

@@ -83,6 +83,17 @@ final class LiveReader {
     return !scans.stream().allMatch(LogScan::hasCaughtUp);
   }
 
+  /** Returns the assemblers whose scans have asked for records in vain since the previous call. */
+  List<PaneAssembler> takeIdleAssemblers() {
+    List<PaneAssembler> assemblers = new ArrayList<>();
+    for (LogScan scan : scans) {
+      if (scan.takeIdleFlag()) {
+        assemblers.addAll(scan.listAssemblers());
+      }
+    }
+    return assemblers;
+  }
+
   boolean isSealing() {
     return scans.stream().anyMatch(LogScan::isSealing);
   }

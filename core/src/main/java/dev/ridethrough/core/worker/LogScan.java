@@ -35,6 +35,8 @@ final class LogScan {
   private long fetchedBytes;
   private boolean caughtUp;
   private boolean closed;
+  private boolean hasFoundNoRecord;
+  private boolean hasFoundRecord;
 
   LogScan(
       NodeEnvironment environment,
@@ -78,6 +80,14 @@ final class LogScan {
     return caughtUp;
   }
 
+  /** Returns whether it has polled for a record since the previous call, and never got one. */
+  boolean takeIdleFlag() {
+    boolean isIdle = hasFoundNoRecord && !hasFoundRecord;
+    hasFoundNoRecord = false;
+    hasFoundRecord = false;
+    return isIdle;
+  }
+
   /** Takes over the assemblers of {@code other} and closes it, if it is not behind this scan. */
   boolean absorbScan(LogScan other) {
     if (!logPartition.equals(other.logPartition)
@@ -98,6 +108,7 @@ final class LogScan {
    */
   int readRecords(long deadlineNanos, BooleanSupplier gate) {
     if (cursor == null) {
+      hasFoundNoRecord = true;
       lookUpStartOffset();
       return 0;
     }
@@ -133,9 +144,11 @@ final class LogScan {
     // A gap in the offsets needs no handling: only finished windows have rows in a trimmed range.
     LogRecord record = source.pollRecord();
     if (record == null) {
+      hasFoundNoRecord = true;
       caughtUp |= nextOffset >= initialEndOffset;
       return false;
     }
+    hasFoundRecord = true;
     nextOffset = record.offset() + 1;
     fetchedBytes += record.byteCount();
     switch (codec.decodeRecord(record.buffer(), record.startIndex(), record.byteCount())) {

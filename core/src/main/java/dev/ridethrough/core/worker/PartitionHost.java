@@ -181,6 +181,15 @@ final class PartitionHost {
         .toList();
   }
 
+  /** Ignores successors, because no window waits for them. */
+  boolean isAnyAwaitingSeal(JobState job, List<PaneAssembler> idleAssemblers) {
+    return partitions.values().stream()
+        .filter(state -> !successorPartitions.contains(state.getPartition()))
+        .map(PartitionState::getLiveAssembler)
+        .filter(assembler -> assembler.getSealedTimeMillis() < job.getClosedTimeMillis())
+        .anyMatch(idleAssemblers::contains);
+  }
+
   void stopAllPartitions() {
     List.copyOf(partitions.keySet()).forEach(this::stopPartition);
   }

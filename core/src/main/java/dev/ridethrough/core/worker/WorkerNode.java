@@ -7,6 +7,7 @@ import dev.ridethrough.core.cluster.ClusterState;
 import dev.ridethrough.core.cluster.ControlClient;
 import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.merge.MergeMessage;
+import dev.ridethrough.core.merge.MergeRelay;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.Transport;
@@ -32,7 +33,7 @@ public final class WorkerNode implements Agent {
     member = new ClusterMember(environment);
     statusRelay = new StatusRelay(environment);
     speed = new WorkerSpeed(environment.clock(), environment.log().getFetchLimitBytes());
-    environment.transport().setHandler(Transport.Channel.MERGE, this::handleMergeMessage);
+    MergeRelay.setHandler(environment, this::handleMergeMessage);
     environment.transport().setHandler(Transport.Channel.BACKUP, this::handleBackupMessage);
   }
 
@@ -55,9 +56,12 @@ public final class WorkerNode implements Agent {
     if (controlClient.isReady() && controlClient.getState().getVersion() != appliedVersion) {
       applyClusterState(controlClient);
     }
+    boolean isInputStalled = false;
     for (JobRunner runner : runners.values()) {
       workCount += runner.doWork();
+      isInputStalled |= runner.isInputStalled();
     }
+    member.setInputStalled(isInputStalled);
     long stepNanos = environment.clock().getNanos() - startNanos;
     counters.addBusyTime(stepNanos);
     speed.recordStep(stepNanos);
@@ -81,11 +85,10 @@ public final class WorkerNode implements Agent {
     }
   }
 
-  private void handleMergeMessage(String senderAddress, byte[] bytes) {
-    MergeMessage message = MergeMessage.decodeMessage(bytes);
+  private void handleMergeMessage(MergeRelay.Route returnRoute, MergeMessage message) {
     JobRunner runner = runners.get(message.jobId());
     if (runner != null) {
-      runner.handleMergeMessage(senderAddress, message);
+      runner.handleMergeMessage(returnRoute, message);
     }
   }
 

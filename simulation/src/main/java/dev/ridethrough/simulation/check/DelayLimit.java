@@ -12,6 +12,8 @@ public enum DelayLimit {
   NONE(Long.MAX_VALUE),
   /** Any version counts, also an unavailable one. */
   RECOVERY(15_000),
+  /** A usable version within the same time. */
+  USABLE_IN_RECOVERY(15_000),
   /** A usable version within 2 s of the window's end, less the usual watermark delay. */
   USABLE(1_500);
 
@@ -26,7 +28,8 @@ public enum DelayLimit {
   }
 
   boolean isMetBy(WindowResult result) {
-    return this != USABLE
+    return this == NONE
+        || this == RECOVERY
         || (result.status() != ResultStatus.UNAVAILABLE
             && result.groups().stream()
                 .noneMatch(group -> group.status() == ResultStatus.UNAVAILABLE));

@@ -56,7 +56,7 @@ public final class FaultInjector {
 
   public void startFaults() {
     broker.setReplayBlocked(profile.holdsReplay());
-    if (profile.scope() == Scope.ONE_RACK) {
+    if (profile.scope() == Scope.ONE_RACK || profile.scope() == Scope.ONE_LINK) {
       long delayMillis = WARMUP_MILLIS + random.nextLong(2 * profile.meanGapMillis());
       scheduler.scheduleMillis(delayMillis, this::injectFault);
     } else {
@@ -86,10 +86,7 @@ public final class FaultInjector {
 
   private void injectFault() {
     FaultKind kind = Draws.drawFromList(random, profile.kinds());
-    long durationMillis =
-        random.nextBoolean()
-            ? Draws.drawLogUniform(random, profile.maxFaultMillis())
-            : random.nextLong(profile.maxFaultMillis());
+    long durationMillis = profile.drawFaultMillis(random);
     List<Machine<?>> victims = drawVictims();
     report.addCount(RunReport.Counter.FAULT, 1);
     report.traceEvent(() -> "%s for %d ms, victims=%s".formatted(kind, durationMillis, victims));
@@ -116,10 +113,12 @@ public final class FaultInjector {
       case DRAIN -> drainWorker(Draws.drawFromList(random, fleet.listWorkers()));
       case NEW_WORKER -> runWithoutRepair(fleet::addWorker);
       case PARTITION -> partitionNetwork(victims);
+      case BROKEN_LINK -> breakLink();
       case UNRELIABLE_NETWORK -> degradeLink(cluster.getNetwork()::setConditions);
       case UNRELIABLE_LOG -> degradeLink(broker::setConditions);
       case LOG_OUTAGE -> startOutage();
       case LOG_DISCONNECTION -> disconnectFromLog(victims);
+      case INPUT_DISCONNECTION -> disconnectFromInput();
       case FULL_DISK -> fillDisk();
       case STALE_LEADER -> serveStaleReads();
       case REPLAY_STALL -> blockLog(fleet.listWorkers(), false, Set.of(ReadClass.REPLAY));
@@ -212,6 +211,26 @@ public final class FaultInjector {
                 side.contains(sender.id())
                     ? blocksOutbound && !side.contains(receiver.id())
                     : blocksInbound && side.contains(receiver.id()));
+  }
+
+  private Runnable breakLink() {
+    String first = Draws.drawFromList(random, fleet.listWorkers()).toString();
+    String second = Draws.drawFromList(random, fleet.listWorkers()).toString();
+    boolean blocksBoth = random.nextBoolean();
+    return cluster
+        .getNetwork()
+        .addPartition(
+            (sender, receiver) ->
+                (sender.id().equals(first) && receiver.id().equals(second))
+                    || (blocksBoth && sender.id().equals(second) && receiver.id().equals(first)));
+  }
+
+  /** Spares the only worker, because no other could take over. */
+  private Runnable disconnectFromInput() {
+    List<Machine<?>> workers = fleet.listWorkers();
+    List<Machine<?>> victims =
+        workers.size() > 1 ? List.of(Draws.drawFromList(random, workers)) : List.of();
+    return blockLog(victims, false, Set.of(ReadClass.LIVE, ReadClass.REPLAY));
   }
 
   private Runnable degradeLink(Consumer<LinkConditions> link) {

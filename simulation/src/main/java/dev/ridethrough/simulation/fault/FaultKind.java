@@ -16,6 +16,8 @@ public enum FaultKind {
   NEW_WORKER,
   /** Some nodes cannot send to the others, or receive from them, or both. */
   PARTITION,
+  /** Two workers cannot reach each other, in one or both directions, but reach all other nodes. */
+  BROKEN_LINK,
   /** Messages are lost, repeated and delayed. */
   UNRELIABLE_NETWORK,
   /** Appends fail, take effect after their failure, are stored twice, and are reordered. */
@@ -24,6 +26,8 @@ public enum FaultKind {
   LOG_OUTAGE,
   /** Some nodes cannot append, or cannot read, or both. */
   LOG_DISCONNECTION,
+  /** One worker cannot read any input, but can use the other topics. */
+  INPUT_DISCONNECTION,
   /** A broker reports a full disk, so gateways refuse records. */
   FULL_DISK,
   /** Reads go to a deposed leader. */

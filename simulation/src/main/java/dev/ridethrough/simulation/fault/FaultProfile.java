@@ -1,6 +1,7 @@
 package dev.ridethrough.simulation.fault;
 
 import dev.ridethrough.simulation.check.DelayLimit;
+import dev.ridethrough.simulation.workload.Draws;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -25,6 +26,8 @@ public record FaultProfile(
     PLANNED_CHANGES,
     /** One rack of workers fails once, and returns. */
     ONE_RACK,
+    /** One worker loses its link to another, or to its input, until the faults end. */
+    ONE_LINK,
     /** Any workers fail at any time, while gateways and the log stay healthy. */
     WORKERS,
     EVERYTHING
@@ -34,6 +37,8 @@ public record FaultProfile(
       List.of(FaultKind.DRAIN, FaultKind.NEW_WORKER);
   private static final List<FaultKind> CRASH_KINDS =
       List.of(FaultKind.KILL, FaultKind.POWER_LOSS, FaultKind.PAUSE);
+  private static final List<FaultKind> LINK_KINDS =
+      List.of(FaultKind.BROKEN_LINK, FaultKind.INPUT_DISCONNECTION);
 
   public static FaultProfile drawProfile(RandomGenerator random, boolean allowsLongRun) {
     // Long seeds reach what happens after 30 s of lag, and the longest reach the ledger's trim.
@@ -54,9 +59,21 @@ public record FaultProfile(
       return new FaultProfile(
           Scope.WORKERS, CRASH_KINDS, percentile >= 14, 2 * gapMillis, faultMillis, durationMillis);
     }
+    if (percentile < 44) {
+      return new FaultProfile(Scope.ONE_LINK, LINK_KINDS, false, 2_000, 48_000, 48_000);
+    }
     boolean holdsReplay = random.nextInt(4) == 0;
     return new FaultProfile(
         Scope.EVERYTHING, drawKinds(random), holdsReplay, gapMillis, faultMillis, durationMillis);
+  }
+
+  long drawFaultMillis(RandomGenerator random) {
+    if (scope == Scope.ONE_LINK) {
+      return maxFaultMillis;
+    }
+    return random.nextBoolean()
+        ? Draws.drawLogUniform(random, maxFaultMillis)
+        : random.nextLong(maxFaultMillis);
   }
 
   /** Returns the limit for a live job. A throttled replay may make a result late or unavailable. */
@@ -64,6 +81,7 @@ public record FaultProfile(
     return switch (scope) {
       case PLANNED_CHANGES -> DelayLimit.USABLE;
       case ONE_RACK -> throttlesReplay ? DelayLimit.RECOVERY : DelayLimit.USABLE;
+      case ONE_LINK -> throttlesReplay ? DelayLimit.RECOVERY : DelayLimit.USABLE_IN_RECOVERY;
       case WORKERS -> DelayLimit.RECOVERY;
       case EVERYTHING -> DelayLimit.NONE;
     };

@@ -1,0 +1,82 @@
+package dev.ridethrough.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.cluster.ClusterState;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.log.Log.ReadClass;
+import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.worker.WorkerNode;
+import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.simulation.environment.SimulatedProcess;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Workers that answer their watchers, but cannot reach a peer or their input. */
+class PartialConnectivityTest {
+  private final SimulatedCluster cluster = new SimulatedCluster(1);
+  private final Scheduler scheduler = cluster.getScheduler();
+  private final GatewayNode gateway =
+      cluster.startProcess("gateway", Role.GATEWAY, "rack-0", GatewayNode::new).getAgent();
+  private final List<SimulatedProcess<WorkerNode>> workers =
+      List.of(
+          cluster.startProcess("worker-1", Role.WORKER, "rack-1", WorkerNode::new),
+          cluster.startProcess("worker-2", Role.WORKER, "rack-2", WorkerNode::new));
+  private final JobState job = CountingJob.submitJob(scheduler, gateway, 4);
+  private final ClusterState state = gateway.getMember().getControlClient().getState();
+
+  @Test
+  void relaysThroughGatewayWhileWorkersCannotReachEachOther() {
+    postLiveRows(20);
+    cluster
+        .getNetwork()
+        .addPartition(
+            (sender, receiver) -> sender.role() == Role.WORKER && receiver.role() == Role.WORKER);
+
+    postLiveRows(30);
+
+    assertThat(measureUnfinishedMillis()).isLessThan(3_000);
+    assertThat(state.getFalseSuspicionCount()).isZero();
+  }
+
+  @Test
+  void movesPartitionsFromWorkerThatCannotReadItsInput() {
+    postLiveRows(20);
+    workers.getFirst().getLog().setBlockedReads(Set.of(ReadClass.LIVE, ReadClass.REPLAY));
+
+    postLiveRows(10);
+    assertThat(measureUnfinishedMillis()).isLessThan(2_000);
+
+    postLiveRows(30);
+    assertThat(measureUnfinishedMillis()).isLessThan(2_000);
+    assertThat(state.getFalseSuspicionCount()).isEqualTo(1);
+  }
+
+  @Test
+  void evictsNobodyWhenInputStallsForOneBrokerFailover() {
+    postLiveRows(20);
+    workers.forEach(worker -> worker.getLog().setBlockedReads(Set.of(ReadClass.LIVE)));
+    postLiveRows(5);
+    workers.forEach(worker -> worker.getLog().setBlockedReads(Set.of()));
+
+    postLiveRows(10);
+
+    assertThat(measureUnfinishedMillis()).isLessThan(2_000);
+    assertThat(state.getFalseSuspicionCount()).isZero();
+  }
+
+  private void postLiveRows(int secondCount) {
+    for (int second = 0; second < secondCount; second++) {
+      CountingJob.postRows(gateway, job, scheduler.getEpochMillis());
+      scheduler.runFor(1_000);
+    }
+  }
+
+  /** Returns the age of the oldest window end that has no exact result. */
+  private long measureUnfinishedMillis() {
+    return scheduler.getEpochMillis() - job.getFinishedEnds(0).findFirstAbsent(1);
+  }
+}
