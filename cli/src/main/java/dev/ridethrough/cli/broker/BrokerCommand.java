@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import kafka.server.KafkaConfig;
+import org.apache.kafka.server.util.KafkaScheduler;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,7 @@ public final class BrokerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    IndexSyncPatch.applyPatch();
     NodeConfig node = options.createConfig();
     BrokerTopology topology = new BrokerTopology(options.getBootstrapServers());
     int nodeId = topology.getNodeId(node.advertise());
@@ -48,6 +50,17 @@ public final class BrokerCommand implements Callable<Integer> {
     KafkaServer server = new KafkaServer(config, topology.isController(nodeId));
     witness.markVerified(server);
     server.startServer();
+    if (topology.isController(nodeId)) {
+      var fencer = new PredecessorFencer(nodeId, witness::getSilenceMillis, server::fenceBroker);
+      startPeriodicTask(
+          "predecessor-fencer",
+          PredecessorFencer.CHECK_INTERVAL_MILLIS,
+          () -> fencer.checkLeader(server.getQuorumLeaderId()));
+    }
+    startPeriodicTask(
+        "deletion-pacer",
+        DeletionPacer.STEP_INTERVAL_MILLIS,
+        new DeletionPacer(disk.getLogDirectory())::runStep);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopWithinTimeout(server)));
     getLogger().info("Broker {} is serving on {}", nodeId, node.advertise());
 
@@ -76,6 +89,13 @@ public final class BrokerCommand implements Callable<Integer> {
     } else if (brokerEpoch != null) {
       disk.recoverLog(config, brokerEpoch);
     }
+  }
+
+  /** An exception is logged, and does not cancel later runs. */
+  private static void startPeriodicTask(String threadName, long intervalMillis, Runnable task) {
+    KafkaScheduler scheduler = new KafkaScheduler(1, true, threadName + "-");
+    scheduler.startup();
+    scheduler.schedule(threadName, task, 0, intervalMillis);
   }
 
   private static void stopWithinTimeout(KafkaServer server) {

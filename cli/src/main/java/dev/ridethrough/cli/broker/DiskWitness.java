@@ -33,6 +33,7 @@ final class DiskWitness {
   private final @Nullable Path witnessFile;
   private final NettyTransport transport;
   private final Map<Integer, WitnessReport> reports = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> reportTimesNanos = new ConcurrentHashMap<>();
   private DiskHistory history;
 
   /** Set once the disk is verified. The generation advances from then on. */
@@ -64,6 +65,13 @@ final class DiskWitness {
 
   synchronized DiskHistory getHistory() {
     return history;
+  }
+
+  /** Returns the time since the last report of {@code brokerId}, or 0 if it has sent none. */
+  long getSilenceMillis(int brokerId) {
+    long nowNanos = System.nanoTime();
+    return Duration.ofNanos(nowNanos - reportTimesNanos.getOrDefault(brokerId, nowNanos))
+        .toMillis();
   }
 
   /** Blocks until the verdict is not {@link DiskVerdict.Pending}. */
@@ -114,6 +122,7 @@ final class DiskWitness {
           "the broker at %s has different --bootstrap-servers".formatted(senderAddress));
     }
     reports.put(report.nodeId(), report);
+    reportTimesNanos.put(report.nodeId(), System.nanoTime());
   }
 
   private void reportPeriodically() {

@@ -1,9 +1,12 @@
 package dev.ridethrough.cli.broker;
 
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import kafka.server.BrokerServer;
 import kafka.server.ControllerServer;
 import kafka.server.KafkaConfig;
@@ -11,17 +14,25 @@ import kafka.server.KafkaRaftServer;
 import kafka.server.Server;
 import kafka.server.SharedServer;
 import kafka.server.StandardFaultHandlerFactory;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.BrokerHeartbeatRequestData;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.controller.ControllerRequestContext;
 import org.apache.kafka.metadata.properties.MetaPropertiesEnsemble;
 import org.apache.kafka.raft.QuorumConfig;
 import org.apache.kafka.raft.RaftClient;
 import org.apache.kafka.server.BrokerLifecycleManager;
 import org.apache.kafka.server.ServerSocketFactory;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Apache Kafka in this process. Unlike {@link KafkaRaftServer}, it exposes the server's state. */
 final class KafkaServer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KafkaServer.class);
+
   private final SharedServer sharedServer;
   private final BrokerServer broker;
   private final @Nullable ControllerServer controller;
@@ -30,8 +41,7 @@ final class KafkaServer {
   private volatile @Nullable RaftClient<?> raftClient;
 
   KafkaServer(KafkaConfig config, boolean runsController) {
-    var directories =
-        KafkaRaftServer.initializeLogDirs(config, LoggerFactory.getLogger(KafkaServer.class), "");
+    var directories = KafkaRaftServer.initializeLogDirs(config, LOGGER, "");
     MetaPropertiesEnsemble metaProperties = directories._1();
     sharedServer =
         new SharedServer(
@@ -73,6 +83,34 @@ final class KafkaServer {
     OptionalInt leaderId =
         client == null ? OptionalInt.empty() : client.leaderAndEpoch().leaderId();
     return leaderId.isPresent() ? leaderId.getAsInt() : null;
+  }
+
+  /**
+   * Sends this process's controller a heartbeat in which {@code brokerId} asks to be fenced.
+   * Returns whether it is fenced, which requires that this controller is the active one.
+   */
+  boolean fenceBroker(int brokerId) {
+    ControllerServer server = Objects.requireNonNull(controller);
+    Optional<Long> epoch = server.metadataCache().getAliveBrokerEpoch(brokerId);
+    if (epoch.isEmpty()) {
+      return true;
+    }
+    BrokerHeartbeatRequestData heartbeat =
+        new BrokerHeartbeatRequestData()
+            .setBrokerId(brokerId)
+            .setBrokerEpoch(epoch.get())
+            .setWantFence(true);
+    ControllerRequestContext context =
+        new ControllerRequestContext(
+            new RequestHeaderData(), KafkaPrincipal.ANONYMOUS, OptionalLong.empty());
+    try {
+      server.controller().processBrokerHeartbeat(context, heartbeat).join();
+      LOGGER.info("Fenced broker {}, the silent previous controller", brokerId);
+      return true;
+    } catch (ApiException | CompletionException e) {
+      LOGGER.debug("Fencing broker {} failed: {}", brokerId, e.toString());
+      return false;
+    }
   }
 
   /** Returns nothing until the broker has registered. */

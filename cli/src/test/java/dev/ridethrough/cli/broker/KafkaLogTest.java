@@ -42,6 +42,7 @@ class KafkaLogTest {
 
   @BeforeAll
   static void startBroker() throws Exception {
+    IndexSyncPatch.applyPatch();
     Endpoint endpoint = findFreeEndpoint();
     NodeConfig node =
         new NodeConfig("b", "r", endpoint, endpoint, 0, endpoint.toString(), null, null);

@@ -1,0 +1,81 @@
+package dev.ridethrough.cli.broker;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassElement;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.MethodTransform;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.invoke.MethodHandles;
+import java.util.List;
+import org.apache.kafka.storage.internals.log.OffsetPosition;
+
+/**
+ * Makes Kafka sync a segment's two indexes when it trims them, instead of after every append, which
+ * removes four of an append's five sync calls. Records are still synced before they are
+ * acknowledged. Kafka trims an index when its segment is rolled, recovered or closed, and rebuilds
+ * the active segment's indexes after a crash. See {@code journal/index-sync.md}.
+ */
+final class IndexSyncPatch {
+  private static final String CLASS_NAME = "AbstractIndex";
+  private static final ClassDesc INDEX_CLASS =
+      ClassDesc.of(OffsetPosition.class.getPackageName(), CLASS_NAME);
+  private static final String FLUSH_METHOD_NAME = "flush";
+  private static final String TRIM_METHOD_NAME = "trimToValidSize";
+  private static final String SYNC_METHOD_NAME = "syncIndex";
+
+  private static boolean isApplied;
+
+  private IndexSyncPatch() {}
+
+  /** Defines the patched class. Throws {@link LinkageError} if Kafka has loaded the original. */
+  static synchronized void applyPatch() throws IOException, ReflectiveOperationException {
+    if (isApplied) {
+      return;
+    }
+    ClassFile classFile = ClassFile.of();
+    ClassModel original;
+    try (InputStream input = OffsetPosition.class.getResourceAsStream(CLASS_NAME + ".class")) {
+      original = classFile.parse(input.readAllBytes());
+    }
+    List<String> methodNames =
+        original.methods().stream().map(method -> method.methodName().stringValue()).toList();
+    if (!methodNames.containsAll(List.of(FLUSH_METHOD_NAME, TRIM_METHOD_NAME))) {
+      throw new NoSuchMethodException(
+          "Kafka's %s lacks %s or %s".formatted(CLASS_NAME, FLUSH_METHOD_NAME, TRIM_METHOD_NAME));
+    }
+    MethodHandles.privateLookupIn(OffsetPosition.class, MethodHandles.lookup())
+        .defineClass(classFile.transformClass(original, IndexSyncPatch::transformElement));
+    isApplied = true;
+  }
+
+  private static void transformElement(ClassBuilder builder, ClassElement element) {
+    switch (element) {
+      case MethodModel method when method.methodName().equalsString(FLUSH_METHOD_NAME) -> {
+        int flags = method.flags().flagsMask();
+        builder.withMethod(
+            SYNC_METHOD_NAME, ConstantDescs.MTD_void, flags, copy -> method.forEach(copy));
+        builder.withMethodBody(
+            FLUSH_METHOD_NAME, ConstantDescs.MTD_void, flags, CodeBuilder::return_);
+      }
+      case MethodModel method when method.methodName().equalsString(TRIM_METHOD_NAME) ->
+          builder.transformMethod(
+              method, MethodTransform.transformingCode(IndexSyncPatch::addSyncBeforeReturn));
+      default -> builder.with(element);
+    }
+  }
+
+  private static void addSyncBeforeReturn(CodeBuilder builder, CodeElement element) {
+    if (element instanceof ReturnInstruction) {
+      builder.aload(0).invokevirtual(INDEX_CLASS, SYNC_METHOD_NAME, ConstantDescs.MTD_void);
+    }
+    builder.with(element);
+  }
+}
