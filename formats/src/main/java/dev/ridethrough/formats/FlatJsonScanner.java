@@ -2,9 +2,7 @@ package dev.ridethrough.formats;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +16,11 @@ final class FlatJsonScanner {
   private static final byte[] TRUE = "true".getBytes(US_ASCII);
   private static final byte[] FALSE = "false".getBytes(US_ASCII);
 
-  /** The bytes from the end of one value to the start of the next, and the next one's column. */
-  private record FieldPrefix(byte[] bytes, int column) {}
-
   private final BatchBuilder builder;
   private final ColumnNames names;
   private final boolean multiLine;
   private final NumberScanner number = new NumberScanner();
-  private final List<FieldPrefix> prefixes = new ArrayList<>();
+  private JsonFieldPrefix[] prefixes = {};
   private int position;
 
   FlatJsonScanner(BatchBuilder builder, ColumnNames names, boolean multiLine) {
@@ -45,27 +40,55 @@ final class FlatJsonScanner {
    */
   boolean scanObject(byte[] bytes, int start, int limit) {
     position = start;
-    int declaredCount = 0;
+    int undeclaredCount = 0;
     for (int field = 0; field < MAX_FIELD_COUNT; field++) {
-      FieldPrefix prefix = scanPrefix(bytes, limit, field);
-      if (prefix == null || !scanValue(bytes, limit, prefix.column())) {
-        return false;
-      }
-      declaredCount += prefix.column() == ColumnNames.UNDECLARED ? 0 : 1;
+      field = scanNumberFields(bytes, limit, field);
       int next = skipSpaces(bytes, position, limit);
-      if (next < limit && bytes[next] == '}') {
+      if (field > 0 && isByte(bytes, next, limit, '}')) {
         position = next + 1;
         // With both a missing column and an undeclared key, the key may be a misspelling.
-        return declaredCount == builder.getColumnCount() || declaredCount == field + 1;
+        return undeclaredCount == 0 || field - undeclaredCount == builder.getColumnCount();
       }
+      JsonFieldPrefix prefix =
+          field < prefixes.length && prefixes[field].isAt(bytes, position, limit)
+              ? prefixes[field]
+              : parsePrefix(bytes, limit, field);
+      if (prefix == null) {
+        return false;
+      }
+      position += prefix.getLength();
+      if (!scanValue(bytes, limit, prefix.getColumn())) {
+        return false;
+      }
+      undeclaredCount += prefix.getColumn() == ColumnNames.UNDECLARED ? 1 : 0;
     }
     return false;
   }
 
-  private @Nullable FieldPrefix scanPrefix(byte[] bytes, int limit, int field) {
-    if (field < prefixes.size() && skipLiteral(bytes, limit, prefixes.get(field).bytes())) {
-      return prefixes.get(field);
+  /**
+   * Appends the fields from {@code firstField} on that have a known prefix and a plain number, and
+   * returns the index of the next field. It is the inner loop; see journal/text-parsers.md.
+   */
+  private int scanNumberFields(byte[] bytes, int limit, int firstField) {
+    int field = firstField;
+    int start = position;
+    for (; field < prefixes.length; field++) {
+      JsonFieldPrefix prefix = prefixes[field];
+      int column = prefix.getColumn();
+      if (column == ColumnNames.UNDECLARED
+          || !prefix.isAt(bytes, start, limit)
+          || builder.hasValue(column)
+          || !number.scanNumber(bytes, start + prefix.getLength(), limit)
+          || !builder.tryAppendNumber(column, number)) {
+        break;
+      }
+      start = number.getEnd();
     }
+    position = start;
+    return field;
+  }
+
+  private @Nullable JsonFieldPrefix parsePrefix(byte[] bytes, int limit, int field) {
     if (!isByte(bytes, skipSpaces(bytes, position, limit), limit, field == 0 ? '{' : ',')) {
       return null;
     }
@@ -82,14 +105,11 @@ final class FlatJsonScanner {
     }
     int end = skipSpaces(bytes, colon + 1, limit);
     int column = names.findColumn(Utf8.decodeText(bytes, quote + 1, nameEnd));
-    FieldPrefix prefix = new FieldPrefix(Arrays.copyOfRange(bytes, position, end), column);
-    if (field < prefixes.size()) {
-      prefixes.set(field, prefix);
-    } else {
-      prefixes.add(prefix);
+    if (field == prefixes.length) {
+      prefixes = Arrays.copyOf(prefixes, field + 1);
     }
-    position = end;
-    return prefix;
+    prefixes[field] = new JsonFieldPrefix(Arrays.copyOfRange(bytes, position, end), column);
+    return prefixes[field];
   }
 
   private boolean scanValue(byte[] bytes, int limit, int column) {
@@ -132,22 +152,8 @@ final class FlatJsonScanner {
   }
 
   private boolean skipLiteral(byte[] bytes, int limit, byte[] literal) {
-    int length = literal.length;
-    if (length > limit - position) {
-      return false;
-    }
-    boolean matches;
-    if (length >= Long.BYTES && length <= 2 * Long.BYTES) {
-      int tail = length - Long.BYTES;
-      matches =
-          Utf8.loadWord(bytes, position) == Utf8.loadWord(literal, 0)
-              && Utf8.loadWord(bytes, position + tail) == Utf8.loadWord(literal, tail);
-    } else {
-      matches = Arrays.equals(bytes, position, position + length, literal, 0, length);
-    }
-    if (matches) {
-      position += length;
-    }
+    boolean matches = Utf8.startsWith(bytes, position, limit, literal);
+    position += matches ? literal.length : 0;
     return matches;
   }
 

@@ -6,7 +6,7 @@ import tools.jackson.core.JacksonException;
 
 /** Divides one NDJSON body or JSON array into records. */
 final class JsonBatchParser {
-  private static final int ESTIMATED_FIELD_BYTES = 18;
+  private static final int ESTIMATED_FIELD_BYTES = 16;
 
   private final byte[] body;
   private final BatchBuilder builder;

@@ -1,5 +1,6 @@
 package dev.ridethrough.formats;
 
+import dev.ridethrough.core.block.ValueRange;
 import dev.ridethrough.core.plan.ColumnType;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -54,6 +55,11 @@ final class NumberConverter {
 
   static boolean isNumber(String text) {
     return NUMBER.matcher(text).matches();
+  }
+
+  /** Returns the integers that are valid and equal to their stored form. */
+  ValueRange getVerbatimRange() {
+    return scale == 0 ? new ValueRange(minimum, maximum) : ValueRange.EMPTY;
   }
 
   /** Returns whether {@link #rescaleValue} is exact and in range for these arguments. */

@@ -14,6 +14,25 @@ final class NumberScanner {
 
   /** Returns whether such a number starts at {@code start}. It may be followed by anything. */
   boolean scanNumber(byte[] bytes, int start, int limit) {
+    return (start <= limit - Long.BYTES && scanShortInteger(Utf8.loadWord(bytes, start), start))
+        || scanAnyNumber(bytes, start, limit);
+  }
+
+  /** Scans 1 to 7 digits without a sign or a leading zero, from the 8 bytes at {@code start}. */
+  private boolean scanShortInteger(long word, int start) {
+    long digits = word ^ ZERO_DIGITS;
+    // A word of 8 digits gives 0 too.
+    int bitCount = Long.numberOfTrailingZeros(markNonDigits(digits)) & 56;
+    if (bitCount == 0 || (byte) digits == 0 || (byte) (word >>> bitCount) == '.') {
+      return false;
+    }
+    unscaledValue = combineDigits(digits << -bitCount);
+    scale = 0;
+    end = start + (bitCount >>> 3);
+    return true;
+  }
+
+  private boolean scanAnyNumber(byte[] bytes, int start, int limit) {
     if (start == limit) {
       return false;
     }
@@ -62,7 +81,7 @@ final class NumberScanner {
     int position = start;
     while (position <= limit - Long.BYTES) {
       long digits = Utf8.loadWord(bytes, position) ^ ZERO_DIGITS;
-      long nonDigits = (digits + 0x7676_7676_7676_7676L | digits) & 0x8080_8080_8080_8080L;
+      long nonDigits = markNonDigits(digits);
       if (nonDigits != 0) {
         int digitCount = Long.numberOfTrailingZeros(nonDigits) >>> 3;
         // Two shifts, because a single shift by 64 would be a shift by 0.
@@ -80,8 +99,13 @@ final class NumberScanner {
     return position;
   }
 
+  /** Sets the high bit of the lowest byte above 9; higher bytes may be marked too. */
+  private static long markNonDigits(long digits) {
+    return (digits + 0x7676_7676_7676_7676L | digits) & 0x8080_8080_8080_8080L;
+  }
+
   /** Combines 8 digit values, of which the lowest byte is the most significant. */
-  private static long combineDigits(long digits) {
+  static long combineDigits(long digits) {
     long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF_00FF_00FF_00FFL;
     long quads = (pairs * 100 + (pairs >>> 16)) & 0x0000_FFFF_0000_FFFFL;
     return (quads * 10_000 + (quads >>> 32)) & 0xFFFF_FFFFL;

@@ -1,5 +1,6 @@
 package dev.ridethrough.formats;
 
+import dev.ridethrough.core.block.ValueRange;
 import dev.ridethrough.core.plan.TextFormat;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -64,6 +65,13 @@ final class TimestampParser {
                 .parseDefaulting(ChronoField.ERA, 1)
                 .toFormatter(Locale.ENGLISH)
                 .withResolverStyle(ResolverStyle.STRICT);
+  }
+
+  /** Returns a range of numbers that are valid epoch milliseconds as they are. */
+  ValueRange getVerbatimRange() {
+    return patternFormatter == null && millisPerUnit == 1
+        ? new ValueRange(MAX_AMBIGUOUS_NUMBER + 1, MAX_MILLIS)
+        : ValueRange.EMPTY;
   }
 
   /** Returns whether {@link #scaleEpochNumber} may be applied to {@code number}. */

@@ -25,12 +25,14 @@ final class Utf8 {
     return (long) LONG_VIEW.get(bytes, position);
   }
 
+  static boolean startsWith(byte[] bytes, int start, int end, byte[] prefix) {
+    return prefix.length <= end - start
+        && Arrays.equals(bytes, start, start + prefix.length, prefix, 0, prefix.length);
+  }
+
   /** Returns the index of the first byte after the byte-order mark, which is 0 without one. */
   static int skipByteOrderMark(byte[] bytes) {
-    int length = BYTE_ORDER_MARK.length;
-    return bytes.length >= length && Arrays.equals(bytes, 0, length, BYTE_ORDER_MARK, 0, length)
-        ? length
-        : 0;
+    return startsWith(bytes, 0, bytes.length, BYTE_ORDER_MARK) ? BYTE_ORDER_MARK.length : 0;
   }
 
   /** Returns the index of the first ASCII control, {@code first} or {@code second}, else end. */

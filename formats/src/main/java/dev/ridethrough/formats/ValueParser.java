@@ -1,6 +1,7 @@
 package dev.ridethrough.formats;
 
 import dev.ridethrough.core.block.ColumnVector;
+import dev.ridethrough.core.block.ValueRange;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType.Kind;
 import dev.ridethrough.core.plan.TextFormat;
@@ -17,6 +18,9 @@ final class ValueParser {
   private final NumberScanner numberScanner = new NumberScanner();
   private final IsoTimestampScanner isoScanner = new IsoTimestampScanner();
 
+  /** Integers in this range need no conversion and no further check. */
+  private final ValueRange verbatimRange;
+
   /** The last text that took the slow path, because timestamps often repeat. */
   private String lastText = "";
 
@@ -27,6 +31,12 @@ final class ValueParser {
     kind = column.type().kind();
     numbers = NumberConverter.forType(column.type());
     timestamps = new TimestampParser(kind == Kind.TIMESTAMP ? format : TextFormat.DEFAULT);
+    verbatimRange =
+        switch (kind) {
+          case TIMESTAMP -> timestamps.getVerbatimRange();
+          case VARCHAR -> ValueRange.EMPTY;
+          default -> numbers.getVerbatimRange();
+        };
   }
 
   Column getColumn() {
@@ -43,6 +53,14 @@ final class ValueParser {
 
   /** Appends a number if it is valid as it stands. Otherwise, pass its text to appendText. */
   boolean tryAppendNumber(ColumnVector target, long unscaledValue, int scale) {
+    if (scale == 0 && verbatimRange.containsValue(unscaledValue)) {
+      target.appendLong(unscaledValue);
+      return true;
+    }
+    return tryAppendConverted(target, unscaledValue, scale);
+  }
+
+  private boolean tryAppendConverted(ColumnVector target, long unscaledValue, int scale) {
     if (kind == Kind.TIMESTAMP) {
       if (scale != 0 || !timestamps.acceptsEpochNumber(unscaledValue)) {
         return false;

@@ -45,7 +45,9 @@ public final class ColumnVector {
 
   /** Appends a value of any type except VARCHAR, as {@link ColumnType} stores it. */
   public void appendLong(long value) {
-    reserveRows(1);
+    if (rowCount == values.length) {
+      reserveRows(1);
+    }
     values[rowCount++] = value;
   }
 
