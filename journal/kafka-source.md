@@ -31,3 +31,19 @@ A partition is idle only against end offsets that were fetched after its silence
 would treat a broker outage as idleness, and reject the backlog afterwards.
 
 One gateway reads the whole topic, one batch at a time, which limits a source's rate.
+
+## Topics that lose messages
+
+The consumer had `auto.offset.reset=earliest`, like the log's own. A review of the caveat "as far as the topic has
+retained it" found three silent faults in that:
+
+| event | before | now |
+| --- | --- | --- |
+| A partition is truncated below the reader, as by an unclean election | All its retained messages were counted again in open windows. | Reading continues at its end. |
+| The topic is created again, and passes the old offset before the reader looks | Its first messages were skipped. | It is read from its start. |
+| Retention overtakes the reader | The gap was skipped without a word. | `source_error` names both offsets. |
+
+An offset beyond the end cannot tell a truncation from a new topic, so the checkpoint also holds the topic's ID. The reader
+fetches the ID after each read, which is one metadata request for each batch. Stopping the job at a gap was rejected: the
+messages cannot come back, and the stop would lose more. A partition that is truncated and grows past the old offset between
+two reads is not noticed; the messages in between are then skipped, and none is counted twice.

@@ -11,24 +11,31 @@ import java.util.List;
  *
  * @param version the ledger accepts a checkpoint only if this is one above the current version
  * @param watermarkMillis no unanswered message is expected to be earlier; holds the job's windows
+ * @param topicId of the topic that the ranges refer to; empty while there are none
  * @param ranges by source partition
  */
-public record SourceCheckpoint(long version, long watermarkMillis, List<OffsetRange> ranges) {
-  static final SourceCheckpoint INITIAL = new SourceCheckpoint(0, 0, List.of());
+public record SourceCheckpoint(
+    long version, long watermarkMillis, String topicId, List<OffsetRange> ranges) {
+  static final SourceCheckpoint INITIAL = new SourceCheckpoint(0, 0, "", List.of());
 
   /** The offsets {@code [startOffset, endOffset)} of one source partition. */
   public record OffsetRange(long startOffset, long endOffset) {}
 
   static SourceCheckpoint readFrom(ByteReader reader) {
-    return new SourceCheckpoint(
-        reader.readVarLong(),
-        reader.readVarLong(),
-        reader.readList(() -> new OffsetRange(reader.readVarLong(), reader.readVarLong())));
+    long version = reader.readVarLong();
+    long watermarkMillis = reader.readVarLong();
+    List<OffsetRange> ranges =
+        reader.readList(() -> new OffsetRange(reader.readVarLong(), reader.readVarLong()));
+    String topicId = ranges.isEmpty() ? "" : reader.readString();
+    return new SourceCheckpoint(version, watermarkMillis, topicId, ranges);
   }
 
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(version).writeVarLong(watermarkMillis);
     writer.writeList(
         ranges, range -> writer.writeVarLong(range.startOffset).writeVarLong(range.endOffset));
+    if (!ranges.isEmpty()) {
+      writer.writeString(topicId);
+    }
   }
 }

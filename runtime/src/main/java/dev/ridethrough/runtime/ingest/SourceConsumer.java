@@ -6,14 +6,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
 
 /** Reads offset ranges of a user's topic. It joins no consumer group and commits no offset. */
 final class SourceConsumer implements AutoCloseable {
@@ -23,26 +29,55 @@ final class SourceConsumer implements AutoCloseable {
   /** How long a batch collects messages, which bounds the rate of appends. */
   private static final Duration BATCH_DURATION = Duration.ofMillis(100);
 
-  private static final int API_TIMEOUT_MILLIS = 10_000;
+  /** One second suits the log's brokers, but not a distant cluster. */
+  private static final Map<String, Object> TIMEOUT_PROPERTIES =
+      Map.of("default.api.timeout.ms", 10_000, "request.timeout.ms", 3_333);
 
   /** The messages in {@code ranges}. Both lists are indexed by partition. */
   record Messages(List<OffsetRange> ranges, List<List<ConsumerRecord<byte[], byte[]>>> records) {}
 
   private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Admin admin;
   private final String topic;
   private List<TopicPartition> partitions = List.of();
+  private @Nullable String lastGap;
 
   SourceConsumer(KafkaClientSettings settings, String topic) {
     Map<String, Object> properties = settings.createConsumerProperties();
     properties.put("isolation.level", "read_committed");
+    // A reset to the start would count the messages of a truncated partition again.
+    properties.put("auto.offset.reset", "none");
     properties.put("max.poll.records", MAX_BATCH_MESSAGE_COUNT);
     properties.put("fetch.max.bytes", MAX_BATCH_BYTES);
     properties.put("max.partition.fetch.bytes", MAX_BATCH_BYTES / 4);
-    properties.put("default.api.timeout.ms", API_TIMEOUT_MILLIS);
-    // One second suits the log's brokers, but not a distant cluster.
-    properties.put("request.timeout.ms", API_TIMEOUT_MILLIS / 3);
+    properties.putAll(TIMEOUT_PROPERTIES);
+    Map<String, Object> adminProperties = settings.createAdminProperties();
+    adminProperties.putAll(TIMEOUT_PROPERTIES);
     this.consumer = new KafkaConsumer<>(properties);
+    try {
+      this.admin = Admin.create(adminProperties);
+    } catch (RuntimeException e) {
+      consumer.close();
+      throw e;
+    }
     this.topic = topic;
+  }
+
+  /** Describes the last jump to another offset that the loss of messages has forced. */
+  @Nullable String findLastGap() {
+    return lastGap;
+  }
+
+  /** Returns the ID that distinguishes the topic from an earlier one of the same name. */
+  String fetchTopicId() {
+    KafkaFuture<TopicDescription> description =
+        admin.describeTopics(List.of(topic)).topicNameValues().get(topic);
+    return Objects.requireNonNull(description)
+        .toCompletionStage()
+        .toCompletableFuture()
+        .join()
+        .topicId()
+        .toString();
   }
 
   /** Assigns the partitions that the topic has gained, and returns the partition count. */
@@ -57,6 +92,7 @@ final class SourceConsumer implements AutoCloseable {
               .mapToObj(index -> new TopicPartition(topic, index))
               .toList();
       consumer.assign(partitions);
+      consumer.seekToBeginning(partitions);
     }
     return partitions.size();
   }
@@ -83,7 +119,7 @@ final class SourceConsumer implements AutoCloseable {
         && byteCount < MAX_BATCH_BYTES
         && deadlineNanos - System.nanoTime() > 0) {
       Duration timeout = Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
-      for (ConsumerRecord<byte[], byte[]> record : consumer.poll(timeout)) {
+      for (ConsumerRecord<byte[], byte[]> record : pollMessages(timeout)) {
         records.get(record.partition()).add(record);
         byteCount += record.serializedValueSize();
         messageCount++;
@@ -93,6 +129,8 @@ final class SourceConsumer implements AutoCloseable {
     for (TopicPartition partition : partitions) {
       List<ConsumerRecord<byte[], byte[]>> read = records.get(partition.partition());
       long endOffset = consumer.position(partition);
+      // Messages that a truncation has removed since cannot be read again by the next reader.
+      read.removeIf(record -> record.offset() >= endOffset);
       ranges.add(new OffsetRange(read.isEmpty() ? endOffset : read.getFirst().offset(), endOffset));
     }
     return new Messages(ranges, records);
@@ -104,8 +142,7 @@ final class SourceConsumer implements AutoCloseable {
     seekPartitions(ranges.stream().map(OffsetRange::startOffset).toList());
     List<List<ConsumerRecord<byte[], byte[]>>> records = createRecordLists(ranges.size());
     while (pauseFinishedPartitions(ranges)) {
-      ConsumerRecords<byte[], byte[]> polled = consumer.poll(BATCH_DURATION);
-      for (ConsumerRecord<byte[], byte[]> record : polled) {
+      for (ConsumerRecord<byte[], byte[]> record : pollMessages(BATCH_DURATION)) {
         OffsetRange range = ranges.get(record.partition());
         if (record.offset() >= range.startOffset() && record.offset() < range.endOffset()) {
           records.get(record.partition()).add(record);
@@ -117,7 +154,30 @@ final class SourceConsumer implements AutoCloseable {
 
   @Override
   public void close() {
+    admin.close(Duration.ZERO);
     consumer.close();
+  }
+
+  /** Moves a position that is outside of its partition to the nearest offset that exists. */
+  private ConsumerRecords<byte[], byte[]> pollMessages(Duration timeout) {
+    try {
+      return consumer.poll(timeout);
+    } catch (OffsetOutOfRangeException e) {
+      e.offsetOutOfRangePartitions().forEach(this::seekNearestOffset);
+      return ConsumerRecords.empty();
+    }
+  }
+
+  private void seekNearestOffset(TopicPartition partition, long offset) {
+    long startOffset = consumer.beginningOffsets(List.of(partition)).getOrDefault(partition, 0L);
+    long nearestOffset =
+        offset < startOffset
+            ? startOffset
+            : Math.min(offset, fetchEndOffsets().get(partition.partition()));
+    consumer.seek(partition, nearestOffset);
+    lastGap =
+        "partition=%s has lost offset=%d, so messages may be missing; continued at offset=%d"
+            .formatted(partition, offset, nearestOffset);
   }
 
   /** Returns whether any partition has more messages in its range. */

@@ -11,6 +11,7 @@ import dev.ridethrough.core.ingest.EventTimeSummary;
 import dev.ridethrough.core.ingest.IngestReply;
 import dev.ridethrough.core.ingest.PreparedBatch;
 import dev.ridethrough.core.ingest.SourceCheckpoint;
+import dev.ridethrough.core.ingest.SourceCheckpoint.OffsetRange;
 import dev.ridethrough.core.ingest.SourceProgress;
 import dev.ridethrough.core.ingest.SourceWatermark;
 import dev.ridethrough.core.plan.JobPlan;
@@ -49,6 +50,7 @@ final class SourceReader {
   private final KafkaEndpoint endpoint;
   private final SourceConsumer consumer;
   private final SourceWatermark watermark;
+  private final String topicId;
 
   /** The version of the last checkpoint whose batch this reader has seen answered. */
   private long answeredVersion;
@@ -62,6 +64,7 @@ final class SourceReader {
     this.endpoint = Objects.requireNonNull(plan.source().kafka());
     this.consumer = consumer;
     this.watermark = new SourceWatermark(plan.source());
+    this.topicId = consumer.fetchTopicId();
   }
 
   void runCycle() {
@@ -78,20 +81,23 @@ final class SourceReader {
     SourceProgress progress = found.get();
     SourceCheckpoint checkpoint = progress.checkpoint();
     watermark.addPartitions(consumer.updatePartitions(), progress.clockMillis());
-    if (checkpoint.version() == answeredVersion) {
+    // The ranges of a deleted topic cannot be repeated.
+    if (checkpoint.version() == answeredVersion || !checkpoint.topicId().equals(topicId)) {
       ingestNextBatch(progress);
     } else {
       ParsedBatch batch = parseMessages(consumer.readRanges(checkpoint.ranges()), progress);
+      requireSameTopic();
       ingestBatch(checkpoint, batch, progress.clockMillis());
     }
   }
 
   private void ingestNextBatch(SourceProgress progress) {
     SourceCheckpoint previous = progress.checkpoint();
+    List<OffsetRange> previousRanges =
+        previous.topicId().equals(topicId) ? previous.ranges() : List.of();
     List<Long> endOffsets = consumer.fetchEndOffsets();
     SourceConsumer.Messages messages =
-        consumer.readAfter(
-            previous.ranges(), partition -> watermark.shouldPause(partition, progress));
+        consumer.readAfter(previousRanges, partition -> watermark.shouldPause(partition, progress));
     ParsedBatch batch = parseMessages(messages, progress);
     for (int partition = 0; partition < endOffsets.size(); partition++) {
       if (!batch.summaries.containsKey(partition)
@@ -103,8 +109,10 @@ final class SourceReader {
         new SourceCheckpoint(
             previous.version() + 1,
             plan.getLastWindowEnd(watermark.computeWatermark(progress.isLive())),
+            topicId,
             messages.ranges());
-    if (next.ranges().equals(previous.ranges())
+    requireSameTopic();
+    if (next.ranges().equals(previousRanges)
         && next.watermarkMillis() == previous.watermarkMillis()) {
       return;
     }
@@ -112,6 +120,13 @@ final class SourceReader {
         client.callService((service, callback) -> service.updateSource(jobId, next, callback));
     if (updated.checkpoint().equals(next)) {
       ingestBatch(next, batch, updated.clockMillis());
+    }
+  }
+
+  /** Follows each read, which may already have applied this topic's offsets to its successor. */
+  private void requireSameTopic() {
+    if (!consumer.fetchTopicId().equals(topicId)) {
+      throw new IllegalStateException("the topic was created again, and is read from its start");
     }
   }
 

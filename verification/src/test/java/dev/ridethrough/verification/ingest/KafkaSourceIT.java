@@ -10,16 +10,22 @@ import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.cluster.Node;
 import dev.ridethrough.verification.cluster.Role;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -94,6 +100,99 @@ class KafkaSourceIT {
     }
   }
 
+  @Test
+  void readsARecreatedTopicFromItsStart() throws Exception {
+    createTopic("recreated");
+    try (CountingJob job = submitReadingJob("recreated")) {
+      produceAndWait(job, 100);
+      List<Node> gateways = cluster.listNodes(Role.GATEWAY);
+      cluster.pauseNodes(gateways);
+      try (Admin admin = createAdmin()) {
+        admin.deleteTopics(List.of("recreated")).all().get();
+      }
+      createTopic("recreated");
+      produceMessages("recreated", 0, createHistory(300));
+      cluster.resumeNodes(gateways);
+      produceAndWait(job, 5);
+      assertThat(closeAndCountRows(job)).isEqualTo(405);
+    }
+  }
+
+  @Test
+  void countsNoMessageTwiceAfterAPartitionIsTruncated() throws Exception {
+    createTopic("truncated");
+    try (CountingJob job = submitReadingJob("truncated")) {
+      produceAndWait(job, 100);
+      Node broker = cluster.listNodes(Role.BROKER).getFirst();
+      Path segment = broker.dataDirectory().resolve("log/truncated-0/00000000000000000000.log");
+      long retainedBytes = Files.size(segment);
+      produceAndWait(job, 50);
+      cluster.killNodes(List.of(broker));
+      try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+        channel.truncate(retainedBytes);
+      }
+      cluster.startNodes(List.of(broker));
+      waitForSourceError(job, "has lost offset=152");
+      produceAndWait(job, 5);
+      assertThat(closeAndCountRows(job)).isEqualTo(155);
+    }
+  }
+
+  @Test
+  void reportsMessagesThatWereDeletedUnread() throws Exception {
+    createTopic("expired");
+    try (CountingJob job = submitReadingJob("expired")) {
+      produceAndWait(job, 100);
+      List<Node> gateways = cluster.listNodes(Role.GATEWAY);
+      cluster.killNodes(gateways);
+      produceMessages("expired", 0, createHistory(50));
+      try (Admin admin = createAdmin()) {
+        var deletion = Map.of(new TopicPartition("expired", 0), RecordsToDelete.beforeOffset(121));
+        admin.deleteRecords(deletion).all().get();
+      }
+      cluster.startNodes(gateways);
+      waitForSourceError(job, "continued at offset=121");
+      produceAndWait(job, 5);
+      assertThat(closeAndCountRows(job)).isEqualTo(135);
+    }
+  }
+
+  private static CountingJob submitReadingJob(String topic) {
+    return CountingJob.submitJob(cluster.getGateway(0), topic, "kafka: {topic: " + topic + "}");
+  }
+
+  /** Follows the messages with an invalid one, whose rejection shows that all have been read. */
+  private void produceAndWait(CountingJob job, int messageCount) throws IOException {
+    String marker = UUID.randomUUID().toString();
+    List<String> messages = new ArrayList<>(createHistory(messageCount));
+    messages.add(marker);
+    produceMessages(job.name(), 0, messages);
+    Waits.waitUntil(
+        "the marker's rejection",
+        TIMEOUT,
+        () -> job.listRejected().stream().anyMatch(row -> row.toString().contains(marker)));
+  }
+
+  private static void waitForSourceError(CountingJob job, String expectedText) {
+    Waits.waitUntil(
+        "source_error=" + expectedText,
+        TIMEOUT,
+        () -> job.getStatus().path("source_error").toString().contains(expectedText));
+  }
+
+  private static long closeAndCountRows(CountingJob job) {
+    job.closeWindows(HISTORY_MILLIS + CountingJob.WINDOW_MILLIS);
+    return job.waitForRowCount(HISTORY_MILLIS);
+  }
+
+  private static List<String> createHistory(int messageCount) {
+    return formatMessages(LongStream.range(HISTORY_MILLIS, HISTORY_MILLIS + messageCount));
+  }
+
+  private static Admin createAdmin() {
+    return Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()));
+  }
+
   private static void injectGatewayFaults() {
     List<Node> gateways = cluster.listNodes(Role.GATEWAY);
     for (Node gateway : gateways) {
@@ -109,7 +208,7 @@ class KafkaSourceIT {
   }
 
   private static void createTopic(String topic) throws InterruptedException, ExecutionException {
-    try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
+    try (Admin admin = createAdmin()) {
       admin.createTopics(List.of(new NewTopic(topic, 3, (short) 1))).all().get();
     }
   }
