@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class Producer implements AutoCloseable {
   private static final String CONTENT_TYPE = "application/x-ndjson";
 
+  private static final int INITIAL_IN_FLIGHT_LIMIT = 4;
+  private static final long SLOW_BATCH_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** Totals since the producer was created. */
   public record Totals(long acceptedCount, long rejectedCount) {}
 
@@ -34,6 +37,7 @@ public final class Producer implements AutoCloseable {
   private final Consumer<RejectedRecord> rejectionListener;
   private final ScheduledExecutorService executor;
   private final ByteArrayOutputStream openBatch = new ByteArrayOutputStream();
+  private final ThreadLocal<RecordEncoder> encoders = ThreadLocal.withInitial(RecordEncoder::new);
 
   /** For each undelivered batch by sequence, the watermark before its first record was added. */
   private final TreeMap<Long, Optional<Instant>> watermarksBySequence = new TreeMap<>();
@@ -43,6 +47,7 @@ public final class Producer implements AutoCloseable {
   private Totals totals = new Totals(0, 0);
   private long openSequence;
   private int inFlightCount;
+  private int inFlightLimit;
   private boolean closed;
   private @Nullable Throwable failure;
 
@@ -52,6 +57,7 @@ public final class Producer implements AutoCloseable {
     producerId = options.producerId;
     batchBytes = options.batchBytes;
     maxInFlightBatches = options.maxInFlightBatches;
+    inFlightLimit = Math.min(INITIAL_IN_FLIGHT_LIMIT, maxInFlightBatches);
     rejectionListener = options.rejectionListener;
     executor =
         Executors.newScheduledThreadPool(
@@ -66,7 +72,7 @@ public final class Producer implements AutoCloseable {
    * names. Blocks while the in-flight limit is reached and the open batch is full.
    */
   public void sendRecord(Object record) {
-    byte[] json = Json.MAPPER.writeValueAsBytes(record);
+    byte[] json = encoders.get().encodeRecord(record);
     ProducerOptions.checkRange("record bytes", json.length, ProducerOptions.MAX_BATCH_BYTES - 1);
     synchronized (this) {
       waitUntil(() -> openBatch.size() < batchBytes);
@@ -96,7 +102,7 @@ public final class Producer implements AutoCloseable {
   /** Blocks until every record added before this call is acknowledged or reported as rejected. */
   public synchronized Totals flushRecords() {
     long endSequence = openBatch.size() == 0 ? openSequence : openSequence + 1;
-    waitUntil(() -> openSequence >= endSequence || inFlightCount < maxInFlightBatches);
+    waitUntil(() -> openSequence >= endSequence || inFlightCount < inFlightLimit);
     if (openSequence < endSequence) {
       sendOpenBatch();
     }
@@ -127,7 +133,7 @@ public final class Producer implements AutoCloseable {
   }
 
   private synchronized void sendPendingWork() {
-    if (failure != null || closed || inFlightCount == maxInFlightBatches) {
+    if (failure != null || closed || inFlightCount >= inFlightLimit) {
       return;
     }
     if (openBatch.size() > 0) {
@@ -138,7 +144,7 @@ public final class Producer implements AutoCloseable {
   }
 
   private void sendFullBatch() {
-    if (openBatch.size() >= batchBytes && inFlightCount < maxInFlightBatches && failure == null) {
+    if (openBatch.size() >= batchBytes && inFlightCount < inFlightLimit && failure == null) {
       sendOpenBatch();
     }
   }
@@ -180,7 +186,9 @@ public final class Producer implements AutoCloseable {
   }
 
   private void deliverBatch(EncodedBatch batch) {
+    long startNanos = System.nanoTime();
     BatchReply reply = client.sendBatch(job, batch);
+    updateInFlightLimit(batch, System.nanoTime() - startNanos);
     if (!reply.rejections().isEmpty()) {
       String[] records = new String(batch.body(), UTF_8).split("\n");
       for (BatchReply.Rejection rejection : reply.rejections()) {
@@ -195,6 +203,19 @@ public final class Producer implements AutoCloseable {
           new Totals(
               totals.acceptedCount() + reply.acceptedCount(),
               totals.rejectedCount() + reply.rejections().size());
+    }
+  }
+
+  /**
+   * A group commit takes about 100 ms, so throughput is proportional to the bytes in flight. But
+   * concurrent uploads share the link, and on a slow one many would all exceed their timeout. So
+   * only a full batch that is answered quickly raises the limit. See journal/java-client.md.
+   */
+  private synchronized void updateInFlightLimit(EncodedBatch batch, long latencyNanos) {
+    if (latencyNanos >= SLOW_BATCH_NANOS) {
+      inFlightLimit = Math.max(inFlightLimit - 1, Math.min(inFlightLimit, INITIAL_IN_FLIGHT_LIMIT));
+    } else if (batch.body().length >= batchBytes) {
+      inFlightLimit = Math.min(inFlightLimit + 1, maxInFlightBatches);
     }
   }
 

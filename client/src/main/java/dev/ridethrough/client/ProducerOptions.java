@@ -13,7 +13,7 @@ public final class ProducerOptions {
   String producerId = "java-" + UUID.randomUUID();
   Duration linger = Duration.ofMillis(50);
   int batchBytes = 1 << 20;
-  int maxInFlightBatches = 4;
+  int maxInFlightBatches = 32;
 
   /**
    * {@code rejectionListener} is called for each rejected record, on several sender threads. It
@@ -48,7 +48,10 @@ public final class ProducerOptions {
     return this;
   }
 
-  /** Sets how many batches may be unanswered before {@link Producer#sendRecord} blocks. */
+  /**
+   * Sets how many batches may be unanswered before {@link Producer#sendRecord} blocks. The producer
+   * exceeds 4 only while full batches are answered within 1 s.
+   */
   public ProducerOptions setMaxInFlightBatches(int maxInFlightBatches) {
     checkRange("maxInFlightBatches", maxInFlightBatches, 256);
     this.maxInFlightBatches = maxInFlightBatches;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.client.FakeGateway.Request;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -117,6 +119,37 @@ class ProducerTest {
   }
 
   @Test
+  void sendsOnlyValidRecordsWhenSerializationFailsInsideObject() throws Exception {
+    record Broken(int id, int value) {
+      @Override
+      public int value() {
+        throw new IllegalStateException("no value");
+      }
+    }
+    try (FakeGateway gateway = new FakeGateway(FakeGateway::acceptRecords);
+        Producer producer = gateway.createClient().createProducer(options)) {
+      producer.sendRecord(Map.of("id", 1));
+      assertThatThrownBy(() -> producer.sendRecord(new Broken(2, 0)))
+          .hasMessageContaining("no value");
+      producer.sendRecord(Map.of("id", new BigDecimal("3E+2")));
+      producer.sendRecord(Map.of("id", "a\nb"));
+      producer.flushRecords();
+      assertThat(gateway.requests.get(0).body())
+          .isEqualTo("{\"id\":1}\n{\"id\":300}\n{\"id\":\"a\\nb\"}\n");
+    }
+  }
+
+  @Test
+  void raisesInFlightLimitToMaximumWhileAnswersAreFast() throws Exception {
+    assertThat(measurePeakInFlightCount(Duration.ofMillis(100), 100)).isBetween(5, 8);
+  }
+
+  @Test
+  void keepsInitialInFlightLimitWhileAnswersAreSlow() throws Exception {
+    assertThat(measurePeakInFlightCount(Duration.ofMillis(1_100), 12)).isEqualTo(4);
+  }
+
+  @Test
   void failsEveryLaterCallWhenBatchIsRefused() throws Exception {
     try (FakeGateway gateway =
         new FakeGateway(
@@ -128,5 +161,25 @@ class ProducerTest {
       assertThatThrownBy(() -> producer.sendRecord(Map.of("id", 2))).hasMessageContaining("no job");
       assertThatThrownBy(producer::close).hasMessageContaining("no job");
     }
+  }
+
+  private int measurePeakInFlightCount(Duration latency, int batchCount) throws Exception {
+    AtomicInteger inFlightCount = new AtomicInteger();
+    AtomicInteger peakCount = new AtomicInteger();
+    FakeGateway.Handler handler =
+        (request, exchange) -> {
+          peakCount.accumulateAndGet(inFlightCount.incrementAndGet(), Math::max);
+          Thread.sleep(latency.toMillis());
+          inFlightCount.decrementAndGet();
+          FakeGateway.acceptRecords(request, exchange);
+        };
+    options.setBatchBytes(1).setMaxInFlightBatches(8);
+    try (FakeGateway gateway = new FakeGateway(handler);
+        Producer producer =
+            new RidethroughClient(new ClientOptions(List.of(gateway.getUrl())))
+                .createProducer(options)) {
+      IntStream.range(0, batchCount).forEach(id -> producer.sendRecord(Map.of("id", id)));
+    }
+    return peakCount.get();
   }
 }
