@@ -10,22 +10,26 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Sends prepared input to a job, resuming where an earlier run stopped.
  *
- * <p>Batches go out in event-time order, one at a time, so at any interruption no unsent record is
- * in a window that the sent ones can close. The gateway deduplicates a repeated batch; the progress
- * file only keeps the report right after the gateway has forgotten its answers. See
+ * <p>Groups of batches go out in event-time order, one at a time, so at any interruption no unsent
+ * record is in a window that the sent ones can close. The gateway deduplicates a repeated batch;
+ * the progress file only keeps the report right after the gateway has forgotten its answers. See
  * journal/file-ingest.md.
  */
 public final class FileLoader {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+  private static final Duration FAST_BATCH_TIME = Duration.ofMillis(500);
 
   /** The outcome. {@code resumedCount} of the accepted records were sent by earlier runs. */
   public record Report(LoadProgress progress, long resumedCount, RejectionSummary rejections) {}
@@ -37,11 +41,12 @@ public final class FileLoader {
   private final String producerId;
   private final Path progressFile;
 
-  /** Held from sending a batch until its answer is stored. */
+  /** Held from sending a group until its answers are stored. */
   private final ReentrantLock batchLock = new ReentrantLock(true);
 
   private LoadProgress progress;
   private long sequence;
+  private boolean isLinkFast;
 
   /** {@code jobDirectory} holds the progress files of this job, and of no other of its name. */
   public FileLoader(
@@ -101,17 +106,25 @@ public final class FileLoader {
       if (progress.nextSequence() == 0) {
         sendInvalidSamples();
       }
-      try (ProgressBar bar =
-          new ProgressBar("Sending", input.getEventTimes().getCount(), "records")) {
-        input.forEachBatch(
-            batch -> {
-              sendUnlessAnswered(batch);
-              bar.addProgress(batch.records().size());
-            });
-      }
+      sendValidRecords();
       client.deleteProducer(job, producerId);
       return new Report(
           progress, resumedCount, input.getInvalidSummary().mergeSummary(progress.rejections()));
+    }
+  }
+
+  /** Builds each group while the previous one is in flight. */
+  private void sendValidRecords() throws IOException {
+    try (ProgressBar bar = new ProgressBar("Sending", input.getEventTimes().getCount(), "records");
+        BackgroundTask sender = new BackgroundTask()) {
+      input.forEachGroup(
+          group ->
+              sender.startTask(
+                  () -> {
+                    sendUnansweredBatches(group);
+                    group.forEach(batch -> bar.addProgress(batch.records().size()));
+                  }));
+      sender.awaitCompletion();
     }
   }
 
@@ -130,26 +143,45 @@ public final class FileLoader {
     }
   }
 
-  private void sendUnlessAnswered(PreparedInput.Batch batch) {
-    if (sequence++ < progress.nextSequence()) {
+  private void sendUnansweredBatches(List<PreparedInput.Batch> group) {
+    int answeredCount = Math.clamp(progress.nextSequence() - sequence, 0, group.size());
+    sequence += group.size();
+    if (answeredCount == group.size()) {
       return;
     }
+    List<PreparedInput.Batch> batches = group.subList(answeredCount, group.size());
     batchLock.lock();
     try {
       JsonFiles.writeFile(progressFile, LoadProgress.FORMAT_VERSION, progress.markInFlight());
-      BatchReply reply =
-          client.sendBatch(
-              job,
-              new EncodedBatch(
-                  producerId, progress.nextSequence(), null, input.getContentType(), batch.body()));
-      progress = progress.addReply(batch, reply);
+      progress = progress.addReplies(batches, sendBatches(batches));
       JsonFiles.writeFile(progressFile, LoadProgress.FORMAT_VERSION, progress);
     } finally {
       batchLock.unlock();
     }
   }
 
-  /** Lets Ctrl-C store the answer to the batch in flight, and keeps the next from being sent. */
+  /** Concurrent uploads share the link, so on a slow one they would all exceed their timeout. */
+  private List<BatchReply> sendBatches(List<PreparedInput.Batch> batches) {
+    long startNanos = System.nanoTime();
+    List<BatchReply> replies =
+        IntStream.range(0, batches.size())
+            .mapToObj(
+                index ->
+                    new EncodedBatch(
+                        producerId,
+                        progress.nextSequence() + index,
+                        null,
+                        input.getContentType(),
+                        batches.get(index).body()))
+            .gather(
+                Gatherers.mapConcurrent(
+                    isLinkFast ? batches.size() : 1, batch -> client.sendBatch(job, batch)))
+            .toList();
+    isLinkFast = System.nanoTime() - startNanos < batches.size() * FAST_BATCH_TIME.toNanos();
+    return replies;
+  }
+
+  /** Lets Ctrl-C store the answers to the group in flight, and keeps the next from being sent. */
   private void awaitBatchInFlight() {
     try {
       if (!batchLock.tryLock(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {

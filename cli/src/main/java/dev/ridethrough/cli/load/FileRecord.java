@@ -1,27 +1,16 @@
 package dev.ridethrough.cli.load;
 
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-
 /**
- * One record and its origin.
+ * One record and its origin. Its text is {@code bytes[textOffset, textOffset + textLength)}: a CSV
+ * record or a line of JSON, and empty for an invalid Arrow record. It shares {@code bytes} with
+ * other records, so keep records in a {@link RecordList}, which copies their text.
  *
  * @param timeMillis the event time; unspecified if the record is invalid
  * @param line the record's first line, or for Arrow its number; from 1
- * @param text a CSV record or a line of JSON; empty for an invalid Arrow record
  */
-record FileRecord(long timeMillis, int fileIndex, long line, byte[] text) {
-  static FileRecord readFrom(DataInputStream input) throws IOException {
-    return new FileRecord(
-        input.readLong(), input.readInt(), input.readLong(), input.readNBytes(input.readInt()));
-  }
-
-  void writeTo(DataOutputStream output) throws IOException {
-    output.writeLong(timeMillis);
-    output.writeInt(fileIndex);
-    output.writeLong(line);
-    output.writeInt(text.length);
-    output.write(text);
+record FileRecord(
+    long timeMillis, int fileIndex, long line, byte[] bytes, int textOffset, int textLength) {
+  FileRecord(long timeMillis, int fileIndex, long line, byte[] text) {
+    this(timeMillis, fileIndex, line, text, 0, text.length);
   }
 }

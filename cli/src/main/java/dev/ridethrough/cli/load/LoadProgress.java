@@ -6,11 +6,12 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * How far one input has been loaded into one job. It is stored after each answered batch.
+ * How far one input has been loaded into one job. It is stored after each answered group of
+ * batches.
  *
  * @param paths the absolute paths of the input files
  * @param nextSequence the first batch without a recorded answer
- * @param inFlight whether batch {@code nextSequence} may have been sent
+ * @param inFlight whether the group at {@code nextSequence} may have been sent
  * @param acceptedRange the event times of the acknowledged records
  */
 public record LoadProgress(
@@ -32,36 +33,44 @@ public record LoadProgress(
     return new LoadProgress(paths, nextSequence, true, acceptedCount, acceptedRange, rejections);
   }
 
-  /** Adds the answer to batch {@code nextSequence}, updating {@link #rejections} in place. */
-  LoadProgress addReply(PreparedInput.Batch batch, BatchReply reply) {
-    BitSet rejectedIndexes = new BitSet();
-    for (BatchReply.Rejection rejection : reply.rejections()) {
-      rejectedIndexes.set(rejection.index());
-      FileRecord record = batch.records().get(rejection.index());
-      if (inFlight && rejection.reason().equals(RejectionSummary.LATE)) {
-        rejections.addRejection(
-            record,
-            RejectionSummary.UNCONFIRMED,
-            "it was in flight when an earlier run stopped, and its window has closed since;"
-                + " it is counted at most once");
-      } else {
-        rejections.addRejection(record, rejection.reason(), rejection.message());
-      }
-    }
+  /**
+   * Adds the answers to the group at {@code nextSequence}, updating {@link #rejections} in place.
+   */
+  LoadProgress addReplies(List<PreparedInput.Batch> batches, List<BatchReply> replies) {
     long startMillis = acceptedRange.startMillis();
     long endMillis = acceptedRange.endMillis();
-    for (int index = 0; index < batch.records().size(); index++) {
-      if (!rejectedIndexes.get(index)) {
-        startMillis = Math.min(startMillis, batch.records().get(index).timeMillis());
-        endMillis = Math.max(endMillis, batch.records().get(index).timeMillis() + 1);
+    for (int index = 0; index < batches.size(); index++) {
+      List<FileRecord> records = batches.get(index).records();
+      BitSet acceptedIndexes = new BitSet();
+      acceptedIndexes.set(0, records.size());
+      for (BatchReply.Rejection rejection : replies.get(index).rejections()) {
+        acceptedIndexes.clear(rejection.index());
+        addRejection(records.get(rejection.index()), rejection);
+      }
+      if (!acceptedIndexes.isEmpty()) {
+        startMillis =
+            Math.min(startMillis, records.get(acceptedIndexes.nextSetBit(0)).timeMillis());
+        endMillis = Math.max(endMillis, records.get(acceptedIndexes.length() - 1).timeMillis() + 1);
       }
     }
     return new LoadProgress(
         paths,
-        nextSequence + 1,
+        nextSequence + batches.size(),
         false,
-        acceptedCount + reply.acceptedCount(),
+        acceptedCount + replies.stream().mapToLong(BatchReply::acceptedCount).sum(),
         new TimeRange(startMillis, endMillis),
         rejections);
+  }
+
+  private void addRejection(FileRecord record, BatchReply.Rejection rejection) {
+    if (inFlight && rejection.reason().equals(RejectionSummary.LATE)) {
+      rejections.addRejection(
+          record,
+          RejectionSummary.UNCONFIRMED,
+          "it was in flight when an earlier run stopped, and its window has closed since;"
+              + " it is counted at most once");
+    } else {
+      rejections.addRejection(record, rejection.reason(), rejection.message());
+    }
   }
 }

@@ -8,7 +8,6 @@ import dev.ridethrough.formats.BatchParser;
 import dev.ridethrough.formats.InputFormat;
 import dev.ridethrough.formats.MalformedBatchException;
 import dev.ridethrough.runtime.config.ConfigurationException;
-import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,11 +27,13 @@ import org.jspecify.annotations.Nullable;
  * the records and the job alone, so every run sends the same sequences with the same bodies.
  */
 public final class PreparedInput implements Closeable {
-  private static final long SORT_MEMORY_BYTES = 64L << 20;
+  private static final long SORT_MEMORY_BYTES = 32L << 20;
   private static final int BATCH_BYTES = 4 << 20;
 
   /** Each pane of a batch costs one append to each log partition. */
   private static final int MAX_BATCH_PANES = 256;
+
+  private static final int MAX_GROUP_BATCHES = 4;
 
   /** A request body, and the origin of each of its records. */
   record Batch(byte[] body, List<FileRecord> records) {}
@@ -41,11 +42,10 @@ public final class PreparedInput implements Closeable {
   private final RecordSorter sorter;
   private final HashStream128 contentHash = Hashing.xxh3_128().hashStream();
   private final RejectionSummary invalidSummary = RejectionSummary.createEmpty();
-  private final List<FileRecord> invalidSamples = new ArrayList<>();
+  private final RecordList invalidSamples = new RecordList();
   private final LongSummaryStatistics eventTimes = new LongSummaryStatistics();
   private InputFormat format = InputFormat.NDJSON;
   private byte[] header = new byte[0];
-  private long invalidSampleBytes;
 
   public PreparedInput(JobPlan plan, Path temporaryDirectory) {
     this.plan = plan;
@@ -94,25 +94,26 @@ public final class PreparedInput implements Closeable {
     return invalidSamples.isEmpty() ? List.of() : encodeInvalidRecords(invalidSamples);
   }
 
-  /** Passes on the valid records in event-time order. */
-  void forEachBatch(Consumer<Batch> consumer) throws IOException {
-    List<FileRecord> records = new ArrayList<>();
-    long byteCount = 0;
-    int paneCount = 0;
+  /**
+   * Passes on the valid records in event-time order, in groups of batches that may be sent
+   * concurrently: a group is one batch, or lies within one pane, so that none of its batches can
+   * close a window of another.
+   */
+  void forEachGroup(Consumer<List<Batch>> consumer) throws IOException {
+    List<Batch> group = new ArrayList<>();
     for (Iterator<FileRecord> sorted = sorter.iterateSorted(); sorted.hasNext(); ) {
-      FileRecord record = sorted.next();
-      if (records.isEmpty()
-          || plan.getPaneStart(record.timeMillis()) > records.getLast().timeMillis()) {
-        paneCount++;
+      Batch batch = readBatch(sorted);
+      if (!group.isEmpty()
+          && (group.size() == MAX_GROUP_BATCHES
+              || plan.getPaneStart(batch.records().getLast().timeMillis())
+                  > group.getFirst().records().getFirst().timeMillis())) {
+        consumer.accept(group);
+        group = new ArrayList<>();
       }
-      records.add(record);
-      byteCount += record.text().length;
-      if (byteCount >= BATCH_BYTES || paneCount == MAX_BATCH_PANES || !sorted.hasNext()) {
-        consumer.accept(new Batch(encodeBody(records), records));
-        records = new ArrayList<>();
-        byteCount = 0;
-        paneCount = 0;
-      }
+      group.add(batch);
+    }
+    if (!group.isEmpty()) {
+      consumer.accept(group);
     }
   }
 
@@ -138,25 +139,27 @@ public final class PreparedInput implements Closeable {
     }
   }
 
-  private void addRecord(FileRecord record, @Nullable String error) throws IOException {
+  private void addRecord(FileRecord record, @Nullable String error) {
     if (error == null) {
-      contentHash.putByteArray(record.text());
+      contentHash.putBytes(record.bytes(), record.textOffset(), record.textLength());
+      contentHash.putInt(record.textLength());
       eventTimes.accept(record.timeMillis());
       sorter.addRecord(record);
       return;
     }
     invalidSummary.addRejection(record, RejectionSummary.INVALID, error);
-    if (record.text().length > 0
+    if (record.textLength() > 0
         && invalidSamples.size() < RejectionSummary.MAX_EXAMPLES
-        && invalidSampleBytes < BATCH_BYTES) {
+        && invalidSamples.getTextByteCount() < BATCH_BYTES) {
       invalidSamples.add(record);
-      invalidSampleBytes += record.text().length;
     }
   }
 
   /** Splits the records until no two stray quotes in one body join their records into one. */
   private List<byte[]> encodeInvalidRecords(List<FileRecord> records) {
-    byte[] body = encodeBody(records);
+    RecordList copies = new RecordList();
+    copies.addAll(records);
+    byte[] body = copies.encodeBody(header);
     RowBatch batch = BatchParser.parseBatch(format, body, plan.source());
     if (batch.getRowCount() == records.size() && batch.getRejectedCount() == records.size()) {
       return List.of(body);
@@ -169,13 +172,20 @@ public final class PreparedInput implements Closeable {
             .toList();
   }
 
-  private byte[] encodeBody(List<FileRecord> records) {
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
-    body.writeBytes(header);
-    for (FileRecord record : records) {
-      body.writeBytes(record.text());
-      body.write('\n');
+  private Batch readBatch(Iterator<FileRecord> sorted) {
+    RecordList records = new RecordList();
+    int paneCount = 0;
+    long paneEndMillis = Long.MIN_VALUE;
+    while (sorted.hasNext()
+        && records.getTextByteCount() < BATCH_BYTES
+        && paneCount < MAX_BATCH_PANES) {
+      FileRecord record = sorted.next();
+      if (record.timeMillis() >= paneEndMillis) {
+        paneEndMillis = plan.getPaneStart(record.timeMillis()) + plan.paneMillis();
+        paneCount++;
+      }
+      records.add(record);
     }
-    return body.toByteArray();
+    return new Batch(records.encodeBody(header), records);
   }
 }

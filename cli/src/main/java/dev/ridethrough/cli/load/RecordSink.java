@@ -1,10 +1,9 @@
 package dev.ridethrough.cli.load;
 
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the records of a file in order. */
 interface RecordSink {
   /** {@code error} is the cause if the record is invalid. */
-  void acceptRecord(FileRecord record, @Nullable String error) throws IOException;
+  void acceptRecord(FileRecord record, @Nullable String error);
 }

@@ -54,27 +54,26 @@ final class TextRecordReader {
 
   /** Reads CSV or NDJSON. Each chunk is the header, the previous chunk's tail, and new bytes. */
   void readLines(InputStream input, InputFormat format) throws IOException {
-    ByteArrayOutputStream pending = new ByteArrayOutputStream();
-    boolean reachedEnd = false;
-    while (!reachedEnd) {
-      if (pending.size() >= CHUNK_BYTES) {
-        throw new MalformedBatchException(
-            "the record at line %d exceeds %d bytes".formatted(line, CHUNK_BYTES));
+    byte[] chunk = new byte[CHUNK_BYTES];
+    for (int pendingBytes = 0; pendingBytes < CHUNK_BYTES; ) {
+      int byteCount = pendingBytes + input.readNBytes(chunk, pendingBytes, CHUNK_BYTES);
+      if (byteCount < chunk.length) {
+        readChunk(Arrays.copyOf(chunk, byteCount), format, true);
+        return;
       }
-      byte[] newBytes = input.readNBytes(CHUNK_BYTES);
-      reachedEnd = newBytes.length < CHUNK_BYTES;
-      pending.writeBytes(newBytes);
-      byte[] chunk = pending.toByteArray();
-      int tailStart = readChunk(chunk, format, reachedEnd);
-      pending.reset();
-      pending.writeBytes(header);
-      pending.write(chunk, tailStart, chunk.length - tailStart);
+      int tailStart = readChunk(chunk, format, false);
+      pendingBytes = header.length + chunk.length - tailStart;
+      byte[] nextChunk = Arrays.copyOf(header, pendingBytes + CHUNK_BYTES);
+      System.arraycopy(chunk, tailStart, nextChunk, header.length, chunk.length - tailStart);
+      chunk = nextChunk;
       countedPosition = header.length;
     }
+    throw new MalformedBatchException(
+        "the record at line %d exceeds %d bytes".formatted(line, CHUNK_BYTES));
   }
 
   /** Reads a JSON array, or a sequence of objects, and passes each record on as one line. */
-  void readJson(InputStream input) throws IOException {
+  void readJson(InputStream input) {
     ByteArrayOutputStream chunk = new ByteArrayOutputStream();
     List<Long> lines = new ArrayList<>();
     try (JsonParser parser = MAPPER.createParser(input)) {
@@ -101,7 +100,7 @@ final class TextRecordReader {
   }
 
   /** Passes on the records that are certainly whole, and returns the index of the first other. */
-  private int readChunk(byte[] chunk, InputFormat format, boolean isLast) throws IOException {
+  private int readChunk(byte[] chunk, InputFormat format, boolean isLast) {
     ParsedText parsed = BatchParser.parseText(format, chunk, source);
     if (header.length == 0 && format == InputFormat.CSV && parsed.headerEnd() > 0) {
       header = Arrays.copyOf(chunk, parsed.headerEnd() + 1);
@@ -153,7 +152,7 @@ final class TextRecordReader {
     target.write('\n');
   }
 
-  private void flushJsonRecords(ByteArrayOutputStream chunk, List<Long> lines) throws IOException {
+  private void flushJsonRecords(ByteArrayOutputStream chunk, List<Long> lines) {
     byte[] bytes = chunk.toByteArray();
     emitRecords(
         BatchParser.parseText(InputFormat.NDJSON, bytes, source), bytes, lines.size(), lines::get);
@@ -162,26 +161,25 @@ final class TextRecordReader {
   }
 
   /** Spreadsheets save an empty row as separators alone. */
-  private boolean isEmptyRow(byte[] text) {
-    return IntStream.range(0, text.length)
-        .allMatch(index -> text[index] == source.textFormat().separator());
+  private boolean isEmptyRow(byte[] bytes, int start, int end) {
+    return IntStream.range(start, end)
+        .allMatch(index -> bytes[index] == source.textFormat().separator());
   }
 
-  private void emitRecords(ParsedText parsed, byte[] bytes, int rowCount, IntToLongFunction lines)
-      throws IOException {
+  private void emitRecords(ParsedText parsed, byte[] bytes, int rowCount, IntToLongFunction lines) {
     RowBatch batch = parsed.batch();
     Iterator<Rejection> rejections = batch.listRejections().iterator();
     for (int row = 0; row < rowCount; row++) {
-      byte[] text =
-          Arrays.copyOfRange(
-              bytes, parsed.recordStarts().getInt(row), parsed.recordEnds().getInt(row));
-      if (batch.isRejected(row) && isEmptyRow(text)) {
-        rejections.next();
-        continue;
+      int start = parsed.recordStarts().getInt(row);
+      int end = parsed.recordEnds().getInt(row);
+      String error = batch.isRejected(row) ? rejections.next().message() : null;
+      if (error == null || !isEmptyRow(bytes, start, end)) {
+        long timeMillis = batch.getEventTimeMillis(row);
+        sink.acceptRecord(
+            new FileRecord(
+                timeMillis, fileIndex, lines.applyAsLong(row), bytes, start, end - start),
+            error);
       }
-      sink.acceptRecord(
-          new FileRecord(batch.getEventTimeMillis(row), fileIndex, lines.applyAsLong(row), text),
-          batch.isRejected(row) ? rejections.next().message() : null);
     }
   }
 }

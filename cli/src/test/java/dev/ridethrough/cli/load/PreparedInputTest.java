@@ -69,21 +69,44 @@ class PreparedInputTest {
     List<FileRecord> records = new ArrayList<>();
     try (PreparedInput input =
         readFiles(writeFile("a.csv", text.toString().replace("\n", lineEnd)))) {
-      input.forEachBatch(
-          batch -> {
-            RowBatch parsed = BatchParser.parseBatch("text/csv", batch.body(), PLAN);
-            assertThat(
-                    IntStream.range(0, parsed.getRowCount())
-                        .mapToObj(parsed.getColumn(0)::getLong)
-                        .toList())
-                .isEqualTo(batch.records().stream().map(FileRecord::line).toList());
-            records.addAll(batch.records());
-          });
+      listBatches(input)
+          .forEach(
+              batch -> {
+                RowBatch parsed = BatchParser.parseBatch("text/csv", batch.body(), PLAN);
+                assertThat(
+                        IntStream.range(0, parsed.getRowCount())
+                            .mapToObj(parsed.getColumn(0)::getLong)
+                            .toList())
+                    .isEqualTo(batch.records().stream().map(FileRecord::line).toList());
+                records.addAll(batch.records());
+              });
       assertThat(input.getInvalidSummary().counts()).isEmpty();
     }
     assertThat(records)
         .hasSize(recordCount)
         .isSortedAccordingTo(Comparator.comparingLong(FileRecord::timeMillis));
+  }
+
+  /** A batch is 105 of these records, and the first pane has 700. */
+  @Test
+  void groupsOnlyBatchesOfOnePane() throws Exception {
+    StringBuilder text = new StringBuilder("id,ts,note\n");
+    for (int id = 0; id < 1000; id++) {
+      text.append("%d,%d,%s\n".formatted(id, id < 700 ? 9_999 : 10_000, "a".repeat(40_000)));
+    }
+    List<Integer> groupSizes = new ArrayList<>();
+    try (PreparedInput input = readFiles(writeFile("a.csv", text.toString()))) {
+      input.forEachGroup(group -> groupSizes.add(group.size()));
+    }
+    assertThat(groupSizes).containsExactly(4, 2, 1, 3);
+  }
+
+  /** The ID is part of each batch ID, so a change would count a repeated load twice. */
+  @Test
+  void keepsContentIdOfFormatVersion1() throws Exception {
+    try (PreparedInput input = readFiles(writeFile("a.csv", "id,ts,note\n1,9,a\n2,5,b\n"))) {
+      assertThat(input.getContentId()).isEqualTo("e01808cda52080fc72e036c169ae9bf8");
+    }
   }
 
   @Test
@@ -157,7 +180,8 @@ class PreparedInputTest {
     try (InputStream input =
         Files.newInputStream(
             Path.of("../formats/src/test/resources/arrow/invalid-values.arrows"))) {
-      new ArrowRecordReader(source, 0, (record, _) -> records.add(new String(record.text(), UTF_8)))
+      new ArrowRecordReader(
+              source, 0, (record, _) -> records.add(new String(record.bytes(), UTF_8)))
           .readStream(input);
     }
     assertThat(records)
@@ -175,12 +199,11 @@ class PreparedInputTest {
   void reportsLateRecordsOfInterruptedBatchAsUnconfirmed() throws Exception {
     BatchReply reply = new BatchReply(1, List.of(new BatchReply.Rejection(0, "late", "closed")));
     try (PreparedInput input = readFiles(writeFile("a.csv", "id,ts,note\n1,5,a\n1,20000,a\n"))) {
-      List<PreparedInput.Batch> batches = new ArrayList<>();
-      input.forEachBatch(batches::add);
+      List<PreparedInput.Batch> batches = listBatches(input);
       LoadProgress resumed =
-          LoadProgress.createInitial(List.of()).markInFlight().addReply(batches.getFirst(), reply);
+          LoadProgress.createInitial(List.of()).markInFlight().addReplies(batches, List.of(reply));
       assertThat(resumed.rejections().counts()).isEqualTo(Map.of("unconfirmed", 1L));
-      assertThat(resumed.addReply(batches.getFirst(), reply).rejections().counts())
+      assertThat(resumed.addReplies(batches, List.of(reply)).rejections().counts())
           .containsEntry("late", 1L);
     }
   }
@@ -196,8 +219,12 @@ class PreparedInputTest {
   }
 
   private static List<String> listBodies(PreparedInput input) throws IOException {
-    List<String> bodies = new ArrayList<>();
-    input.forEachBatch(batch -> bodies.add(new String(batch.body(), UTF_8)));
-    return bodies;
+    return listBatches(input).stream().map(batch -> new String(batch.body(), UTF_8)).toList();
+  }
+
+  private static List<PreparedInput.Batch> listBatches(PreparedInput input) throws IOException {
+    List<PreparedInput.Batch> batches = new ArrayList<>();
+    input.forEachGroup(batches::addAll);
+    return batches;
   }
 }

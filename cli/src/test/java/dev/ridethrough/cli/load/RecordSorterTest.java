@@ -31,7 +31,10 @@ class RecordSorterTest {
       }
       sorter
           .iterateSorted()
-          .forEachRemaining(record -> sortedTexts.add(new String(record.text(), UTF_8)));
+          .forEachRemaining(
+              record ->
+                  sortedTexts.add(
+                      new String(record.bytes(), record.textOffset(), record.textLength(), UTF_8)));
     }
     assertThat(sortedTexts)
         .isEqualTo(
