@@ -3,6 +3,9 @@ package dev.ridethrough.benchmarks.interfaces;
 import dev.ridethrough.benchmarks.support.BatchSender;
 import dev.ridethrough.benchmarks.support.ResultRecorder;
 import dev.ridethrough.generator.BatchFormat;
+import dev.ridethrough.generator.Credentials;
+import dev.ridethrough.generator.Delivery;
+import dev.ridethrough.generator.LoadGenerator;
 import dev.ridethrough.generator.ReadingBatch;
 import dev.ridethrough.generator.ReadingSource;
 import dev.ridethrough.generator.Workload;
@@ -113,6 +116,18 @@ final class CheckedJob implements AutoCloseable {
                   workload.getIntervalStartMillis(batchIndex / workload.producerCount() + 1));
               return body;
             });
+  }
+
+  /** Sends the readings as the other scenarios do: from producers that declare their watermarks. */
+  void runGenerator() {
+    Delivery delivery =
+        new Delivery(
+            cluster.listGatewayUrls(), Credentials.NONE, name, List.of(BatchFormat.ARROW), 1, 0, 1);
+    // A rejected reading shows as a wrong result, since the oracle counts every one.
+    try (LoadGenerator generator = new LoadGenerator(source, delivery, _ -> {})) {
+      generator.setEndTime(loadEndMillis);
+      generator.startProducers().join();
+    }
   }
 
   long countReadings() {

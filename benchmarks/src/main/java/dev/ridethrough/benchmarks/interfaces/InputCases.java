@@ -14,9 +14,6 @@ import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.history.Distribution;
 import dev.ridethrough.verification.run.Progress;
 import java.io.IOException;
-import java.io.Writer;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
@@ -69,8 +66,9 @@ record InputCases(LocalCluster cluster, CaseReport report) {
   }
 
   void measureClients() throws IOException {
-    report.addCase("ingest_command_small", measureIngestCommand(InputSize.SMALL));
-    report.addCase("ingest_command_large", measureIngestCommand(MEDIUM));
+    report.addCase("ingest_command_small", measureIngestCommand(InputSize.SMALL, CsvLayout.PLAIN));
+    report.addCase("ingest_command_large", measureIngestCommand(MEDIUM, CsvLayout.PLAIN));
+    report.addCase("ingest_command_exported", measureIngestCommand(MEDIUM, CsvLayout.EXPORTED));
     report.addCase("java_producer_small", measureJavaProducer(InputSize.SMALL));
     report.addCase("java_producer_large", measureJavaProducer(MEDIUM));
     report.addCase("kafka_source_small", measureKafkaSource(InputSize.SMALL));
@@ -100,20 +98,11 @@ record InputCases(LocalCluster cluster, CaseReport report) {
     }
   }
 
-  private Map<String, Long> measureIngestCommand(InputSize size) throws IOException {
+  private Map<String, Long> measureIngestCommand(InputSize size, CsvLayout layout)
+      throws IOException {
     Path directory = Directories.createTemporaryDirectory(cluster.getDataDirectory());
-    Path file = directory.resolve("readings.csv");
     try (CheckedJob job = CheckedJob.submitBackfill(cluster, size, Map.of())) {
-      try (Writer writer = Files.newBufferedWriter(file)) {
-        ReadingBatch batch = new ReadingBatch();
-        for (int index = 0; index < job.countBatches(); index++) {
-          String text =
-              new String(
-                  BatchFormat.CSV.encodeBatch(job.fillBatch(index, batch), false),
-                  StandardCharsets.UTF_8);
-          writer.write(index == 0 ? text : text.substring(text.indexOf('\n') + 1));
-        }
-      }
+      Path file = layout.writeFile(job, directory);
       return measureLoad(
           job,
           () ->

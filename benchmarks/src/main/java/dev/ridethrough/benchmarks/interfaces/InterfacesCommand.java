@@ -54,8 +54,7 @@ public final class InterfacesCommand implements Callable<Integer> {
           case SINGLE_RECORDS -> inputs.measureSingleRecords();
           case CLIENTS -> inputs.measureClients();
           case OUTPUTS -> new OutputCases(cluster, report).measureOutputs();
-          case SUBSCRIBERS ->
-              List.of(10, 1_000).forEach(new SubscriberCase(cluster, report)::measureSubscribers);
+          case SUBSCRIBERS -> new SubscriberCase(cluster, report).measureSubscribers();
           case SCALING -> new ScalingCases(cluster, report).measureScaling();
           case ONE_CORE -> measureOneCore(report);
         }

@@ -9,9 +9,8 @@ import dev.ridethrough.verification.http.Json;
 import dev.ridethrough.verification.job.Query;
 import dev.ridethrough.verification.job.QueryKind;
 import dev.ridethrough.verification.run.Testbed;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.Proxy;
 import java.net.URI;
@@ -25,6 +24,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import tools.jackson.databind.JsonNode;
@@ -34,20 +34,29 @@ record SubscriberCase(LocalCluster cluster, CaseReport report) {
   private static final long LONG_WINDOW_MILLIS = 20_000;
   private static final Pattern EXACT_WINDOW = Pattern.compile("[^\\[]*\"status\":\"exact\"");
   private static final int READ_TIMEOUT_MILLIS = 30_000;
+  private static final int BUFFER_BYTES = 1 << 20;
   private static final InputSize INPUT =
       new InputSize(InputSize.FULL_POPULATION, 25_000, 8, 100, 30_000);
 
   /** One event's data. Equal events of different subscribers are checked once. */
   private record Event(Query query, String data) {}
 
+  void measureSubscribers() {
+    measureDelays("subscribers_10", 10, CheckedJob::runGenerator);
+    measureDelays("subscribers_1000", 1_000, CheckedJob::runGenerator);
+    // Such a producer holds a window until a batch 500 ms past its end is acknowledged.
+    measureDelays(
+        "subscribers_1000_derived_watermark", 1_000, job -> job.postBatches(BatchFormat.ARROW, 32));
+  }
+
   /** The subscribers are divided between the two top-20 queries. */
-  void measureSubscribers(int subscriberCount) {
+  private void measureDelays(String name, int subscriberCount, Consumer<CheckedJob> sender) {
     long startMillis = Testbed.getNextStartMillis() + 1_000;
     Map<Event, Queue<Long>> arrivalsMillis = new ConcurrentHashMap<>();
     try (CheckedJob job =
         new CheckedJob(cluster, INPUT, startMillis, List.of(LONG_WINDOW_MILLIS), Map.of())) {
       Stopwatch stopwatch = new Stopwatch(cluster);
-      CompletableFuture<Void> load = Tasks.startTask(() -> job.postBatches(BatchFormat.ARROW, 32));
+      CompletableFuture<Void> load = Tasks.startTask(() -> sender.accept(job));
       Tasks.runConcurrently(
           subscriberCount,
           index ->
@@ -73,7 +82,7 @@ record SubscriberCase(LocalCluster cluster, CaseReport report) {
       figures.put("delay_p50_ms", Objects.requireNonNull(delays.median()));
       figures.put("delay_p99_ms", Objects.requireNonNull(delays.p99()));
       report.addViolations(job.countViolations());
-      report.addCase("subscribers_" + subscriberCount, figures);
+      report.addCase(name, figures);
     }
   }
 
@@ -92,24 +101,41 @@ record SubscriberCase(LocalCluster cluster, CaseReport report) {
     try {
       URLConnection connection = url.toURL().openConnection(Proxy.NO_PROXY);
       connection.setReadTimeout(READ_TIMEOUT_MILLIS);
-      try (BufferedReader lines =
-          new BufferedReader(
-              new InputStreamReader(connection.getInputStream(), StandardCharsets.UTF_8),
-              1 << 16)) {
+      try (InputStream input = connection.getInputStream()) {
+        byte[] buffer = new byte[BUFFER_BYTES];
         for (long exactCount = 0; exactCount < windowCount; ) {
-          String line = Objects.requireNonNull(lines.readLine(), "the event stream has ended");
-          if (line.startsWith("data:")) {
-            long nowMillis = System.currentTimeMillis();
-            arrivalsMillis
-                .computeIfAbsent(
-                    new Event(query, line.substring(5)), _ -> new ConcurrentLinkedQueue<>())
-                .add(nowMillis);
-            exactCount += EXACT_WINDOW.matcher(line).lookingAt() ? 1 : 0;
+          int byteCount = readWholeEvents(input, buffer);
+          long nowMillis = System.currentTimeMillis();
+          for (String line : new String(buffer, 0, byteCount, StandardCharsets.UTF_8).split("\n")) {
+            if (line.startsWith("data:")) {
+              arrivalsMillis
+                  .computeIfAbsent(
+                      new Event(query, line.substring(5)), _ -> new ConcurrentLinkedQueue<>())
+                  .add(nowMillis);
+              exactCount += EXACT_WINDOW.matcher(line).lookingAt() ? 1 : 0;
+            }
           }
         }
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  /**
+   * Reads up to the end of an event, and returns the byte count. Decoding characters as they arrive
+   * would make these threads, which share the cluster's cores, the larger part of the delay.
+   */
+  private static int readWholeEvents(InputStream input, byte[] buffer) throws IOException {
+    int byteCount = 0;
+    while (byteCount < 2 || buffer[byteCount - 1] != '\n' || buffer[byteCount - 2] != '\n') {
+      int readCount = input.read(buffer, byteCount, buffer.length - byteCount);
+      if (readCount <= 0) {
+        throw new IOException(
+            "the stream has ended, or its events exceed %d bytes".formatted(buffer.length));
+      }
+      byteCount += readCount;
+    }
+    return byteCount;
   }
 }

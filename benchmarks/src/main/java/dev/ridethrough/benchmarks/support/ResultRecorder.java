@@ -11,7 +11,9 @@ import dev.ridethrough.verification.job.Query;
 import dev.ridethrough.verification.run.Progress;
 import dev.ridethrough.verification.run.Testbed;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Follows every query of a job, and compares each version with the expected result. */
@@ -20,6 +22,7 @@ public final class ResultRecorder implements AutoCloseable {
   private final ResultHistory history;
   private final List<Query> queries;
   private final List<EventStream> streams = new CopyOnWriteArrayList<>();
+  private final List<CompletableFuture<Void>> readers = new ArrayList<>();
 
   public ResultRecorder(ApiClient gateway, String jobName, List<Query> queries) {
     history = new ResultHistory(ErrorBudget.DEFAULT, violations, _ -> {});
@@ -29,7 +32,7 @@ public final class ResultRecorder implements AutoCloseable {
       ResultHistory.Read read = history.beginRead(path, query);
       EventStream stream = gateway.openEventStream(path);
       streams.add(stream);
-      Tasks.startTask(() -> recordEvents(read, stream));
+      readers.add(Tasks.startTask(() -> recordEvents(read, stream)));
     }
   }
 
@@ -44,14 +47,17 @@ public final class ResultRecorder implements AutoCloseable {
       Waits.waitUntil(
           "%d exact results of query=%s".formatted(windowCount, query.getName()),
           Testbed.RECOVERY_TIMEOUT,
-          () ->
-              history.listCurrentVersions(query).stream()
-                      .filter(
-                          result ->
-                              result.endMillis() > startMillis && result.endMillis() <= endMillis)
-                      .filter(result -> result.status() == ResultVersion.Status.EXACT)
-                      .count()
-                  == windowCount);
+          () -> {
+            // Throws if a stream has ended, as it does when the gateway loses the log for seconds.
+            readers.forEach(reader -> reader.getNow(null));
+            return history.listCurrentVersions(query).stream()
+                    .filter(
+                        result ->
+                            result.endMillis() > startMillis && result.endMillis() <= endMillis)
+                    .filter(result -> result.status() == ResultVersion.Status.EXACT)
+                    .count()
+                == windowCount;
+          });
     }
   }
 
