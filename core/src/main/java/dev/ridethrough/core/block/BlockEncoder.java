@@ -68,6 +68,7 @@ public final class BlockEncoder {
     private final long batchId;
     private final long admittedUntilMillis;
     private final ColumnVector[] textColumns;
+    private final long maxRowBytes;
     private final boolean admitsAllRows;
     private final RowOrder order;
     private final BlockWriter writer;
@@ -82,6 +83,9 @@ public final class BlockEncoder {
       List<ColumnVector> columns =
           IntStream.range(0, columnCount).mapToObj(batch::getColumn).toList();
       textColumns = columns.stream().filter(ColumnVector::isText).toArray(ColumnVector[]::new);
+      maxRowBytes =
+          (long) columnCount * MAX_CELL_BYTES
+              + Arrays.stream(textColumns).mapToLong(ColumnVector::getMaxTextLength).sum();
       rejectOversizedRows();
       admitsAllRows = batch.computeEventTimeRange().maximum() <= admittedUntilMillis;
       order = RowOrder.sortRows(plan, batch);
@@ -123,8 +127,9 @@ public final class BlockEncoder {
 
     /** Returns the index after the last row from {@code startIndex} on that fits in one block. */
     private int findPartEnd(int startIndex, int endIndex) {
-      if (textColumns.length == 0) {
-        return Math.min(endIndex, startIndex + maxPayloadBytes / (columnCount * MAX_CELL_BYTES));
+      int fittingCount = (int) (maxPayloadBytes / maxRowBytes);
+      if (textColumns.length == 0 || endIndex - startIndex <= fittingCount) {
+        return Math.min(endIndex, startIndex + fittingCount);
       }
       long payloadBytes = 0;
       for (int index = startIndex; index < endIndex; index++) {
@@ -169,11 +174,7 @@ public final class BlockEncoder {
     }
 
     private void rejectOversizedRows() {
-      long totalBytes = (long) columnCount * MAX_CELL_BYTES;
-      for (ColumnVector column : textColumns) {
-        totalBytes += column.getTextOffset(batch.getRowCount());
-      }
-      if (totalBytes <= maxPayloadBytes) {
+      if (maxRowBytes <= maxPayloadBytes) {
         return;
       }
       for (int row = 0; row < batch.getRowCount(); row++) {

@@ -25,6 +25,10 @@ public final class ColumnVector {
   private byte[] textBytes = new byte[0];
   private int rowCount;
 
+  // Bounds on the length of each VARCHAR value. NULL has length 0, and removed rows still count.
+  private int minTextLength = Integer.MAX_VALUE;
+  private int maxTextLength;
+
   public ColumnVector(ColumnType type, int initialCapacity) {
     this.type = type;
     this.text = type.kind() == ColumnType.Kind.VARCHAR;
@@ -86,6 +90,7 @@ public final class ColumnVector {
   public void appendText(byte[] source, int offset, int byteCount) {
     long expectedBytes = Math.min((long) values.length * byteCount, MAX_PRESIZED_TEXT_BYTES);
     appendLong(copyText(source, offset, byteCount, (int) expectedBytes) + byteCount);
+    recordTextLength(byteCount);
   }
 
   /** Appends adjacent VARCHAR values: value {@code i} is {@code [offsets[i], offsets[i + 1])}. */
@@ -94,7 +99,13 @@ public final class ColumnVector {
         copyText(source, offsets[0], offsets[offsets.length - 1] - offsets[0], 0) - offsets[0];
     for (int index = 1; index < offsets.length; index++) {
       appendLong(offsets[index] + shift);
+      recordTextLength(offsets[index] - offsets[index - 1]);
     }
+  }
+
+  private void recordTextLength(int length) {
+    minTextLength = Math.min(minTextLength, length);
+    maxTextLength = Math.max(maxTextLength, length);
   }
 
   /** Copies bytes after the last row's, and returns their index in {@link #textBytes}. */
@@ -111,6 +122,7 @@ public final class ColumnVector {
   public void appendNull() {
     nulls.set(rowCount);
     appendLong(text ? getTextOffset(rowCount) : 0);
+    recordTextLength(0);
   }
 
   /** Appends null, a String, a Boolean, a BigDecimal, or a Long or Integer in stored form. */
@@ -175,6 +187,18 @@ public final class ColumnVector {
 
   public int getTextLength(int row) {
     return (int) values[row] - getTextOffset(row);
+  }
+
+  /** Returns an upper bound on {@link #getTextLength}. */
+  int getMaxTextLength() {
+    return maxTextLength;
+  }
+
+  /**
+   * Returns true only if every VARCHAR value has {@link #getMaxTextLength} bytes, as IDs often do.
+   */
+  boolean hasUniformTextLength() {
+    return minTextLength == maxTextLength;
   }
 
   /** Returns null, a String for VARCHAR, or the stored form as a Long. */

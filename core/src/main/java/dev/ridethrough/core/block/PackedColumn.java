@@ -21,6 +21,10 @@ record PackedColumn(
     if (hasNulls) {
       PackedLongs.writeValues(writer, scratch, rowCount);
     }
+    if (column.isText() && column.hasUniformTextLength()) {
+      writeUniformText(writer, column, rows, rowCount, scratch);
+      return;
+    }
     if (column.isText()) {
       writeText(writer, column, rows, rowCount, scratch);
       return;
@@ -67,6 +71,18 @@ record PackedColumn(
       if (column.isNull(rows[index])) {
         values[index] = column.getLong(presentRow);
       }
+    }
+  }
+
+  /** Writes the format of {@link #writeText} without loading the offset of any row. */
+  private static void writeUniformText(
+      ByteWriter writer, ColumnVector column, int[] rows, int rowCount, long[] starts) {
+    int length = column.getMaxTextLength();
+    Arrays.fill(starts, 0, rowCount + 1, 0);
+    PackedLongs.writeValues(writer, starts, rowCount + 1);
+    writer.writeVarLong(length).writeVarLong((long) rowCount * length);
+    for (int index = 0; index < rowCount; index++) {
+      writer.writeRawBytes(column.getTextBytes(), rows[index] * length, length);
     }
   }
 

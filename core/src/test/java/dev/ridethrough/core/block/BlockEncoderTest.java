@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 class BlockEncoderTest {
@@ -122,6 +123,21 @@ class BlockEncoderTest {
   }
 
   /** The expected values come from the reference C implementation of XXH3. */
+  @Property(seed = "4")
+  void storesTextOfUniformLength(@ForAll @IntRange(max = 40) int length, @ForAll long seed) {
+    Random random = new Random(seed);
+    List<List<Object>> rows = generateRows(random, 50, 1, 9);
+    for (List<Object> row : rows) {
+      row.set(3, new String(random.ints(length, 'a', 'z').toArray(), 0, length));
+    }
+    List<List<Object>> decodedRows = new ArrayList<>();
+    for (EncodedBlock encoded : encodeRows(PLAN, rows, Long.MAX_VALUE)) {
+      Block block = decodeBlock(encoded.bytes());
+      IntStream.range(0, 10).forEach(partition -> decodedRows.addAll(listRows(block, partition)));
+    }
+    assertThat(countRows(decodedRows)).isEqualTo(countRows(rows));
+  }
+
   @Test
   void keepsPartitionFunctionOfStoredLogs() {
     assertThat(Stream.of(0L, -1L, 4711L, "VBCD000022").map(key -> computePartition(key, 1000)))
