@@ -6,11 +6,14 @@ import dev.ridethrough.core.serving.ResultService;
 import dev.ridethrough.core.serving.StreamPosition;
 import dev.ridethrough.core.serving.Subscription;
 import dev.ridethrough.runtime.node.NodeRuntime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /**
  * Subscribes to every query of a job, and writes what it receives to the job's topic.
@@ -20,6 +23,11 @@ import java.util.concurrent.ExecutionException;
  * reads aborted transactions, since an aborted version was once current too.
  */
 final class SinkSession {
+  private static final Duration MAX_COLLECTION_TIME = Duration.ofMillis(10);
+
+  /** Of stored results, whose JSON is several times as long. */
+  private static final long MAX_TRANSACTION_BYTES = 8 << 20;
+
   private final NodeRuntime runtime;
   private final ResultService results;
   private final SinkTopic topic;
@@ -40,18 +48,47 @@ final class SinkSession {
     }
     while (true) {
       CompletableFuture.anyOf(polls.toArray(CompletableFuture<?>[]::new)).get();
-      List<Subscription.Batch> batches = new ArrayList<>();
-      for (int queryIndex = 0; queryIndex < polls.size(); queryIndex++) {
-        if (polls.get(queryIndex).isDone()) {
-          batches.add(polls.get(queryIndex).get());
-          polls.set(queryIndex, pollSubscription(batches.getLast().next()));
-        }
-      }
-      batches.removeIf(batch -> batch.results().isEmpty());
+      List<Subscription.Batch> batches = takeBatches(polls);
       if (!batches.isEmpty()) {
         topic.writeBatches(batches);
       }
       progressHandler.run();
+    }
+  }
+
+  /**
+   * Takes the batches of the completed polls, and renews those polls, for a short time. A
+   * transaction costs several synced appends, so one for each batch would trail a backfill.
+   */
+  private List<Subscription.Batch> takeBatches(List<CompletableFuture<Subscription.Batch>> polls)
+      throws ExecutionException, InterruptedException {
+    List<Subscription.Batch> batches = new ArrayList<>();
+    long byteCount = 0;
+    long deadlineNanos = System.nanoTime() + MAX_COLLECTION_TIME.toNanos();
+    do {
+      for (int queryIndex = 0; queryIndex < polls.size(); queryIndex++) {
+        if (polls.get(queryIndex).isDone()) {
+          Subscription.Batch batch = polls.get(queryIndex).get();
+          polls.set(queryIndex, pollSubscription(batch.next()));
+          batches.add(batch);
+          byteCount +=
+              batch.results().stream().mapToLong(result -> result.version().byteCount()).sum();
+        }
+      }
+    } while (byteCount < MAX_TRANSACTION_BYTES && awaitAnyPoll(polls, deadlineNanos));
+    batches.removeIf(batch -> batch.results().isEmpty());
+    return batches;
+  }
+
+  private static boolean awaitAnyPoll(
+      List<CompletableFuture<Subscription.Batch>> polls, long deadlineNanos)
+      throws ExecutionException, InterruptedException {
+    try {
+      CompletableFuture.anyOf(polls.toArray(CompletableFuture<?>[]::new))
+          .get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      return true;
+    } catch (TimeoutException _) {
+      return false;
     }
   }
 

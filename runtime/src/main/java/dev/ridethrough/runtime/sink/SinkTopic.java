@@ -10,6 +10,7 @@ import dev.ridethrough.runtime.http.RenderedResult;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -96,12 +97,16 @@ final class SinkTopic implements AutoCloseable {
   @SuppressWarnings("removal") // Only a consumer creates group metadata otherwise.
   void writeBatches(List<Subscription.Batch> batches) {
     producer.beginTransaction();
+    Map<String, StreamPosition> positionsByGroupId = new HashMap<>();
     for (Subscription.Batch batch : batches) {
       batch.results().forEach(this::sendResult);
-      producer.sendOffsetsToTransaction(
-          Map.of(firstPartition, new OffsetAndMetadata(0, batch.next().position().formatEventId())),
-          new ConsumerGroupMetadata(formatGroupId(batch.next().query())));
+      positionsByGroupId.put(formatGroupId(batch.next().query()), batch.next().position());
     }
+    positionsByGroupId.forEach(
+        (groupId, position) ->
+            producer.sendOffsetsToTransaction(
+                Map.of(firstPartition, new OffsetAndMetadata(0, position.formatEventId())),
+                new ConsumerGroupMetadata(groupId)));
     producer.commitTransaction();
   }
 
