@@ -21,8 +21,11 @@ final class UnavailablePublisher {
   /** Leaves 2 s of the promised 15 s for the append and the delivery. */
   private static final long RESULT_DEADLINE_MILLIS = 13_000;
 
-  /** A window that closes later than this before its deadline gets a deadline from its close. */
-  private static final long MIN_COMPUTE_MILLIS = 2_000;
+  /** A window that closed late gets this long after its close, up to the last deadline. */
+  private static final long COMPUTE_MILLIS = 2_000;
+
+  /** A window that closes even later has missed the 15 s, and gets a deadline from its close. */
+  private static final long LAST_DEADLINE_MILLIS = 14_500;
 
   private static final int MAX_APPENDS_PER_ROUND = 64;
   private static final String REASON =
@@ -119,10 +122,12 @@ final class UnavailablePublisher {
   }
 
   private boolean isOverdue(long endMillis, long closedAtMillis) {
-    long deadlineMillis = endMillis + RESULT_DEADLINE_MILLIS;
-    if (closedAtMillis + MIN_COMPUTE_MILLIS > deadlineMillis) {
-      deadlineMillis = closedAtMillis + RESULT_DEADLINE_MILLIS;
-    }
-    return environment.clock().getEpochMillis() >= deadlineMillis;
+    long closeDelayMillis = closedAtMillis - endMillis;
+    long maxDelayMillis =
+        closeDelayMillis > LAST_DEADLINE_MILLIS
+            ? closeDelayMillis + RESULT_DEADLINE_MILLIS
+            : Math.clamp(
+                closeDelayMillis + COMPUTE_MILLIS, RESULT_DEADLINE_MILLIS, LAST_DEADLINE_MILLIS);
+    return environment.clock().getEpochMillis() >= endMillis + maxDelayMillis;
   }
 }

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ResultServiceTest {
@@ -166,6 +167,25 @@ class ResultServiceTest {
         .containsExactly(startMillis + 10_000, startMillis + 20_000, startMillis + 40_000);
     assertThat(results.getFirst().version().status()).isEqualTo(APPROXIMATE);
     assertThat(results.getLast().decodeResult().reason()).isNotBlank();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, 13000", "11500, 13500", "14000, 14500", "20000, 33000"})
+  void publishesUnavailableAtDeadlineThatDependsOnClose(
+      long closeDelayMillis, long expectedDelayMillis) {
+    long endMillis = Scheduler.START_EPOCH_MILLIS + 10_000;
+    SimulatedProcess<ResultService> gateway = fixture.startGateway("a");
+    ClosedWindows closedWindows =
+        new ClosedWindows(
+            endMillis, TimeRanges.of(endMillis - 1, endMillis), _ -> endMillis + closeDelayMillis);
+    for (long marginMillis : List.of(-200L, 0L)) {
+      fixture.scheduler.runFor(
+          endMillis + expectedDelayMillis + marginMillis - fixture.scheduler.getEpochMillis());
+      gateway.submitTask(
+          () -> gateway.getAgent().publishOverdueWindows(fixture.query.jobId(), closedWindows));
+      fixture.scheduler.runFor(100);
+      assertThat(fixture.listAllResults(gateway)).hasSize(marginMillis < 0 ? 0 : 1);
+    }
   }
 
   static LongStream listSeeds() {
