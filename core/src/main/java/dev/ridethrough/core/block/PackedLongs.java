@@ -88,6 +88,13 @@ record PackedLongs(byte[] bytes, int offset, long base, int bitWidth) {
         target[index + 2] = base + ((bits >>>= width) & mask);
         target[index + 3] = base + (bits >>> width & mask);
       }
+    } else if (3 * width <= MAX_UNALIGNED_WIDTH) {
+      for (; index < toIndex - 2; index += 3, bitPosition += 3 * width) {
+        long bits = loadBits(bytes, bitPosition);
+        target[index] = base + (bits & mask);
+        target[index + 1] = base + ((bits >>>= width) & mask);
+        target[index + 2] = base + (bits >>> width & mask);
+      }
     } else if (2 * width <= MAX_UNALIGNED_WIDTH) {
       for (; index < toIndex - 1; index += 2, bitPosition += 2 * width) {
         long bits = loadBits(bytes, bitPosition);

@@ -50,6 +50,14 @@ final class Accumulator {
     }
   }
 
+  /** Makes every slot NULL, and keeps the capacity. */
+  void clearSlots() {
+    Arrays.fill(lows, 0);
+    Arrays.fill(nonNullSlots.getWords(0), 0);
+    carries = null;
+    maxMagnitude = 0;
+  }
+
   /** Returns the backing array, whose elements are the values unless {@link #hasCarries}. */
   long[] getLows() {
     return lows;
@@ -123,10 +131,12 @@ final class Accumulator {
       return;
     }
     long[] sums = lows;
+    long[] words = nonNullSlots.getWords(sums.length);
     for (int row = 0; row < rowCount; row++) {
-      sums[slots[row]] += inputValues[row];
+      int slot = slots[row];
+      sums[slot] += inputValues[row];
+      words[slot >>> 6] |= 1L << slot;
     }
-    nonNullSlots.setBits(slots, rowCount, sums.length);
   }
 
   /**

@@ -8,7 +8,9 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Reduction;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's state for one aggregation: an append-only dictionary from keys to dense IDs,
@@ -25,6 +27,9 @@ public final class AggregationState {
 
   private final RowBuffer buffer;
   private KeyDictionary dictionary;
+
+  /** The next pane reuses these, so that the collector does not copy and promote new arrays. */
+  private @Nullable KeySlots spareSlots;
 
   /** The most keys in any segment that was released since the last compaction. */
   private int workingSetSize;
@@ -122,9 +127,11 @@ public final class AggregationState {
         .encodePartial();
   }
 
-  /** Returns the size of the dictionary and the row buffer, without the segments. */
+  /** Returns the size of the dictionary and the buffers, without the segments. */
   public long getRetainedBytes() {
-    return dictionary.getRetainedBytes() + buffer.getRetainedBytes();
+    return dictionary.getRetainedBytes()
+        + buffer.getRetainedBytes()
+        + (spareSlots == null ? 0 : spareSlots.getRetainedBytes());
   }
 
   AggregationSchema getSchema() {
@@ -143,8 +150,20 @@ public final class AggregationState {
     buffer.foldRows(segment);
   }
 
-  void recordReleasedKeys(int presentKeyCount) {
-    workingSetSize = Math.max(workingSetSize, presentKeyCount);
+  /** Takes ownership of the slots of a released segment. */
+  void releaseSlots(KeySlots slots) {
+    workingSetSize = Math.max(workingSetSize, slots.getPresentSlots().countBits());
+    if (slots.isDense()) {
+      spareSlots = slots;
+    }
+  }
+
+  /** Returns empty dense slots, if a released segment has left any. */
+  Optional<KeySlots> takeSpareSlots() {
+    Optional<KeySlots> slots = Optional.ofNullable(spareSlots);
+    spareSlots = null;
+    slots.ifPresent(KeySlots::clearSlots);
+    return slots;
   }
 
   private void retainKeys(int[] keyIds, List<Segment> liveSegments) {
@@ -161,6 +180,7 @@ public final class AggregationState {
       newGroupIds[oldGroups[keyId]] = newGroups[keyId];
     }
     dictionary = compacted;
+    spareSlots = null;
     liveSegments.stream()
         .distinct()
         .forEach(segment -> segment.renumberKeys(newKeyIds, newGroupIds, keyIds.length));

@@ -61,6 +61,13 @@ final class KeySlots {
     }
   }
 
+  /** Removes every key, and keeps the capacity. The layout must be dense. */
+  void clearSlots() {
+    Arrays.stream(measures).forEach(MeasureColumn::clearSlots);
+    Arrays.fill(presentSlots.getWords(0), 0);
+    slotCount = 0;
+  }
+
   /** Prepares for calls of {@link #addRows} with {@code rowCount} rows in all. */
   void prepareRows(int rowCount, int keyCount, Prefetcher prefetcher) {
     chooseLayout(rowCount, keyCount);

@@ -25,7 +25,7 @@ final class KeyTable {
   private int indexBits;
   private int indexedCount;
 
-  /** The bitwise OR of the group IDs of all indexed keys and all probes. */
+  /** Has the highest bit of the group IDs of all indexed keys and all probes. */
   private int groupIdBits;
 
   /** By key, {@code id + 1} or 0: a cache for keys that are one small non-negative number. */
@@ -125,17 +125,21 @@ final class KeyTable {
         + (long) Integer.BYTES * (index.length + directIds.length + 2 * retainedHashes.length);
   }
 
-  /** Returns false at the first value that {@link #directIds} lacks. */
+  /** Returns false if {@link #directIds} lacks any value. */
   private boolean findDirectIds(long[] values, int count, int[] ids) {
     int[] entries = directIds;
+    long maxValue = entries.length - 1;
+    long signs = 0;
     for (int row = 0; row < count; row++) {
-      long value = values[row];
-      if (value < 0 || value >= entries.length || entries[(int) value] == 0) {
-        return false;
-      }
-      ids[row] = entries[(int) value] - 1;
+      signs |= values[row] | maxValue - values[row];
     }
-    return true;
+    if (signs < 0) {
+      return false;
+    }
+    for (int row = 0; row < count; row++) {
+      ids[row] = entries[(int) values[row]] - 1;
+    }
+    return !hasAbsentId(ids, count);
   }
 
   private void storeDirectIds(long[] values, int count, int[] ids) {
@@ -182,11 +186,12 @@ final class KeyTable {
   }
 
   private static boolean hasAbsentId(int[] ids, int count) {
-    int idBits = 0;
+    // The compiler vectorizes this reduction, but not a plain OR.
+    int absentCount = 0;
     for (int row = 0; row < count; row++) {
-      idBits |= ids[row];
+      absentCount += ids[row] >>> 31;
     }
-    return idBits < 0;
+    return absentCount != 0;
   }
 
   private int[] computeHashes(RowSet probes) {
@@ -221,12 +226,18 @@ final class KeyTable {
     for (int row = 0; row < count; row++) {
       ids[row] = entries[hashes[row] >>> -bits & mask];
     }
+    // The compiler vectorizes these two loops only if they are separate from the others.
+    for (int row = 0; row < count; row++) {
+      pendingRows[row] = countCollision(ids[row], hashes[row], bits, mask);
+    }
+    for (int row = 0; row < count; row++) {
+      ids[row] = (ids[row] & mask) - 1;
+    }
     int pendingCount = 0;
     for (int row = 0; row < count; row++) {
-      int entry = ids[row];
-      ids[row] = (entry & mask) - 1;
+      int collisionCount = pendingRows[row];
       pendingRows[pendingCount] = row;
-      pendingCount += countCollision(entry, hashes[row], bits, mask);
+      pendingCount += collisionCount;
     }
     for (int distance = 1; pendingCount > 0; distance++) {
       int roundCount = pendingCount;

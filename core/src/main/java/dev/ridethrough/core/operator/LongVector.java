@@ -52,9 +52,10 @@ final class LongVector extends ValueVector {
   @Override
   void rejectDifferentValues(ValueVector probes, int count, int[] ids) {
     long[] probeValues = ((LongVector) probes).values;
+    long[] keys = values;
     for (int row = 0; row < count; row++) {
       int id = ids[row];
-      if (id != KeyTable.ABSENT && values[id] != probeValues[row]) {
+      if (id >= 0 && id < keys.length && keys[id] != probeValues[row]) {
         ids[row] = KeyTable.ABSENT;
       }
     }

@@ -108,6 +108,11 @@ final class MeasureColumn {
     upper.ensureCapacity(slotCount);
   }
 
+  void clearSlots() {
+    lower.clearSlots();
+    upper = lower;
+  }
+
   void addBounds(int slot, long lowerValue, long upperValue) {
     if (lowerValue != upperValue) {
       separateBounds();

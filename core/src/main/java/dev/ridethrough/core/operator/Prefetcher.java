@@ -2,7 +2,8 @@ package dev.ridethrough.core.operator;
 
 /**
  * Brings arrays into the cache by loading one element of each line. Sequential loads run at memory
- * bandwidth, which is several times cheaper than the random misses that they replace.
+ * bandwidth, which is several times cheaper than the random misses that they replace. The quarters
+ * of an array of numbers are read together, because one stream does not reach that bandwidth.
  */
 final class Prefetcher {
   private static final int LINE_BYTES = 64;
@@ -18,17 +19,21 @@ final class Prefetcher {
   }
 
   void loadArray(long[] array, int length) {
+    int stride = length / 4;
     long sum = 0;
-    for (int index = 0; index < length; index += LINE_BYTES / Long.BYTES) {
-      sum += array[index];
+    for (int index = 0; index < stride; index += LINE_BYTES / Long.BYTES) {
+      sum += array[index] + array[index + stride];
+      sum += array[index + 2 * stride] + array[index + 3 * stride];
     }
     checksum += sum;
   }
 
   void loadArray(int[] array, int length) {
+    int stride = length / 4;
     int sum = 0;
-    for (int index = 0; index < length; index += LINE_BYTES / Integer.BYTES) {
-      sum += array[index];
+    for (int index = 0; index < stride; index += LINE_BYTES / Integer.BYTES) {
+      sum += array[index] + array[index + stride];
+      sum += array[index + 2 * stride] + array[index + 3 * stride];
     }
     checksum += sum;
   }

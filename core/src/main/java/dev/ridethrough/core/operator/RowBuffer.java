@@ -19,6 +19,10 @@ final class RowBuffer {
   private static final int MIN_FOLD_ROW_COUNT = 16_384;
   private static final int MAX_FOLD_ROW_COUNT = 262_144;
   private static final int MAX_BYTES = 4 << 20;
+
+  /** Narrow rows wait until they and their key IDs take this much, which spreads a fold's cost. */
+  private static final int TARGET_BYTES_PER_KEY = 16;
+
   private static final int STAGGER_STEP_COUNT = 16;
 
   private final AggregationState state;
@@ -61,7 +65,7 @@ final class RowBuffer {
       appendSlice(segment, block, row, endRow - row);
       row = schema.findAcceptedRow(block, endRow, blockEndRow);
     }
-    if (rowCount >= computeFoldRowCount() || countQueuedBytes() >= MAX_BYTES) {
+    if (isFoldDue()) {
       foldRows();
     }
     return true;
@@ -129,8 +133,16 @@ final class RowBuffer {
     return byteCount;
   }
 
+  private boolean isFoldDue() {
+    int keyCount = computeStaggeredKeyCount();
+    int byteCount = countQueuedBytes();
+    return byteCount >= MAX_BYTES
+        || (rowCount >= keyCount
+            && byteCount + Integer.BYTES * rowCount >= TARGET_BYTES_PER_KEY * keyCount);
+  }
+
   /** Partitions fill at the same rate, so their thresholds differ to keep their folds apart. */
-  private int computeFoldRowCount() {
+  private int computeStaggeredKeyCount() {
     int limit =
         Math.clamp(state.getDictionary().getKeyCount(), MIN_FOLD_ROW_COUNT, MAX_FOLD_ROW_COUNT);
     return limit - limit / 2 * (partition * 7 % STAGGER_STEP_COUNT) / STAGGER_STEP_COUNT;

@@ -70,7 +70,7 @@ public final class Segment {
   /** Frees the segment's memory. Later use of the segment throws IllegalStateException. */
   public void release() {
     if (!released) {
-      state.recordReleasedKeys(slots.getPresentSlots().countBits());
+      state.releaseSlots(slots);
       slots = new KeySlots(state.getSchema().measureKinds());
       omissionsByGroupId.clear();
       released = true;
@@ -106,6 +106,9 @@ public final class Segment {
     }
     int keyCount = state.getDictionary().getKeyCount();
     if (bufferedRowCount > 0) {
+      if (slots.getSlotCount() == 0) {
+        slots = state.takeSpareSlots().orElse(slots);
+      }
       slots.prepareRows(bufferedRowCount, keyCount, prefetcher);
       bufferedRowCount = 0;
     }

@@ -45,6 +45,26 @@ class RowBufferTest {
   }
 
   @Test
+  void reusesReleasedSlotsWithoutTheirKeysOrCarries() {
+    List<List<Object>> overflowingRows =
+        LongStream.range(0, 200).mapToObj(row -> createRow(row / 2, 0, Long.MAX_VALUE)).toList();
+    Segment released = createSegment(state, encodeBlocks(plan, overflowingRows));
+    assertThat(released.getPresentKeyCount()).isEqualTo(100);
+    long[] releasedSums = released.getSlots().getMeasures()[0].getLower().getLows();
+    released.release();
+
+    List<List<Object>> rows =
+        LongStream.range(0, 50).mapToObj(key -> createRow(2 * key, 0, key)).toList();
+    Segment segment = createSegment(state, encodeBlocks(plan, rows));
+    ReferenceModel model = new ReferenceModel(MEMBER_SUMS);
+    rows.forEach(model::addRow);
+    for (Reduction reduction : List.of(LOCAL_COUNT, new Reduction.TopMembers(0, 0, true, 3))) {
+      model.checkTable(reduction, reduceSegments(plan, state, reduction, segment), true);
+    }
+    assertThat(segment.getSlots().getMeasures()[0].getLower().getLows()).isSameAs(releasedSums);
+  }
+
+  @Test
   void unpacksValuesOfEveryBitWidthFromUnalignedSlices() {
     AggregationPlan sums = new AggregationPlan(FLAG, List.of(KEY), List.of(), List.of(SUM));
     JobPlan sumPlan = createPlan(sums, 1);
