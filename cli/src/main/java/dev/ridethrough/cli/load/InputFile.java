@@ -6,15 +6,18 @@ import java.io.FileInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PushbackInputStream;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.function.LongConsumer;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** A file to load, or standard input if {@code path} is "-". A name ending in .gz is gzip. */
+/** A file to load, or standard input if {@code path} is "-". Either may be gzipped. */
 public record InputFile(Path path, InputFormat format) {
   private static final int BUFFER_BYTES = 1 << 16;
+  private static final byte[] GZIP_MAGIC = {0x1F, (byte) 0x8B};
 
   /** Takes the format from the extension if {@code declaredFormat} is null. */
   public static InputFile fromPath(Path path, @Nullable InputFormat declaredFormat) {
@@ -52,9 +55,10 @@ public record InputFile(Path path, InputFormat format) {
             return count;
           }
         };
-    return path.toString().toLowerCase(Locale.ROOT).endsWith(".gz")
-        ? new GZIPInputStream(counted, BUFFER_BYTES)
-        : counted;
+    PushbackInputStream input = new PushbackInputStream(counted, GZIP_MAGIC.length);
+    byte[] prefix = input.readNBytes(GZIP_MAGIC.length);
+    input.unread(prefix);
+    return Arrays.equals(prefix, GZIP_MAGIC) ? new GZIPInputStream(input, BUFFER_BYTES) : input;
   }
 
   private boolean isStandardInput() {
