@@ -30,6 +30,7 @@ record InputCases(LocalCluster cluster, CaseReport report) {
   record Reading(long meterId, int feederId, int districtId, long ts, long energyWh) {}
 
   private static final int IN_FLIGHT_COUNT = 16;
+  private static final int KEY_TYPE_RUN_COUNT = 3;
   private static final InputSize LARGE = InputSize.ofBatches(InputSize.FULL_POPULATION, 25_000, 4);
 
   /** For the interfaces that one thread feeds. */
@@ -50,9 +51,12 @@ record InputCases(LocalCluster cluster, CaseReport report) {
       report.addCase(name + "_small", measureHttp(InputSize.SMALL, format, 1));
       report.addCase(name + "_large", measureHttp(LARGE, format, IN_FLIGHT_COUNT));
     }
-    report.addCase(
-        "http_arrow_string_ids_large",
-        measureHttp(withStringIds(LARGE), BatchFormat.ARROW, IN_FLIGHT_COUNT));
+    for (int run = 1; run <= KEY_TYPE_RUN_COUNT; run++) {
+      report.addCase("bigint_ids_" + run, measureHttp(LARGE, BatchFormat.ARROW, IN_FLIGHT_COUNT));
+      report.addCase(
+          "string_ids_" + run,
+          measureHttp(withStringIds(LARGE), BatchFormat.ARROW, IN_FLIGHT_COUNT));
+    }
   }
 
   void measureSingleRecords() {
@@ -63,6 +67,10 @@ record InputCases(LocalCluster cluster, CaseReport report) {
         "one_record_concurrent",
         measureHttp(
             InputSize.ofBatches(InputSize.SMALL_POPULATION, 1, 200), BatchFormat.NDJSON, 256));
+    report.addCase(
+        "one_record_2048_in_flight",
+        measureHttp(
+            InputSize.ofBatches(InputSize.SMALL_POPULATION, 1, 400), BatchFormat.NDJSON, 2_048));
   }
 
   void measureClients() throws IOException {
