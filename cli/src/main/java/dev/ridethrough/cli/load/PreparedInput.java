@@ -33,10 +33,11 @@ public final class PreparedInput implements Closeable {
   /** Each pane of a batch costs one append to each log partition. */
   private static final int MAX_BATCH_PANES = 256;
 
-  private static final int MAX_GROUP_BATCHES = 4;
+  /** Bounds memory. It is 4 batches of 45-byte records, and at most 6 full batches. */
+  private static final int MAX_GROUP_BYTES = 28 << 20;
 
   /** A request body, and the origin of each of its records. */
-  record Batch(byte[] body, List<FileRecord> records) {}
+  record Batch(byte[] body, RecordList records) {}
 
   private final JobPlan plan;
   private final RecordSorter sorter;
@@ -101,16 +102,19 @@ public final class PreparedInput implements Closeable {
    */
   void forEachGroup(Consumer<List<Batch>> consumer) throws IOException {
     List<Batch> group = new ArrayList<>();
+    long groupBytes = 0;
     for (Iterator<FileRecord> sorted = sorter.iterateSorted(); sorted.hasNext(); ) {
       Batch batch = readBatch(sorted);
       if (!group.isEmpty()
-          && (group.size() == MAX_GROUP_BATCHES
+          && (groupBytes + batch.records().getByteCount() > MAX_GROUP_BYTES
               || plan.getPaneStart(batch.records().getLast().timeMillis())
                   > group.getFirst().records().getFirst().timeMillis())) {
         consumer.accept(group);
         group = new ArrayList<>();
+        groupBytes = 0;
       }
       group.add(batch);
+      groupBytes += batch.records().getByteCount();
     }
     if (!group.isEmpty()) {
       consumer.accept(group);

@@ -87,18 +87,18 @@ class PreparedInputTest {
         .isSortedAccordingTo(Comparator.comparingLong(FileRecord::timeMillis));
   }
 
-  /** A batch is 105 of these records, and the first pane has 700. */
+  /** A batch is 105 of these records, and the first pane has 900. */
   @Test
   void groupsOnlyBatchesOfOnePane() throws Exception {
     StringBuilder text = new StringBuilder("id,ts,note\n");
-    for (int id = 0; id < 1000; id++) {
-      text.append("%d,%d,%s\n".formatted(id, id < 700 ? 9_999 : 10_000, "a".repeat(40_000)));
+    for (int id = 0; id < 1200; id++) {
+      text.append("%d,%d,%s\n".formatted(id, id < 900 ? 9_999 : 10_000, "a".repeat(40_000)));
     }
     List<Integer> groupSizes = new ArrayList<>();
     try (PreparedInput input = readFiles(writeFile("a.csv", text.toString()))) {
       input.forEachGroup(group -> groupSizes.add(group.size()));
     }
-    assertThat(groupSizes).containsExactly(4, 2, 1, 3);
+    assertThat(groupSizes).containsExactly(6, 2, 1, 3);
   }
 
   /** The ID is part of each batch ID, so a change would count a repeated load twice. */
@@ -123,9 +123,10 @@ class PreparedInputTest {
     }
   }
 
-  @Test
-  void identifiesSameRecordsWhateverCompressionAndLineEnds() throws Exception {
-    Path compressed = directory.resolve("a.csv.gz");
+  @ParameterizedTest
+  @ValueSource(strings = {"a.csv.gz", "a.csv"})
+  void identifiesSameRecordsWhateverCompressionAndLineEnds(String name) throws Exception {
+    Path compressed = directory.resolve(name);
     try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(compressed))) {
       output.write("id,ts,note\r\n1,9,a\r\n2,5,b".getBytes(UTF_8));
     }

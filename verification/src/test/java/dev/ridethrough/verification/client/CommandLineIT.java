@@ -115,6 +115,34 @@ class CommandLineIT {
         .allMatch(line -> line.contains(",a,20.00,exact,"));
   }
 
+  /** The 64 MB lie in two panes, so most batches are in flight together. */
+  @Test
+  void countsConcurrentBatchesOnceAcrossKill() throws Exception {
+    gateway.submitJob(SampleJob.formatJobFile(job));
+    StringBuilder text = new StringBuilder("note," + HEADER);
+    for (int id = 0; id < 64_000; id++) {
+      text.append(
+          "%s,%d,a,%d,1\n".formatted("n".repeat(1000), id, SampleJob.START_MILLIS + id % 16_000));
+    }
+    String input = writeFile("a.csv", text.toString());
+    Process interrupted = startCli("ingest", job, input, formatStateOption());
+    try {
+      Waits.waitUntil(
+          "a batch of the second group is answered",
+          TIMEOUT,
+          () ->
+              gateway.getJobStatus(job).at("/producers/0/next_sequence").asInt(0) > 6
+                  || !interrupted.isAlive());
+    } finally {
+      interrupted.destroyForcibly().waitFor();
+    }
+
+    assertThat(runIngest(input, "--close-windows").requireSuccess().stdout())
+        .contains("Accepted 64,000 records");
+    assertThat(runCli("results", job, SampleJob.QUERY, "--format=csv").stdout())
+        .contains(",a,40000.00,exact,", ",a,24000.00,exact,");
+  }
+
   @Test
   void followsNewWindowsAndReportsLateRecords() throws Exception {
     gateway.submitJob(SampleJob.formatJobFile(job));
