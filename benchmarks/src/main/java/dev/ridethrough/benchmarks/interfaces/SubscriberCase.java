@@ -35,26 +35,29 @@ record SubscriberCase(LocalCluster cluster, CaseReport report) {
   private static final Pattern EXACT_WINDOW = Pattern.compile("[^\\[]*\"status\":\"exact\"");
   private static final int READ_TIMEOUT_MILLIS = 30_000;
   private static final int BUFFER_BYTES = 1 << 20;
-  private static final InputSize INPUT =
-      new InputSize(InputSize.FULL_POPULATION, 25_000, 8, 100, 30_000);
 
   /** One event's data. Equal events of different subscribers are checked once. */
   private record Event(Query query, String data) {}
 
   void measureSubscribers() {
-    measureDelays("subscribers_10", 10, CheckedJob::runGenerator);
-    measureDelays("subscribers_1000", 1_000, CheckedJob::runGenerator);
+    measureDelays("subscribers_10", 10, 20_000, CheckedJob::runGenerator);
     // Such a producer holds a window until a batch 500 ms past its end is acknowledged.
     measureDelays(
-        "subscribers_1000_derived_watermark", 1_000, job -> job.postBatches(BatchFormat.ARROW, 32));
+        "subscribers_1000_derived_watermark",
+        1_000,
+        20_000,
+        job -> job.postBatches(BatchFormat.ARROW, 32));
+    measureDelays("subscribers_1000", 1_000, 60_000, CheckedJob::runGenerator);
   }
 
   /** The subscribers are divided between the two top-20 queries. */
-  private void measureDelays(String name, int subscriberCount, Consumer<CheckedJob> sender) {
+  private void measureDelays(
+      String name, int subscriberCount, long spanMillis, Consumer<CheckedJob> sender) {
+    InputSize size = new InputSize(InputSize.FULL_POPULATION, 25_000, 8, 100, spanMillis);
     long startMillis = Testbed.getNextStartMillis() + 1_000;
     Map<Event, Queue<Long>> arrivalsMillis = new ConcurrentHashMap<>();
     try (CheckedJob job =
-        new CheckedJob(cluster, INPUT, startMillis, List.of(LONG_WINDOW_MILLIS), Map.of())) {
+        new CheckedJob(cluster, size, startMillis, List.of(LONG_WINDOW_MILLIS), Map.of())) {
       Stopwatch stopwatch = new Stopwatch(cluster);
       CompletableFuture<Void> load = Tasks.startTask(() -> sender.accept(job));
       Tasks.runConcurrently(
