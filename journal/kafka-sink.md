@@ -32,3 +32,10 @@ whole.
 `ServingFaultsIT` reads the topic with kcat while each gateway is paused in turn and both are killed, and through an
 unavailable version that becomes exact. It does not force a pause in the middle of a transaction, so that case rests on
 Kafka's fencing.
+
+## Transaction size
+
+A backfill of 558 results took 12.8 s with the sink and 4.7 s without. A poll returns at most 256 KiB of one query, about
+four feeder results, and each round of polls was one transaction with a synced offset commit for each query. A session now
+collects polls for up to 10 ms or 8 MiB, and commits each query's last position. In one run the backfill then took 6.2 s
+with the sink and 6.5 s without.
