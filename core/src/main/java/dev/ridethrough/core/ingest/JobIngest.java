@@ -36,6 +36,7 @@ final class JobIngest implements LedgerReader.Listener {
   private final LedgerWriter writer;
   private final ConditionQueue conditions;
   private final AdmissionTable admissions;
+  private final AppendLimiter limiter;
   private final EntrySchedule schedule;
   private final Sealer sealer;
   private final CapacityGuard capacity;
@@ -53,6 +54,7 @@ final class JobIngest implements LedgerReader.Listener {
     writer = new LedgerWriter(environment, job.getId());
     conditions = new ConditionQueue(environment.clock());
     admissions = new AdmissionTable(environment, job, reader, writer, conditions);
+    limiter = new AppendLimiter(conditions, job.getPlan().layout().logPartitionCount());
     schedule = new EntrySchedule(environment, writer, admissions);
     sealer = new Sealer(environment, controlClient, job);
     capacity = new CapacityGuard(environment, job.getId(), job.getPlan());
@@ -153,24 +155,31 @@ final class JobIngest implements LedgerReader.Listener {
   void commitBatch(PreparedBatch batch, Callback<AcceptedRange> requestCallback) {
     Admission admission = batch.admission();
     Callback<AcceptedRange> callback = renewOnFailure(admission.request(), requestCallback);
-    Long batchId = admission.request().batchId();
-    AcceptedRange range = admission.range();
-    if (batchId == null || admission.isRepeat() || batch.rejectedRecords().isEmpty()) {
-      storeBatch(batch, callback);
-      return;
-    }
-    // Until their panes close, another attempt may acknowledge the rows that this one finds late.
     conditions.awaitCondition(
-        "the close of the late records' windows",
-        () -> admission.extent().areLateRowsBefore(range, getState().getClosedMillis()),
-        () -> {
-          boolean isListed = getState().getBatches().findAnswer(batchId) != null;
-          storeBatch(isListed ? batch.withoutRejectedRecords() : batch, callback);
-        },
+        "the appends of earlier batches, or the close of the late records' windows",
+        () -> isStorable(batch),
+        () -> storeBatch(batch.omitStoredRecords(findAnswer(admission)), callback),
         cause -> {
           admissions.removeAttempt(admission.attemptId());
           callback.handleFailure(cause);
         });
+  }
+
+  private boolean isStorable(PreparedBatch batch) {
+    Admission admission = batch.admission();
+    // Until their panes close, another attempt may acknowledge the rows that this one finds late.
+    if (admission.request().batchId() != null
+        && !batch.rejectedRecords().isEmpty()
+        && !admission.extent().areLateRowsBefore(admission.range(), getState().getClosedMillis())) {
+      return false;
+    }
+    return limiter.isBelowLimit()
+        || batch.omitStoredRecords(findAnswer(admission)).blocks().isEmpty();
+  }
+
+  private @Nullable AcceptedRange findAnswer(Admission admission) {
+    Long batchId = admission.request().batchId();
+    return batchId == null ? null : getState().getBatches().findAnswer(batchId);
   }
 
   private void storeBatch(PreparedBatch batch, Callback<AcceptedRange> callback) {
@@ -180,8 +189,11 @@ final class JobIngest implements LedgerReader.Listener {
       rejectedLog.markGrown();
     }
     Log.AppendMode mode = selectAppendMode(batch);
+    long byteCount = batch.sumRecordBytes();
+    limiter.acquireBytes(byteCount);
     Runnable successHandler =
         () -> {
+          limiter.releaseBytes(byteCount);
           admissions.removeAttempt(admission.attemptId());
           Commit commit = createCommit(batch);
           submitCommand(
@@ -191,6 +203,7 @@ final class JobIngest implements LedgerReader.Listener {
         };
     Consumer<Exception> failureHandler =
         cause -> {
+          limiter.releaseBytes(byteCount);
           admissions.removeAttempt(admission.attemptId());
           callback.handleFailure(cause);
         };

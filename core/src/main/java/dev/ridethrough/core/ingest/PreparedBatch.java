@@ -64,8 +64,13 @@ public record PreparedBatch(
         + rejectedRecords.stream().mapToLong(record -> record.length).sum();
   }
 
-  PreparedBatch withoutRejectedRecords() {
-    return new PreparedBatch(admission, blocks, List.of(), summary, reply, rows);
+  /** Omits what is already in the log if another attempt has been committed with {@code answer}. */
+  PreparedBatch omitStoredRecords(@Nullable AcceptedRange answer) {
+    if (answer == null) {
+      return this;
+    }
+    List<EncodedBlock> missingBlocks = answer.equals(admission.range()) ? List.of() : blocks;
+    return new PreparedBatch(admission, missingBlocks, List.of(), summary, reply, rows);
   }
 
   TimeRanges computeStoredPanes() {

@@ -8,6 +8,7 @@ import static dev.ridethrough.simulation.ingest.IngestFixture.JOB_ID;
 import static dev.ridethrough.simulation.ingest.IngestFixture.createHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.cluster.ControlRecord;
 import dev.ridethrough.core.ingest.IngestRefusedException;
@@ -26,7 +27,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,6 +87,35 @@ class AcknowledgementTest {
     assertThat(fixture.awaitResult(reply).acceptedCount()).isEqualTo(1);
     assertThat(fixture.runAndGetSealed(500)).isEqualTo(HISTORY_MILLIS + 10_000);
     assertThat(fixture.listCountedKeys()).hasSize(2);
+  }
+
+  @Test
+  void answersAQueuedRetryWithoutStoringItOnceAnotherAttemptIsCommitted() {
+    fixture.postHistory(null, 1);
+    long[] times = LongStream.range(0, 200_000).map(row -> HISTORY_MILLIS + row % 10_000).toArray();
+    IngestFixture.Batch largeBatch = fixture.createBatch(null, times);
+    IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS + 10_000);
+    Runnable endOutage = fixture.cluster.getBroker().addOutage(p -> p.topic().endsWith("input"));
+    // About 32 MB, which exceeds the gateway's limit of bytes in flight.
+    List<CompletableFuture<IngestReply>> backlog =
+        Stream.generate(() -> fixture.sendBatch(0, largeBatch)).limit(40).toList();
+    CompletableFuture<IngestReply> retry = fixture.sendBatch(0, batch);
+    CompletableFuture<IngestReply> attempt = fixture.sendBatch(1, batch);
+    fixture.scheduler.runFor(100);
+    fixture.getGateway(0).pauseProcess(2_000);
+    endOutage.run();
+    assertThat(fixture.awaitResult(attempt).acceptedCount()).isEqualTo(1);
+    fixture.getGateway(0).resumeProcess();
+
+    assertThat(fixture.awaitResult(retry).acceptedCount()).isEqualTo(1);
+    assertThat(backlog).allMatch(reply -> fixture.awaitResult(reply).acceptedCount() == 200_000);
+    assertThat(
+            IntStream.range(0, fixture.plan.layout().logPartitionCount())
+                .boxed()
+                .flatMap(partition -> fixture.listInputRecords(partition).stream()))
+        .filteredOn(
+            record -> record instanceof Block block && block.getPaneStartMillis() > HISTORY_MILLIS)
+        .hasSize(1);
   }
 
   @Test
