@@ -74,17 +74,23 @@ final class LogAppender implements AutoCloseable {
 
   private void sendRecord(Append append) {
     try {
-      producers
-          .computeIfAbsent(append.mode(), this::createProducer)
-          .send(
-              append.record(),
-              (metadata, failure) -> {
-                if (failure == null) {
-                  append.offset().complete(metadata.offset());
-                } else {
-                  retryOrFail(append, failure);
-                }
-              });
+      Producer<byte[], byte[]> producer =
+          producers.computeIfAbsent(append.mode(), this::createProducer);
+      long sendTimeNanos = System.nanoTime();
+      producer.send(
+          append.record(),
+          (metadata, failure) -> {
+            if (failure == null) {
+              append.offset().complete(metadata.offset());
+            } else if (executor.isShutdown()) {
+              append.offset().completeExceptionally(failure);
+            } else {
+              executor.schedule(
+                  () -> retryOrFail(append, producer, sendTimeNanos, failure),
+                  RETRY_INTERVAL_MILLIS,
+                  TimeUnit.MILLISECONDS);
+            }
+          });
     } catch (KafkaException | IllegalStateException e) {
       // An exception that send() throws, instead of reporting it, leaves the producer unusable.
       closeProducer(append.mode());
@@ -92,11 +98,18 @@ final class LogAppender implements AutoCloseable {
     }
   }
 
-  private void retryOrFail(Append append, Exception failure) {
-    if (failure instanceof RetriableException
-        && System.nanoTime() - append.retryDeadlineNanos() < 0
-        && !executor.isShutdown()) {
-      executor.schedule(() -> sendRecord(append), RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  private void retryOrFail(
+      Append append, Producer<byte[], byte[]> producer, long sendTimeNanos, Exception failure) {
+    long nowNanos = System.nanoTime();
+    boolean isReplaced = !producer.equals(producers.get(append.mode()));
+    if (!isReplaced && nowNanos - sendTimeNanos > RETRY_TIMEOUT_NANOS) {
+      // The batch has expired. If this process was paused during its first attempt, the producer
+      // ignores the gap in its sequence numbers, and the partition's next batch expires as well.
+      closeProducer(append.mode());
+    }
+    if ((isReplaced || failure instanceof RetriableException)
+        && nowNanos - append.retryDeadlineNanos() < 0) {
+      sendRecord(append);
     } else {
       append.offset().completeExceptionally(failure);
     }
