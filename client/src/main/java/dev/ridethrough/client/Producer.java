@@ -6,8 +6,10 @@ import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -35,7 +37,8 @@ public final class Producer implements AutoCloseable {
   private final int batchBytes;
   private final int maxInFlightBatches;
   private final Consumer<RejectedRecord> rejectionListener;
-  private final ScheduledExecutorService executor;
+  private final ExecutorService senders;
+  private final ScheduledExecutorService lingerTimer;
   private final ByteArrayOutputStream openBatch = new ByteArrayOutputStream();
   private final ThreadLocal<RecordEncoder> encoders = ThreadLocal.withInitial(RecordEncoder::new);
 
@@ -59,11 +62,11 @@ public final class Producer implements AutoCloseable {
     maxInFlightBatches = options.maxInFlightBatches;
     inFlightLimit = Math.min(INITIAL_IN_FLIGHT_LIMIT, maxInFlightBatches);
     rejectionListener = options.rejectionListener;
-    executor =
-        Executors.newScheduledThreadPool(
-            maxInFlightBatches + 1, task -> new Thread(task, "ridethrough-producer"));
+    ThreadFactory threadFactory = task -> new Thread(task, "ridethrough-producer");
+    senders = Executors.newCachedThreadPool(threadFactory);
+    lingerTimer = Executors.newSingleThreadScheduledExecutor(threadFactory);
     long lingerMillis = options.linger.toMillis();
-    executor.scheduleWithFixedDelay(
+    lingerTimer.scheduleWithFixedDelay(
         this::sendPendingWork, lingerMillis, lingerMillis, TimeUnit.MILLISECONDS);
   }
 
@@ -128,7 +131,8 @@ public final class Producer implements AutoCloseable {
       }
       client.deleteProducer(job, producerId);
     } finally {
-      executor.shutdownNow();
+      lingerTimer.shutdownNow();
+      senders.shutdownNow();
     }
   }
 
@@ -174,7 +178,7 @@ public final class Producer implements AutoCloseable {
 
   private void startRequest(Optional<Instant> watermark, Runnable request) {
     inFlightCount++;
-    executor.execute(
+    senders.execute(
         () -> {
           try {
             request.run();
