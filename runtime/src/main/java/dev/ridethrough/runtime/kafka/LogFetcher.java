@@ -2,6 +2,8 @@ package dev.ridethrough.runtime.kafka;
 
 import dev.ridethrough.core.log.Log.ReadClass;
 import dev.ridethrough.core.log.LogCursor;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +34,15 @@ final class LogFetcher implements AutoCloseable {
   static final int PREFETCH_LIMIT_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 512, 512 << 10, 4 << 20);
 
+  private static final Counter FETCHED_BYTES =
+      Counter.builder()
+          .name("ridethrough_fetched_bytes")
+          .help("Bytes of the record values fetched from the log")
+          .labelNames("read_class")
+          .withoutExemplars()
+          .register();
+
+  private final CounterDataPoint fetchedBytes;
   private final Map<String, Object> consumerProperties;
   private final Runnable recordListener;
   private final Map<TopicPartition, KafkaCursor> cursors = new ConcurrentHashMap<>();
@@ -44,6 +55,7 @@ final class LogFetcher implements AutoCloseable {
 
   LogFetcher(KafkaClientSettings settings, ReadClass readClass, Runnable recordListener) {
     this.recordListener = recordListener;
+    fetchedBytes = FETCHED_BYTES.labelValues(readClass.name().toLowerCase(Locale.ROOT));
     consumerProperties =
         settings.createConsumerProperties(
             Map.of(
@@ -163,6 +175,7 @@ final class LogFetcher implements AutoCloseable {
     if (!records.isEmpty()) {
       assignedCursors.forEach((partition, cursor) -> cursor.addRecords(records.records(partition)));
       recordListener.run();
+      records.forEach(record -> fetchedBytes.inc(record.serializedValueSize()));
     }
   }
 
