@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -72,6 +73,15 @@ class ClusterLayoutTest {
         .contains("-XX:Tier4InvocationThreshold=600");
     assertThat(new MachineSize(8, 32 << 10).chooseJavaOptions(NodeRole.GATEWAY, cluster))
         .contains("-XX:Tier4InvocationThreshold=50000");
+  }
+
+  @Test
+  void keepsOptimizingCompilerForTlsOnCrowdedMachine() {
+    LaunchSettings tls = new LaunchSettings("host", "host", "credentials", null, null, Map.of());
+    ClusterDescriptor crowded = createCluster(3, 200).withSettings(tls);
+
+    assertThat(new MachineSize(32, 128 << 10).chooseJavaOptions(NodeRole.WORKER, crowded))
+        .doesNotContain("-XX:TieredStopAtLevel=1");
   }
 
   private static ClusterDescriptor createCluster(int brokerCount, int workerCount) {

@@ -12,6 +12,7 @@ final class AdaptiveTimeout {
   /** Covers class loading and interpreted code after a start. */
   private static final long STARTUP_MILLIS = 1_000;
 
+  private static final long MAX_COLD_MILLIS = 8_000;
   private static final long MAX_AFTER_EVICTION_MILLIS = 4_000;
 
   /** One longer stall is an outage, such as a suspended process, and predicts no other. */
@@ -19,6 +20,8 @@ final class AdaptiveTimeout {
 
   private long peakMillis = STARTUP_MILLIS;
   private long peakTimeMillis;
+  private long coldTimeoutMillis;
+  private long coldExpiryMillis = Long.MAX_VALUE;
   private long longStallExpiryMillis = Long.MIN_VALUE;
 
   AdaptiveTimeout(long nowMillis) {
@@ -26,6 +29,27 @@ final class AdaptiveTimeout {
   }
 
   long getTimeoutMillis(long nowMillis) {
+    return Math.max(
+        getLearnedMillis(nowMillis), nowMillis < coldExpiryMillis ? coldTimeoutMillis : 0);
+  }
+
+  /**
+   * Records how long the process took to start. Its first assignment loads about as much code
+   * again, in steps that no earlier stall predicts. See {@code journal/failure-detection.md}.
+   */
+  void recordStartup(long durationMillis) {
+    coldTimeoutMillis = Math.min(MAX_COLD_MILLIS, durationMillis);
+  }
+
+  boolean isAwaitingFirstAssignment() {
+    return coldTimeoutMillis > 0 && coldExpiryMillis == Long.MAX_VALUE;
+  }
+
+  void recordFirstAssignment(long nowMillis) {
+    coldExpiryMillis = nowMillis + HALF_LIFE_MILLIS;
+  }
+
+  private long getLearnedMillis(long nowMillis) {
     long halvingCount = Math.min((nowMillis - peakTimeMillis) / HALF_LIFE_MILLIS, Long.SIZE - 1);
     return Math.max(BASE_MILLIS, peakMillis >> halvingCount);
   }
@@ -43,7 +67,7 @@ final class AdaptiveTimeout {
 
   /** Records that any node was suspected falsely, which makes the next such error likely. */
   void recordFalseSuspicion(long nowMillis) {
-    raiseTimeout(Math.min(MAX_AFTER_EVICTION_MILLIS, 2 * getTimeoutMillis(nowMillis)), nowMillis);
+    raiseTimeout(Math.min(MAX_AFTER_EVICTION_MILLIS, 2 * getLearnedMillis(nowMillis)), nowMillis);
   }
 
   /** Records this node's eviction. Unless a long stall explains it, its responses are too slow. */
@@ -54,7 +78,7 @@ final class AdaptiveTimeout {
   }
 
   private void raiseTimeout(long timeoutMillis, long nowMillis) {
-    if (timeoutMillis > BASE_MILLIS && timeoutMillis >= getTimeoutMillis(nowMillis)) {
+    if (timeoutMillis > BASE_MILLIS && timeoutMillis >= getLearnedMillis(nowMillis)) {
       peakMillis = Math.min(MAX_MILLIS, timeoutMillis);
       peakTimeMillis = nowMillis;
     }

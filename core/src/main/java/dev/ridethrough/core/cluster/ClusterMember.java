@@ -71,6 +71,13 @@ public final class ClusterMember implements Agent {
     detector.setInputStalled(isStalled);
   }
 
+  /**
+   * Asks the watchers to tolerate as much silence as the process took to start, while it is cold.
+   */
+  public void recordStartup(long durationMillis) {
+    detector.recordStartup(durationMillis);
+  }
+
   /** Moves all work to other workers, and then leaves the cluster permanently. */
   public void startDrain() {
     draining = true;

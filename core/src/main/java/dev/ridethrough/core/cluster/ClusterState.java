@@ -283,6 +283,7 @@ public final class ClusterState {
       return false;
     }
     lastTickOffset = offset;
+    schedule.recordWorkerCount(membership.listWorkers().size());
     boolean due = schedule.pollRebalance();
     if (due) {
       jobList.forEach(placement::rebalanceJob);

@@ -57,6 +57,10 @@ final class FailureDetector implements Agent, Transport.Handler {
     return stallOffset != Long.MAX_VALUE;
   }
 
+  void recordStartup(long durationMillis) {
+    timeout.recordStartup(durationMillis);
+  }
+
   /** Returns whether a probed member has responded, in another rack if one is probed. */
   boolean hasReachedWatcher() {
     String rack = environment.identity().rack();
@@ -75,6 +79,9 @@ final class FailureDetector implements Agent, Transport.Handler {
     timeout.recordStep(nowMillis - lastStepMillis, nowMillis);
     runningMillis += Math.min(nowMillis - lastStepMillis, MAX_STEP_MILLIS);
     lastStepMillis = nowMillis;
+    if (timeout.isAwaitingFirstAssignment() && hasAssignment()) {
+      timeout.recordFirstAssignment(nowMillis);
+    }
     if (client.isReady() && membershipVersion != client.getState().getMembershipVersion()) {
       updateWatches(nowMillis);
     }
@@ -107,6 +114,11 @@ final class FailureDetector implements Agent, Transport.Handler {
         entry.watch().handleDisconnect();
       }
     }
+  }
+
+  private boolean hasAssignment() {
+    String id = environment.identity().id();
+    return member && client.getState().listJobs().stream().anyMatch(job -> job.namesWorker(id));
   }
 
   private void updateWatches(long nowMillis) {
@@ -152,7 +164,11 @@ final class FailureDetector implements Agent, Transport.Handler {
       }
     }
     return new Entry(
-        new Watch(environment.identity(), target, runningMillis),
+        new Watch(
+            environment.identity(),
+            target,
+            timeout.getTimeoutMillis(lastStepMillis),
+            runningMillis),
         new RetryingCall(environment.clock(), HEARTBEAT_INTERVAL_MILLIS));
   }
 

@@ -108,6 +108,11 @@ public final class JobState {
         || Arrays.stream(assignments).anyMatch(assignment -> worker.equals(assignment.primary()));
   }
 
+  /** Returns whether the worker has any role in a partition. */
+  boolean namesWorker(String id) {
+    return Arrays.stream(assignments).anyMatch(assignment -> assignment.namesWorker(id));
+  }
+
   boolean hasMerger(NodeIdentity worker) {
     return Arrays.stream(mergerAssignments)
         .anyMatch(assignment -> assignment.namesWorker(worker.id()));

@@ -22,12 +22,13 @@ final class LoadTable {
 
   LoadTable(JobState job, List<JobState> allJobs, Membership nodes, RebalanceSchedule schedule) {
     this.job = job;
-    for (NodeState node : nodes.listWorkers()) {
+    List<NodeState> members = nodes.listWorkers();
+    for (NodeState node : members) {
       String rack = node.identity().rack();
       int rackIndex = rackIndexes.computeIfAbsent(rack, _ -> rackIndexes.size());
       WorkerLoad worker = new WorkerLoad(node, rackIndex, schedule.isRackFailing(rack));
       workers.put(node.identity().id(), worker);
-      if (!worker.draining) {
+      if (!worker.draining && !schedule.isAwaitingWorkers(members.size())) {
         eligibleWorkers.add(worker);
       }
     }

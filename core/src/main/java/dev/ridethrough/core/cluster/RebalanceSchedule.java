@@ -1,7 +1,9 @@
 package dev.ridethrough.core.cluster;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides at which ticks the fold rebalances. Its clock is the sum of the forward steps of the
@@ -16,14 +18,21 @@ final class RebalanceSchedule {
   /** How long after a failure the other workers of the same rack are expected to fail. */
   private static final long RACK_FAILURE_MILLIS = 3_000;
 
-  /** The stored form. */
+  /** No work is placed while the workers are fewer than their expected count divided by this. */
+  private static final int MAX_OVERLOAD_FACTOR = 4;
+
+  /** After this long without a join or a departure, the present workers are the expected ones. */
+  private static final long WORKER_RETURN_TIMEOUT_MILLIS = 30_000;
+
+  /** The stored form. The earliest snapshots lack {@code expectedWorkerCount}. */
   record Snapshot(
       long appendTimeMillis,
       long nowMillis,
       boolean pending,
       long pendingSinceMillis,
       long lastChangeMillis,
-      Map<String, Long> rackFailureMillis) {}
+      Map<String, Long> rackFailureMillis,
+      @Nullable Integer expectedWorkerCount) {}
 
   private final Map<String, Long> rackFailureMillis = new TreeMap<>();
   private long appendTimeMillis;
@@ -31,6 +40,7 @@ final class RebalanceSchedule {
   private boolean pending;
   private long pendingSinceMillis;
   private long lastChangeMillis;
+  private int expectedWorkerCount;
 
   void advanceClock(long newAppendTimeMillis) {
     nowMillis += Math.max(0, newAppendTimeMillis - appendTimeMillis);
@@ -48,6 +58,20 @@ final class RebalanceSchedule {
   void recordMembershipChange() {
     lastChangeMillis = nowMillis;
     requestRebalance();
+  }
+
+  void recordWorkerCount(int workerCount) {
+    boolean stable =
+        workerCount > 0 && nowMillis - lastChangeMillis >= WORKER_RETURN_TIMEOUT_MILLIS;
+    if (stable && isAwaitingWorkers(workerCount)) {
+      requestRebalance();
+    }
+    expectedWorkerCount = stable ? workerCount : Math.max(expectedWorkerCount, workerCount);
+  }
+
+  /** The first workers to return from an outage would run out of memory with everyone's work. */
+  boolean isAwaitingWorkers(int workerCount) {
+    return workerCount * MAX_OVERLOAD_FACTOR < expectedWorkerCount;
   }
 
   void recordFailure(String rack) {
@@ -83,7 +107,8 @@ final class RebalanceSchedule {
         pending,
         pendingSinceMillis,
         lastChangeMillis,
-        new TreeMap<>(rackFailureMillis));
+        new TreeMap<>(rackFailureMillis),
+        expectedWorkerCount);
   }
 
   void restoreSnapshot(Snapshot snapshot) {
@@ -92,6 +117,7 @@ final class RebalanceSchedule {
     pending = snapshot.pending();
     pendingSinceMillis = snapshot.pendingSinceMillis();
     lastChangeMillis = snapshot.lastChangeMillis();
+    expectedWorkerCount = Objects.requireNonNullElse(snapshot.expectedWorkerCount(), 0);
     rackFailureMillis.clear();
     rackFailureMillis.putAll(snapshot.rackFailureMillis());
   }

@@ -4,12 +4,16 @@ import dev.ridethrough.core.cluster.ControlRecord.NodeSuspected;
 import dev.ridethrough.core.cluster.ControlRecord.SuspicionRefuted;
 import dev.ridethrough.core.node.NodeIdentity;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One watcher's view of one tenure of a member. All times are the watcher's running time, which
  * excludes its own pauses.
  */
 final class Watch {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Watch.class);
+
   /** Allows for a new connection and its handshake. */
   private static final long FIRST_RESPONSE_TIMEOUT_MILLIS = 2_000;
 
@@ -27,7 +31,7 @@ final class Watch {
 
   private final NodeIdentity watcher;
   private NodeState target;
-  private long timeoutMillis = FIRST_RESPONSE_TIMEOUT_MILLIS;
+  private long timeoutMillis;
   private long lastResponseMillis;
   private long takeoverEndMillis = Long.MIN_VALUE;
   private boolean responded;
@@ -42,9 +46,11 @@ final class Watch {
   private long nextReportMillis;
   private long reportDelayMillis = MIN_REPORT_DELAY_MILLIS;
 
-  Watch(NodeIdentity watcher, NodeState target, long nowMillis) {
+  /** The watcher's own timeout applies, if it is longer, until the target has stated one. */
+  Watch(NodeIdentity watcher, NodeState target, long watcherTimeoutMillis, long nowMillis) {
     this.watcher = watcher;
     this.target = target;
+    timeoutMillis = Math.max(FIRST_RESPONSE_TIMEOUT_MILLIS, watcherTimeoutMillis);
     lastResponseMillis = nowMillis;
     expectedSinceMillis = nowMillis;
   }
@@ -86,9 +92,6 @@ final class Watch {
     }
   }
 
-  /**
-   * Only a node that expects suspensions asks for a longer timeout, and those close connections.
-   */
   /** Tolerates the long steps of a takeover, unless the target fell silent with the failed node. */
   void handleWorkerFailure(long nowMillis) {
     if (nowMillis - lastResponseMillis < AdaptiveTimeout.BASE_MILLIS / 2) {
@@ -96,6 +99,9 @@ final class Watch {
     }
   }
 
+  /**
+   * Only a node that expects suspensions asks for a longer timeout, and those close connections.
+   */
   void handleDisconnect() {
     disconnected = timeoutMillis <= AdaptiveTimeout.MAX_MILLIS;
   }
@@ -115,6 +121,13 @@ final class Watch {
     if (nowMillis < nextReportMillis) {
       return null;
     }
+    LOGGER.info(
+        "Suspecting node {}: disconnected={} silenceMillis={} foldLagMillis={} timeoutMillis={}",
+        targetId,
+        disconnected,
+        nowMillis - lastResponseMillis,
+        nowMillis - expectedSinceMillis,
+        timeoutMillis);
     nextReportMillis = nowMillis + reportDelayMillis;
     reportDelayMillis = Math.min(MAX_REPORT_DELAY_MILLIS, 2 * reportDelayMillis);
     return new NodeSuspected(targetId, watcher, foldOffset, false);

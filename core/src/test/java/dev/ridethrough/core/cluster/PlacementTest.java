@@ -126,6 +126,31 @@ class PlacementTest {
   }
 
   @Test
+  void placesNothingUntilQuarterOfWorkersHasReturnedFromOutage() {
+    JobState job = startJobAndLoseAllWorkers(40);
+
+    for (int index = 0; index < 9; index++) {
+      topic.joinWorker(index, 4);
+      IntStream.range(0, 20).forEach(_ -> topic.appendTick());
+      assertThat(listAssignments(job)).allMatch(assignment -> assignment.primary() == null);
+    }
+    topic.joinWorker(9, 4);
+    topic.appendTick();
+
+    assertBalanced(job, 10);
+  }
+
+  @Test
+  void placesEverythingOnFewWorkersAfterReturnTimeout() {
+    JobState job = startJobAndLoseAllWorkers(40);
+
+    topic.joinWorkers(2, 2);
+    IntStream.range(0, 30).forEach(_ -> topic.appendTick());
+
+    assertBalanced(job, 2);
+  }
+
+  @Test
   void keepsPrimaryUntilSuccessorIsReady() {
     List<NodeIdentity> workers = topic.joinWorkers(3, 3);
     JobState job = topic.submitJob("job", 12, 3);
@@ -152,6 +177,15 @@ class PlacementTest {
                 .mapToObj(index -> topic.submitJob("job-" + index, 2, 1))
                 .flatMap(job -> listAssignments(job).stream().map(Assignment::primary)))
         .doesNotHaveDuplicates();
+  }
+
+  private JobState startJobAndLoseAllWorkers(int workerCount) {
+    List<NodeIdentity> workers = topic.joinWorkers(workerCount, 4);
+    JobState job = topic.submitJob("job", workerCount, 8);
+    topic.runUntilBalanced();
+    workers.forEach(worker -> topic.appendRecord(new ControlRecord.NodeLeft(worker)));
+    IntStream.range(0, 600).forEach(_ -> topic.appendTick());
+    return job;
   }
 
   private static void assertTakenOverByStandbys(

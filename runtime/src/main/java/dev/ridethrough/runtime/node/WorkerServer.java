@@ -6,6 +6,7 @@ import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.http.AgentCaller;
 import dev.ridethrough.runtime.http.NodeRouting;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 
@@ -24,6 +25,7 @@ public final class WorkerServer {
     NodeRouting routing =
         new NodeRouting(config, () -> caller.readState(worker.getMember()::isReady), List::of);
     HttpServers.startServer(config, server -> routing.configureServer(server, _ -> {}));
+    worker.getMember().recordStartup(ManagementFactory.getRuntimeMXBean().getUptime());
     runtime.startAgent(worker);
     WarmUpThread.startThread(runtime, worker.getMember().getControlClient());
     NodeDrain.installShutdownHook(runtime, worker.getMember(), () -> {});
