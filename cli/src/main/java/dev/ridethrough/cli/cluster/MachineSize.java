@@ -45,15 +45,18 @@ public record MachineSize(int coreCount, long memoryMib) {
     int processorCount = role == NodeRole.WORKER ? Math.min(sharedCoreCount, 8) : sharedCoreCount;
     options.add("-XX:ActiveProcessorCount=" + processorCount);
     options.add("-XX:ParallelGCThreads=" + Math.min(processorCount, MAX_COLLECTOR_THREAD_COUNT));
-    options.addAll(chooseCompilerOptions(role, cluster.nodes().size()));
+    options.addAll(chooseCompilerOptions(role, cluster));
     return options;
   }
 
   /** See {@code journal/cold-start.md}. */
-  private List<String> chooseCompilerOptions(NodeRole role, int totalNodeCount) {
+  private List<String> chooseCompilerOptions(NodeRole role, ClusterDescriptor cluster) {
+    int totalNodeCount = cluster.nodes().size();
     // Where JVMs far outnumber the cores, the optimizing compiler costs more CPU than it saves.
+    // TLS needs it regardless, because only it uses the processor's AES instructions.
     boolean crowded = totalNodeCount > MAX_NODES_PER_CORE * coreCount;
-    if (crowded && (role == NodeRole.WORKER || coreCount <= 2)) {
+    boolean usesTls = cluster.settings().credentialsDir() != null;
+    if (crowded && !usesTls && (role == NodeRole.WORKER || coreCount <= 2)) {
       return List.of("-XX:TieredStopAtLevel=1");
     }
     // With half a spare core per node, code reaches its optimized form early. Without, only loops
