@@ -38,7 +38,7 @@ final class AdaptiveTimeout {
    * again, in steps that no earlier stall predicts. See {@code journal/failure-detection.md}.
    */
   void recordStartup(long durationMillis) {
-    coldTimeoutMillis = Math.min(MAX_COLD_MILLIS, durationMillis);
+    coldTimeoutMillis = Math.min(MAX_COLD_MILLIS, 2 * durationMillis);
   }
 
   boolean isAwaitingFirstAssignment() {

@@ -71,9 +71,7 @@ public final class ClusterMember implements Agent {
     detector.setInputStalled(isStalled);
   }
 
-  /**
-   * Asks the watchers to tolerate as much silence as the process took to start, while it is cold.
-   */
+  /** Lengthens the failure timeout of a process that was slow to start, until it is warm. */
   public void recordStartup(long durationMillis) {
     detector.recordStartup(durationMillis);
   }

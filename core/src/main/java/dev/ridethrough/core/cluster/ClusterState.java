@@ -258,7 +258,7 @@ public final class ClusterState {
     }
     membership.changeMembership(join.node(), Status.ACTIVE, offset, timeMillis);
     if (join.node().role() == NodeIdentity.Role.WORKER) {
-      schedule.recordMembershipChange();
+      schedule.recordMembershipChange(membership.listWorkers().size());
     }
   }
 

@@ -22,13 +22,12 @@ final class LoadTable {
 
   LoadTable(JobState job, List<JobState> allJobs, Membership nodes, RebalanceSchedule schedule) {
     this.job = job;
-    List<NodeState> members = nodes.listWorkers();
-    for (NodeState node : members) {
+    for (NodeState node : nodes.listWorkers()) {
       String rack = node.identity().rack();
       int rackIndex = rackIndexes.computeIfAbsent(rack, _ -> rackIndexes.size());
       WorkerLoad worker = new WorkerLoad(node, rackIndex, schedule.isRackFailing(rack));
       workers.put(node.identity().id(), worker);
-      if (!worker.draining && !schedule.isAwaitingWorkers(members.size())) {
+      if (!worker.draining && !schedule.isAwaitingWorkers()) {
         eligibleWorkers.add(worker);
       }
     }

@@ -61,7 +61,7 @@ record Placement(
     }
     membership.changeMembership(node, status, offset, timeMillis);
     if (node.role() == NodeIdentity.Role.WORKER) {
-      schedule.recordMembershipChange();
+      schedule.recordMembershipChange(membership.listWorkers().size());
       if (status == NodeState.Status.FAILED) {
         schedule.recordFailure(node.rack());
       }

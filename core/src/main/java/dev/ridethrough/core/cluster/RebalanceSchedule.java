@@ -18,13 +18,7 @@ final class RebalanceSchedule {
   /** How long after a failure the other workers of the same rack are expected to fail. */
   private static final long RACK_FAILURE_MILLIS = 3_000;
 
-  /** No work is placed while the workers are fewer than their expected count divided by this. */
-  private static final int MAX_OVERLOAD_FACTOR = 4;
-
-  /** After this long without a join or a departure, the present workers are the expected ones. */
-  private static final long WORKER_RETURN_TIMEOUT_MILLIS = 30_000;
-
-  /** The stored form. The earliest snapshots lack {@code expectedWorkerCount}. */
+  /** The stored form. The earliest snapshots lack {@code workerReturn}. */
   record Snapshot(
       long appendTimeMillis,
       long nowMillis,
@@ -32,7 +26,7 @@ final class RebalanceSchedule {
       long pendingSinceMillis,
       long lastChangeMillis,
       Map<String, Long> rackFailureMillis,
-      @Nullable Integer expectedWorkerCount) {}
+      @Nullable WorkerReturn workerReturn) {}
 
   private final Map<String, Long> rackFailureMillis = new TreeMap<>();
   private long appendTimeMillis;
@@ -40,7 +34,7 @@ final class RebalanceSchedule {
   private boolean pending;
   private long pendingSinceMillis;
   private long lastChangeMillis;
-  private int expectedWorkerCount;
+  private WorkerReturn workerReturn = WorkerReturn.NONE;
 
   void advanceClock(long newAppendTimeMillis) {
     nowMillis += Math.max(0, newAppendTimeMillis - appendTimeMillis);
@@ -55,23 +49,23 @@ final class RebalanceSchedule {
     }
   }
 
-  void recordMembershipChange() {
+  void recordMembershipChange(int workerCount) {
     lastChangeMillis = nowMillis;
+    recordWorkerCount(workerCount);
     requestRebalance();
   }
 
   void recordWorkerCount(int workerCount) {
-    boolean stable =
-        workerCount > 0 && nowMillis - lastChangeMillis >= WORKER_RETURN_TIMEOUT_MILLIS;
-    if (stable && isAwaitingWorkers(workerCount)) {
+    boolean wasAwaitingWorkers = isAwaitingWorkers();
+    workerReturn =
+        workerReturn.applyWorkerCount(workerCount, nowMillis - lastChangeMillis, nowMillis);
+    if (wasAwaitingWorkers && !isAwaitingWorkers()) {
       requestRebalance();
     }
-    expectedWorkerCount = stable ? workerCount : Math.max(expectedWorkerCount, workerCount);
   }
 
-  /** The first workers to return from an outage would run out of memory with everyone's work. */
-  boolean isAwaitingWorkers(int workerCount) {
-    return workerCount * MAX_OVERLOAD_FACTOR < expectedWorkerCount;
+  boolean isAwaitingWorkers() {
+    return workerReturn.isAwaitingWorkers();
   }
 
   void recordFailure(String rack) {
@@ -108,7 +102,7 @@ final class RebalanceSchedule {
         pendingSinceMillis,
         lastChangeMillis,
         new TreeMap<>(rackFailureMillis),
-        expectedWorkerCount);
+        workerReturn);
   }
 
   void restoreSnapshot(Snapshot snapshot) {
@@ -117,7 +111,7 @@ final class RebalanceSchedule {
     pending = snapshot.pending();
     pendingSinceMillis = snapshot.pendingSinceMillis();
     lastChangeMillis = snapshot.lastChangeMillis();
-    expectedWorkerCount = Objects.requireNonNullElse(snapshot.expectedWorkerCount(), 0);
+    workerReturn = Objects.requireNonNullElse(snapshot.workerReturn(), WorkerReturn.NONE);
     rackFailureMillis.clear();
     rackFailureMillis.putAll(snapshot.rackFailureMillis());
   }

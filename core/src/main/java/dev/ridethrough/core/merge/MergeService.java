@@ -124,8 +124,8 @@ public final class MergeService {
 
   public void handleJobChange(JobState changedJob, FinishedWindows finishedWindows) {
     job = changedJob;
+    outbox.handleJobChange(finishedWindows, !finishedWindows.equals(finished));
     finished = finishedWindows;
-    outbox.handleJobChange(finished);
     // Senders repeat their batches for each new epoch, so state of older epochs is not needed.
     mergers
         .entrySet()

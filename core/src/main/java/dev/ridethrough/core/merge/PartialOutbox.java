@@ -21,7 +21,7 @@ import java.util.OptionalLong;
 final class PartialOutbox {
   private static final long FIRST_RETRY_MILLIS = 1_000;
   private static final long MAX_RETRY_MILLIS = 4_000;
-  private static final long REFUSAL_RETRY_MILLIS = 200;
+  private static final long SCAN_INTERVAL_MILLIS = 100;
   private static final long MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
 
   /** The batches in flight from all of a merger's inputs fit in the heap size divided by this. */
@@ -39,6 +39,10 @@ final class PartialOutbox {
     /** The attempts in {@link #sentEpoch} since the merger's last answer. */
     int unansweredCount;
 
+    /** The wait after the latest refusal, or 0 if there was none since a window finished. */
+    long refusalDelayMillis;
+
+    boolean refused;
     long retryAtMillis;
     long retryIntervalMillis = FIRST_RETRY_MILLIS;
 
@@ -89,18 +93,27 @@ final class PartialOutbox {
       entry.acknowledged |= acknowledgement.accepted();
       entry.unansweredCount = 0;
       entry.retryIntervalMillis = FIRST_RETRY_MILLIS / 2;
-      entry.retryAtMillis = environment.clock().getMonotonicMillis() + REFUSAL_RETRY_MILLIS;
+      entry.refused = !entry.acknowledged;
+      entry.refusalDelayMillis =
+          Math.clamp(2 * entry.refusalDelayMillis, SCAN_INTERVAL_MILLIS, MAX_RETRY_MILLIS);
+      entry.retryAtMillis = environment.clock().getMonotonicMillis() + entry.refusalDelayMillis;
       nextScanMillis = Long.MIN_VALUE;
     }
   }
 
-  /** Drops finished batches, and schedules those whose merger has changed. */
-  void handleJobChange(FinishedWindows finished) {
+  /**
+   * Drops finished batches, and schedules those whose merger has changed. A finished window frees
+   * the mergers' memory, so refused batches are then due too.
+   */
+  void handleJobChange(FinishedWindows finished, boolean hasNewlyFinishedWindows) {
     for (Iterator<Entry> iterator = entries.values().iterator(); iterator.hasNext(); ) {
       Entry entry = iterator.next();
       if (finished.getEnds(entry.batch.operatorIndex()).containsAll(entry.batch.ends())) {
         iterator.remove();
         countEntry(entry, -1);
+      } else if (hasNewlyFinishedWindows && entry.refused) {
+        entry.refusalDelayMillis = 0;
+        entry.retryAtMillis = entry.unansweredCount == 0 ? Long.MIN_VALUE : entry.retryAtMillis;
       }
     }
     nextScanMillis = Long.MIN_VALUE;
@@ -112,7 +125,7 @@ final class PartialOutbox {
     if (nowMillis < nextScanMillis) {
       return 0;
     }
-    nextScanMillis = nowMillis + REFUSAL_RETRY_MILLIS / 2;
+    nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
     int sentCount = 0;
     long laneLimitBytes = getLaneLimitBytes(job);
     Map<Lane, Long> unacknowledgedBytes = new HashMap<>();
@@ -124,8 +137,9 @@ final class PartialOutbox {
         continue;
       }
       Lane lane = new Lane(entry.target, BatchPriority.classifyBatch(entry.batch, job, finished));
-      long precedingBytes =
-          unacknowledgedBytes.merge(lane, (long) entry.byteCount, Long::sum) - entry.byteCount;
+      // A refused batch fills its lane, because the merger would refuse the later ones too.
+      long laneBytes = entry.byteCount + (entry.refused ? laneLimitBytes : 0);
+      long precedingBytes = unacknowledgedBytes.merge(lane, laneBytes, Long::sum) - laneBytes;
       boolean isLaneFull = lane.priority != BatchPriority.OLDEST && precedingBytes > laneLimitBytes;
       if (isLaneFull || (sentToCurrent && nowMillis < entry.retryAtMillis)) {
         continue;

@@ -8,8 +8,8 @@ class AdaptiveTimeoutTest {
   private final AdaptiveTimeout timeout = new AdaptiveTimeout(0);
 
   @Test
-  void keepsStartupDurationUntilOneHalfLifeAfterFirstAssignment() {
-    timeout.recordStartup(5_000);
+  void keepsTwiceStartupDurationUntilOneHalfLifeAfterFirstAssignment() {
+    timeout.recordStartup(2_500);
     assertThat(timeout.getTimeoutMillis(600_000)).isEqualTo(5_000);
 
     timeout.recordFirstAssignment(600_000);
@@ -20,7 +20,7 @@ class AdaptiveTimeoutTest {
 
   @Test
   void learnsFromStallsWhileCold() {
-    timeout.recordStartup(5_000);
+    timeout.recordStartup(2_500);
     timeout.recordFirstAssignment(0);
 
     timeout.recordStep(900, 10_000);

@@ -126,28 +126,29 @@ class PlacementTest {
   }
 
   @Test
-  void placesNothingUntilQuarterOfWorkersHasReturnedFromOutage() {
+  void placesNothingWhileWorkersKeepReturningFromOutage() {
     JobState job = startJobAndLoseAllWorkers(40);
 
-    for (int index = 0; index < 9; index++) {
+    for (int index = 0; index < 39; index++) {
       topic.joinWorker(index, 4);
-      IntStream.range(0, 20).forEach(_ -> topic.appendTick());
+      IntStream.range(0, index < 9 ? 20 : 2).forEach(_ -> topic.appendTick());
       assertThat(listAssignments(job)).allMatch(assignment -> assignment.primary() == null);
     }
-    topic.joinWorker(9, 4);
+    topic.joinWorker(39, 4);
     topic.appendTick();
 
-    assertBalanced(job, 10);
+    assertBalanced(job, 40);
   }
 
-  @Test
-  void placesEverythingOnFewWorkersAfterReturnTimeout() {
+  @ParameterizedTest
+  @CsvSource({"2,30", "10,3"})
+  void placesEverythingOnReturnedWorkersAfterTimeout(int workerCount, int timeoutSeconds) {
     JobState job = startJobAndLoseAllWorkers(40);
 
-    topic.joinWorkers(2, 2);
-    IntStream.range(0, 30).forEach(_ -> topic.appendTick());
+    topic.joinWorkers(workerCount, 2);
+    IntStream.range(0, timeoutSeconds).forEach(_ -> topic.appendTick());
 
-    assertBalanced(job, 2);
+    assertBalanced(job, workerCount);
   }
 
   @Test
