@@ -27,7 +27,7 @@ final class LoadTable {
       int rackIndex = rackIndexes.computeIfAbsent(rack, _ -> rackIndexes.size());
       WorkerLoad worker = new WorkerLoad(node, rackIndex, schedule.isRackFailing(rack));
       workers.put(node.identity().id(), worker);
-      if (!worker.draining && !schedule.isAwaitingWorkers()) {
+      if (!worker.draining) {
         eligibleWorkers.add(worker);
       }
     }

@@ -34,6 +34,10 @@ record Placement(
   /** Places what has no worker, and starts the next moves towards an even load. */
   void rebalanceJob(JobState job) {
     LoadTable table = createTable(job);
+    if (schedule.isAwaitingWorkers()) {
+      placeMergers(table, false);
+      return;
+    }
     // A planned move replays the log, which would compete with a takeover.
     boolean allowsPlannedMoves = !schedule.isAnyRackFailing();
     new PrimaryBalancer(table, offset, allowsPlannedMoves).balancePrimaries();
@@ -142,6 +146,7 @@ record Placement(
 
   private void placeOrphan(LoadTable table, int partition) {
     if (table.getJob().getAssignment(partition).primary() == null
+        && !schedule.isAwaitingWorkers()
         && !table.listEligibleWorkers().isEmpty()) {
       WorkerLoad worker = Collections.min(table.listEligibleWorkers(), PARTITION_PREFERENCE);
       table.setAssignment(partition, new Assignment(worker.identity, null, null, offset));

@@ -1,7 +1,7 @@
 package dev.ridethrough.core.cluster;
 
 /**
- * Recognizes an outage of most workers, and its end. Nothing is placed in between, because the
+ * Recognizes an outage of most workers, and its end. No partition is placed in between, because the
  * first workers to return would run out of memory with everyone's partitions.
  *
  * @param expectedCount the workers before the outage
@@ -12,7 +12,10 @@ record WorkerReturn(int expectedCount, int returnedCount, long lastReturnMillis)
   static final WorkerReturn NONE = new WorkerReturn(0, 0, 0);
 
   /** An outage leaves fewer workers than the expected count divided by this. */
-  private static final int OUTAGE_DIVISOR = 4;
+  private static final int OUTAGE_DIVISOR = 2;
+
+  /** Workers are too few if each would get more than this many times its earlier share. */
+  private static final int MAX_OVERLOAD_FACTOR = 4;
 
   /** An outage ends if no further worker returns for this long, and those present are enough. */
   private static final long SHORT_TIMEOUT_MILLIS = 3_000;
@@ -26,10 +29,9 @@ record WorkerReturn(int expectedCount, int returnedCount, long lastReturnMillis)
 
   /** Returns the next state, given that the workers have not changed for {@code quietMillis}. */
   WorkerReturn applyWorkerCount(int workerCount, long quietMillis, long nowMillis) {
-    boolean tooFew = workerCount * OUTAGE_DIVISOR < expectedCount;
     boolean complete = workerCount >= expectedCount;
     if (!isAwaitingWorkers()) {
-      if (tooFew) {
+      if (workerCount * OUTAGE_DIVISOR < expectedCount) {
         return new WorkerReturn(expectedCount, workerCount, nowMillis);
       }
       return complete || quietMillis >= LONG_TIMEOUT_MILLIS ? expectWorkers(workerCount) : this;
@@ -37,6 +39,7 @@ record WorkerReturn(int expectedCount, int returnedCount, long lastReturnMillis)
     if (!complete && (workerCount > returnedCount || workerCount == 0)) {
       return new WorkerReturn(expectedCount, workerCount, nowMillis);
     }
+    boolean tooFew = workerCount * MAX_OVERLOAD_FACTOR < expectedCount;
     long timeoutMillis = tooFew ? LONG_TIMEOUT_MILLIS : SHORT_TIMEOUT_MILLIS;
     return complete || nowMillis - lastReturnMillis >= timeoutMillis
         ? expectWorkers(workerCount)

@@ -173,7 +173,7 @@ final class JobRunner {
       return 0;
     }
     if (!host.isStartingPartitions()) {
-      replay.planScans(host.listPartitions(), pauseTimeMillis, allowsUrgentScans);
+      replay.planScans(host.listAssignedPartitions(), pauseTimeMillis, allowsUrgentScans);
     }
     return isReplayDue(liveIsBusy) ? measureFold(false, replay::readRecords) : 0;
   }

@@ -68,6 +68,13 @@ final class PartitionHost {
     return partitions.values();
   }
 
+  /** Omits the lost partitions, whose backlog their new primaries replay. */
+  List<PartitionState> listAssignedPartitions() {
+    return partitions.values().stream()
+        .filter(state -> !lostPartitions.contains(state.getPartition()))
+        .toList();
+  }
+
   TimeRanges findMissingPanes() {
     return partitions.values().stream()
         .map(PartitionState::findMissingPanes)
@@ -122,6 +129,7 @@ final class PartitionHost {
     } else {
       successorPartitions.remove(partition);
       lostPartitions.add(partition);
+      replay.stopPartition(state);
     }
   }
 
@@ -166,12 +174,11 @@ final class PartitionHost {
 
   /** Returns the partitions that are live and exact, but not yet recorded as such. */
   List<Integer> listNewlyReadyPartitions(JobState job) {
-    return partitions.values().stream()
+    return listAssignedPartitions().stream()
         .filter(
             s ->
                 successorPartitions.contains(s.getPartition())
                     || !job.isPartitionReady(s.getPartition()))
-        .filter(state -> !lostPartitions.contains(state.getPartition()))
         .filter(state -> live.hasCaughtUp(state) && !state.findUnreadPanes().hasAny())
         .filter(
             state ->
