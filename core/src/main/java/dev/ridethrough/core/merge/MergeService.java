@@ -148,7 +148,8 @@ public final class MergeService {
     }
   }
 
-  public int doWork() {
+  /** While {@code holdsBacklog}, the tree is kept free for the windows that are due. */
+  public int doWork(boolean holdsBacklog) {
     int workCount = 0;
     for (; workCount < MAX_DELIVERIES_PER_STEP && !deliveries.isEmpty(); workCount++) {
       mergeDelivery(deliveries.removeFirst());
@@ -159,7 +160,7 @@ public final class MergeService {
     if (isLocal(job.getMergerAssignment(tree.getRoot()))) {
       trimmer.trimInput(job, finished);
     }
-    return workCount + outbox.sendDueBatches(job, finished);
+    return workCount + outbox.sendDueBatches(job, finished, holdsBacklog);
   }
 
   private void mergeDelivery(QueuedDelivery queued) {

@@ -120,7 +120,7 @@ final class PartialOutbox {
   }
 
   /** Sends the batches that are new, overdue, or unknown to their current merger. */
-  int sendDueBatches(JobState job, FinishedWindows finished) {
+  int sendDueBatches(JobState job, FinishedWindows finished, boolean holdsBacklog) {
     long nowMillis = environment.clock().getMonotonicMillis();
     if (nowMillis < nextScanMillis) {
       return 0;
@@ -141,7 +141,8 @@ final class PartialOutbox {
       long laneBytes = entry.byteCount + (entry.refused ? laneLimitBytes : 0);
       long precedingBytes = unacknowledgedBytes.merge(lane, laneBytes, Long::sum) - laneBytes;
       boolean isLaneFull = lane.priority != BatchPriority.OLDEST && precedingBytes > laneLimitBytes;
-      if (isLaneFull || (sentToCurrent && nowMillis < entry.retryAtMillis)) {
+      boolean isHeld = holdsBacklog && lane.priority == BatchPriority.BACKLOG;
+      if (isLaneFull || isHeld || (sentToCurrent && nowMillis < entry.retryAtMillis)) {
         continue;
       }
       entry.sentEpoch = OptionalLong.of(assignment.epoch());

@@ -63,6 +63,7 @@ final class JobRunner {
   private long replayIdleAtMillis;
   private int stepsSinceReplay;
   private boolean readyReportInFlight;
+  private boolean replayPaused;
   private boolean inputStalled;
 
   JobRunner(
@@ -124,7 +125,7 @@ final class JobRunner {
         job.isLive() ? findPauseTimeMillis(heapBytes / LIVE_PARTIAL_HEAP_DIVISOR) : pauseTimeMillis;
     int workCount = host.startPartitions(job, finished);
     workCount += measureFold(true, () -> live.readRecords(livePauseTimeMillis));
-    workCount += mergeService.doWork();
+    workCount += mergeService.doWork(replayPaused);
     if (!live.isSealing()) {
       long startNanos = environment.clock().getNanos();
       int backupCount = backups.doWork(job, live.getCounters()::getTotals);
@@ -168,8 +169,11 @@ final class JobRunner {
   }
 
   private int runReplay(long pauseTimeMillis, boolean allowsUrgentScans, boolean liveIsBusy) {
-    if (job.isLive()
-        && replayPause.isPaused(environment.clock(), live.isCatchingUp(), host::findMissingPanes)) {
+    replayPaused =
+        job.isLive()
+            && replayPause.isPaused(
+                environment.clock(), live.isCatchingUp(), host::findMissingPanes);
+    if (replayPaused) {
       return 0;
     }
     if (!host.isStartingPartitions()) {
