@@ -62,7 +62,7 @@ public interface Log {
   /** Reports the least free disk space of any live broker, or Long.MAX_VALUE if none tells. */
   void getUsableBytes(Callback<Long> callback);
 
-  /** Returns the most bytes that one cursor receives in one round trip to a broker. */
+  /** Returns the bytes that one cursor fetches ahead of its reader, in one or two round trips. */
   int getFetchLimitBytes();
 
   void getBrokerCount(Callback<Integer> callback);

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -29,10 +30,16 @@ final class LogFetcher implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogFetcher.class);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final long FAILURE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long FULL_CURSOR_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int MIN_FETCH_BYTES = 512 << 10;
 
   /** A cursor holds at most this, one more fetch in its queue, and one inside the consumer. */
   static final int PREFETCH_LIMIT_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 512, 512 << 10, 4 << 20);
+      Math.clamp(Runtime.getRuntime().maxMemory() / 512, MIN_FETCH_BYTES, 4 << 20);
+
+  /** With room for two fetches in a cursor, one is received while the other is folded. */
+  private static final int PARTITION_FETCH_BYTES =
+      Math.max(MIN_FETCH_BYTES, PREFETCH_LIMIT_BYTES / 2);
 
   private static final Counter FETCHED_BYTES =
       Counter.builder()
@@ -62,7 +69,7 @@ final class LogFetcher implements AutoCloseable {
                 "fetch.max.wait.ms",
                 getFetchWaitMillis(readClass),
                 "max.partition.fetch.bytes",
-                PREFETCH_LIMIT_BYTES,
+                PARTITION_FETCH_BYTES,
                 "fetch.max.bytes",
                 4 * PREFETCH_LIMIT_BYTES,
                 "max.poll.records",
@@ -176,6 +183,21 @@ final class LogFetcher implements AutoCloseable {
       assignedCursors.forEach((partition, cursor) -> cursor.addRecords(records.records(partition)));
       recordListener.run();
       records.forEach(record -> fetchedBytes.inc(record.serializedValueSize()));
+      waitForFullCursors(records.partitions());
+    }
+  }
+
+  /**
+   * A consumer has one fetch in flight for each broker. One that omits a full cursor waits at the
+   * broker for the other partitions' next record, and would stall a cursor that is catching up.
+   */
+  private void waitForFullCursors(Set<TopicPartition> fetchedPartitions) {
+    long deadlineNanos = System.nanoTime() + FULL_CURSOR_TIMEOUT_NANOS;
+    while (deadlineNanos - System.nanoTime() > 0
+        && fetchedPartitions.stream()
+            .map(cursors::get)
+            .anyMatch(cursor -> cursor != null && cursor.isFull())) {
+      LockSupport.parkNanos(deadlineNanos - System.nanoTime());
     }
   }
 
