@@ -1,11 +1,16 @@
 package dev.ridethrough.cli.broker;
 
 import dev.ridethrough.cli.node.NodeOptions;
+import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.RetryingAdmin;
+import dev.ridethrough.runtime.node.SystemClock;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import kafka.server.KafkaConfig;
 import org.apache.kafka.server.util.KafkaScheduler;
@@ -51,12 +56,17 @@ public final class BrokerCommand implements Callable<Integer> {
     witness.markVerified(server);
     server.startServer();
     if (topology.isController(nodeId)) {
-      var fencer = new PredecessorFencer(nodeId, witness::getSilenceMillis, server::fenceBroker);
+      var fencer =
+          new PredecessorFencer(
+              nodeId,
+              witness::getSilenceMillis,
+              brokerId -> server.fenceBroker(brokerId, "it is the silent previous controller"));
       startPeriodicTask(
           "predecessor-fencer",
           PredecessorFencer.CHECK_INTERVAL_MILLIS,
           () -> fencer.checkLeader(server.getQuorumLeaderId()));
     }
+    startCongestionMonitor(topology, nodeId, witness.getTransport(), server);
     startPeriodicTask(
         "deletion-pacer",
         DeletionPacer.STEP_INTERVAL_MILLIS,
@@ -89,6 +99,31 @@ public final class BrokerCommand implements Callable<Integer> {
     } else if (brokerEpoch != null) {
       disk.recoverLog(config, brokerEpoch);
     }
+  }
+
+  /** A fenced broker leads nothing, and is an in-sync replica again once it keeps up. */
+  private static void startCongestionMonitor(
+      BrokerTopology topology, int nodeId, Transport transport, KafkaServer server) {
+    List<String> peerAddresses =
+        topology.listControllers().stream()
+            .filter(controller -> topology.getNodeId(controller) != nodeId)
+            .map(controller -> BrokerTopology.getWitnessEndpoint(controller).toString())
+            .toList();
+    var monitor = new CongestionMonitor(nodeId, peerAddresses, transport, new SystemClock());
+    transport.setHandler(Transport.Channel.STATUS, monitor);
+    startPeriodicTask(
+        "congestion-prober", CongestionMonitor.PROBE_INTERVAL_MILLIS, monitor::sendProbes);
+    startPeriodicTask(
+        "congestion-fencer",
+        CongestionMonitor.PROBE_INTERVAL_MILLIS,
+        () -> {
+          OptionalInt brokerId = monitor.findOnlyCongestedBroker();
+          if (brokerId.isPresent()
+              && Objects.equals(server.getQuorumLeaderId(), nodeId)
+              && server.isRedundantReplica(brokerId.getAsInt())) {
+            server.fenceBroker(brokerId.getAsInt(), "its network link is congested");
+          }
+        });
   }
 
   /** An exception is logged, and does not cancel later runs. */

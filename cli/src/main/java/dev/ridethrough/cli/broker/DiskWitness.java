@@ -1,6 +1,7 @@
 package dev.ridethrough.cli.broker;
 
 import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.node.Transport.Channel;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.NodeConfig;
@@ -61,6 +62,11 @@ final class DiskWitness {
         .daemon()
         .uncaughtExceptionHandler((_, failure) -> ProcessExit.haltAfterFailure(failure))
         .start(this::reportPeriodically);
+  }
+
+  /** Returns the transport between the brokers, whose HEARTBEAT channel is taken. */
+  Transport getTransport() {
+    return transport;
   }
 
   synchronized DiskHistory getHistory() {

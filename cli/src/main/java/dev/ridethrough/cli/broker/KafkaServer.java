@@ -1,5 +1,6 @@
 package dev.ridethrough.cli.broker;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,6 +21,8 @@ import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.controller.ControllerRequestContext;
+import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.metadata.Replicas;
 import org.apache.kafka.metadata.properties.MetaPropertiesEnsemble;
 import org.apache.kafka.raft.QuorumConfig;
 import org.apache.kafka.raft.RaftClient;
@@ -89,7 +92,7 @@ final class KafkaServer {
    * Sends this process's controller a heartbeat in which {@code brokerId} asks to be fenced.
    * Returns whether it is fenced, which requires that this controller is the active one.
    */
-  boolean fenceBroker(int brokerId) {
+  boolean fenceBroker(int brokerId, String reason) {
     ControllerServer server = Objects.requireNonNull(controller);
     Optional<Long> epoch = server.metadataCache().getAliveBrokerEpoch(brokerId);
     if (epoch.isEmpty()) {
@@ -105,12 +108,27 @@ final class KafkaServer {
             new RequestHeaderData(), KafkaPrincipal.ANONYMOUS, OptionalLong.empty());
     try {
       server.controller().processBrokerHeartbeat(context, heartbeat).join();
-      LOGGER.info("Fenced broker {}, the silent previous controller", brokerId);
+      LOGGER.info("Fenced broker {}: {}", brokerId, reason);
       return true;
     } catch (ApiException | CompletionException e) {
       LOGGER.debug("Fencing broker {} failed: {}", brokerId, e.toString());
       return false;
     }
+  }
+
+  /**
+   * Returns whether {@code brokerId} is an in-sync replica, and a majority of each partition's
+   * replicas would remain in sync without it.
+   */
+  boolean isRedundantReplica(int brokerId) {
+    List<PartitionRegistration> partitions =
+        broker.metadataCache().currentImage().topics().topicsById().values().stream()
+            .flatMap(topic -> topic.partitions().values().stream())
+            .filter(partition -> Replicas.contains(partition.isr, brokerId))
+            .toList();
+    return !partitions.isEmpty()
+        && partitions.stream()
+            .allMatch(partition -> partition.isr.length - 1 > partition.replicas.length / 2);
   }
 
   /** Returns nothing until the broker has registered. */

@@ -33,6 +33,11 @@ final class WallClockLogBroker extends BrokerServer {
     super(sharedServer);
   }
 
+  @Override
+  public String loggerName() {
+    return BrokerServer.class.getName();
+  }
+
   /** Kafka's start-up creates the log manager directly after the metadata cache. */
   @Override
   public Time time() {
