@@ -49,10 +49,12 @@ public final class BrokerCommand implements Callable<Integer> {
     disk.checkIdentity(topology, nodeId);
     DiskWitness witness = new DiskWitness(node, topology, disk.getHistoryFile(), witnessFile);
     witness.startReporting();
+    MedianClock logClock = new MedianClock(new SystemClock());
+    var monitor = startCongestionMonitor(topology, nodeId, witness.getTransport(), logClock);
 
     KafkaConfig config = BrokerSettings.createKafkaConfig(node, topology, disk.getLogDirectory());
     prepareDisk(disk, witness, topology, config);
-    KafkaServer server = new KafkaServer(config, topology.isController(nodeId));
+    KafkaServer server = new KafkaServer(config, topology.isController(nodeId), logClock);
     witness.markVerified(server);
     server.startServer();
     if (topology.isController(nodeId)) {
@@ -65,8 +67,11 @@ public final class BrokerCommand implements Callable<Integer> {
           "predecessor-fencer",
           PredecessorFencer.CHECK_INTERVAL_MILLIS,
           () -> fencer.checkLeader(server.getQuorumLeaderId()));
+      startPeriodicTask(
+          "congestion-fencer",
+          CongestionMonitor.PROBE_INTERVAL_MILLIS,
+          () -> fenceCongestedBroker(monitor, server, nodeId));
     }
-    startCongestionMonitor(topology, nodeId, witness.getTransport(), server);
     startPeriodicTask(
         "deletion-pacer",
         DeletionPacer.STEP_INTERVAL_MILLIS,
@@ -101,29 +106,31 @@ public final class BrokerCommand implements Callable<Integer> {
     }
   }
 
-  /** A fenced broker leads nothing, and is an in-sync replica again once it keeps up. */
-  private static void startCongestionMonitor(
-      BrokerTopology topology, int nodeId, Transport transport, KafkaServer server) {
+  private static CongestionMonitor startCongestionMonitor(
+      BrokerTopology topology, int nodeId, Transport transport, MedianClock logClock) {
     List<String> peerAddresses =
         topology.listControllers().stream()
             .filter(controller -> topology.getNodeId(controller) != nodeId)
             .map(controller -> BrokerTopology.getWitnessEndpoint(controller).toString())
             .toList();
-    var monitor = new CongestionMonitor(nodeId, peerAddresses, transport, new SystemClock());
+    var monitor =
+        new CongestionMonitor(
+            nodeId, peerAddresses, transport, new SystemClock(), logClock::recordPeerTime);
     transport.setHandler(Transport.Channel.STATUS, monitor);
     startPeriodicTask(
         "congestion-prober", CongestionMonitor.PROBE_INTERVAL_MILLIS, monitor::sendProbes);
-    startPeriodicTask(
-        "congestion-fencer",
-        CongestionMonitor.PROBE_INTERVAL_MILLIS,
-        () -> {
-          OptionalInt brokerId = monitor.findOnlyCongestedBroker();
-          if (brokerId.isPresent()
-              && Objects.equals(server.getQuorumLeaderId(), nodeId)
-              && server.isRedundantReplica(brokerId.getAsInt())) {
-            server.fenceBroker(brokerId.getAsInt(), "its network link is congested");
-          }
-        });
+    return monitor;
+  }
+
+  /** A fenced broker leads nothing, and is an in-sync replica again once it keeps up. */
+  private static void fenceCongestedBroker(
+      CongestionMonitor monitor, KafkaServer server, int nodeId) {
+    OptionalInt brokerId = monitor.findOnlyCongestedBroker();
+    if (brokerId.isPresent()
+        && Objects.equals(server.getQuorumLeaderId(), nodeId)
+        && server.isRedundantReplica(brokerId.getAsInt())) {
+      server.fenceBroker(brokerId.getAsInt(), "its network link is congested");
+    }
   }
 
   /** An exception is logged, and does not cancel later runs. */

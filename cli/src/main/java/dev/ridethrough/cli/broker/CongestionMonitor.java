@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Finds a broker whose network link is saturated, from the round trips of probes. Kafka keeps such
@@ -32,16 +33,28 @@ final class CongestionMonitor implements Transport.Handler {
   private final List<String> peerAddresses;
   private final Transport transport;
   private final Clock clock;
+  private final ObjLongConsumer<String> peerTimeListener;
   private final Map<String, Long> minRoundTripNanos = new HashMap<>();
   private final Set<Integer> congestedIds = new HashSet<>();
   private int slowIntervalCount;
 
-  /** {@code peerAddresses} are those of the controllers other than {@code nodeId}. */
-  CongestionMonitor(int nodeId, List<String> peerAddresses, Transport transport, Clock clock) {
+  /**
+   * Creates the monitor of the broker {@code nodeId}.
+   *
+   * @param peerAddresses those of the controllers other than {@code nodeId}
+   * @param peerTimeListener receives a peer's address and epoch time from each fast round trip
+   */
+  CongestionMonitor(
+      int nodeId,
+      List<String> peerAddresses,
+      Transport transport,
+      Clock clock,
+      ObjLongConsumer<String> peerTimeListener) {
     this.nodeId = nodeId;
     this.peerAddresses = peerAddresses;
     this.transport = transport;
     this.clock = clock;
+    this.peerTimeListener = peerTimeListener;
   }
 
   /** Runs every {@link #PROBE_INTERVAL_MILLIS}. */
@@ -65,7 +78,7 @@ final class CongestionMonitor implements Transport.Handler {
     boolean isResponse = reader.readBoolean();
     long requestNanos = reader.readLong();
     if (isResponse) {
-      recordRoundTrip(senderAddress, clock.getNanos() - requestNanos);
+      recordRoundTrip(senderAddress, clock.getNanos() - requestNanos, reader.readLong());
     } else {
       sendProbe(senderAddress, true, requestNanos);
     }
@@ -74,6 +87,7 @@ final class CongestionMonitor implements Transport.Handler {
   private void sendProbe(String address, boolean isResponse, long requestNanos) {
     ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION).writeVarLong(nodeId);
     writer.writeBoolean(isCongested()).writeBoolean(isResponse).writeLong(requestNanos);
+    writer.writeLong(clock.getEpochMillis());
     transport.sendMessage(address, Transport.Channel.STATUS, writer.toByteArray());
   }
 
@@ -82,9 +96,10 @@ final class CongestionMonitor implements Transport.Handler {
     setCongested(nodeId, isCongested());
   }
 
-  private synchronized void recordRoundTrip(String address, long nanos) {
+  private synchronized void recordRoundTrip(String address, long nanos, long peerEpochMillis) {
     if (nanos <= minRoundTripNanos.merge(address, nanos, Math::min) + MAX_QUEUEING_NANOS) {
       slowIntervalCount = 0;
+      peerTimeListener.accept(address, peerEpochMillis);
     }
   }
 

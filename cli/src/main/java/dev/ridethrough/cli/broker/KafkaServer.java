@@ -43,7 +43,7 @@ final class KafkaServer {
   /** Published only once it is initialized; reading its leader earlier can throw. */
   private volatile @Nullable RaftClient<?> raftClient;
 
-  KafkaServer(KafkaConfig config, boolean runsController) {
+  KafkaServer(KafkaConfig config, boolean runsController, MedianClock logClock) {
     var directories = KafkaRaftServer.initializeLogDirs(config, LOGGER, "");
     MetaPropertiesEnsemble metaProperties = directories._1();
     sharedServer =
@@ -56,7 +56,7 @@ final class KafkaServer {
             QuorumConfig.parseBootstrapServers(config.quorumConfig().bootstrapServers()),
             new StandardFaultHandlerFactory(),
             ServerSocketFactory.INSTANCE);
-    broker = new WallClockLogBroker(sharedServer);
+    broker = new MedianClockBroker(sharedServer, logClock);
     controller =
         runsController
             ? new ControllerServer(sharedServer, KafkaRaftServer.configSchema(), directories._2())

@@ -89,6 +89,6 @@ class CongestionMonitorTest implements Clock {
         };
     List<String> peerAddresses =
         IntStream.range(0, 3).filter(id -> id != nodeId).mapToObj(Integer::toString).toList();
-    return new CongestionMonitor(nodeId, peerAddresses, transport, this);
+    return new CongestionMonitor(nodeId, peerAddresses, transport, this, (_, _) -> {});
   }
 }

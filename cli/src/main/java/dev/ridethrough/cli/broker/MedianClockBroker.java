@@ -6,14 +6,14 @@ import kafka.server.SharedServer;
 import org.apache.kafka.common.utils.Time;
 
 /**
- * A broker whose logs use the wall clock, while its timeouts use a {@link SlewedTime}. Append times
- * close windows, so they must be right as soon as the machine's clock has been corrected.
+ * A broker whose logs use a {@link MedianClock}, while its timeouts use a {@link SlewedTime}.
+ * Append times close windows, so they must follow a correction of the clocks at once.
  */
-final class WallClockLogBroker extends BrokerServer {
-  private static final class WallTime implements Time {
+final class MedianClockBroker extends BrokerServer {
+  private record LogTime(MedianClock clock) implements Time {
     @Override
     public long milliseconds() {
-      return System.currentTimeMillis();
+      return clock.getEpochMillis();
     }
 
     @Override
@@ -27,10 +27,12 @@ final class WallClockLogBroker extends BrokerServer {
     }
   }
 
-  private int wallTimeUserCount;
+  private final MedianClock logClock;
+  private int logTimeUserCount;
 
-  WallClockLogBroker(SharedServer sharedServer) {
+  MedianClockBroker(SharedServer sharedServer, MedianClock logClock) {
     super(sharedServer);
+    this.logClock = logClock;
   }
 
   @Override
@@ -44,18 +46,18 @@ final class WallClockLogBroker extends BrokerServer {
     if (metadataCache() == null || logManager() != null) {
       return super.time();
     }
-    wallTimeUserCount++;
-    return new WallTime();
+    logTimeUserCount++;
+    return new LogTime(logClock);
   }
 
   /** Fails if a new version of Kafka or another class path has undone the choice of clocks. */
   @Override
   public void startup() {
     super.startup();
-    if (wallTimeUserCount != 1 || !(time() instanceof SlewedTime)) {
+    if (logTimeUserCount != 1 || !(time() instanceof SlewedTime)) {
       throw new IllegalStateException(
-          "expected wallTimeUserCount=1 and a SlewedTime, but found %d and %s"
-              .formatted(wallTimeUserCount, time().getClass()));
+          "expected logTimeUserCount=1 and a SlewedTime, but found %d and %s"
+              .formatted(logTimeUserCount, time().getClass()));
     }
   }
 }
