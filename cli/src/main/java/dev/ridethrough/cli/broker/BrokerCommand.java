@@ -80,7 +80,7 @@ public final class BrokerCommand implements Callable<Integer> {
     getLogger().info("Broker {} is serving on {}", nodeId, node.advertise());
 
     try (RetryingAdmin admin = new RetryingAdmin(KafkaClientSettings.fromNodeConfig(node))) {
-      new LeaderBalancer(admin, topology, nodeId, disk).runUntilInterrupted();
+      new LeaderBalancer(admin, topology, nodeId, disk, monitor).runUntilInterrupted();
     }
     return ExitCode.OK;
   }

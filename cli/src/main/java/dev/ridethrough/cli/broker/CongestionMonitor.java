@@ -37,6 +37,7 @@ final class CongestionMonitor implements Transport.Handler {
   private final Map<String, Long> minRoundTripNanos = new HashMap<>();
   private final Set<Integer> congestedIds = new HashSet<>();
   private int slowIntervalCount;
+  private boolean wasCongested;
 
   /**
    * Creates the monitor of the broker {@code nodeId}.
@@ -70,6 +71,13 @@ final class CongestionMonitor implements Transport.Handler {
         : OptionalInt.empty();
   }
 
+  /** Returns whether this broker has a peer and has been congested since the previous call. */
+  synchronized boolean takeCongestionFlag() {
+    boolean flag = wasCongested;
+    wasCongested = false;
+    return flag;
+  }
+
   @Override
   public void handleMessage(String senderAddress, byte[] message) {
     ByteReader reader = new ByteReader(message);
@@ -94,6 +102,7 @@ final class CongestionMonitor implements Transport.Handler {
   private synchronized void countInterval() {
     slowIntervalCount = Math.min(SLOW_INTERVAL_COUNT, slowIntervalCount + 1);
     setCongested(nodeId, isCongested());
+    wasCongested |= isCongested() && !minRoundTripNanos.isEmpty();
   }
 
   private synchronized void recordRoundTrip(String address, long nanos, long peerEpochMillis) {

@@ -21,14 +21,20 @@ final class LeaderBalancer {
   private final BrokerTopology topology;
   private final int nodeId;
   private final BrokerDisk disk;
+  private final CongestionMonitor monitor;
   private int inSyncCheckCount;
 
   LeaderBalancer(
-      RetryingAdmin retryingAdmin, BrokerTopology topology, int nodeId, BrokerDisk disk) {
+      RetryingAdmin retryingAdmin,
+      BrokerTopology topology,
+      int nodeId,
+      BrokerDisk disk,
+      CongestionMonitor monitor) {
     this.retryingAdmin = retryingAdmin;
     this.topology = topology;
     this.nodeId = nodeId;
     this.disk = disk;
+    this.monitor = monitor;
   }
 
   void runUntilInterrupted() throws InterruptedException {
@@ -46,7 +52,8 @@ final class LeaderBalancer {
   private void checkReplicas() throws ExecutionException, InterruptedException, IOException {
     ReplicaStatus status =
         retryingAdmin.submitCall(admin -> ReplicaStatus.fetchStatus(admin, topology, nodeId)).get();
-    inSyncCheckCount = status.inSync() ? inSyncCheckCount + 1 : 0;
+    // A congested broker may be back in sync before the next check.
+    inSyncCheckCount = !monitor.takeCongestionFlag() && status.inSync() ? inSyncCheckCount + 1 : 0;
     if (inSyncCheckCount < STABLE_CHECK_COUNT) {
       return;
     }

@@ -50,6 +50,9 @@ class CongestionMonitorTest implements Clock {
     latenciesMillis[1] -= 20;
     runIntervals(2);
     assertVerdict(OptionalInt.empty());
+    assertThat(monitors.stream().map(CongestionMonitor::takeCongestionFlag))
+        .containsExactly(false, true, false);
+    assertThat(monitors.get(1).takeCongestionFlag()).isFalse();
   }
 
   @Test
