@@ -14,6 +14,7 @@ import dev.ridethrough.runtime.config.Endpoint;
 import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.KafkaLog;
+import dev.ridethrough.runtime.node.SystemClock;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -51,7 +52,9 @@ class KafkaLogTest {
     disk.formatLog(topology, 0, true);
     server =
         new KafkaServer(
-            BrokerSettings.createKafkaConfig(node, topology, disk.getLogDirectory()), true);
+            BrokerSettings.createKafkaConfig(node, topology, disk.getLogDirectory()),
+            true,
+            new MedianClock(new SystemClock()));
     server.startServer();
     log = new KafkaLog(KafkaClientSettings.fromNodeConfig(node), Runnable::run, WAKE_UPS::release);
   }
