@@ -5,8 +5,11 @@ import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
@@ -67,9 +70,22 @@ public final class KafkaClientSettings {
     return new KafkaClientSettings(properties);
   }
 
+  /**
+   * Returns {@code bootstrap.servers} without those missing from {@code brokers}, unless all are.
+   */
+  String filterBootstrapServers(Collection<Node> brokers) {
+    String servers = String.valueOf(connectionProperties.get("bootstrap.servers"));
+    List<String> configuredAddresses = List.of(servers.split(","));
+    List<String> addresses =
+        brokers.stream()
+            .map(broker -> Utils.formatAddress(broker.host(), broker.port()))
+            .filter(configuredAddresses::contains)
+            .toList();
+    return addresses.isEmpty() ? servers : String.join(",", addresses);
+  }
+
   public Map<String, Object> createAdminProperties() {
-    // An admin client is mostly idle, and refreshes its metadata all the same.
-    return mergeProperties(Map.of("metadata.max.age.ms", 3000));
+    return mergeProperties(Map.of());
   }
 
   public Map<String, Object> createProducerProperties() {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -26,6 +27,7 @@ import org.slf4j.LoggerFactory;
 /** The {@link Log} on Apache Kafka. Call it from the agent's thread only. */
 public final class KafkaLog implements Log, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaLog.class);
+  private static final long LIVE_SERVERS_TIMEOUT_MILLIS = 200;
 
   private final KafkaClientSettings settings;
   private final Executor agentExecutor;
@@ -65,7 +67,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         return fetcher.openCursor(topicPartition, offset);
       }
     }
-    classFetchers.add(new LogFetcher(settings, readClass, recordListener));
+    classFetchers.add(new LogFetcher(settings, this::findLiveServers, readClass, recordListener));
     return classFetchers.getLast().openCursor(topicPartition, offset);
   }
 
@@ -155,6 +157,16 @@ public final class KafkaLog implements Log, AutoCloseable {
     fetchers.values().forEach(classFetchers -> classFetchers.forEach(LogFetcher::close));
     appender.close();
     retryingAdmin.close();
+  }
+
+  /** Blocks briefly. A new client that bootstraps from a frozen broker loses up to 2 s. */
+  private String findLiveServers() {
+    return settings.filterBootstrapServers(
+        retryingAdmin
+            .submitCall(admin -> admin.describeCluster().nodes().get())
+            .exceptionally(_ -> List.of())
+            .completeOnTimeout(List.of(), LIVE_SERVERS_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+            .join());
   }
 
   private static boolean isMisconfiguration(Exception failure) {

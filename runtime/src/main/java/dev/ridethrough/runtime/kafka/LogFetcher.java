@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -51,6 +52,7 @@ final class LogFetcher implements AutoCloseable {
 
   private final CounterDataPoint fetchedBytes;
   private final Map<String, Object> consumerProperties;
+  private final Supplier<String> bootstrapServers;
   private final Runnable recordListener;
   private final Map<TopicPartition, KafkaCursor> cursors = new ConcurrentHashMap<>();
   private final Thread thread;
@@ -60,7 +62,12 @@ final class LogFetcher implements AutoCloseable {
   /** The cursors that the consumer is positioned for. Confined to {@link #thread}. */
   private Map<TopicPartition, KafkaCursor> assignedCursors = Map.of();
 
-  LogFetcher(KafkaClientSettings settings, ReadClass readClass, Runnable recordListener) {
+  LogFetcher(
+      KafkaClientSettings settings,
+      Supplier<String> bootstrapServers,
+      ReadClass readClass,
+      Runnable recordListener) {
+    this.bootstrapServers = bootstrapServers;
     this.recordListener = recordListener;
     fetchedBytes = FETCHED_BYTES.labelValues(readClass.name().toLowerCase(Locale.ROOT));
     consumerProperties =
@@ -121,6 +128,7 @@ final class LogFetcher implements AutoCloseable {
   private void runUntilClosed() {
     while (!closed) {
       try {
+        consumerProperties.put("bootstrap.servers", bootstrapServers.get());
         runConsumer(
             new KafkaConsumer<>(
                 consumerProperties, new ByteArrayDeserializer(), new ByteBufferDeserializer()));
