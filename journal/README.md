@@ -17,6 +17,7 @@ Figures here are as measured at the time; the current ones are in [docs/](../doc
 - [A deterministic fold in place of a coordinator](control-fold.md)
 - [Placement](placement.md)
 - [Failure detection](failure-detection.md)
+- [Links that fail while every node looks healthy](partial-connectivity.md)
 - [Messages between nodes](transport.md)
 - [The log on Kafka's clients](kafka-log.md)
 - [Trimming the input gradually](log-trimming.md)

@@ -72,3 +72,18 @@ A wrong guess about group commit: a request skipped the linger if no other reque
 fast appends that is nearly always so, and 6,000 simulated requests at 500 a second wrote 5,839 ledger
 entries. Now any overlap between admission and commit switches to batched appends, and the same test
 stays under 600.
+
+## A counted row in the rejected list
+
+Two attempts at one batch can overlap a close. The second finds a row late and lists it, while the first still commits it. Both answers
+were right, since the second waited for the seal, but the list was written before that.
+
+Writing the list after the answer would lose it if the gateway died in between, because a repeat lists nothing. So an attempt with late rows
+now waits until the ledger has closed their panes, and lists nothing if another attempt has committed by then. Its answer had to wait for that
+close anyway. One case is left: a `future` row of a request that ended with 5xx stays listed, although a retry after the clock has passed it counts it.
+
+## A late close and the 15 s
+
+A window that closed more than 11 s after its end was given 13 s from its close before it was published as `unavailable`. A fault run, in which
+the machine stalled for 14 s, closed one after 11.1 s, and it had no version for 19.5 s. The deadline now stays within 14.5 s of the end
+whenever the close does.

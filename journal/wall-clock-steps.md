@@ -11,38 +11,53 @@ Our own timers are monotonic. Kafka's clients keep linger, backoff, metadata age
 the likely cause is a batch that was created before the step, and that neither lingered out nor timed out. That was inferred
 from the pattern, not traced inside the client.
 
-## Options
+## First attempt: replace the clients
+
+A node replaced all its log clients when its wall clock stepped back by 500 ms or more (removed in 27f20dd). A monotonic deadline on each append was
+rejected, since it would leave the batch blocking its partition and the consumers' metadata stale. Three faults remained:
+
+- In 15 steps of a gateway's clock the lasting stall did not return, but two windows just after a step took 2.2 and 2.5 s.
+- `faults --once --seed 4` at c8ceac0 stopped at its fifth fault. One broker's clock had been an hour ahead, and was corrected. 47 s
+  later the active controller was killed: the slowest acknowledgement took 26 s, and the topics were not fully replicated again within
+  5 minutes. A broker's own fetchers use the same deadlines as its clients.
+- The Kafka source and sink have clients of their own, which were not replaced.
+
+A second one-hour run (139 faults, seed 3, at 765af43, before that attempt) had 33 late results, all in the 95 s between a step and
+that gateway's restart.
+
+## A clock that never steps
 
 | option | verdict |
 | --- | --- |
-| Give the clients a monotonic time source | Their public constructors take none. |
-| A monotonic deadline on each append | It would fail the append, but leave the batch blocking its partition, and the consumers' metadata stale. |
-| **Replace all of a node's clients when its wall clock steps back by 500 ms or more** | Chosen. Appends in flight fail as unknown, which every caller handles. |
+| Pass Kafka a `Time` | The broker's constructor takes one, but the clients' public constructors and the replica fetchers use `Time.SYSTEM`. |
+| A broker restarts itself after a step | Not built. A correction of all clocks would restart all brokers at once. |
+| A purely monotonic `Time.SYSTEM` | Not built. A process that starts with a wrong clock would keep it, and Kafka also compares this time with token expiries. |
+| **Replace Kafka's `SystemTime` class by `SlewedTime`, which follows the wall clock at up to 5%** | Chosen. It covers every client and the broker, and replaces the first attempt. |
 
-The Kafka source and sink have clients of their own, which are not replaced.
+The replacement depends on the order of the class path, so a broker checks it at its start, and `SlewedTimeTest` in the build.
 
-## Result
+Seed 4 then completed all 40 faults. Its fifth had a slowest result of 2.2 s, and the topics were replicated 0.3 s after the restart.
+The slowest result around a step of a gateway's clock was 0.74 s (six steps in three runs).
 
-`verification/run faults --faults wrong-clock:gateway --duration 150s --max-fault-duration 5s`, on cores shared with a build: 15
-steps, three of them an hour ahead. The lasting stall did not return. Two windows just after a step took 2.2 and 2.5 s, which
-still counts as 6 late results; whether the replaced clients or the busy machine caused that is not known.
+A job with a Kafka source and sink, whose gateway's clock ran 30 minutes ahead for 10 s, delivered every window within 1.0 s.
+So did the old code: no client was in a backoff at the step, so this run does not show that the change was needed there.
 
-A second one-hour run (139 faults, seed 3, at 765af43, before the fix) had 33 late results, all in the 95 s between such a step and
-that gateway's restart. No one-hour run has been made with the fix.
+## The log's clock is the median of three
 
-## Open: the brokers
+Append times close windows, so they cannot be slewed: after a correction by an hour they would be wrong for 20 hours. At first
+they were the broker's wall clock. Then a run set a broker's clock back by 2 minutes, and 10 s later that broker took back the ledger.
+No window closed until the repair. That was 8.8 s, and would have been 20 s had it led from the start. The documentation had
+excluded such clocks from the timing promise, but one machine should not stop all results.
 
-`faults --once --seed 4` at c8ceac0 stopped at its fifth fault. One broker's clock had been an hour ahead, and was corrected. A minute
-later the active controller was killed: the slowest acknowledgement took 26 s, and the topics were not fully replicated again within
-5 minutes. Values stayed right. A broker's own fetchers use the same wall-clock deadlines as its clients, which is the suspected cause.
-A broker that restarts itself after a backward step would be the analogous fix.
+| option | verdict |
+| --- | --- |
+| The ledger's fold accepts two gateways' clocks without the leader's | Not built. It changes a stored format, and fails with one gateway. |
+| Fence a broker whose clock differs from its peers' | Not built. It would have to stay a follower, which Kafka's fencing cannot express. |
+| **Each broker limits its clock to the range of its peers' clocks** | Chosen. The congestion probes already carry the times. |
 
-A second one-hour run (139 faults, seed 3, at 765af43, before the fix) had 33 late results, all in the 95 s between such a step and
-that gateway's restart. No one-hour run has been made with the fix.
+Only a fast round trip counts as a reading, so a queued message cannot set the clock back. A peer that is down keeps its last offset
+from the monotonic clock; that is harmless, because the median of three lies between any two. With fewer than three brokers
+a broker uses its own clock.
 
-## Open: the brokers
-
-`faults --once --seed 4` at c8ceac0 stopped at its fifth fault. One broker's clock had been an hour ahead, and was corrected. 47 s
-later the active controller was killed: the slowest acknowledgement took 26 s, and the topics were not fully replicated again within
-5 minutes. Values stayed right. A broker's own fetchers use the same wall-clock deadlines as its clients, which is the suspected cause.
-A broker that restarts itself after a backward step would be the analogous fix.
+`faults --seed 8 --duration 9m --max-fault-duration 50s --faults '(wrong-clock|slow-link):(broker|gateway)|kill:controller'`
+set brokers' clocks back by an hour for 16 s, by 2 minutes for 14 s and by 5 s for 50 s. The slowest result took 0.84 s.

@@ -1,0 +1,61 @@
+# Links that fail while every node looks healthy
+
+## Problem
+
+Failure detection tests a node's link to three watchers, and its reads of the control topic. Kafka tests a broker's heartbeats.
+Three faults pass both tests and still hold up every window.
+
+## Two workers cannot reach each other
+
+| option | verdict |
+| --- | --- |
+| The sender reports the merger as failed | Not built. Its watchers refute the report, and either end may be at fault. |
+| Move the merger | Not built. It needs a table of broken links in the control fold, and with two workers there is nowhere to go. |
+| Remember a working detour for each peer | Not built. After a brief stall the detour would stay in use, and its node would be one more that delays results when it fails. |
+| **Two of three retries go through a random third member, and the answer returns the same way** | Chosen. It has no state, and cannot evict anybody. |
+
+Each window waits for the first retry, 1 s, for as long as the link is broken. Gateways relay too, for a cluster of two workers.
+Backups and scale hints are not relayed: without them a takeover is slower, and nothing waits before that.
+
+## A worker cannot read its input
+
+A close in the control topic proves that every log partition holds the seal. A worker that has folded the close, lacks the seal
+and receives no record is therefore cut off, and not just idle. It then stops advancing the control offset in its heartbeats.
+The watchers' existing rule evicts it after 5 s, which outlasts a broker failover. No new record or timeout was needed.
+
+A successor is exempt, since no window waits for it. Otherwise the worker would be evicted again after each rejoin; now it rejoins
+once, and the moves back to it stay pending. A worker that is merely slow keeps receiving records, and is never counted.
+
+We expected that an outage of the whole log could never evict a stalled worker. It can, if the stall began first and a control
+record followed. The cost is one needless takeover.
+
+Not covered: a root that can read its input but cannot append results. Nothing proves to it that another worker could, so
+an outage of that one partition would evict one root after another. Gateways publish those windows as `unavailable`.
+
+### In the simulation
+
+One seed in 25 now breaks one link of either kind for 30 s, and requires a usable result within 15 s of each close. With both
+mechanisms disabled, 20 of the first 2,500 seeds fail; with them none does. In the same seeds without log or network faults,
+no worker considered itself stalled for 4 s.
+
+## A broker's link is saturated
+
+`slow-link:broker` limits one broker to 20 Mbit/s. As a leader it needs 13 at the normal rate, and four times the rows in a surge. An 8 s
+fault that met a surge delayed results for all 8 s, so we ran it for longer:
+`faults --faults slow-link:broker --seed 7 --duration 7m --max-fault-duration 80s`. The link's queue held 90 to 480 kB, or 40 to 190 ms. That is far
+below Kafka's 2 s session timeout, so the broker stayed a leader, and producers fell ever further behind.
+
+Brokers now probe the controllers every 100 ms. A broker is congested if for 1.5 s no round trip to any peer came within 20 ms of that
+peer's minimum. The active controller fences it, provided that it is the only one, and that every partition keeps a majority in sync without it.
+Fencing is the only action that both moves leaderships and shrinks the in-sync set without a reassignment.
+
+| ten faults of 22 to 80 s | slowest result of each, in s | violations of the 15 s |
+| --- | --- | --- |
+| before | 33.6, 5.1, 1.8, 8.1, 0.8, 14.6, 22.7, 9.3, 8.6, 6.1 | 125 |
+| with fencing | 2.7, 9.6, 0.9, 4.4, 1.0, 4.1, 3.5, 1.2, 9.6, 0.7 | 0 |
+
+The faults do not meet the surges at the same times in both runs. In the first 9.6 s case the congested broker was also the active controller,
+and it took its partitions back 4 s after its fencing, because it was back in sync before its own next check. Congestion now restarts that
+wait too. After that change, the slowest result of the run in [wall-clock-steps](wall-clock-steps.md) during such a fault took 3.3 s.
+
+A link that drops packets without queueing them shows no delay, and is left to Kafka's timeouts.
