@@ -9,8 +9,8 @@ import dev.ridethrough.cli.job.IngestCommand;
 import dev.ridethrough.cli.job.JobCommand;
 import dev.ridethrough.cli.job.ResultsCommand;
 import dev.ridethrough.cli.node.GatewayCommand;
+import dev.ridethrough.cli.node.InitialHeap;
 import dev.ridethrough.cli.node.WorkerCommand;
-import dev.ridethrough.cli.node.YoungGeneration;
 import dev.ridethrough.client.ClientException;
 import dev.ridethrough.generator.GenerateCommand;
 import dev.ridethrough.runtime.config.ConfigurationException;
@@ -48,7 +48,7 @@ public final class RidethroughCommand {
   private RidethroughCommand() {}
 
   public static void main(String[] arguments) {
-    YoungGeneration.touchPages();
+    InitialHeap.touchPages();
     System.exit(createCommandLine().execute(arguments));
   }
 

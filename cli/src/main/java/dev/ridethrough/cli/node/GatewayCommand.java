@@ -3,6 +3,7 @@ package dev.ridethrough.cli.node;
 import dev.ridethrough.cli.config.ExternalKafkaOption;
 import dev.ridethrough.runtime.http.GatewayServer;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -15,7 +16,10 @@ public final class GatewayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    GatewayServer.startGateway(options.createConfig(), externalKafka.listFiles());
+    GatewayServer.startGateway(
+        options.createConfig(),
+        externalKafka.listFiles(),
+        CompletableFuture.runAsync(GatewayWarmUp::runWarmUp));
     return Foreground.waitForSignal();
   }
 }

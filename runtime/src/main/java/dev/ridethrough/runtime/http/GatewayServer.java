@@ -10,8 +10,6 @@ import dev.ridethrough.runtime.node.HttpServers;
 import dev.ridethrough.runtime.node.NodeDrain;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import dev.ridethrough.runtime.sink.ResultSinks;
-import dev.ridethrough.sql.ClusterSize;
-import dev.ridethrough.sql.JobPlanner;
 import io.helidon.http.Status;
 import io.helidon.webserver.WebServer;
 import io.helidon.webserver.http.HttpRouting;
@@ -20,48 +18,33 @@ import io.helidon.webserver.http.ServerResponse;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Future;
 
 /** Runs a {@link GatewayNode} and serves the HTTP API. */
 public final class GatewayServer {
-  /** Planning it loads the SQL parser, which would otherwise delay the first submission. */
-  private static final String WARM_UP_JOB =
-      """
-      name: warm_up
-      source:
-        name: events
-        columns: {id: BIGINT, ts: TIMESTAMP}
-        partition_key: id
-        event_time: ts
-      error_budget: 0
-      queries:
-        event_count:
-          sql: >
-            SELECT window_start, window_end, COUNT(*) AS event_count
-            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))
-            GROUP BY window_start, window_end
-      """;
-
   private final NodeConfig config;
   private final EndpointSettings endpointSettings;
   private final NodeRuntime runtime;
   private final GatewayNode gateway;
   private final AgentCaller caller;
+  private final Future<?> warmUp;
 
-  private GatewayServer(NodeConfig config, List<Path> externalKafkaConfigFiles) {
+  private GatewayServer(NodeConfig config, List<Path> externalKafkaConfigFiles, Future<?> warmUp) {
     this.endpointSettings = new EndpointSettings(config, externalKafkaConfigFiles);
     this.config = config;
     this.runtime = new NodeRuntime(config, NodeIdentity.Role.GATEWAY);
     this.gateway = new GatewayNode(runtime.getEnvironment());
     this.caller = new AgentCaller(runtime);
+    this.warmUp = warmUp;
   }
 
-  /** Returns once the server is listening. The gateway then runs until the process exits. */
-  public static void startGateway(NodeConfig config, List<Path> externalKafkaConfigFiles) {
-    Thread.ofPlatform()
-        .name("planner-warm-up")
-        .daemon()
-        .start(() -> JobPlanner.planJob(WARM_UP_JOB, new ClusterSize(1, 1)));
-    new GatewayServer(config, externalKafkaConfigFiles).startServer();
+  /**
+   * Returns once the server is listening. The gateway then runs until the process exits, and is not
+   * ready before {@code warmUp} is done.
+   */
+  public static void startGateway(
+      NodeConfig config, List<Path> externalKafkaConfigFiles, Future<?> warmUp) {
+    new GatewayServer(config, externalKafkaConfigFiles, warmUp).startServer();
   }
 
   private void startServer() {
@@ -100,7 +83,8 @@ public final class GatewayServer {
 
   /** The barrier fails the probe of a gateway that is cut off from the log. */
   private boolean checkReadiness() {
-    return caller.readState(() -> gateway.getMember().isReady())
+    return warmUp.isDone()
+        && caller.readState(() -> gateway.getMember().isReady())
         && caller.callAndRead(gateway::readClusterState, _ -> gateway.getIngestService().isReady());
   }
 

@@ -1,0 +1,103 @@
+package dev.ridethrough.cli.node;
+
+import dev.ridethrough.core.block.BlockEncoder;
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.serving.QueryHandle;
+import dev.ridethrough.core.serving.ResultRecordCodec;
+import dev.ridethrough.core.serving.ResultVersion;
+import dev.ridethrough.core.serving.ServedResult;
+import dev.ridethrough.formats.BatchParser;
+import dev.ridethrough.generator.BatchFormat;
+import dev.ridethrough.generator.Population;
+import dev.ridethrough.generator.RateProfile;
+import dev.ridethrough.generator.ReadingBatch;
+import dev.ridethrough.generator.ReadingSource;
+import dev.ridethrough.generator.Workload;
+import dev.ridethrough.runtime.http.RenderedResult;
+import dev.ridethrough.sql.ClusterSize;
+import dev.ridethrough.sql.JobPlanner;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/**
+ * Plans a job, encodes synthetic requests and renders a result, so that this code is loaded and
+ * compiled before a gateway is ready. See {@code journal/cold-start.md}.
+ */
+final class GatewayWarmUp {
+  private static final int ROW_COUNT = 10_000;
+  private static final int GROUP_COUNT = 3_000;
+  private static final int ROUND_COUNT = 3;
+  private static final long TIME_MILLIS = 1_700_000_000_000L;
+  private static final String JOB_FILE =
+      """
+      name: warm_up
+      source:
+        name: readings
+        columns: {meter_id: BIGINT, feeder_id: INT, district_id: INT, ts: TIMESTAMP, energy_wh: BIGINT}
+        partition_key: meter_id
+        event_time: ts
+      queries:
+        feeder_load:
+          sql: >
+            SELECT window_start, window_end, feeder_id, SUM(energy_wh) AS energy_wh
+            FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '10' SECOND))
+            GROUP BY window_start, window_end, feeder_id
+      """;
+
+  private GatewayWarmUp() {}
+
+  /** Returns the size of all output, which is discarded. */
+  static long runWarmUp() {
+    JobPlan plan = JobPlanner.planJob(JOB_FILE, new ClusterSize(3, 3));
+    ReadingBatch readings = createReadings();
+    long byteCount = 0;
+    for (BatchFormat format : List.of(BatchFormat.ARROW, BatchFormat.CSV, BatchFormat.NDJSON)) {
+      byte[] body = format.encodeBatch(readings, false);
+      for (int round = 0; round < ROUND_COUNT; round++) {
+        RowBatch rows = BatchParser.parseBatch(format.getContentType(), body, plan);
+        byteCount +=
+            new BlockEncoder(plan)
+                .encodeBlocks(rows, round, Long.MAX_VALUE).stream()
+                    .mapToLong(block -> block.bytes().length)
+                    .sum();
+      }
+    }
+    return byteCount + renderResult(plan).length;
+  }
+
+  private static ReadingBatch createReadings() {
+    Population population = new Population(1, ROW_COUNT, GROUP_COUNT, 1, false, 15);
+    RateProfile rate = RateProfile.ofConstantRate(ROW_COUNT);
+    ReadingBatch readings = new ReadingBatch();
+    new ReadingSource(new Workload(population, rate, 1, TIME_MILLIS, 1_000))
+        .fillBatch(0, 0, readings);
+    return readings;
+  }
+
+  private static byte[] renderResult(JobPlan plan) {
+    List<WindowResult.Group> groups =
+        IntStream.range(0, GROUP_COUNT)
+            .mapToObj(index -> List.<Object>of(BigDecimal.valueOf(index)))
+            .map(
+                values ->
+                    new WindowResult.Group(
+                        values,
+                        ResultStatus.EXACT,
+                        List.of(new WindowResult.Row(values, List.of()))))
+            .toList();
+    WindowResult result =
+        new WindowResult(0, TIME_MILLIS, TIME_MILLIS, ResultStatus.EXACT, null, groups);
+    ServedResult served =
+        new ServedResult(
+            new QueryHandle(new UUID(0, 0), plan, 0),
+            new ResultVersion(
+                TIME_MILLIS, 0, ResultStatus.EXACT, TIME_MILLIS, TIME_MILLIS, List.of(), 0),
+            new ResultRecordCodec(plan).encodeCandidate(result, 0));
+    return new RenderedResult(served).splitParts(Integer.MAX_VALUE).getFirst();
+  }
+}

@@ -1,0 +1,34 @@
+package dev.ridethrough.cli.node;
+
+/**
+ * Takes the page faults of the initial heap before a node reports that it is ready. {@code
+ * -XX:+AlwaysPreTouch} would also touch each later expansion, inside a pause. See {@code
+ * journal/cold-start.md}.
+ */
+public final class InitialHeap {
+  private static final int SMALL_ARRAY_BYTES = 64 << 10;
+
+  /** Three G1 regions: the JVM's own objects, survivors, and the rounding of the large array. */
+  private static final long RESERVED_BYTES = 48 << 20;
+
+  private static final long MAX_OLD_BYTES = 1 << 30;
+
+  /** Keeps the compiler from removing the allocations. */
+  private static volatile byte[] lastArray = new byte[0];
+
+  private InitialHeap() {}
+
+  /** Does nothing unless the launcher has given the young generation's size. */
+  public static void touchPages() {
+    long youngBytes = Long.getLong("ridethrough.young-mib", 0) << 20;
+    if (youngBytes == 0) {
+      return;
+    }
+    // G1 puts a large array into old regions, and frees it in the next young collection.
+    long oldBytes = Runtime.getRuntime().totalMemory() - youngBytes - RESERVED_BYTES;
+    lastArray = new byte[(int) Math.clamp(oldBytes, 0, MAX_OLD_BYTES)];
+    for (long byteCount = 0; byteCount < 2 * youngBytes; byteCount += lastArray.length) {
+      lastArray = new byte[SMALL_ARRAY_BYTES];
+    }
+  }
+}
