@@ -1,5 +1,7 @@
 package dev.ridethrough.cli.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ridethrough.core.block.BlockEncoder;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.JobPlan;
@@ -19,6 +21,9 @@ import dev.ridethrough.generator.Workload;
 import dev.ridethrough.runtime.http.RenderedResult;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.UUID;
@@ -33,27 +38,12 @@ final class GatewayWarmUp {
   private static final int GROUP_COUNT = 3_000;
   private static final int ROUND_COUNT = 3;
   private static final long TIME_MILLIS = 1_700_000_000_000L;
-  private static final String JOB_FILE =
-      """
-      name: warm_up
-      source:
-        name: readings
-        columns: {meter_id: BIGINT, feeder_id: INT, district_id: INT, ts: TIMESTAMP, energy_wh: BIGINT}
-        partition_key: meter_id
-        event_time: ts
-      queries:
-        feeder_load:
-          sql: >
-            SELECT window_start, window_end, feeder_id, SUM(energy_wh) AS energy_wh
-            FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '10' SECOND))
-            GROUP BY window_start, window_end, feeder_id
-      """;
 
   private GatewayWarmUp() {}
 
   /** Returns the size of all output, which is discarded. */
   static long runWarmUp() {
-    JobPlan plan = JobPlanner.planJob(JOB_FILE, new ClusterSize(3, 3));
+    JobPlan plan = planJob();
     ReadingBatch readings = createReadings();
     long byteCount = 0;
     for (BatchFormat format : List.of(BatchFormat.ARROW, BatchFormat.CSV, BatchFormat.NDJSON)) {
@@ -68,6 +58,14 @@ final class GatewayWarmUp {
       }
     }
     return byteCount + renderResult(plan).length;
+  }
+
+  static JobPlan planJob() {
+    try (InputStream input = GatewayWarmUp.class.getResourceAsStream("warm-up.yaml")) {
+      return JobPlanner.planJob(new String(input.readAllBytes(), UTF_8), new ClusterSize(3, 3));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static ReadingBatch createReadings() {

@@ -4,6 +4,7 @@ import dev.ridethrough.generator.DurationConverter;
 import dev.ridethrough.runtime.node.WorkerServer;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,7 +29,10 @@ public final class WorkerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    WorkerServer.startWorker(options.createConfig(), minFailureTimeout);
+    WorkerServer.startWorker(
+        options.createConfig(),
+        minFailureTimeout,
+        CompletableFuture.runAsync(WorkerWarmUp::runWarmUp));
     return Foreground.waitForSignal();
   }
 }

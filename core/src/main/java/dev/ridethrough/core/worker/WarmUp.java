@@ -32,9 +32,6 @@ public final class WarmUp {
   private static final int KEY_COUNT = 10_000;
   private static final int GROUP_COUNT = 500;
 
-  /** Further queries would run the same code again. */
-  private static final int MAX_QUERY_COUNT = 6;
-
   private final JobPlan plan;
   private final List<Block> blocks = new ArrayList<>();
 
@@ -49,7 +46,7 @@ public final class WarmUp {
   /** Returns the encoded size of the results, which are discarded. */
   public long runQueries() {
     long byteCount = 0;
-    for (int index = 0; index < Math.min(MAX_QUERY_COUNT, plan.queries().size()); index++) {
+    for (int index = 0; index < plan.queries().size(); index++) {
       byteCount += runQuery(index, true) + runQuery(index, false);
     }
     return byteCount;

@@ -9,13 +9,17 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Future;
 
 /** Runs a {@link WorkerNode}, and serves its metrics and health probes. */
 public final class WorkerServer {
   private WorkerServer() {}
 
-  /** Returns once the server is listening. The worker then runs until the process exits. */
-  public static void startWorker(NodeConfig config, Duration minFailureTimeout) {
+  /**
+   * Returns once the server is listening. The worker then runs until the process exits, and is not
+   * ready before {@code warmUp} is done.
+   */
+  public static void startWorker(NodeConfig config, Duration minFailureTimeout, Future<?> warmUp) {
     NodeRuntime runtime = new NodeRuntime(config, NodeIdentity.Role.WORKER);
     WorkerNode worker = new WorkerNode(runtime.getEnvironment());
     worker.getMember().setMinFailureTimeoutMillis(minFailureTimeout.toMillis());
@@ -23,11 +27,13 @@ public final class WorkerServer {
     PrometheusRegistry.defaultRegistry.register(
         new WorkerCollector(() -> caller.readState(worker::getMetrics)));
     NodeRouting routing =
-        new NodeRouting(config, () -> caller.readState(worker.getMember()::isReady), List::of);
+        new NodeRouting(
+            config,
+            () -> warmUp.isDone() && caller.readState(worker.getMember()::isReady),
+            List::of);
     HttpServers.startServer(config, server -> routing.configureServer(server, _ -> {}));
     worker.getMember().recordStartup(ManagementFactory.getRuntimeMXBean().getUptime());
     runtime.startAgent(worker);
-    WarmUpThread.startThread(runtime, worker.getMember().getControlClient());
     NodeDrain.installShutdownHook(runtime, worker.getMember(), () -> {});
   }
 }

@@ -1,0 +1,26 @@
+# One query of each kind, which nodes run over synthetic rows before they are ready.
+name: warm_up
+source:
+  name: readings
+  columns: {meter_id: BIGINT, feeder_id: INT, district_id: INT, ts: TIMESTAMP, energy_wh: BIGINT}
+  partition_key: meter_id
+  event_time: ts
+error_budget: 0.5%
+queries:
+  grouped_sum:
+    sql: >
+      SELECT window_start, window_end, feeder_id, SUM(energy_wh) AS energy_wh
+      FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '10' SECOND))
+      GROUP BY window_start, window_end, feeder_id
+  distinct_count:
+    sql: >
+      SELECT window_start, window_end, district_id, COUNT(DISTINCT meter_id) AS meter_count
+      FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '10' SECOND))
+      GROUP BY window_start, window_end, district_id
+  ranking:
+    sql: >
+      SELECT window_start, window_end, district_id, meter_id, SUM(energy_wh) AS energy_wh
+      FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '10' SECOND))
+      GROUP BY window_start, window_end, district_id, meter_id
+      QUALIFY ROW_NUMBER() OVER (PARTITION BY window_start, window_end, district_id
+                                 ORDER BY SUM(energy_wh) DESC) <= 20
