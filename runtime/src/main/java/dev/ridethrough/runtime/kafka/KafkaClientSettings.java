@@ -27,8 +27,10 @@ public final class KafkaClientSettings {
           "socket.connection.setup.timeout.ms", 500,
           "socket.connection.setup.timeout.max.ms", 1000,
           "retry.backoff.ms", 50,
-          "retry.backoff.max.ms", 200,
-          "reconnect.backoff.ms", 50,
+          "retry.backoff.max.ms", 100,
+          // If a client reconnects to a frozen leader before its metadata request is due again,
+          // that request waits for this connection, so the client never learns of the new leader.
+          "reconnect.backoff.ms", 200,
           "reconnect.backoff.max.ms", 500,
           // With older metadata, a client sends to a frozen broker that has already been replaced.
           "metadata.max.age.ms", 500);

@@ -29,7 +29,10 @@ import org.slf4j.LoggerFactory;
 /** One consumer on its own thread. It feeds at most one cursor per partition. */
 final class LogFetcher implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogFetcher.class);
-  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+
+  /** The consumer may notice that a request has timed out only when a poll returns. */
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(250);
+
   private static final long FAILURE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long FULL_CURSOR_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int MIN_FETCH_BYTES = 512 << 10;
