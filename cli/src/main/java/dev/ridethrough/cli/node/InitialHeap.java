@@ -11,7 +11,8 @@ public final class InitialHeap {
   /** Three G1 regions: the JVM's own objects, survivors, and the rounding of the large array. */
   private static final long RESERVED_BYTES = 48 << 20;
 
-  private static final long MAX_OLD_BYTES = 1 << 30;
+  /** The rest of a large initial heap is a reserve, which takes no memory until it is used. */
+  private static final long MAX_OLD_BYTES = 256 << 20;
 
   /** Keeps the compiler from removing the allocations. */
   private static volatile byte[] lastArray = new byte[0];
