@@ -61,5 +61,6 @@ Figures here are as measured at the time; the current ones are in [docs/](../doc
 - [The fold: from blocks to per-key measures](fold-kernel.md)
 - [What a reading costs in the gateway](gateway-ingest-cost.md)
 - [Gaps that timing every interface showed](interface-speeds.md)
+- [A draining worker's CPU](worker-cpu.md)
 - [The pipeline's CPU](pipeline-cpu.md)
 - [A wall clock that is set back](wall-clock-steps.md)

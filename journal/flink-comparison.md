@@ -43,8 +43,20 @@ Flink drains a topic that was filled before it started. Our workers read a job's
 Flink's throughput runs likewise raise `heartbeat.timeout` to 120 s. The option is off by default because it delays
 the detection of real failures by its whole value.
 
-The warm-up is equal in time, not in readings: in 25 s Flink folds over 2 billion, and our workers 200 million. They
-are then measured for 9 to 10 s, and Flink for over 15. Compilation therefore probably weighs more on our side.
+## Equal warm-ups
+
+At first the warm-ups were equal in time only: in 25 s Flink folded over 2 billion readings at saturation, and our workers
+200 million at a steady pace. A fifth of our measured CPU was then compilation. Since 60d9f49 the workers drain one long
+window before the measured one. That does not favour them:
+
+| | Flink | Ridethrough |
+| --- | --- | --- |
+| readings before the measurement | over 3 billion | 0.8 billion |
+| time at saturation before it | 25 s or more | about 8 s |
+| time under any load before it | 25 s or more | about 33 s |
+| measured | 15 s or more of a steady state | about 6 s, with the resumption and the last window's tail |
+
+Compilation is still 7% of our second drain. The first drain's figure is reported beside it.
 
 ## Wrong guesses
 

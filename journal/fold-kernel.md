@@ -4,7 +4,8 @@
 
 One worker thread should fold, close, roll up and reduce all six Gridwell queries in 18 ns a reading,
 for 9M random 64-bit keys that arrive in random order. A block leaves about 156 rows in each of 64
-partitions, too few to overlap cache misses. **The target is missed: it takes 42 to 56 ns.**
+partitions, too few to overlap cache misses. **The target is missed: it took 42 to 56 ns.**
+Later changes are in [worker-cpu.md](worker-cpu.md).
 
 ## Method
 

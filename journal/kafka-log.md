@@ -39,3 +39,14 @@ were oversubscribed, so the session stays at 2 s.
 
 One replay thread read 600 MB of 500 KB records at 341 MB/s in a cold JVM, then at 558 to 759 MB/s (4 runs). New cursors
 on a warm thread had their first record after 36 to 49 ms, and on a new one after 316 ms.
+
+## A cursor that catches up
+
+After a takeover at 8M readings/s, a standby read 165 MB in 0.51 to 0.91 s. We expected a profile to show the fold, but the
+event loop was idle for three quarters of that time. One fetch of 4 MB filled the cursor, which paused its partition. The
+consumer's next fetch then held only the worker's own partition, and waited at the broker for the next group commit. A consumer
+has one fetch in flight for each broker, so the resumed cursor waited too. This was inferred from the code, not traced.
+
+A fetch is now half of the cursor's limit, and the fetcher waits up to 20 ms for a cursor that it has just filled. The same
+read then took 0.45 to 0.48 s on the three standbys, and the result came after 1.47 s instead of 1.72 and 2.12 s (one run
+against two, on a shared machine). A consumer of its own for each such cursor was not tried: creating one takes 60 to 90 ms.

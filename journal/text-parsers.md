@@ -45,6 +45,23 @@ off-heap allocator, and copies the body.
 
 The last pair ran side by side, nine runs each, at a load average of 84.
 
+## Runs of number fields
+
+In `versus-flink`, parsing was 190 of a gateway's 390 ns a reading, spread over a dozen small methods. The nodes' reduced
+inlining ([cold-start.md](cold-start.md)) explained a fifth of it. The variants ran in turn in one JVM, on bodies of 50,000 rows
+and a busy machine. Each row adds to the one above; the figures are ns a row, without encoding.
+
+| variant | 7-digit IDs | 19-digit IDs |
+| --- | --- | --- |
+| before | 238 | 240 |
+| prefixes compared as two masked words; a row estimate that spares the columns a copy | 178 | 186 |
+| one range check for an integer that is stored as it is | 164 | 171 |
+| an inner loop over consecutive number fields | 135 | 155 |
+| up to 7 digits from one word (5b05d02) | 105 | 122 |
+| not kept: the inner loop with its own digit parser | 107 | 122 |
+
+CSV shares two of the changes, and went from 178 to 134.
+
 ## Result
 
 `benchmarks/run formats` repeats our own figures, and checks every parsed value first. At a load average of 63:
