@@ -65,10 +65,10 @@ record Placement(
     }
     membership.changeMembership(node, status, offset, timeMillis);
     if (node.role() == NodeIdentity.Role.WORKER) {
-      schedule.recordMembershipChange(membership.listWorkers().size());
       if (status == NodeState.Status.FAILED) {
         schedule.recordFailure(node.rack());
       }
+      schedule.recordMembershipChange(membership.listWorkers().size());
       jobs.forEach(job -> replaceWorker(job, node));
     }
   }

@@ -18,6 +18,9 @@ final class RebalanceSchedule {
   /** How long after a failure the other workers of the same rack are expected to fail. */
   private static final long RACK_FAILURE_MILLIS = 3_000;
 
+  /** Failures in this many racks are an outage, in which dead workers may still be members. */
+  private static final int MIN_OUTAGE_RACK_COUNT = 4;
+
   /** The stored form. The earliest snapshots lack {@code workerReturn}. */
   record Snapshot(
       long appendTimeMillis,
@@ -58,7 +61,9 @@ final class RebalanceSchedule {
   void recordWorkerCount(int workerCount) {
     boolean wasAwaitingWorkers = isAwaitingWorkers();
     workerReturn =
-        workerReturn.applyWorkerCount(workerCount, nowMillis - lastChangeMillis, nowMillis);
+        rackFailureMillis.size() >= MIN_OUTAGE_RACK_COUNT
+            ? workerReturn.startOutage(nowMillis)
+            : workerReturn.applyWorkerCount(workerCount, nowMillis - lastChangeMillis, nowMillis);
     if (wasAwaitingWorkers && !isAwaitingWorkers()) {
       requestRebalance();
     }

@@ -27,12 +27,16 @@ record WorkerReturn(int expectedCount, int returnedCount, long lastReturnMillis)
     return returnedCount < expectedCount;
   }
 
+  WorkerReturn startOutage(long nowMillis) {
+    return new WorkerReturn(expectedCount, 0, nowMillis);
+  }
+
   /** Returns the next state, given that the workers have not changed for {@code quietMillis}. */
   WorkerReturn applyWorkerCount(int workerCount, long quietMillis, long nowMillis) {
     boolean complete = workerCount >= expectedCount;
     if (!isAwaitingWorkers()) {
       if (workerCount * OUTAGE_DIVISOR < expectedCount) {
-        return new WorkerReturn(expectedCount, workerCount, nowMillis);
+        return startOutage(nowMillis);
       }
       return complete || quietMillis >= LONG_TIMEOUT_MILLIS ? expectWorkers(workerCount) : this;
     }

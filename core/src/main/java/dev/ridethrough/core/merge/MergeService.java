@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class MergeService {
   private static final int MAX_DELIVERIES_PER_STEP = 32;
 
+  /** Mergers compact all but the newest windows once they hold the heap size divided by this. */
+  private static final int COMPACTION_HEAP_DIVISOR = 24;
+
   /** Mergers refuse to open a backlog window once they hold the heap size divided by this. */
   private static final int NEW_BACKLOG_HEAP_DIVISOR = 12;
 
@@ -172,6 +175,7 @@ public final class MergeService {
     Merger merger = mergers.computeIfAbsent(delivery.target(), Merger::new);
     merger.highestEpoch = Math.max(merger.highestEpoch, delivery.epoch());
     OperatorMerger operatorMerger = merger.operatorMergers.get(delivery.batch().operatorIndex());
+    compactWindowsIfNeeded();
     boolean accepted = admitsBatch(operatorMerger, delivery.batch());
     if (accepted) {
       operatorMerger.addBatch(delivery.batch());
@@ -180,6 +184,15 @@ public final class MergeService {
         new MergeMessage.Acknowledgement(
             job.getId(), delivery.sequence(), delivery.epoch(), accepted);
     MergeRelay.sendMessage(environment, queued.returnRoute(), acknowledgement);
+  }
+
+  /** Windows that wait for a slow input would otherwise leave no memory for the current one. */
+  private void compactWindowsIfNeeded() {
+    if (getPendingBytes() > environment.tasks().getHeapBytes() / COMPACTION_HEAP_DIVISOR) {
+      mergers.values().stream()
+          .flatMap(merger -> merger.operatorMergers.stream())
+          .forEach(merger -> merger.compactWindows(job.getClosedTimeMillis()));
+    }
   }
 
   /** A refused batch stays with its sender, which stops reading once it keeps too many. */

@@ -3,6 +3,7 @@ package dev.ridethrough.core.merge;
 import dev.ridethrough.core.operator.PartialMerger;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges one operator's partials at one node of the merge tree. Each input counts once per window:
@@ -22,16 +24,58 @@ final class OperatorMerger {
   private static final long APPROXIMATION_INTERVAL_MILLIS = 2_000;
 
   private final class PendingWindow {
-    final List<PartialMerger> exactReductions = createMergers();
+    /** The merge of the exact partials, or null while {@link #compactedPartials} holds them. */
+    @Nullable List<PartialMerger> exactReductions = createMergers();
+
+    final List<List<byte[]>> compactedPartials = new ArrayList<>();
     final Map<Integer, WindowPartial> approximatePartials = new TreeMap<>();
     long closedAtMillis = Long.MAX_VALUE;
     long nextApproximationMillis = Long.MIN_VALUE;
     long byteCount;
+    long expandedByteCount;
+
+    void addExactPartial(List<byte[]> partial) {
+      if (exactReductions != null) {
+        addReductions(exactReductions, partial);
+        return;
+      }
+      compactedPartials.add(partial);
+      if (countCompactedBytes() > expandedByteCount) {
+        expandReductions();
+      }
+    }
+
+    /** Encodes the merge, which then takes a small fraction of its hash tables' memory. */
+    void compactReductions() {
+      if (exactReductions != null) {
+        expandedByteCount = MergedBatch.countBytes(exactReductions);
+        compactedPartials.add(encodeReductions(exactReductions));
+        exactReductions = null;
+        updateByteCount();
+      }
+    }
+
+    List<PartialMerger> expandReductions() {
+      List<PartialMerger> reductions = exactReductions == null ? createMergers() : exactReductions;
+      compactedPartials.forEach(partial -> addReductions(reductions, partial));
+      compactedPartials.clear();
+      exactReductions = reductions;
+      return reductions;
+    }
+
+    long countCompactedBytes() {
+      return compactedPartials.stream()
+          .flatMap(List::stream)
+          .mapToLong(bytes -> bytes.length)
+          .sum();
+    }
 
     void updateByteCount() {
       retainedBytes -= byteCount;
       byteCount =
-          MergedBatch.countBytes(exactReductions)
+          (exactReductions == null
+                  ? countCompactedBytes()
+                  : MergedBatch.countBytes(exactReductions))
               + approximatePartials.values().stream().mapToLong(WindowPartial::countBytes).sum();
       retainedBytes += byteCount;
     }
@@ -83,7 +127,7 @@ final class OperatorMerger {
       PendingWindow window = windows.computeIfAbsent(partial.endMillis(), _ -> new PendingWindow());
       window.closedAtMillis = Math.min(window.closedAtMillis, partial.closedAtMillis());
       if (batch.exact()) {
-        addReductions(window.exactReductions, partial.reductions());
+        window.addExactPartial(partial.reductions());
       } else {
         window.approximatePartials.put(input, partial);
       }
@@ -103,6 +147,11 @@ final class OperatorMerger {
               }
               window.updateByteCount();
             });
+  }
+
+  /** Shrinks the pending windows that end before {@code endMillis}. */
+  void compactWindows(long endMillis) {
+    windows.headMap(endMillis).values().forEach(PendingWindow::compactReductions);
   }
 
   void dropFinishedWindows(TimeRanges finishedEnds) {
@@ -138,6 +187,15 @@ final class OperatorMerger {
     if (!ends.hasAny()) {
       return;
     }
+    // One step expands at most one window, which bounds its memory and its duration.
+    for (Map.Entry<Long, PendingWindow> entry :
+        WindowEnds.selectWindows(windows, ends).entrySet()) {
+      if (entry.getValue().exactReductions == null) {
+        ends = ends.intersectRanges(TimeRanges.of(0, entry.getKey() + 1));
+        hasNewExactInput = true;
+        break;
+      }
+    }
     completedEnds = completedEnds.addRanges(ends);
     NavigableMap<Long, MergedBatch.Window> merged = new TreeMap<>();
     removeWindows(ends)
@@ -145,7 +203,7 @@ final class OperatorMerger {
             (endMillis, window) ->
                 merged.put(
                     endMillis,
-                    new MergedBatch.Window(window.closedAtMillis, window.exactReductions)));
+                    new MergedBatch.Window(window.closedAtMillis, window.expandReductions())));
     output.accept(new MergedBatch(ends, true, merged));
   }
 
@@ -166,8 +224,8 @@ final class OperatorMerger {
     }
     window.nextApproximationMillis = nowMillis + APPROXIMATION_INTERVAL_MILLIS;
     List<PartialMerger> reductions = createMergers();
-    addReductions(
-        reductions, window.exactReductions.stream().map(PartialMerger::encodePartial).toList());
+    addReductions(reductions, encodeReductions(window.expandReductions()));
+    window.updateByteCount();
     window.approximatePartials.values().forEach(p -> addReductions(reductions, p.reductions()));
     NavigableMap<Long, MergedBatch.Window> merged = new TreeMap<>();
     merged.put(endMillis, new MergedBatch.Window(window.closedAtMillis, reductions));
@@ -181,6 +239,10 @@ final class OperatorMerger {
     return operator.reductions().stream()
         .map(reduction -> new PartialMerger(plan, reduction))
         .toList();
+  }
+
+  private static List<byte[]> encodeReductions(List<PartialMerger> mergers) {
+    return mergers.stream().map(PartialMerger::encodePartial).toList();
   }
 
   private static void addReductions(List<PartialMerger> mergers, List<byte[]> partials) {

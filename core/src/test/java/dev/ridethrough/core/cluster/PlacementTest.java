@@ -152,6 +152,30 @@ class PlacementTest {
   }
 
   @Test
+  void doesNotOverloadFirstWorkersWhileDeadOnesAreReplaced() {
+    List<NodeIdentity> deadWorkers = topic.joinWorkers(120, 12);
+    JobState job = topic.submitJob("job", 120, 24);
+    topic.runUntilBalanced();
+
+    for (int index = 0; index < 120; index++) {
+      NodeIdentity returned = topic.joinWorker(index, 12);
+      for (int dead = 3 * index + 1; dead < Math.min(120, 3 * index + 4); dead++) {
+        topic.failWorker(deadWorkers.get(dead), returned);
+      }
+      if (index % 6 == 5) {
+        topic.appendTick();
+      }
+      assertThat(listAssignments(job))
+          .filteredOn(assignment -> assignment.primary() != null)
+          .map(Assignment::primary)
+          .allSatisfy(worker -> assertThat(countPartitions(job, worker)).isLessThanOrEqualTo(3));
+    }
+
+    topic.runUntilBalanced();
+    assertBalanced(job, 120);
+  }
+
+  @Test
   void keepsPrimaryUntilSuccessorIsReady() {
     List<NodeIdentity> workers = topic.joinWorkers(3, 3);
     JobState job = topic.submitJob("job", 12, 3);
@@ -178,6 +202,10 @@ class PlacementTest {
                 .mapToObj(index -> topic.submitJob("job-" + index, 2, 1))
                 .flatMap(job -> listAssignments(job).stream().map(Assignment::primary)))
         .doesNotHaveDuplicates();
+  }
+
+  private static long countPartitions(JobState job, NodeIdentity worker) {
+    return listAssignments(job).stream().map(Assignment::primary).filter(worker::equals).count();
   }
 
   private JobState startJobAndLoseAllWorkers(int workerCount) {
