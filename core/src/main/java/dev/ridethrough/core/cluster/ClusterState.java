@@ -88,12 +88,13 @@ public final class ClusterState {
   }
 
   /**
-   * Returns a random member other than {@code first} and {@code second}, or null if none exists.
+   * Returns a random watcher of {@code target} other than {@code sender}, or null if none exists.
+   * With any member as a relay, a slow target would get a TLS handshake from each of them.
    */
-  public @Nullable NodeIdentity drawOtherMember(
-      RandomGenerator random, NodeIdentity first, NodeIdentity second) {
-    List<NodeIdentity> others = new ArrayList<>(membership.getRing().listMembers());
-    others.removeAll(List.of(first, second));
+  public @Nullable NodeIdentity drawRelay(
+      RandomGenerator random, NodeIdentity sender, NodeIdentity target) {
+    List<NodeIdentity> others = new ArrayList<>(membership.getRing().listWatchers(target));
+    others.remove(sender);
     return others.isEmpty() ? null : others.get(random.nextInt(others.size()));
   }
 

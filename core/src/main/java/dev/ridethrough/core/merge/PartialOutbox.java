@@ -163,13 +163,13 @@ final class PartialOutbox {
     return sentCount;
   }
 
-  /** Of every three attempts, the first is direct and the others go through a random member. */
+  /** Of every three attempts, the first is direct and the others go through a relay. */
   private Route chooseRoute(NodeIdentity merger, int unansweredCount) {
     NodeIdentity sender = environment.identity();
     NodeIdentity relay =
         unansweredCount % 3 == 0 || merger.equals(sender)
             ? null
-            : controlClient.getState().drawOtherMember(environment.random(), sender, merger);
+            : controlClient.getState().drawRelay(environment.random(), sender, merger);
     return new Route(merger.address(), relay == null ? null : relay.address());
   }
 
