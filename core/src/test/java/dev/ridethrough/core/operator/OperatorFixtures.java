@@ -18,8 +18,8 @@ import dev.ridethrough.core.result.ReducedTable;
 import java.util.Arrays;
 import java.util.List;
 
-/** Plans and blocks for this package's tests. A row is a list in the order of the constants. */
-final class OperatorFixtures {
+/** Plans and blocks for tests. A row is a list in the order of the constants. */
+public final class OperatorFixtures {
   static final int KEY = 0;
   static final int NUMBER_GROUP = 1;
   static final int TEXT_GROUP = 2;
@@ -28,16 +28,16 @@ final class OperatorFixtures {
   static final int FLAG = 5;
 
   static final Measure SUM = new Measure(Measure.Kind.SUM, VALUE);
-  static final AggregationPlan GROUP_SUMS =
+  public static final AggregationPlan GROUP_SUMS =
       new AggregationPlan(null, List.of(NUMBER_GROUP), List.of(), List.of(SUM));
   static final AggregationPlan MEMBER_SUMS =
       new AggregationPlan(null, List.of(NUMBER_GROUP), List.of(KEY), List.of(SUM));
-  static final Reduction ALL_KEYS = new Reduction.AllKeys(0);
+  public static final Reduction ALL_KEYS = new Reduction.AllKeys(0);
   static final Reduction LOCAL_COUNT = new Reduction.DistinctCount(0, true);
 
   private OperatorFixtures() {}
 
-  static JobPlan createPlan(AggregationPlan aggregation, int partitionCount) {
+  public static JobPlan createPlan(AggregationPlan aggregation, int partitionCount) {
     return createPlan(
         aggregation, partitionCount, ColumnType.Kind.BIGINT, ColumnType.of(ColumnType.Kind.BIGINT));
   }
@@ -68,11 +68,11 @@ final class OperatorFixtures {
         null);
   }
 
-  static List<Object> createRow(long key, long group, long value) {
+  public static List<Object> createRow(long key, long group, long value) {
     return Arrays.asList(key, group, null, 0L, value, 1L);
   }
 
-  static List<Block> encodeBlocks(JobPlan plan, List<List<Object>> rows) {
+  public static List<Block> encodeBlocks(JobPlan plan, List<List<Object>> rows) {
     InputRecordCodec codec = new InputRecordCodec(plan);
     return new BlockEncoder(plan)
         .encodeBlocks(RowBatch.fromRows(plan, rows), 1, Long.MAX_VALUE).stream()
@@ -80,7 +80,7 @@ final class OperatorFixtures {
             .toList();
   }
 
-  static Segment createSegment(AggregationState state, List<Block> blocks) {
+  public static Segment createSegment(AggregationState state, List<Block> blocks) {
     Segment segment = state.createSegment();
     blocks.forEach(segment::addRows);
     return segment;
