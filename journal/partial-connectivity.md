@@ -12,9 +12,11 @@ Three faults pass both tests and still hold up every window.
 | The sender reports the merger as failed | Not built. Its watchers refute the report, and either end may be at fault. |
 | Move the merger | Not built. It needs a table of broken links in the control fold, and with two workers there is nowhere to go. |
 | Remember a working detour for each peer | Not built. After a brief stall the detour would stay in use, and its node would be one more that delays results when it fails. |
-| **Two of three retries go through a random third member, and the answer returns the same way** | Chosen. It has no state, and cannot evict anybody. |
+| **Two of three retries go through a third member, and the answer returns the same way** | Chosen. It has no state, and cannot evict anybody. |
 
 Each window waits for the first retry, 1 s, for as long as the link is broken. Gateways relay too, for a cluster of two workers.
+The relay was at first any member. With 600 workers, the retries to one slow merger then opened about 900 TLS connections to it,
+and results stopped for 80 s. It is now one of that merger's three watchers.
 Backups and scale hints are not relayed: without them a takeover is slower, and nothing waits before that.
 
 ## A worker cannot read its input
