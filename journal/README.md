@@ -20,6 +20,8 @@ Figures here are as measured at the time; the current ones are in [docs/](../doc
 - [Links that fail while every node looks healthy](partial-connectivity.md)
 - [Messages between nodes](transport.md)
 - [The log on Kafka's clients](kafka-log.md)
+- [One sync for each append](index-sync.md)
+- [Losing a rack with the active controller](controller-loss.md)
 - [Trimming the input gradually](log-trimming.md)
 - [A broker that returns with an empty or old disk](broker-disk-rollback.md)
 - [Building, starting and sizing the processes](launcher.md)
@@ -29,6 +31,7 @@ Figures here are as measured at the time; the current ones are in [docs/](../doc
 
 - [The block format](block-format.md)
 - [Closing a window in two steps](closing-windows.md)
+- [Draining a backlog](append-backlog.md)
 - [Where a producer's sequences start](first-sequence.md)
 - [Event time that one wrong clock cannot move](wrong-clocks.md)
 - [Parsers: libraries, or our own](text-parsers.md)

@@ -30,3 +30,26 @@ to the next window's end. What blocks inside the broker was not found.
 The machine was also quieter in the second run. The peak size of the log is unchanged, because the old
 window shrinks twice as fast as the new one grows. A backfill is still trimmed at once: it has no delay
 promise, and its event time may advance by years.
+
+## The trim was not gradual
+
+Acknowledgements still had a p99 of 585 ms at 8M readings/s, and `surge` twice closed a window late with no fault. The disk's
+discard counter, printed each second beside the acknowledgements, showed two kinds of burst:
+
+- A block's timestamp is its pane's start, so steps of 2 s trim nothing four times and then a whole pane: 3 GB on three
+  brokers. With the brokers keeping up otherwise, every second with an acknowledgement above 300 ms was one of these.
+- Kafka frees a deleted topic all at once, and 60 s after its deletion. `surge` deletes a job before each mode, so this hit
+  the next one. A user who deletes a job would delay the others in the same way.
+
+This file system discards blocks as it frees them, at about 3 GB/s, and a write waits behind each discard. So 30 GB would hold the
+disk for 10 s. That fits the late windows, but the two runs had no such trace, so it is not proven for them.
+
+| option | verdict |
+| --- | --- |
+| Trim by offsets instead of timestamps | Does not cover a deleted job or a backfill. |
+| Fewer background threads in Kafka | One discard after another still occupies the disk. |
+| Truncate the files ourselves | Modifies files that Kafka still has open. |
+| **Open each segment that Kafka has renamed for deletion, and close one every 100 ms** | Chosen (`DeletionPacer`). If the broker dies, the space is freed at once. |
+
+A broker now frees 320 MB/s, and faster only while it holds more than the disk has free. At 8M readings/s the slowest
+acknowledgement outside faults fell from 559 to 217 ms (one run each). The trimmer's steps stay, for brokers that we do not launch.
