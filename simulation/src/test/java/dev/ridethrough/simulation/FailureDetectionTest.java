@@ -96,6 +96,17 @@ class FailureDetectionTest {
   }
 
   @Test
+  void toleratesSlowFirstResponseOfNewMember() {
+    MemberFleet fleet = new MemberFleet(3, 9, 3);
+    SimulatedProcess<ClusterMember> member = fleet.startMember("worker-9", "rack-0");
+    fleet.cluster.getNetwork().addPartition((from, _) -> from.equals(member.getIdentity()));
+    fleet.waitUntil(() -> fleet.countMembers(List.of(member)) == 1, 1_000);
+
+    assertThat(fleet.waitUntil(() -> fleet.countMembers(List.of(member)) == 0, 9_000))
+        .isGreaterThan(7_000);
+  }
+
+  @Test
   void evictsKilledRackWithoutWaitingForTimeout() {
     MemberFleet fleet = new MemberFleet(3, 12, 3);
     fleet.listRack("rack-1").forEach(SimulatedProcess::killProcess);

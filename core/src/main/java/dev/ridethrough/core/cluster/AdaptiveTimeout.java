@@ -8,11 +8,11 @@ final class AdaptiveTimeout {
   static final long BASE_MILLIS = 500;
   static final long HALF_LIFE_MILLIS = 15_000;
   static final long MAX_MILLIS = 60_000;
+  static final long MAX_COLD_MILLIS = 8_000;
 
   /** Covers class loading and interpreted code after a start. */
   private static final long STARTUP_MILLIS = 1_000;
 
-  private static final long MAX_COLD_MILLIS = 8_000;
   private static final long MAX_AFTER_EVICTION_MILLIS = 4_000;
 
   /** One longer stall is an outage, such as a suspended process, and predicts no other. */

@@ -169,6 +169,11 @@ public final class ClusterState {
     return quickRejoinCount;
   }
 
+  /** Returns the append time from the node's last join or departure to the latest record. */
+  long getTenureMillis(NodeState node) {
+    return schedule.getAppendTimeMillis() - node.sinceMillis();
+  }
+
   long getLastTickOffset() {
     return lastTickOffset;
   }

@@ -167,7 +167,7 @@ final class FailureDetector implements Agent, Transport.Handler {
         new Watch(
             environment.identity(),
             target,
-            timeout.getTimeoutMillis(lastStepMillis),
+            client.getState().getTenureMillis(target),
             runningMillis),
         new RetryingCall(environment.clock(), HEARTBEAT_INTERVAL_MILLIS));
   }

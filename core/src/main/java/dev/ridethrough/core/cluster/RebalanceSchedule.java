@@ -45,6 +45,10 @@ final class RebalanceSchedule {
     rackFailureMillis.values().removeIf(millis -> nowMillis - millis >= RACK_FAILURE_MILLIS);
   }
 
+  long getAppendTimeMillis() {
+    return appendTimeMillis;
+  }
+
   void requestRebalance() {
     if (!pending) {
       pending = true;

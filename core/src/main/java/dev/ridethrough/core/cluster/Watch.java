@@ -17,6 +17,9 @@ final class Watch {
   /** Allows for a new connection and its handshake. */
   private static final long FIRST_RESPONSE_TIMEOUT_MILLIS = 2_000;
 
+  /** A target that joined less than this long ago may run its first handshakes on cold code. */
+  private static final long COLD_TENURE_MILLIS = 15_000;
+
   /** Exceeds a broker failover, during which some nodes resume reading before others. */
   private static final long MAX_FOLD_LAG_MILLIS = 4_500;
 
@@ -46,11 +49,13 @@ final class Watch {
   private long nextReportMillis;
   private long reportDelayMillis = MIN_REPORT_DELAY_MILLIS;
 
-  /** The watcher's own timeout applies, if it is longer, until the target has stated one. */
-  Watch(NodeIdentity watcher, NodeState target, long watcherTimeoutMillis, long nowMillis) {
+  Watch(NodeIdentity watcher, NodeState target, long tenureMillis, long nowMillis) {
     this.watcher = watcher;
     this.target = target;
-    timeoutMillis = Math.max(FIRST_RESPONSE_TIMEOUT_MILLIS, watcherTimeoutMillis);
+    timeoutMillis =
+        tenureMillis < COLD_TENURE_MILLIS
+            ? AdaptiveTimeout.MAX_COLD_MILLIS
+            : FIRST_RESPONSE_TIMEOUT_MILLIS;
     lastResponseMillis = nowMillis;
     expectedSinceMillis = nowMillis;
   }
