@@ -11,6 +11,7 @@ Figures here are as measured at the time; the current ones are in [docs/](../doc
 - [What a backup keeps, and its certificate](backup-encoding.md)
 - [From merged intervals to a served result](result-bounds.md)
 - [Mergers without backups](merge-tree.md)
+- [Flow control in the merge tree](merge-flow-control.md)
 
 ## Cluster
 

@@ -70,3 +70,22 @@ long step only after that step.
 | The standby announces a longer timeout before it restores | No: the first restore starts before the next heartbeat. |
 | Watchers allow 1.5 s more for 3 s after any worker's failure, to targets that answered in the last 250 ms | Built. The condition keeps the rest of a silent rack, and two silent racks, as quick as before. |
 | An evicted worker keeps computing until the new primary is ready | Built too. Its partials are exact and mergers drop duplicates, so a false suspicion costs CPU and no delay. |
+
+## Cold workers
+
+With 20 JVMs on 6 or 7 slow vCPUs, a worker's first assignment blocked its event loop for over 2 s. The timeout of 1 s after a start had
+expired by then, and learning from stalls comes one stall too late. A longer fixed timeout would delay the first real failure on fast machines.
+The time that the process took to start measures the same thing, class loading on this machine under this load, so a worker
+announces twice that, at most 8 s, until 15 s after its first assignment.
+
+| rule | evictions at the start and the first job | in a cold return with 10 minutes of backlog |
+| --- | --- | --- |
+| before, 100 workers | 22 | 51 |
+| the start-up time, 100 workers | 3 | 7 |
+| twice that, 100 workers | 0 | 7 |
+| twice that, 600 workers, three runs (before: 60 to 130) | 0, 6 and 2 | 67, 33 and 20 |
+
+The second row also has the optimizing compiler back, and the runs differ in placement. Watchers now log why they report a node. That showed the rest
+to be workers that had not yet answered at all, so that they could not state their timeout: their first TLS handshakes took 2 to 7 s.
+A member that joined less than 15 s ago therefore has 8 s for its first response. Older members keep 2 s, because dead workers are
+evicted one watch after another.

@@ -45,3 +45,25 @@ waits until joins have paused for 600 ms (at most 3 s), and a partition whose pr
 reported ready moves at once. A partition restored from a backup never moves at once, because that would discard the state
 that is serving approximate results. A standby that joined after the job and less than 5 s ago counts as having no backup:
 in a restart of everything it was assigned to a primary that was already dead.
+
+That sufficed for a few workers that start within seconds. A fleet returns over a minute, and its first workers have small heaps.
+These rules were tried in turn, each in one run; the figure is the most partitions that one worker started:
+
+| rule for placing partitions that have no primary | 100 workers | 600 workers | what was wrong |
+| --- | --- | --- | --- |
+| as above | 10 | | |
+| wait for a quarter of the earlier workers | 10 | | Those few took all the CPU of machines that were still starting JVMs, and kept replaying the partitions that they then lost. |
+| after a fall below a quarter, wait while workers keep joining | 8 | | The count never fell that far. |
+| the same below a half; a lost partition stops its replay | 6 | 22, and two workers ran out of memory | The count did not reveal the outage at all. |
+| failures in four racks within 3 s are an outage too | | 4 | |
+
+The wrong guess was that a dead fleet has no members. Gateways evict only the workers that they watch, and stop at the first dead
+worker of their own rack, which takes their turn as a watcher. So most dead workers are members until new ones replace or report them,
+and the count stays high. Meanwhile nearly every rack counts as failing, and the preference for other racks sent everything to one.
+
+Making each node's ring successor a watcher would remove the dead members. It was not built, because a neighbor in the same
+rack would refute the reports about an isolated rack. Mergers are placed during an outage too, so that losing the larger of two racks
+costs no wait.
+
+A fleet that stays too small gets all partitions after 30 s, and may then run out of memory. Refusing them would need the size
+of a partition before it has been read.
