@@ -23,7 +23,7 @@ Read in Kafka's source:
 | option | verdict |
 | --- | --- |
 | A larger `index.interval.bytes` | A clean file's `fsync` still flushes the device, and fetches scan more. Not run. |
-| Our own copy of the class, earlier on the class path | It would copy 600 lines of Kafka, and go stale silently. |
+| Our own copy of the class, earlier on the class path | It would copy 560 lines of Kafka, and go stale silently. |
 | A Java agent | Needs a JVM option and a manifest for the same effect. |
 | **Transform the class with the JDK's class-file API, before Kafka loads it** | Chosen. `flush` becomes empty, and its body runs at the end of `trimToValidSize`. |
 

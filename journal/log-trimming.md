@@ -37,7 +37,7 @@ Acknowledgements still had a p99 of 585 ms at 8M readings/s, and `surge` twice c
 discard counter, printed each second beside the acknowledgements, showed two kinds of burst:
 
 - A block's timestamp is its pane's start, so steps of 2 s trim nothing four times and then a whole pane: 3 GB on three
-  brokers. With the brokers keeping up otherwise, every second with an acknowledgement above 300 ms was one of these.
+  brokers. In steady state, every second with an acknowledgement above 300 ms had such a burst.
 - Kafka frees a deleted topic all at once, and 60 s after its deletion. `surge` deletes a job before each mode, so this hit
   the next one. A user who deletes a job would delay the others in the same way.
 
@@ -52,4 +52,5 @@ disk for 10 s. That fits the late windows, but the two runs had no such trace, s
 | **Open each segment that Kafka has renamed for deletion, and close one every 100 ms** | Chosen (`DeletionPacer`). If the broker dies, the space is freed at once. |
 
 A broker now frees 320 MB/s, and faster only while it holds more than the disk has free. At 8M readings/s the slowest
-acknowledgement outside faults fell from 559 to 217 ms (one run each). The trimmer's steps stay, for brokers that we do not launch.
+acknowledgement outside faults fell from 559 ms (`rack-loss-all-roles`) to 217 ms (`gridwell`), in one run each, and a `surge`
+had none above 252 ms. The trimmer's steps stay, for brokers that we do not launch.
