@@ -23,9 +23,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Runs a job's queries over synthetic rows, so that the code of a window close and of a takeover is
- * loaded and compiled before its first use. It shares no state with the job, so any thread may run
- * it. See {@code journal/cold-start.md}.
+ * Runs the queries of a job without text columns over synthetic rows, so that the code of a window
+ * close and of a takeover is loaded and compiled before its first use. It shares no state with a
+ * node, so any thread may run it. See {@code journal/cold-start.md}.
  */
 public final class WarmUp {
   private static final int ROW_COUNT = 20_000;
@@ -98,11 +98,9 @@ public final class WarmUp {
       for (int row = 0; row < ROW_COUNT; row++) {
         int value = row % valueCount;
         switch (column.type().kind()) {
-          case VARCHAR -> vector.appendValue(Integer.toString(value));
-          case BOOLEAN -> vector.appendLong(1);
           case TIMESTAMP -> vector.appendLong(0);
           case BIGINT -> vector.appendLong(value * 1_000_003L);
-          case INT, DECIMAL -> vector.appendLong(value);
+          default -> vector.appendLong(value);
         }
       }
       vectors.add(vector);

@@ -3,6 +3,7 @@ package dev.ridethrough.core.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.SuppliedClock;
 import org.junit.jupiter.api.Test;
 
 class BackupCapTest {
@@ -13,18 +14,7 @@ class BackupCapTest {
   private long nowMillis;
   private long inputBytes;
   private long keyCount;
-  private final Clock clock =
-      new Clock() {
-        @Override
-        public long getEpochMillis() {
-          return nowMillis;
-        }
-
-        @Override
-        public long getNanos() {
-          return nowMillis * 1_000_000;
-        }
-      };
+  private final Clock clock = new SuppliedClock(() -> nowMillis);
   private BackupCap cap = new BackupCap(clock, false, false);
 
   @Test

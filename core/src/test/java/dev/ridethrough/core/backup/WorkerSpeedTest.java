@@ -4,21 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.SuppliedClock;
 import org.junit.jupiter.api.Test;
 
 class WorkerSpeedTest {
-  private static final Clock CONSTANT_CLOCK =
-      new Clock() {
-        @Override
-        public long getEpochMillis() {
-          return 0;
-        }
-
-        @Override
-        public long getNanos() {
-          return 0;
-        }
-      };
+  private static final Clock CONSTANT_CLOCK = new SuppliedClock(() -> 0);
 
   @Test
   void estimatesFetchSpeedFromFetchLimitUntilReplayMeasuresIt() {

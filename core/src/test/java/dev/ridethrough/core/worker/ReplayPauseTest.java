@@ -2,7 +2,7 @@ package dev.ridethrough.core.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.SuppliedClock;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
@@ -11,18 +11,6 @@ import org.junit.jupiter.api.Test;
 
 class ReplayPauseTest {
   private static final TimeRanges MISSING_PANES = TimeRanges.of(0, 50_000);
-
-  private record FixedClock(long nowMillis) implements Clock {
-    @Override
-    public long getEpochMillis() {
-      return nowMillis;
-    }
-
-    @Override
-    public long getNanos() {
-      return nowMillis * 1_000_000;
-    }
-  }
 
   private final ReplayPause pause =
       new ReplayPause(
@@ -34,14 +22,17 @@ class ReplayPauseTest {
             LongStream.of(99_499, 99_500, 101_499, 101_500)
                 .mapToObj(
                     nowMillis ->
-                        pause.isPaused(new FixedClock(nowMillis), false, () -> MISSING_PANES)))
+                        pause.isPaused(
+                            new SuppliedClock(() -> nowMillis), false, () -> MISSING_PANES)))
         .containsExactly(false, true, true, false);
   }
 
   @Test
   void continuesIfClosingWindowHasMissingPanes() {
-    assertThat(pause.isPaused(new FixedClock(300_500), false, () -> MISSING_PANES)).isFalse();
-    assertThat(pause.isPaused(new FixedClock(600_500), false, () -> MISSING_PANES)).isTrue();
+    assertThat(pause.isPaused(new SuppliedClock(() -> 300_500), false, () -> MISSING_PANES))
+        .isFalse();
+    assertThat(pause.isPaused(new SuppliedClock(() -> 600_500), false, () -> MISSING_PANES))
+        .isTrue();
   }
 
   @Test
@@ -50,13 +41,15 @@ class ReplayPauseTest {
             LongStream.of(102_000, 106_999, 107_000)
                 .mapToObj(
                     nowMillis ->
-                        pause.isPaused(new FixedClock(nowMillis), true, () -> TimeRanges.EMPTY)))
+                        pause.isPaused(
+                            new SuppliedClock(() -> nowMillis), true, () -> TimeRanges.EMPTY)))
         .containsExactly(true, true, false);
   }
 
   @Test
   void continuesDuringCatchUpIfPanesAreMissing() {
-    assertThat(pause.isPaused(new FixedClock(102_000), true, () -> MISSING_PANES)).isFalse();
+    assertThat(pause.isPaused(new SuppliedClock(() -> 102_000), true, () -> MISSING_PANES))
+        .isFalse();
   }
 
   @Test
@@ -66,7 +59,8 @@ class ReplayPauseTest {
             LongStream.range(100_000, 110_000)
                 .filter(
                     nowMillis ->
-                        shortPause.isPaused(new FixedClock(nowMillis), false, () -> MISSING_PANES)))
+                        shortPause.isPaused(
+                            new SuppliedClock(() -> nowMillis), false, () -> MISSING_PANES)))
         .hasSize(2_000);
   }
 }

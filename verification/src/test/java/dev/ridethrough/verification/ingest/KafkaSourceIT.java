@@ -102,9 +102,7 @@ class KafkaSourceIT {
 
   @Test
   void readsARecreatedTopicFromItsStart() throws Exception {
-    createTopic("recreated");
-    try (CountingJob job = submitReadingJob("recreated")) {
-      produceAndWait(job, 100);
+    try (CountingJob job = startReadingJob("recreated", 100)) {
       List<Node> gateways = cluster.listNodes(Role.GATEWAY);
       cluster.pauseNodes(gateways);
       try (Admin admin = createAdmin()) {
@@ -120,9 +118,7 @@ class KafkaSourceIT {
 
   @Test
   void countsNoMessageTwiceAfterAPartitionIsTruncated() throws Exception {
-    createTopic("truncated");
-    try (CountingJob job = submitReadingJob("truncated")) {
-      produceAndWait(job, 100);
+    try (CountingJob job = startReadingJob("truncated", 100)) {
       Node broker = cluster.listNodes(Role.BROKER).getFirst();
       Path segment = broker.dataDirectory().resolve("log/truncated-0/00000000000000000000.log");
       long retainedBytes = Files.size(segment);
@@ -140,9 +136,7 @@ class KafkaSourceIT {
 
   @Test
   void reportsMessagesThatWereDeletedUnread() throws Exception {
-    createTopic("expired");
-    try (CountingJob job = submitReadingJob("expired")) {
-      produceAndWait(job, 100);
+    try (CountingJob job = startReadingJob("expired", 100)) {
       List<Node> gateways = cluster.listNodes(Role.GATEWAY);
       cluster.killNodes(gateways);
       produceMessages("expired", 0, createHistory(50));
@@ -157,8 +151,13 @@ class KafkaSourceIT {
     }
   }
 
-  private static CountingJob submitReadingJob(String topic) {
-    return CountingJob.submitJob(cluster.getGateway(0), topic, "kafka: {topic: " + topic + "}");
+  /** Returns a job that has read {@code messageCount} messages and a marker from a new topic. */
+  private CountingJob startReadingJob(String topic, int messageCount) throws Exception {
+    createTopic(topic);
+    CountingJob job =
+        CountingJob.submitJob(cluster.getGateway(0), topic, "kafka: {topic: " + topic + "}");
+    produceAndWait(job, messageCount);
+    return job;
   }
 
   /** Follows the messages with an invalid one, whose rejection shows that all have been read. */
