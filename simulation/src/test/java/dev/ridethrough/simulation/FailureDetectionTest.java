@@ -107,6 +107,20 @@ class FailureDetectionTest {
   }
 
   @Test
+  void keepsBaseTimeoutOfLargeFleetAfterThreeFalseSuspicions() {
+    MemberFleet fleet = new MemberFleet(1, 200, 10);
+    for (SimulatedProcess<ClusterMember> member : fleet.listRack("rack-0").subList(0, 3)) {
+      member.pauseProcess(800);
+      fleet.scheduler.runFor(4_000);
+    }
+    assertThat(fleet.state.getFalseSuspicionCount()).isEqualTo(3);
+
+    fleet.listRack("rack-1").forEach(SimulatedProcess::cutPower);
+
+    fleet.waitUntil(() -> fleet.countMembers(fleet.listRack("rack-1")) == 0, 600);
+  }
+
+  @Test
   void evictsKilledRackWithoutWaitingForTimeout() {
     MemberFleet fleet = new MemberFleet(3, 12, 3);
     fleet.listRack("rack-1").forEach(SimulatedProcess::killProcess);

@@ -18,6 +18,9 @@ final class FailureDetector implements Agent, Transport.Handler {
   /** The most that one step adds to the running time, so that a pause is nobody else's silence. */
   private static final long MAX_STEP_MILLIS = HEARTBEAT_INTERVAL_MILLIS;
 
+  /** In a large fleet, a few false suspicions indicate one slow machine and no general overload. */
+  private static final int MEMBERS_PER_FALSE_SUSPICION = 50;
+
   /** A watch, and the append of its report or refutation. */
   private record Entry(Watch watch, RetryingCall append) {}
 
@@ -124,7 +127,10 @@ final class FailureDetector implements Agent, Transport.Handler {
   private void updateWatches(long nowMillis) {
     ClusterState state = client.getState();
     NodeIdentity identity = environment.identity();
-    if (membershipVersion != 0 && quickRejoinCount != state.getQuickRejoinCount()) {
+    WatchRing ring = state.getMembership().getRing();
+    long rejoinsPerRaise = 1 + ring.listMembers().size() / MEMBERS_PER_FALSE_SUSPICION;
+    if (membershipVersion != 0
+        && quickRejoinCount / rejoinsPerRaise != state.getQuickRejoinCount() / rejoinsPerRaise) {
       timeout.recordFalseSuspicion(nowMillis);
     }
     quickRejoinCount = state.getQuickRejoinCount();
@@ -136,7 +142,6 @@ final class FailureDetector implements Agent, Transport.Handler {
       member = !member;
       entries = List.of();
     }
-    WatchRing ring = state.getMembership().getRing();
     List<Entry> newEntries = new ArrayList<>();
     for (NodeIdentity node : member ? ring.listTargets(identity) : ring.listWatchers(identity)) {
       NodeState target = Objects.requireNonNull(state.getMembership().findMember(node));
