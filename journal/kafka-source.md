@@ -39,11 +39,14 @@ retained it" found three silent faults in that:
 
 | event | before | now |
 | --- | --- | --- |
-| A partition is truncated below the reader, as by an unclean election | All its retained messages were counted again in open windows. | Reading continues at its end. |
-| The topic is created again, and passes the old offset before the reader looks | Its first messages were skipped. | It is read from its start. |
-| Retention overtakes the reader | The gap was skipped without a word. | `source_error` names both offsets. |
+| A partition is truncated below the reader, as by an unclean election | Its retained messages were counted again in open windows: 255 rows for 155 in `KafkaSourceIT`. A reader that kept running escaped in one of two runs. | Reading continues where Kafka says that the logs diverge, or else at the end. |
+| The topic is created again, and passes the old offset before the reader looks | Its first messages were skipped: 304 rows for 405. | It is read from its start. |
+| Retention overtakes the reader | The gap was skipped silently. | `source_error` names both offsets. |
 
 An offset beyond the end cannot tell a truncation from a new topic, so the checkpoint also holds the topic's ID. The reader
 fetches the ID after each read, which is one metadata request for each batch. Stopping the job at a gap was rejected: the
-messages cannot come back, and the stop would lose more. A partition that is truncated and grows past the old offset between
-two reads is not noticed; the messages in between are then skipped, and none is counted twice.
+messages cannot come back, and the stop would lose more. A partition that is truncated and grows past the old offset while
+the reader restarts is not noticed; the messages in between are then skipped, and none is counted twice.
+
+The first version kept the notice of a gap in the reader. Its test then failed: a second gateway that had just started took
+the source over and cleared `source_error`. The notice is now part of the checkpoint.

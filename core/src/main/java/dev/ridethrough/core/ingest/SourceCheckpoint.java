@@ -3,6 +3,7 @@ package dev.ridethrough.core.ingest;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The position of a job's Kafka source. Every message before a range's start has been answered. The
@@ -12,11 +13,16 @@ import java.util.List;
  * @param version the ledger accepts a checkpoint only if this is one above the current version
  * @param watermarkMillis no unanswered message is expected to be earlier; holds the job's windows
  * @param topicId of the topic that the ranges refer to; empty while there are none
+ * @param lastGap describes the last loss of messages that any reader has met
  * @param ranges by source partition
  */
 public record SourceCheckpoint(
-    long version, long watermarkMillis, String topicId, List<OffsetRange> ranges) {
-  static final SourceCheckpoint INITIAL = new SourceCheckpoint(0, 0, "", List.of());
+    long version,
+    long watermarkMillis,
+    String topicId,
+    @Nullable String lastGap,
+    List<OffsetRange> ranges) {
+  static final SourceCheckpoint INITIAL = new SourceCheckpoint(0, 0, "", null, List.of());
 
   /** The offsets {@code [startOffset, endOffset)} of one source partition. */
   public record OffsetRange(long startOffset, long endOffset) {}
@@ -26,8 +32,14 @@ public record SourceCheckpoint(
     long watermarkMillis = reader.readVarLong();
     List<OffsetRange> ranges =
         reader.readList(() -> new OffsetRange(reader.readVarLong(), reader.readVarLong()));
-    String topicId = ranges.isEmpty() ? "" : reader.readString();
-    return new SourceCheckpoint(version, watermarkMillis, topicId, ranges);
+    return ranges.isEmpty()
+        ? new SourceCheckpoint(version, watermarkMillis, "", null, ranges)
+        : new SourceCheckpoint(
+            version,
+            watermarkMillis,
+            reader.readString(),
+            reader.readOptional(reader::readString),
+            ranges);
   }
 
   void writeTo(ByteWriter writer) {
@@ -35,7 +47,7 @@ public record SourceCheckpoint(
     writer.writeList(
         ranges, range -> writer.writeVarLong(range.startOffset).writeVarLong(range.endOffset));
     if (!ranges.isEmpty()) {
-      writer.writeString(topicId);
+      writer.writeString(topicId).writeOptional(lastGap, writer::writeString);
     }
   }
 }

@@ -16,7 +16,7 @@ class LedgerFormatTest {
   private static final String ENTRY_SAMPLE =
       "0101fbffffffffffffff0380a0abfef96201f08195ffbc31070101f7ffffffffffffff904e9fdbe6"
           + "80c3ceffff7f0180d095ffbc31909e96ffbc310181d095ffbc31040203010170010700010201610301"
-          + "620480a0abfef96206060000000000000007010101630501020103040174";
+          + "620480a0abfef9620606000000000000000701010163050102010304017400";
   private static final String REJECTED_SAMPLE =
       "01" + "010170010700" + "0104626164210300020178" + "0004000000";
 
@@ -42,7 +42,7 @@ class LedgerFormatTest {
               new LedgerCommand.SetEndpointError(EndpointRole.SINK, "c"),
               new LedgerCommand.UpdateSource(
                   new SourceCheckpoint(
-                      1, 2, "t", List.of(new SourceCheckpoint.OffsetRange(3, 4))))));
+                      1, 2, "t", null, List.of(new SourceCheckpoint.OffsetRange(3, 4))))));
 
   @Test
   void writesAndReadsTheEntrySample() {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,6 +16,8 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -119,7 +122,11 @@ final class SourceConsumer implements AutoCloseable {
         && byteCount < MAX_BATCH_BYTES
         && deadlineNanos - System.nanoTime() > 0) {
       Duration timeout = Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
-      for (ConsumerRecord<byte[], byte[]> record : pollMessages(timeout)) {
+      Optional<ConsumerRecords<byte[], byte[]>> polled = pollMessages(timeout);
+      if (polled.isEmpty()) {
+        break;
+      }
+      for (ConsumerRecord<byte[], byte[]> record : polled.get()) {
         records.get(record.partition()).add(record);
         byteCount += record.serializedValueSize();
         messageCount++;
@@ -142,7 +149,8 @@ final class SourceConsumer implements AutoCloseable {
     seekPartitions(ranges.stream().map(OffsetRange::startOffset).toList());
     List<List<ConsumerRecord<byte[], byte[]>>> records = createRecordLists(ranges.size());
     while (pauseFinishedPartitions(ranges)) {
-      for (ConsumerRecord<byte[], byte[]> record : pollMessages(BATCH_DURATION)) {
+      for (ConsumerRecord<byte[], byte[]> record :
+          pollMessages(BATCH_DURATION).orElse(ConsumerRecords.empty())) {
         OffsetRange range = ranges.get(record.partition());
         if (record.offset() >= range.startOffset() && record.offset() < range.endOffset()) {
           records.get(record.partition()).add(record);
@@ -158,26 +166,33 @@ final class SourceConsumer implements AutoCloseable {
     consumer.close();
   }
 
-  /** Moves a position that is outside of its partition to the nearest offset that exists. */
-  private ConsumerRecords<byte[], byte[]> pollMessages(Duration timeout) {
+  /** Returns nothing if a position was outside of its partition, and has been moved. */
+  private Optional<ConsumerRecords<byte[], byte[]>> pollMessages(Duration timeout) {
     try {
-      return consumer.poll(timeout);
+      return Optional.of(consumer.poll(timeout));
     } catch (OffsetOutOfRangeException e) {
-      e.offsetOutOfRangePartitions().forEach(this::seekNearestOffset);
-      return ConsumerRecords.empty();
+      Map<TopicPartition, OffsetAndMetadata> divergentOffsets =
+          e instanceof LogTruncationException truncation ? truncation.divergentOffsets() : Map.of();
+      e.offsetOutOfRangePartitions()
+          .forEach(
+              (partition, offset) -> {
+                OffsetAndMetadata divergent = divergentOffsets.get(partition);
+                long nextOffset =
+                    divergent == null ? findNearestOffset(partition, offset) : divergent.offset();
+                consumer.seek(partition, nextOffset);
+                lastGap =
+                    "partition=%s has lost offset=%d, so messages may be missing; continued at offset=%d"
+                        .formatted(partition, offset, nextOffset);
+              });
+      return Optional.empty();
     }
   }
 
-  private void seekNearestOffset(TopicPartition partition, long offset) {
+  private long findNearestOffset(TopicPartition partition, long offset) {
     long startOffset = consumer.beginningOffsets(List.of(partition)).getOrDefault(partition, 0L);
-    long nearestOffset =
-        offset < startOffset
-            ? startOffset
-            : Math.min(offset, fetchEndOffsets().get(partition.partition()));
-    consumer.seek(partition, nearestOffset);
-    lastGap =
-        "partition=%s has lost offset=%d, so messages may be missing; continued at offset=%d"
-            .formatted(partition, offset, nearestOffset);
+    return offset < startOffset
+        ? startOffset
+        : Math.min(offset, fetchEndOffsets().get(partition.partition()));
   }
 
   /** Returns whether any partition has more messages in its range. */

@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ingests a job's Kafka source exactly once. Each cycle reads messages, fixes their offset ranges
@@ -55,6 +56,8 @@ final class SourceReader {
   /** The version of the last checkpoint whose batch this reader has seen answered. */
   private long answeredVersion;
 
+  private @Nullable String lastGap;
+
   SourceReader(
       IngestClient client, IngestCounters counters, JobState job, SourceConsumer consumer) {
     this.client = client;
@@ -65,6 +68,11 @@ final class SourceReader {
     this.consumer = consumer;
     this.watermark = new SourceWatermark(plan.source());
     this.topicId = consumer.fetchTopicId();
+  }
+
+  /** Describes the last loss of messages, also if an earlier reader met it. */
+  @Nullable String findLastGap() {
+    return lastGap;
   }
 
   void runCycle() {
@@ -80,6 +88,7 @@ final class SourceReader {
     }
     SourceProgress progress = found.get();
     SourceCheckpoint checkpoint = progress.checkpoint();
+    lastGap = checkpoint.lastGap();
     watermark.addPartitions(consumer.updatePartitions(), progress.clockMillis());
     // The ranges of a deleted topic cannot be repeated.
     if (checkpoint.version() == answeredVersion || !checkpoint.topicId().equals(topicId)) {
@@ -110,6 +119,7 @@ final class SourceReader {
             previous.version() + 1,
             plan.getLastWindowEnd(watermark.computeWatermark(progress.isLive())),
             topicId,
+            Optional.ofNullable(consumer.findLastGap()).orElse(previous.lastGap()),
             messages.ranges());
     requireSameTopic();
     if (next.ranges().equals(previousRanges)

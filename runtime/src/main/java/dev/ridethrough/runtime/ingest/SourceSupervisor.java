@@ -78,7 +78,7 @@ final class SourceSupervisor {
       SourceReader reader = new SourceReader(client, counters, job, consumer);
       while (assignedJobIds.contains(job.getId())) {
         reader.runCycle();
-        reportError(job, consumer.findLastGap());
+        reportError(job, reader.findLastGap());
       }
     } catch (RuntimeException e) {
       reportError(job, "cannot read topic=%s: %.500s".formatted(endpoint.topic(), e.getMessage()));

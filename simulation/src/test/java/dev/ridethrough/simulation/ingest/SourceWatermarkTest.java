@@ -65,7 +65,7 @@ class SourceWatermarkTest {
 
   private static SourceProgress createProgress(long elapsedMillis, boolean isLogNearLimit) {
     return new SourceProgress(
-        new SourceCheckpoint(0, 0, "", List.of()),
+        new SourceCheckpoint(0, 0, "", null, List.of()),
         false,
         isLogNearLimit,
         START_EPOCH_MILLIS + elapsedMillis);

@@ -30,6 +30,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A user's topic, written with kcat. Its last partition stays empty. */
@@ -116,18 +118,25 @@ class KafkaSourceIT {
     }
   }
 
-  @Test
-  void countsNoMessageTwiceAfterAPartitionIsTruncated() throws Exception {
-    try (CountingJob job = startReadingJob("truncated", 100)) {
+  /** Only a reader that keeps running knows the leader epoch of its position. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsNoMessageTwiceAfterAPartitionIsTruncated(boolean restartsReader) throws Exception {
+    try (CountingJob job = startReadingJob("truncated_" + restartsReader, 100)) {
       Node broker = cluster.listNodes(Role.BROKER).getFirst();
-      Path segment = broker.dataDirectory().resolve("log/truncated-0/00000000000000000000.log");
+      Path segment =
+          broker.dataDirectory().resolve("log/" + job.name() + "-0/00000000000000000000.log");
       long retainedBytes = Files.size(segment);
       produceAndWait(job, 50);
-      cluster.killNodes(List.of(broker));
+      List<Node> victims = new ArrayList<>(List.of(broker));
+      if (restartsReader) {
+        victims.addAll(cluster.listNodes(Role.GATEWAY));
+      }
+      cluster.killNodes(victims);
       try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
         channel.truncate(retainedBytes);
       }
-      cluster.startNodes(List.of(broker));
+      cluster.startNodes(victims);
       waitForSourceError(job, "has lost offset=152");
       produceAndWait(job, 5);
       assertThat(closeAndCountRows(job)).isEqualTo(155);
