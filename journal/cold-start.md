@@ -3,7 +3,8 @@
 ## Problem
 
 At 2M readings/s, the first windows of a new cluster on 8 cores arrived after 3 to 15 s, against the promised 2 s.
-**On a newly booted VM with 8 cores the first window still misses that.**
+A first round of JVM options brought that to 5 s, and [a second round](#second-round) to between 1.6 and 2.6 s.
+**On 8 cores the first window can still miss the promise.** On 14 it takes 0.9 to 1.2 s.
 
 ## Method
 
@@ -42,7 +43,7 @@ The same faults had distorted our own benchmarks, whose JVM also runs the genera
 | Low C2 thresholds from 1.5 cores per node, and high ones below | High thresholds gave the earlier first window, and low ones the cheaper minutes that follow. |
 | A worker runs its first job's plan over 20,000 synthetic rows, on another thread (`WarmUp`) | See below. |
 
-The warm-up uses the job's own plan, so it compiles the right key types and costs an idle worker nothing. In a program
+The warm-up then used the job's own plan, so that it compiled the right key types and cost an idle worker nothing. In a program
 that closes one worker's share of three queries in a new JVM, the first close took 367, 374 and 328 ms of CPU without it,
 and 157, 145 and 172 with it; a third close takes 56 to 74. The warm-up itself takes 0.6 s, so a worker with a heap under
 512 MB skips it. It was added after the table above. With it, 12 cores that other work shared gave 0.7 / 1.9, then 0.5 / 1.2 in one
@@ -55,4 +56,73 @@ run, and a first delay of 6.5 s in another.
 - `G1ExpandByPercentOfAvailable` looked better in one run. It is an experimental option, and one run did not justify it.
 - JDK 25's AOT cache was not tried. It needs a training run of a whole cluster in the build, and it stores classes and
   profiles, neither of which avoids a page fault.
-- Gateways have no warm-up of parsing or rendering. On a used VM the first close was on time without one.
+
+## Warming the lossy path
+
+The first approximate ranking after a takeover took 130 to 240 ms to build, against 40 ms for an exact one. `WarmUp` therefore
+runs each query twice: exactly, and through a lossy backup. Its gain was not measured by itself.
+
+## Second round
+
+`benchmarks/run cold-start` starts new clusters one after another. We sampled each thread's CPU and each process's resident memory
+every second, with the logs of the collector, the compiler and the class loader.
+
+### Where the time went
+
+| cause | evidence |
+| --- | --- |
+| Page faults, on every start | "New VM" and "used VM" were the wrong explanation. The VM's balloon returns any page that has been free for about 2 s to the host: touching 512 MB cost 3.2, 0.1, 3.1 and 0.1 ns a byte, with a pause of 4 s before the third run. In late runs the gateways spent 1 to 2 cores in the kernel. |
+| G1 moves the young generation | It takes young regions from the top of the heap, so each expansion makes all of them new pages. With a heap far below its maximum, pauses of 1% of the time expand it. A gateway went from 144 to 2,256 MB in 5 s, and the backlog from each stall caused the next expansion. |
+| The workers' warm-up | It began when the job arrived, and with its compilation took about 5 cores for 3 s, just as the load began. |
+| The gateways' first requests | 1.5 s from the first request to its commit, of which 0.2 s parsing and 0.3 s encoding. |
+| The first close itself | Each worker needs about 0.3 s of CPU, and the root 0.5 s. On 8 cores their event loops spend half of that second in the run queue. |
+| Not class loading | A worker loads about 40 classes at its first close. |
+
+### What each change gained
+
+The first result in seconds, one value for each cluster, on 8 cores at 2M readings/s. Builds and tests ran on the same cores, so
+differences below 0.5 s mean little. Except in the first row, the benchmark's own JVM has a touched heap: its faults delay the producers.
+
+| change | load 5 s before the end | load 2 s before the end |
+| --- | --- | --- |
+| none | 4.5, 1.6, 6.9 | |
+| none, with the benchmark's heap touched | 4.4, 1.9 | |
+| larger initial heaps and `GCTimeRatio=1` | 1.7, 5.1 | |
+| the same with a fixed young generation, touched at start (kept) | 1.9, 1.9, 1.6, 1.5, 2.1 | 1.5, 3.2 |
+| plus the gateway's warm-up, and the whole initial heap touched (kept) | | 4.0, 2.7, 2.1, 3.2 |
+| plus the workers' warm-up before readiness (kept) | | 2.2, 1.7, 2.0, 1.7; later 4.6, 2.2, 3.1 |
+| plus a warm-up with 4 times the rows and skewed values | | 2.0, 1.9, 1.6, 3.2 |
+| the fourth row with a class archive | 1.7, 1.4, 1.5 | |
+
+In the fifth to seventh rows the long window was 20 s,
+so about half of the first closes had six queries instead of three. The fifth row shows no gain in the first result, because the workers' warm-up
+still took the cores. The slowest acknowledgement fell from 1.2 to 2.0 s (fourth row) to 1.0 to 1.6 s (fifth) and 0.5 to 0.7 s (sixth, first series).
+
+On cores that ran nothing else, three clusters of each commit in a row:
+
+| commit | 8 cores | 14 cores |
+| --- | --- | --- |
+| `9d824bf`, before | 2.0, 9.4, 7.8 | |
+| `9bc33c2`, after | 2.0, 2.2, 1.6 | 1.2, 1.0, 0.9 |
+| the same with the compiler threads at nice 15 | 2.0, 1.8, 1.6, 1.5 | |
+
+The price is about 1.5 s more until a cluster on 8 cores is ready, and an idle worker of 500 MB.
+
+### Decisions
+
+| decision | reason |
+| --- | --- |
+| `InitialHeap` allocates garbage until the initial heap is touched | `AlwaysPreTouch` fails as described above. G1 puts one large array into old regions, and frees it at the next young collection without a marking cycle. |
+| `GCTimeRatio=1` with `MinHeapFreeRatio=60` | The young generation is fixed, so a larger heap shortens no pause. The second option keeps the live data below the marking threshold. |
+| `/readyz` waits for the warm-ups | `cluster start` and a load balancer then send nothing to a cold node. |
+| A worker warms up on a stored plan with integer keys | No job exists yet, and planning one would load Calcite into every worker. A job with text keys warms that code by itself. |
+
+### Not kept
+
+- **A class archive** (static CDS, 11,577 classes) starts the cluster in 8.4 s instead of 11 to 12, and may gain 0.3 s on the first result. It
+  adds 18 s to every build and 110 MB, needs a checked-in class list, and is valid only for the JDK that wrote it, so a release archive could not hold it.
+  An archive written at exit is no option, because `cluster stop` kills.
+- **The larger warm-up** added 3 s to the start for no gain that the noise would show. Most compilations at the first close are of loops that
+  the warm-up runs too briefly, or follow branches that it never takes.
+- **Compiler threads at a low priority** (`ThreadPriorityPolicy=1`) gained about 0.2 s, which four runs cannot tell from noise. The option
+  warns without root, and could starve the compiler on a saturated machine. It is the first thing to measure again.
