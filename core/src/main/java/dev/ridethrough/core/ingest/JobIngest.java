@@ -11,15 +11,13 @@ import dev.ridethrough.core.plan.KafkaEndpoint;
 import java.util.EnumSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One job's ingest on one gateway: admission, append, commit, answer; and closing and sealing. */
+/** One job's ingest on one gateway: it drives the ledger, and takes each batch to its commit. */
 final class JobIngest implements LedgerReader.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobIngest.class);
 
@@ -39,6 +37,7 @@ final class JobIngest implements LedgerReader.Listener {
   private final AppendLimiter limiter;
   private final EntrySchedule schedule;
   private final Sealer sealer;
+  private final BatchAnswerer answerer;
   private final CapacityGuard capacity;
   private final RejectedLog rejectedLog;
   private final String jobName;
@@ -57,6 +56,7 @@ final class JobIngest implements LedgerReader.Listener {
     limiter = new AppendLimiter(conditions, job.getPlan().layout().logPartitionCount());
     schedule = new EntrySchedule(environment, writer, admissions);
     sealer = new Sealer(environment, controlClient, job);
+    answerer = new BatchAnswerer(reader, conditions, sealer);
     capacity = new CapacityGuard(environment, job.getId(), job.getPlan());
     rejectedLog = new RejectedLog(environment, conditions, job.getId());
     workTimeMillis = environment.clock().getMonotonicMillis();
@@ -195,10 +195,10 @@ final class JobIngest implements LedgerReader.Listener {
         () -> {
           limiter.releaseBytes(byteCount);
           admissions.removeAttempt(admission.attemptId());
-          Commit commit = createCommit(batch);
+          Commit commit = answerer.createCommit(batch);
           submitCommand(
               commit,
-              closedMillis -> answerCommit(admission, commit, closedMillis, callback),
+              closedMillis -> answerer.answerCommit(admission, commit, closedMillis, callback),
               callback::handleFailure);
         };
     Consumer<Exception> failureHandler =
@@ -319,74 +319,5 @@ final class JobIngest implements LedgerReader.Listener {
           writer.cancelSubmission(submission);
           failureHandler.accept(cause);
         });
-  }
-
-  private Commit createCommit(PreparedBatch batch) {
-    BatchRequest request = batch.admission().request();
-    return new Commit(
-        request.batchId(),
-        batch.admission().range(),
-        batch.computeStoredPanes(),
-        batch.summary(),
-        request.producer(),
-        reusesSequence(request));
-  }
-
-  /** The fold cannot decide this, because gateways retain different parts of the batch table. */
-  private boolean reusesSequence(BatchRequest request) {
-    ProducerHeaders headers = request.producer();
-    if (headers == null || headers.sequence() == null || request.batchId() == null) {
-      return false;
-    }
-    ProducerState producer = getState().getProducers().findProducer(headers.id());
-    return producer != null
-        && headers.sequence() < producer.getRun().getNextSequence()
-        && getState().getBatches().findAnswer(request.batchId()) == null;
-  }
-
-  private void answerCommit(
-      Admission admission, Commit commit, long closedMillis, Callback<AcceptedRange> callback) {
-    AcceptedRange range = commit.computeAcceptedRange(closedMillis);
-    Long batchId = commit.batchId();
-    if (batchId == null) {
-      answerRange(commit, range, callback);
-      return;
-    }
-    if (!admission.isRepeat()
-        && range.untilMillis() < getState().getTime().getNeverFutureMillis()) {
-      // A gateway that has not folded this commit would store the future rows of a repeat.
-      callback.handleFailure(
-          new TimeoutException(
-              "the clock passed the batch's future records while it was being stored"));
-      return;
-    }
-    // Until the late rows' panes are sealed, another attempt at the batch could still store them.
-    Supplier<AcceptedRange> answer =
-        () -> Objects.requireNonNullElse(getState().getBatches().findAnswer(batchId), range);
-    conditions.awaitCondition(
-        "the seal of the late records' windows",
-        () -> admission.extent().areLateRowsBefore(answer.get(), getFinalizedMillis()),
-        () -> answerRange(commit, answer.get(), callback),
-        callback::handleFailure);
-  }
-
-  /**
-   * Returns the event time before which rows are sealed and every commit that acknowledges them is
-   * folded. The sealed time comes from the control topic, so it can be ahead of the ledger's fold.
-   */
-  private long getFinalizedMillis() {
-    return Math.min(sealer.getSealedMillis(), getState().getClosedMillis());
-  }
-
-  /** A row that was stored but is not acknowledged may precede a seal, so it is never "late". */
-  private static void answerRange(
-      Commit commit, AcceptedRange range, Callback<AcceptedRange> callback) {
-    if (commit.storedBefore(range.fromMillis())
-        || commit.range().untilMillis() > range.untilMillis()) {
-      callback.handleFailure(
-          new TimeoutException("a window closed while the batch was being stored"));
-    } else {
-      callback.handleSuccess(range);
-    }
   }
 }
