@@ -83,9 +83,18 @@ announces twice that, at most 8 s, until 15 s after its first assignment.
 | before, 100 workers | 22 | 51 |
 | the start-up time, 100 workers | 3 | 7 |
 | twice that, 100 workers | 0 | 7 |
-| twice that, 600 workers, three runs (before: 60 to 130) | 0, 6 and 2 | 67, 33 and 20 |
+| twice that, 600 workers, three runs (before: 60 to 130) | 0, 6 and 2 | 66, 33 and 20 |
 
 The second row also has the optimizing compiler back, and the runs differ in placement. Watchers now log why they report a node. That showed the rest
 to be workers that had not yet answered at all, so that they could not state their timeout: their first TLS handshakes took 2 to 7 s.
 A member that joined less than 15 s ago therefore has 8 s for its first response. Older members keep 2 s, because dead workers are
 evicted one watch after another.
+With that, a start of 600 workers and a backfill at 8M readings/s had no eviction, and neither had 600 one-core machines. The cold return
+with a backlog was not repeated.
+
+## One slow machine raised every timeout
+
+At the peak of a surge, three of 600 workers were silent for 0.5 s during a close, and were evicted. Each rejoin doubled every node's timeout,
+to 4 s, so a real rack loss 8 s later took 5.0 s. The rule came from small clusters on one machine, where one false suspicion does
+predict the next. In a fleet it mostly identifies one machine, whose workers raise their own timeouts anyway. The fleet's timeout now doubles once for every
+`1 + members / 50` quick rejoins. `FailureDetectionTest` repeats the case with 200 members; the fleet's run was not repeated.

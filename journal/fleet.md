@@ -108,7 +108,7 @@ Waiting for 5-minute window ends would have taken 30 minutes, so `none` and `ful
 | `full` every 3 s | 7.6 | 3.6 s |
 | `adaptive` | 0.19 | 2.1 s |
 
-## The long replay failed
+## The long replay
 
 All workers were frozen, 632 s of input entered the log at up to five times its rate, and the workers were resumed.
 
@@ -130,7 +130,34 @@ derive both limits from the heap.
 The guess before the run was that replay would delay live results at the brokers and mergers, so replay now pauses around
 each close. The run failed before it could show whether that helps.
 
-The run on 600 one-core machines did not take place. Creating them took over 7 minutes, and the machine budget ended.
+That limit on replay was not what got built. [Flow control](merge-flow-control.md) did, in six steps, together with changes to
+[placement](placement.md#when-all-workers-return). Three of the faults appeared at 600 workers and not at 100.
+
+One step was the launcher: with more than three JVMs for each core it turned off the optimizing compiler, which 20 workers on 8 vCPUs had just
+escaped and 20 on 6 had not. A replay then saturated every core, and the smaller code cache caused full collections of 350 ms. A cluster with TLS
+now keeps that compiler.
+
+## The second set of runs
+
+These used 7 vCPUs for a rack and 6 for a broker, to fit the budget, and the faster broker failover. The earlier figures are in brackets.
+
+| measure | result |
+| --- | --- |
+| normal p99 | 1.18 s (1.26 s) |
+| close at the peak, without a fault | mostly 0.56 to 0.9 s after the window's end (0.7 to 1.4 s) |
+| a rack of workers | 5.03, 1.38 and 2.17 s (1.65, 1.48 and 2.11 s) |
+| a rack with a broker and a gateway | 5.3, 3.1 and 5.3 s (6.1 to 13.1 s) |
+
+The 5.03 s is explained in [failure detection](failure-detection.md#one-slow-machine-raised-every-timeout). The loss 0.3 s before the end missed 2 s both times,
+so the earlier explanation, a late close, was at most a part: this time the close came at 0.8 s and the result at 2.17 s. The time between the
+detection at 0.2 s and that result was not broken down. The two losses of 5.3 s closed after 4.1 and 4.2 s.
+
+The script removed the cluster of the replay run 10 s after its last window, while the checker was still reading all results a last time. The checker
+found an empty cluster and reported 800 violations, the first of them 10 s after the removal. Wait for its report instead of a time.
+
+**One worker on each of 600 one-core machines** showed nothing new: a worker took 0.1 cores and 193 MB, and nobody was suspected falsely.
+The first window, 10 s after a start at full load, took 2.3 s; it is inside the 60 s of warm-up. The machines' budget
+left no room for a surge, or for repeating `none` and `full`.
 
 ## Throughput
 

@@ -20,19 +20,19 @@ about 1.7 MB for Gridwell, against about 100 KB in encoded form. A dead merger's
 ## Steps
 
 Each row is one run of the ten-minute outage on virtual machines, with 20 workers on each and 15,000 meters a worker.
-Times count from the start of the first JVM; the last one listens 60 to 80 s later. The rows also contain the changes in
+Times count from the start of the first JVM; the last one listens about a minute later. The rows also contain the changes in
 [placement](placement.md#when-all-workers-return) and [failure detection](failure-detection.md#cold-workers).
 
 | step | workers | all exact after | out of memory | what it showed |
 | --- | --- | --- | --- | --- |
 | 1. Limits and refusals, retried every 200 ms | 100 | 167 s | 0 | One live window took 8.6 s. The launcher had turned off the optimizing compiler, and with it fast TLS. |
-| 2. With that compiler | 100 | 180 s | 0 | Each merger received 1.0 to 1.3 GB, of which about 50 MB was needed: refused batches, sent again. |
+| 2. With that compiler | 100 | 150 s | 0 | Each merger received 1.0 to 1.3 GB, of which an estimated 50 MB was needed: refused batches, sent again. |
 | 3. Back-off; lost partitions stop their replay | 100 | 120 s | 0 | Mergers received 0.24 to 0.29 GB. One live window took 5.4 s, as the backlog reached the root. |
 | 4. Backlog held around a close | 600 | 242 s | 2 | No live result until replay had ended. |
 | 5. Compaction; outages recognized by rack | 600 | 206 s | 1 | Live results took 4 to 31 s. |
-| 6. Relays only through the merger's watchers | 600 | see [sizing](../docs/sizing.md#results) | 0 | Live results were on time. |
+| 6. Relays only through the merger's watchers | 600 | 113 s | 0 | One live window took 4.1 s, and the later ones at most 1.42 s. |
 
-**Step 4** had been right at 100 workers, where the last partition was live within a few windows. At 600, one slow machine kept
+**Step 4** had been right at 100 workers, where the last partition was live within a few windows. At 600, one slow machine, which was replaced after this step, kept
 twelve windows open. Each had been admitted as current, so together they filled the third of the heap that current windows may use. The
 mergers then refused every newer window, and ran full collections that ended at 56 of 70 MB. Those twelve could finish only
 when replay, which reads the oldest first, reached them.
@@ -43,4 +43,4 @@ again, and one step emits at most one compacted window. With compaction forced a
 
 **Step 5** was a collapse of a different mechanism. An unanswered batch was retried through a random member, in case
 [the link had failed](partial-connectivity.md). A merger that was only slow thus got 800 to 950 connections, whose handshakes kept it
-slow, and one died of their buffers. With its three watchers as the only relays, the most connections of any worker were 112.
+slow, and one died of their buffers. With its three watchers as the only relays, the most connections of any worker after the replay were 112.
