@@ -44,6 +44,23 @@ moved the young generation to untouched pages, which cost 3.2 ns a byte on this 
 The last row is kept because it removes the expansions, but these runs do not prove its gain. The backlog's own pages are still
 touched for the first time, and in the slow run all 14 cores were busy.
 
+## The highest rate
+
+`gridwell --long-window 30s` (20 s at 16M) at b180e0b, with workers of 2 GB, gateways of 4 GB and a generator of 3 GB:
+
+| readings/s | acknowledgement p99 (ms) | normal delay p99 (ms) | M readings per CPU-second | violations |
+| --- | --- | --- | --- | --- |
+| 8M | 151, 163, 159 | 716, 1,164, 950 | 1.81, 1.59, 1.64 | 0 |
+| 12M | 262, 609, 451 | 944, 1,227, 1,306 | 1.97, 1.82, 1.80 | 0 |
+| 16M | 563 | 959 | 2.07 | 6 |
+
+At 16M the violations were in the warm-up: ingest fell behind, and the generator ran out of heap. Two earlier runs at that
+rate had none, but both fell behind in the warm-up too, and took 2.8 and 5.3 s after the loss of a rack.
+
+At 2M readings/s, one run with the profiler attached had brokers at 1.48 cores and gateways at 0.82, so nothing here helped the
+CPU target. Writing and syncing were about 16% of a broker, and reading, parsing and encoding 21% of a gateway. The rest is
+spread over Kafka's handling of each request.
+
 ## Not built
 
 | idea | reason |

@@ -46,6 +46,10 @@ expired during its first attempt. Kafka's producer marks the resulting sequence 
 `LogAppender` now replaces a producer after any expiry, and sends the appends that this aborts again. Turning idempotence off
 would also work, since the log allows duplicates, but every failover would then repeat entries of the rejected list.
 
+It is a race: two probes failed to reproduce it. A third blocked the producer's thread for 11 s, outside its `select`, with a
+first attempt in flight to a frozen leader. The next append failed after 10 s in three trials without the change, and took
+0.06 to 1.2 s in three with it.
+
 ## The runs
 
 Four losses each, on 14 cores, except for the first two runs, which had two.
@@ -59,5 +63,6 @@ Four losses each, on 14 cores, except for the first two runs, which had two.
 | heaps that grow with live data | 7.8 s | 3.0 s | 0 |
 | admin metadata, live bootstrap servers, a 2 GB initial heap | 6.7 s | 3.0 s | 0 |
 | the reconnect backoff | 5.2 s | 3.2 s | 0 |
+| b180e0b, three runs | 4.0, 2.9 and 4.1 s | 2.8, 2.8 and 4.1 s | 0 |
 
 The 3.4 s was luck: whether a client loops depends on which broker leads its partition.
