@@ -22,3 +22,16 @@ delays and the CPU figure are probably worse than on an idle machine.
 The violation is one 10-second window that arrived after 2,001 ms, against the limit of 2,000, with no fault active.
 All 120 versions of 117 windows, over 728M readings, had correct values and bounds. The three 5-minute results were
 approximate first and exact later.
+
+## Later commits against it
+
+Medians of three alternating runs on an idle machine, with a long window of 1 minute and no warm-up, in readings per CPU-second:
+
+| commit | its figure | the baseline beside it | gain |
+| --- | --- | --- | --- |
+| `a765488` | 968,132 | 626,665 | 1.54 |
+| `8b64e3f` | 1,044,205 | 692,042 | 1.51 |
+
+The second gain is no larger, although the fold and the brokers' syncs became cheaper in between. At 2M readings/s most of the
+CPU is requests, wake-ups and compilation, and the fold is 3% of it. The acknowledgement's p99 did fall, from a median of
+158 ms to 128.

@@ -1,8 +1,9 @@
 # Comparing with Flink
 
 The targets are twice the readings per CPU-second of a hand-written Flink operator, 30 times those of Flink SQL on JSON,
-and a third of Flink's delay after a worker's loss. We measured 0.70, 24.2 and 2.12 at `a044719`; every run is in
-[docs/flink-comparison.md](../docs/flink-comparison.md). This entry is about making the comparison fair.
+and a third of Flink's delay after a worker's loss. We measured 0.70, 24.2 and 2.12 at `a044719`, and
+0.94, 42.2 and 1.94 at `b180e0b`; the latter runs are in [docs/flink-comparison.md](../docs/flink-comparison.md), and the
+changes in [worker-cpu.md](worker-cpu.md) and [text-parsers.md](text-parsers.md). This entry is about making the comparison fair.
 
 ## Porting the baseline
 
@@ -57,6 +58,23 @@ window before the measured one. That does not favour them:
 | measured | 15 s or more of a steady state | about 6 s, with the resumption and the last window's tail |
 
 Compilation is still 7% of our second drain. The first drain's figure is reported beside it.
+
+Flink gave 10.7M after a warm-up of 25 s and 12.7M after 70 s, one run each on a machine so busy that three runs at 25 s
+gave 11.1M to 12.7M. So a longer warm-up may help both engines, and we could not tell by how much.
+
+## The two sets of runs
+
+| median | a044719, two benchmarks at a time | b180e0b, load average 60 | idle machine |
+| --- | --- | --- | --- |
+| drain: Flink, ours | 14.3M, 10.0M | 12.3M, 11.6M | 15.6M, 14.9M |
+| JSON: Flink, ours | 72.1k, 1.74M | 55.6k, 2.35M | not run |
+| recovery: Flink, ours | 3.34, 1.58 s | 3.63, 1.87 s | 3.53, 1.45 s |
+
+A trace of one takeover, in seconds after the window's end: kill 0.48, first partition restored 0.58, cursor open 0.70,
+open pane read again 1.26, sealed 1.34, last result durable 1.46. Some partitions had a checkpoint, but others of the same log
+partition had none, because the controller's safety factor differs by partition. The scan starts at the lowest offset, so those
+checkpoints saved no fetching. A fresh checkpoint of every partition would give about 1.05 s by this trace. It was not built,
+because it raises the backup cost of jobs that already meet their 2 s.
 
 ## Wrong guesses
 
