@@ -54,7 +54,8 @@ The first figure, a p99 of 1,243 ms, had three parts.
 | The readers decoded 220 kB of characters for each event, on the cluster's cores. | Not measured alone. | They now read bytes. |
 | The gateway writes 220 MB when both queries close. | 1.1 to 1.6 ms of CPU for each MB, of which the kernel's write is a third. The last subscriber follows the first by 130 to 220 ms, and by up to 420 ms in a gateway's first fan-outs. | None; see below. |
 
-So the first two changed the measurement and not the product. Helidon's default socket makes one system call for each
+So the first two changed the measurement and not the product. The p99 is now 1,044 ms at `8b64e3f`, which still misses
+the target of 1 s; no run had a quiet machine. Helidon's default socket makes one system call for each
 8 KiB, and we expected that to dominate. It does not. With 1,000 replays of 2 MB, three rounds each:
 
 | gateway CPU, ms for each MB | |
