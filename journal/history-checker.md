@@ -63,3 +63,20 @@ The machine's load average was 50 to 75, so these are rough.
 In small runs on the busy machine, a new cluster's first window took 2.2 to 3.9 s, and later ones about 1 s. Scenarios
 now begin with a stated warm-up on a throwaway job, whose values are checked and whose delays are not.
 `--warm-up 0s` measures the cold start.
+
+## The runs before the first clean hour
+
+All on 6 cores of a busy machine, with the data on tmpfs. No run had a wrong value or bound.
+
+| run | faults | violations | cause |
+| --- | --- | --- | --- |
+| `--once --seed 4` | 40 | 9 | Another program exhausted the machine's memory, and everything stalled for 14 s, the checker too. Three of the nine showed a real gap in the [deadline of a late close](closing-windows.md). |
+| seed 5, 22 minutes | 54 | 6 | The cold first window took 2.3 s. One window took 2.5 s at a leader election, while a second cluster started on the same cores; no later election repeated that. A [slow broker clock](wall-clock-steps.md) stayed within the limit by luck. |
+| seed 6, network faults of brokers, 6 minutes | 19 | 12 | The first windows, on cores shared with the run above. |
+| seed 7, slow broker links of up to 80 s | 10 | 131 | 125 from a [saturated link](partial-connectivity.md), and 6 in the first windows. With fencing, 0. |
+| seed 8, clocks and slow links, 9 minutes | 19 | 3 | The cold first window took 3.2 s, beside another cluster. |
+| seed 9, long pauses and partitions | 17 | stopped early | The cold first window took 4.2 s. Gateways had no [warm-up](cold-start.md) yet; with it, three starts took 1.4 to 1.9 s. |
+| **the default hour, seed 1, at b180e0b** | 131 | **0** | It was run once, and began on idle cores. Its first window took 1.5 s. |
+
+Random short faults had hidden two of these bugs, since a fault of 8 s cannot break a limit of 15 s. Listing each fault's slowest
+result showed the two whose delay equalled their duration.

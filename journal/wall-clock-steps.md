@@ -37,7 +37,7 @@ that gateway's restart.
 The replacement depends on the order of the class path, so a broker checks it at its start, and `SlewedTimeTest` in the build.
 
 Seed 4 then completed all 40 faults. Its fifth had a slowest result of 2.2 s, and the topics were replicated 0.3 s after the restart.
-The slowest result around a step of a gateway's clock was 0.74 s (six steps in three runs).
+The slowest result around a step of a gateway's clock was 0.74 s (six faults in three runs).
 
 A job with a Kafka source and sink, whose gateway's clock ran 30 minutes ahead for 10 s, delivered every window within 1.0 s.
 So did the old code: no client was in a backoff at the step, so this run does not show that the change was needed there.
