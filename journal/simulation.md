@@ -65,6 +65,9 @@ Each seed passes at that commit with its fix applied.
 | 18645 | A retry was answered `late` although its rows were counted. The gateway read the seal from the control topic while its fold of the ledger was behind: sealed at 406 s, closed at 402 s, rows at 402.4 s. It had not folded the first attempt's commit, which preceded the close. The full disk in the trace was unrelated. | A `late` answer waits for both the seal and the gateway's own fold of the close. `AcknowledgementTest` repeats it. |
 | 66227 | A job was submitted while the ledger leader's clock was 67 s ahead, so current rows looked like a backfill. Input ended before the clock was corrected, no entry evaluated the mode again, and the last windows stayed open. The windows that kept closing in the trace were another job's. | A gateway writes entries while its own clock says that the job is live; see [wrong-clocks](wrong-clocks.md). `LiveClosingTest` repeats it. |
 
+With broken links and cut-off input added, seeds 100,000 to 114,999 passed, and then seeds 0 to 99,999 at b180e0b in one run.
+Its last seed kept one core busy for about 8 minutes after all others had finished.
+
 ## Planted bugs
 
 The lowest seed that failed, in runs that stopped at the first failures:
