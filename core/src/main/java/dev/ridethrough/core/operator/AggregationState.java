@@ -123,8 +123,15 @@ public final class AggregationState {
 
   /** Encodes a reduction of the sum of disjoint parts, for a {@link PartialMerger}. */
   public byte[] encodePartial(Reduction reduction, List<Segment> parts) {
-    return PartialBuilder.buildPartial(Snapshot.fromSegments(this, parts), reduction)
-        .encodePartial();
+    return encodePartials(List.of(reduction), parts).getFirst();
+  }
+
+  /** Encodes several reductions, and adds the parts only once. */
+  public List<byte[]> encodePartials(List<Reduction> reductions, List<Segment> parts) {
+    Snapshot snapshot = Snapshot.fromSegments(this, parts);
+    return reductions.stream()
+        .map(reduction -> PartialBuilder.buildPartial(snapshot, reduction).encodePartial())
+        .toList();
   }
 
   /** Returns the size of the dictionary and the buffers, without the segments. */

@@ -44,7 +44,7 @@ final class BackupDecoder {
       }
     }
     if (!segment.getOmissions().isEmpty()) {
-      Snapshot.addOmittedBounds(values, valueGroups, omissions, -1);
+      Snapshot.addOmittedBounds(state.getSchema(), values, valueGroups, omissions, -1);
     }
     int[] valueKeyIds = IntMapping.selectAscending(keyIds, valuePositions);
     if (valueKeyIds.length < keyIds.length) {

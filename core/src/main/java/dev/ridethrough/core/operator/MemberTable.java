@@ -2,6 +2,7 @@ package dev.ridethrough.core.operator;
 
 import dev.ridethrough.core.plan.Reduction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,27 @@ record MemberTable(
       for (long word = words[wordIndex]; word != 0; word &= word - 1) {
         int slot = wordIndex << 6 | Long.numberOfTrailingZeros(word);
         if ((values[slot] ^ complement) >= minScores[groupOfSlot[slot]]) {
+          slots.add(slot);
+        }
+      }
+    }
+    return slots.toIntArray();
+  }
+
+  /**
+   * Returns those of {@code candidates} whose {@code values[slot] ^ complement} is a running
+   * maximum of their group. They include each group's maximum.
+   */
+  int[] listRunningMaxima(BitVector candidates, long[] values, long complement) {
+    long[] maxScores = new long[groupCount];
+    Arrays.fill(maxScores, Long.MIN_VALUE);
+    IntArrayList slots = new IntArrayList();
+    long[] words = candidates.getWords(slotCount);
+    for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+      for (long word = words[wordIndex]; word != 0; word &= word - 1) {
+        int slot = wordIndex << 6 | Long.numberOfTrailingZeros(word);
+        if ((values[slot] ^ complement) >= maxScores[groupOfSlot[slot]]) {
+          maxScores[groupOfSlot[slot]] = values[slot] ^ complement;
           slots.add(slot);
         }
       }

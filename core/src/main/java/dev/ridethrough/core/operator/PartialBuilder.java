@@ -40,16 +40,18 @@ final class PartialBuilder {
     if (measure.isExact()) {
       return;
     }
+    Accumulator values = measure.getOptimistic(ranking.descending());
     BitVector unlistedSlots = new BitVector();
-    unlistedSlots.addAll(table.presentSlots());
+    unlistedSlots.addAll(values.getNonNullSlots());
     for (int slot : selectedSlots) {
       unlistedSlots.clearBit(slot);
     }
-    int[] slots = unlistedSlots.listIndexes();
-    bounds.addSlots(
-        IntMapping.selectValues(table.groupOfSlot(), slots),
-        measure.getOptimistic(ranking.descending()),
-        slots);
+    int[] slots =
+        values.hasCarries()
+            ? unlistedSlots.listIndexes()
+            : table.listRunningMaxima(
+                unlistedSlots, values.getLows(), ranking.descending() ? 0 : -1);
+    bounds.addSlots(IntMapping.selectValues(table.groupOfSlot(), slots), values, slots);
   }
 
   /** Returns the sum of the magnitudes of a measure's lower bounds. */

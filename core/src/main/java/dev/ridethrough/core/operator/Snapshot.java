@@ -51,23 +51,31 @@ record Snapshot(
     @Nullable Omission[] omissions = new Omission[groupIds.length];
     if (!sum.getOmissions().isEmpty()) {
       Arrays.setAll(omissions, group -> sum.getOmissions().get(groupIds[group]));
-      addOmittedBounds(table.measures(), groupOfSlot, omissions, 1);
+      addOmittedBounds(state.getSchema(), table.measures(), groupOfSlot, omissions, 1);
     }
     return new Snapshot(state.getSchema(), dictionary, table, groupIds, omissions, sum.isExact());
   }
 
   /** Adds {@code sign} times its group's omitted bounds to each slot that is not NULL. */
   static void addOmittedBounds(
-      MeasureColumn[] measures, int[] groupOfSlot, @Nullable Omission[] omissions, int sign) {
+      AggregationSchema schema,
+      MeasureColumn[] measures,
+      int[] groupOfSlot,
+      @Nullable Omission[] omissions,
+      int sign) {
+    MeasureColumn[] groupBounds =
+        MeasureColumn.createColumns(schema.measureKinds(), omissions.length);
     for (int index = 0; index < measures.length; index++) {
-      MeasureColumn measure = measures[index];
-      for (int slot : measure.getLower().getNonNullSlots().listIndexes()) {
-        Omission omission = omissions[groupOfSlot[slot]];
+      for (int group = 0; group < omissions.length; group++) {
+        Omission omission = omissions[group];
         if (omission != null) {
-          measure.addBounds(
-              slot, sign * omission.lowerBounds()[index], sign * omission.upperBounds()[index]);
+          groupBounds[index].addBounds(
+              group, sign * omission.lowerBounds()[index], sign * omission.upperBounds()[index]);
         }
       }
+      int[] slots = measures[index].getLower().getNonNullSlots().listIndexes();
+      measures[index].addSlots(
+          slots, groupBounds[index], IntMapping.selectValues(groupOfSlot, slots));
     }
   }
 

@@ -225,8 +225,6 @@ public final class WindowOperator {
   }
 
   private List<byte[]> encodePartials(List<Segment> segments) {
-    return plan.reductions().stream()
-        .map(reduction -> aggregation.encodePartial(reduction, segments))
-        .toList();
+    return aggregation.encodePartials(plan.reductions(), segments);
   }
 }
