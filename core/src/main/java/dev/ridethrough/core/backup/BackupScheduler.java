@@ -21,6 +21,9 @@ import java.util.function.Supplier;
 public final class BackupScheduler {
   private static final long PLANNING_INTERVAL_MILLIS = 200;
 
+  /** Covers the first result after a takeover, which needs the same thread. */
+  private static final long TAKEOVER_DEFERRAL_MILLIS = 3_000;
+
   private final NodeEnvironment environment;
   private final MergeService mergeService;
   private final RecoveryEstimator estimator;
@@ -31,6 +34,7 @@ public final class BackupScheduler {
   private final Deque<BackupTask> tasks = new ArrayDeque<>();
   private InputTotals input = new InputTotals(0, 0);
   private long nextPlanningMillis = Long.MIN_VALUE;
+  private long deferralEndMillis = Long.MIN_VALUE;
   private boolean positionsPending;
   private long sentBytes;
 
@@ -56,6 +60,11 @@ public final class BackupScheduler {
         state.getPartition(),
         new PartitionBackups(
             environment, job.getPlan(), state, mergeService, estimateConditions(job)));
+  }
+
+  /** Sends no backup for a few seconds, as this worker has just taken over a live partition. */
+  public void deferBackups() {
+    deferralEndMillis = environment.clock().getMonotonicMillis() + TAKEOVER_DEFERRAL_MILLIS;
   }
 
   public void removePartition(int partition) {
@@ -104,7 +113,9 @@ public final class BackupScheduler {
       planTasks(job);
       cap.recordCost(0, clock.getNanos() - startNanos);
     }
-    if (!tasks.isEmpty() && (!capped || cap.admitsTask(tasks.getFirst()))) {
+    if (!tasks.isEmpty()
+        && clock.getMonotonicMillis() >= deferralEndMillis
+        && (!capped || cap.admitsTask(tasks.getFirst()))) {
       long startNanos = clock.getNanos();
       int byteCount = tasks.removeFirst().sender().getAsInt();
       cap.recordCost(byteCount, clock.getNanos() - startNanos);

@@ -217,6 +217,9 @@ final class PartitionHost {
     state.dropFinishedWindows(finished.endsByOperator());
     if (copy != null) {
       copy.restoreInto(state);
+      if (job.isLive()) {
+        backups.deferBackups();
+      }
     }
     if (!primary) {
       successorPartitions.add(partition);
