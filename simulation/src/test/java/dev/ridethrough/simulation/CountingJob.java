@@ -32,9 +32,14 @@ final class CountingJob {
 
   private CountingJob() {}
 
-  /** Submits the job once the nodes have joined, and returns the gateway's view of it. */
   static JobState submitJob(Scheduler scheduler, GatewayNode gateway, int partitionCount) {
-    String jobFile = JOB_FILE.formatted(partitionCount);
+    return submitJob(scheduler, gateway, partitionCount, "");
+  }
+
+  /** Submits the job once the nodes have joined, and returns the gateway's view of it. */
+  static JobState submitJob(
+      Scheduler scheduler, GatewayNode gateway, int partitionCount, String settings) {
+    String jobFile = JOB_FILE.formatted(partitionCount) + settings;
     scheduler.runFor(500);
     gateway.submitJob(
         jobFile, JobPlanner.planJob(jobFile, new ClusterSize(1, 1)), Callback.ignoreOutcome());

@@ -1,0 +1,66 @@
+package dev.ridethrough.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.backup.BackupMessage;
+import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.node.Transport.Channel;
+import dev.ridethrough.core.worker.WorkerNode;
+import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.environment.SimulatedCluster;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TakeoverBackupTest {
+  private final SimulatedCluster cluster = new SimulatedCluster(1);
+  private final Scheduler scheduler = cluster.getScheduler();
+  private final GatewayNode gateway =
+      cluster.startProcess("gateway", Role.GATEWAY, "rack-0", GatewayNode::new).getAgent();
+
+  @Test
+  void defersBackupsAfterLiveTakeoverAndThenResumes() {
+    var workers =
+        IntStream.range(0, 3)
+            .mapToObj(
+                index ->
+                    cluster.startProcess(
+                        "worker-" + index, Role.WORKER, "rack-" + index, WorkerNode::new))
+            .toList();
+    JobState job =
+        CountingJob.submitJob(scheduler, gateway, 12, "backup: {mode: full, interval: 1s}\n");
+    for (int index = 0; index < 20; index++) {
+      CountingJob.postRows(gateway, job, scheduler.getEpochMillis());
+      scheduler.runFor(500);
+    }
+    var survivors = workers.subList(1, 3);
+    workers.getFirst().killProcess();
+    assertThat(
+            scheduler.runUntil(
+                () ->
+                    survivors.stream()
+                        .allMatch(worker -> worker.getAgent().getMetrics().partitionCount() > 4),
+                2_000))
+        .isTrue();
+    scheduler.runFor(500);
+
+    // Each full backup starts a session. A position report continues the current one.
+    Set<List<Object>> sessions = new HashSet<>();
+    for (var survivor : survivors) {
+      survivor.setHandler(
+          Channel.BACKUP,
+          (_, bytes) -> {
+            BackupMessage message = BackupMessage.decodeMessage(bytes);
+            sessions.add(List.of(message.partition(), message.session()));
+          });
+    }
+    scheduler.runFor(2_200);
+    assertThat(sessions).hasSize(12);
+    scheduler.runFor(1_000);
+    assertThat(sessions).hasSize(24);
+  }
+}
