@@ -3,7 +3,7 @@
 ## Problem
 
 Failure detection tests a node's link to three watchers, and its reads of the control topic. Kafka tests a broker's heartbeats.
-Three faults pass both tests and still hold up every window.
+Four faults pass both tests and still hold up every window.
 
 ## Two workers cannot reach each other
 
@@ -31,14 +31,36 @@ once, and the moves back to it stay pending. A worker that is merely slow keeps 
 We expected that an outage of the whole log could never evict a stalled worker. It can, if the stall began first and a control
 record followed. The cost is one needless takeover.
 
-Not covered: a root that can read its input but cannot append results. Nothing proves to it that another worker could, so
-an outage of that one partition would evict one root after another. Gateways publish those windows as `unavailable`.
-
 ### In the simulation
 
 One seed in 25 now breaks one link of either kind for 30 s, and requires a usable result within 15 s of each close. With both
 mechanisms disabled, 20 of the first 2,500 seeds fail; with them none does. In the same seeds without log or network faults,
 no worker considered itself stalled for 4 s.
+
+## The root cannot append results
+
+The root cannot tell its own broken link from an outage of the results partition.
+
+| option | verdict |
+| --- | --- |
+| Stop advancing the heartbeat's offset, as for the input | Not built. An outage of that one partition would evict one root after another. |
+| The same, once a watcher's probe append has succeeded | Not built. It costs 6 s and a takeover, and still evicts every root if only gateways reach the broker. |
+| **A watcher appends the record, and its response counts as the acknowledgement** | Chosen (`ResultAppender`). The results fold already ignores duplicates, and nobody can be evicted. |
+
+After 1 s without a successful append, the root sends its oldest pending record to a random watcher, once a second. The first
+watcher that responds then gets up to eight records at a time, without a wait. One direct append stays in flight, and its success ends the relaying.
+
+An outage for everyone must not multiply the log's load. These are the duplicate records after a simulated outage of 60 s:
+
+| version | duplicates |
+| --- | --- |
+| eight direct appends in flight during the stall | 21 |
+| one direct append | 8 |
+| and after the stall, no direct copy of a record that a relay has in flight | 5 |
+
+With the new fault kind, 7 of the first 1,000 seeds missed the 15 s before the change. With the change, none of 5,000 fails.
+The relay has run only in the simulation. Progress records for the control topic are not relayed: a worker without a link to
+that topic's leader cannot read it either, and is evicted.
 
 ## A broker's link is saturated
 

@@ -6,16 +6,25 @@ import dev.ridethrough.core.cluster.ClusterState;
 import dev.ridethrough.core.cluster.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.log.Log.ReadClass;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.worker.WorkerNode;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Workers that answer their watchers, but cannot reach a peer or their input. */
+/**
+ * Workers that answer their watchers, but cannot reach a peer, their input or the results topic.
+ */
 class PartialConnectivityTest {
   private final SimulatedCluster cluster = new SimulatedCluster(1);
   private final Scheduler scheduler = cluster.getScheduler();
@@ -26,6 +35,7 @@ class PartialConnectivityTest {
           cluster.startProcess("worker-1", Role.WORKER, "rack-1", WorkerNode::new),
           cluster.startProcess("worker-2", Role.WORKER, "rack-2", WorkerNode::new));
   private final JobState job = CountingJob.submitJob(scheduler, gateway, 4);
+  private final LogPartition resultsPartition = Topics.getResults(job.getId());
   private final ClusterState state = gateway.getMember().getControlClient().getState();
 
   @Test
@@ -66,6 +76,85 @@ class PartialConnectivityTest {
 
     assertThat(measureUnfinishedMillis()).isLessThan(2_000);
     assertThat(state.getFalseSuspicionCount()).isZero();
+  }
+
+  @Test
+  void publishesThroughWatcherWhileRootCannotAppendResults() {
+    postLiveRows(20);
+    getRootWorker().getLog().setBlockedRequestPartitions(resultsPartition::equals);
+
+    postLiveRows(4);
+    assertThat(measureUnfinishedMillis()).isLessThan(2_000);
+
+    postLiveRows(30);
+    assertThat(measureUnfinishedMillis()).isLessThan(2_000);
+    assertThat(state.getFalseSuspicionCount()).isZero();
+  }
+
+  @Test
+  void publishesThroughGatewayWhileNoWorkerCanAppendResults() {
+    postLiveRows(20);
+    workers.forEach(
+        worker -> worker.getLog().setBlockedRequestPartitions(resultsPartition::equals));
+
+    postLiveRows(12);
+
+    assertThat(measureUnfinishedMillis()).isLessThan(2_000);
+    assertThat(state.getFalseSuspicionCount()).isZero();
+  }
+
+  @Test
+  void stopsRelayingResultsOnceRootCanAppendAgain() {
+    postLiveRows(20);
+    getRootWorker().getLog().setBlockedRequestPartitions(resultsPartition::equals);
+    postLiveRows(20);
+    getRootWorker().getLog().setBlockedRequestPartitions(_ -> false);
+    postLiveRows(2);
+    List<ByteBuffer> records = captureResultRecords();
+
+    postLiveRows(10);
+
+    assertThat(records).hasSizeGreaterThanOrEqualTo(10).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 60})
+  void evictsNobodyAndDuplicatesFewRecordsWhenResultsTopicIsDown(int outageSeconds) {
+    postLiveRows(20);
+    List<ByteBuffer> records = captureResultRecords();
+    Runnable endOutage = cluster.getBroker().addOutage(resultsPartition::equals);
+    postLiveRows(outageSeconds);
+    assertThat(measureUnfinishedMillis()).isGreaterThan((outageSeconds - 1) * 1_000L);
+    endOutage.run();
+
+    postLiveRows(3);
+
+    assertThat(measureUnfinishedMillis()).isLessThan(2_000);
+    assertThat(state.getFalseSuspicionCount()).isZero();
+    // One relayed append starts each second, and expires after 5 s.
+    assertThat(records.size() - Set.copyOf(records).size()).isLessThanOrEqualTo(6);
+  }
+
+  private SimulatedProcess<WorkerNode> getRootWorker() {
+    NodeIdentity root = job.getMergerAssignment(job.getMergeTree().getRoot()).primary();
+    return workers.stream()
+        .filter(worker -> worker.getIdentity().equals(root))
+        .findAny()
+        .orElseThrow();
+  }
+
+  /** Returns a list that receives every later record of the results topic. */
+  private List<ByteBuffer> captureResultRecords() {
+    List<ByteBuffer> records = new ArrayList<>();
+    cluster
+        .getBroker()
+        .addAppendListener(
+            (partition, record) -> {
+              if (partition.equals(resultsPartition)) {
+                records.add(ByteBuffer.wrap(record.value()));
+              }
+            });
+    return records;
   }
 
   private void postLiveRows(int secondCount) {

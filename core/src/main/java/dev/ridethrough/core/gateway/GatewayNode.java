@@ -55,7 +55,7 @@ public final class GatewayNode implements Agent {
     statusClient = new JobStatusClient(environment, controlClient);
     topicCleaner = new TopicCleaner(environment);
     orphanSweeper = new OrphanSweeper(environment, controlClient);
-    // A gateway has no merger, and only forwards between workers.
+    // A gateway has no merger, and only relays for workers.
     MergeRelay.setHandler(environment, (_, _) -> {});
   }
 

@@ -42,6 +42,13 @@ public sealed interface MergeMessage {
   record Relayed(UUID jobId, String originAddress, String targetAddress, MergeMessage content)
       implements MergeMessage {}
 
+  /** Asks the receiver to append {@code record} to the job's results topic. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record AppendRequest(UUID jobId, long sequence, byte[] record) implements MergeMessage {}
+
+  /** Confirms that the record of a request is durable. A failed append has no response. */
+  record AppendResponse(UUID jobId, long sequence) implements MergeMessage {}
+
   static MergeMessage decodeMessage(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     reader.checkVersion("merge message", VERSION);
@@ -67,6 +74,8 @@ public sealed interface MergeMessage {
       case 3 ->
           new Relayed(
               jobId, reader.readString(), reader.readString(), decodeMessage(reader.readBytes()));
+      case 4 -> new AppendRequest(jobId, reader.readLong(), reader.readBytes());
+      case 5 -> new AppendResponse(jobId, reader.readLong());
       default -> throw new FormatException("merge message has unknown kind=" + kind);
     };
   }
@@ -99,6 +108,9 @@ public sealed interface MergeMessage {
               .writeString(relayed.originAddress())
               .writeString(relayed.targetAddress())
               .writeBytes(relayed.content().encodeMessage());
+      case AppendRequest request ->
+          writer.writeByte(4).writeLong(request.sequence()).writeBytes(request.record());
+      case AppendResponse response -> writer.writeByte(5).writeLong(response.sequence());
     }
     return writer.toByteArray();
   }

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.merge;
 
+import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.Transport;
 import java.util.function.BiConsumer;
@@ -15,7 +16,10 @@ public final class MergeRelay {
 
   private MergeRelay() {}
 
-  /** Forwards messages for other nodes, and gives {@code handler} the rest with their way back. */
+  /**
+   * Forwards messages and appends results for other nodes, and gives {@code handler} the rest with
+   * their way back.
+   */
   public static void setHandler(
       NodeEnvironment environment, BiConsumer<Route, MergeMessage> handler) {
     Transport transport = environment.transport();
@@ -23,7 +27,9 @@ public final class MergeRelay {
         Transport.Channel.MERGE,
         (senderAddress, bytes) -> {
           MergeMessage message = MergeMessage.decodeMessage(bytes);
-          if (!(message instanceof MergeMessage.Relayed relayed)) {
+          if (message instanceof MergeMessage.AppendRequest request) {
+            appendForRoot(environment, new Route(senderAddress, null), request);
+          } else if (!(message instanceof MergeMessage.Relayed relayed)) {
             handler.accept(new Route(senderAddress, null), message);
           } else if (relayed.targetAddress().equals(environment.identity().address())) {
             handler.accept(new Route(relayed.originAddress(), senderAddress), relayed);
@@ -31,6 +37,16 @@ public final class MergeRelay {
             transport.sendMessage(relayed.targetAddress(), Transport.Channel.MERGE, bytes);
           }
         });
+  }
+
+  private static void appendForRoot(
+      NodeEnvironment environment, Route returnRoute, MergeMessage.AppendRequest request) {
+    MergeMessage response = new MergeMessage.AppendResponse(request.jobId(), request.sequence());
+    ResultAppender.appendToTopic(
+        environment,
+        request.jobId(),
+        request.record(),
+        Callback.of(_ -> sendMessage(environment, returnRoute, response), _ -> {}));
   }
 
   static void sendMessage(NodeEnvironment environment, Route route, MergeMessage message) {

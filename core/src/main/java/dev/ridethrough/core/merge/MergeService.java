@@ -148,6 +148,14 @@ public final class MergeService {
           outbox.handleAcknowledgement(acknowledgement);
       case MergeMessage.Hints hints -> hintChannel.handleHints(job, hints);
       case MergeMessage.Relayed relayed -> handleMessage(returnRoute, relayed.content());
+      case MergeMessage.AppendResponse response -> {
+        Merger root = mergers.get(tree.getRoot());
+        if (root != null && root.publisher != null) {
+          root.publisher.handleAppendResponse(returnRoute.peerAddress(), response);
+        }
+      }
+      // MergeRelay serves these, also on a node that does not run the job.
+      case MergeMessage.AppendRequest _ -> {}
     }
   }
 

@@ -3,18 +3,14 @@ package dev.ridethrough.core.merge;
 import dev.ridethrough.core.cluster.ControlClient;
 import dev.ridethrough.core.cluster.ControlRecord;
 import dev.ridethrough.core.cluster.JobState;
-import dev.ridethrough.core.log.Log;
-import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.serving.ResultRecordCodec;
 import dev.ridethrough.core.time.TimeRanges;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -26,7 +22,6 @@ import java.util.UUID;
  */
 final class ResultPublisher {
   private static final int MAX_PENDING_APPENDS = 32;
-  private static final long RETRY_DELAY_MILLIS = 100;
   private static final long PROGRESS_INTERVAL_MILLIS = 250;
 
   /** Lets the queries of one close share a progress record. */
@@ -45,9 +40,7 @@ final class ResultPublisher {
   private final ResultRecordCodec codec;
   private final List<QueryAssembler> assemblers = new ArrayList<>();
   private final List<TimeRanges> durableEnds = new ArrayList<>();
-  private final Deque<Runnable> retries = new ArrayDeque<>();
-  private long retryAtMillis = Long.MIN_VALUE;
-  private int pendingAppendCount;
+  private final ResultAppender appender;
   private int nextQueryIndex;
   private boolean progressChanged;
   private boolean progressInFlight;
@@ -61,6 +54,7 @@ final class ResultPublisher {
     this.environment = environment;
     this.controlClient = controlClient;
     jobId = job.getId();
+    appender = new ResultAppender(environment, controlClient, jobId);
     codec = new ResultRecordCodec(job.getPlan());
     for (int queryIndex = 0; queryIndex < job.getPlan().queries().size(); queryIndex++) {
       assemblers.add(new QueryAssembler(job.getPlan(), queryIndex, operators, environment.tasks()));
@@ -70,6 +64,10 @@ final class ResultPublisher {
 
   void addBatch(OperatorPlan operator, MergedBatch batch) {
     operator.queryIndexes().forEach(index -> assemblers.get(index).addBatch(operator, batch));
+  }
+
+  void handleAppendResponse(String relayAddress, MergeMessage.AppendResponse response) {
+    appender.handleResponse(relayAddress, response);
   }
 
   long getRetainedBytes() {
@@ -87,14 +85,12 @@ final class ResultPublisher {
   /** Publishes at most one candidate. */
   int doWork() {
     long nowMillis = environment.clock().getMonotonicMillis();
-    for (int count = nowMillis < retryAtMillis ? 0 : retries.size(); count > 0; count--) {
-      retries.removeFirst().run();
-    }
+    appender.retryAppends(nowMillis);
     if (progressChanged && !progressInFlight && nowMillis >= progressAtMillis) {
       publishProgress(nowMillis);
     }
     for (int count = assemblers.size();
-        count > 0 && pendingAppendCount < MAX_PENDING_APPENDS;
+        count > 0 && appender.getPendingCount() < MAX_PENDING_APPENDS;
         count--) {
       int queryIndex = nextQueryIndex;
       nextQueryIndex = (nextQueryIndex + 1) % assemblers.size();
@@ -147,7 +143,7 @@ final class ResultPublisher {
     }
     int[] remainingCount = {fragments.size()};
     for (byte[] fragment : fragments) {
-      appendUntilDurable(
+      appender.appendUntilDurable(
           fragment,
           () -> {
             if (--remainingCount[0] == 0) {
@@ -178,30 +174,10 @@ final class ResultPublisher {
               progressInFlight = false;
               progressChanged = true;
             });
-    appendUntilDurable(
+    appender.appendUntilDurable(
         codec.encodeProgress(finishedEnds),
         () ->
             controlClient.appendRecord(
                 new ControlRecord.JobProgress(jobId, finishedEnds), controlCallback));
-  }
-
-  private void appendUntilDurable(byte[] record, Runnable successHandler) {
-    pendingAppendCount++;
-    Callback<Long> callback =
-        Callback.of(
-            _ -> {
-              pendingAppendCount--;
-              successHandler.run();
-            },
-            _ -> {
-              pendingAppendCount--;
-              retryAtMillis = environment.clock().getMonotonicMillis() + RETRY_DELAY_MILLIS;
-              retries.add(() -> appendUntilDurable(record, successHandler));
-            });
-    long timestampMillis = Math.max(0, environment.clock().getEpochMillis());
-    environment
-        .log()
-        .appendRecord(
-            Topics.getResults(jobId), timestampMillis, record, Log.AppendMode.IMMEDIATE, callback);
   }
 }

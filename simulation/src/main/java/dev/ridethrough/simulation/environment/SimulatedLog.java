@@ -12,6 +12,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public final class SimulatedLog implements Log {
   private final SimulatedProcess<?> process;
   private final Set<ReadClass> blockedReadClasses = EnumSet.noneOf(ReadClass.class);
   private Set<LogPartition> blockedReadPartitions = Set.of();
+  private Predicate<LogPartition> isUnreachable = _ -> false;
   private boolean requestsBlocked;
 
   SimulatedLog(Scheduler scheduler, SimulatedBroker broker, SimulatedProcess<?> process) {
@@ -38,6 +40,11 @@ public final class SimulatedLog implements Log {
   /** Makes appends and all other requests time out. Cursors are not affected. */
   public void setRequestsBlocked(boolean blocked) {
     requestsBlocked = blocked;
+  }
+
+  /** Makes the requests for exactly the matching partitions time out. */
+  public void setBlockedRequestPartitions(Predicate<LogPartition> isBlocked) {
+    isUnreachable = isBlocked;
   }
 
   /** Stalls the cursors of exactly these classes. */
@@ -195,7 +202,7 @@ public final class SimulatedLog implements Log {
     }
 
     private void runRequest() {
-      if (!requestsBlocked && broker.isAvailable(partition)) {
+      if (!requestsBlocked && !isUnreachable.test(partition) && broker.isAvailable(partition)) {
         T result = operation.get();
         scheduleWithTimeout(
             broker.getConditions().drawLatencyMicros(scheduler),

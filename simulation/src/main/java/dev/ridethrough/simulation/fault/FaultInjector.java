@@ -119,6 +119,7 @@ public final class FaultInjector {
       case LOG_OUTAGE -> startOutage();
       case LOG_DISCONNECTION -> disconnectFromLog(victims);
       case INPUT_DISCONNECTION -> disconnectFromInput();
+      case RESULTS_DISCONNECTION -> disconnectFromResults();
       case FULL_DISK -> fillDisk();
       case STALE_LEADER -> serveStaleReads();
       case REPLAY_STALL -> blockLog(fleet.listWorkers(), false, Set.of(ReadClass.REPLAY));
@@ -231,6 +232,23 @@ public final class FaultInjector {
     List<Machine<?>> victims =
         workers.size() > 1 ? List.of(Draws.drawFromList(random, workers)) : List.of();
     return blockLog(victims, false, Set.of(ReadClass.LIVE, ReadClass.REPLAY));
+  }
+
+  private Runnable disconnectFromResults() {
+    return changeProcesses(
+        fleet.listWorkers().stream().filter(FaultInjector::hasRootMerger).toList(),
+        process -> process.getLog().setBlockedRequestPartitions(FaultInjector::isResultsPartition),
+        process -> process.getLog().setBlockedRequestPartitions(_ -> false));
+  }
+
+  private static boolean hasRootMerger(Machine<?> worker) {
+    return worker.getMember().getControlClient().getState().listJobs().stream()
+        .map(job -> job.getMergerAssignment(job.getMergeTree().getRoot()))
+        .anyMatch(root -> worker.getProcess().getIdentity().equals(root.primary()));
+  }
+
+  private static boolean isResultsPartition(LogPartition partition) {
+    return partition.topic().endsWith(".results");
   }
 
   private Runnable degradeLink(Consumer<LinkConditions> link) {

@@ -28,6 +28,8 @@ public enum FaultKind {
   LOG_DISCONNECTION,
   /** One worker cannot read any input, but can use the other topics. */
   INPUT_DISCONNECTION,
+  /** The workers that hold a root merger cannot append results, but can use the other topics. */
+  RESULTS_DISCONNECTION,
   /** A broker reports a full disk, so gateways refuse records. */
   FULL_DISK,
   /** Reads go to a deposed leader. */

@@ -26,7 +26,9 @@ public record FaultProfile(
     PLANNED_CHANGES,
     /** One rack of workers fails once, and returns. */
     ONE_RACK,
-    /** One worker loses its link to another, or to its input, until the faults end. */
+    /**
+     * One worker loses its link to another, to its input or to the results, until the faults end.
+     */
     ONE_LINK,
     /** Any workers fail at any time, while gateways and the log stay healthy. */
     WORKERS,
@@ -38,7 +40,8 @@ public record FaultProfile(
   private static final List<FaultKind> CRASH_KINDS =
       List.of(FaultKind.KILL, FaultKind.POWER_LOSS, FaultKind.PAUSE);
   private static final List<FaultKind> LINK_KINDS =
-      List.of(FaultKind.BROKEN_LINK, FaultKind.INPUT_DISCONNECTION);
+      List.of(
+          FaultKind.BROKEN_LINK, FaultKind.INPUT_DISCONNECTION, FaultKind.RESULTS_DISCONNECTION);
 
   public static FaultProfile drawProfile(RandomGenerator random, boolean allowsLongRun) {
     // Long seeds reach what happens after 30 s of lag, and the longest reach the ledger's trim.
