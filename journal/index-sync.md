@@ -27,8 +27,38 @@ Read in Kafka's source:
 | A Java agent | Needs a JVM option and a manifest for the same effect. |
 | **Transform the class with the JDK's class-file API, before Kafka loads it** | Chosen. `flush` becomes empty, and its body runs at the end of `trimToValidSize`. |
 
-A broker does not start if either method is missing, or if the class was already loaded. `IndexSyncPatchTest` records the
+A broker does not start with another version of Kafka, if either method is missing, or if the class was already loaded. `IndexSyncPatchTest` records the
 sync calls, so a Kafka upgrade that moves them fails the build. A user's own brokers keep Kafka's behaviour.
+
+## Review against Kafka 4.4.0
+
+Repeat this before changing the version in `KafkaPatches`. It is a reading of the source, and no power was cut.
+
+| power loss after | why the indexes are right |
+| --- | --- |
+| an append | `LogSegments.values` starts at the floor of the recovery point, so the last segment is rebuilt even if all its records are below that point. `BrokerDiskTest` checks this. |
+| a roll | `LocalLog.roll` trims, and so syncs, before it creates the next segment. The time index gets its last entry before the trim. |
+| a recovery | `LogSegment.recover` trims both indexes before the recovery point can advance. |
+| a clean shutdown | `LogManager.shutdown` calls `prepareActiveSegmentForClose` for every loaded log before it writes the clean-shutdown file. |
+| a truncation | The truncated segment becomes the last one. Kafka does not sync its indexes there either. |
+| a compaction or split | Both call `onBecomeInactiveSegment` on the new segment. |
+| a write to the metadata log | `KafkaRaftLog` always opens it as unclean, with recovery point 0. |
+
+Kafka does not sync the directory after it deletes the clean-shutdown file. With or without the patch, it relies on the file
+system to commit that deletion no later than the next synced append.
+
+### Two faults in crash recovery
+
+The review found two faults that do not come from the patch. Both need an `IOException` during recovery, as on a full disk.
+The `full-disk` fault had missed them, because it frees the disk before the restart.
+
+| fault | fix |
+| --- | --- |
+| `LogLoader.recoverLog` treats any `IOException` as corruption, also one from writing the producer snapshot, and empties the segment. In `BrokerDiskTest`, 30,216 bytes of synced records became 0. | `LogRecoveryPatch` removes that handler. An incomplete or corrupt batch is still truncated, by other code. |
+| `LogManager` only reports a log that failed to load. `BrokerDisk` then marked the disk as clean, so the next start would have trusted that log's unsynced indexes. | `BrokerDisk` checks the failure channel, and the broker exits. |
+
+Kafka alone would refill the segment from a leader. Our brokers stay [eligible to lead](broker-disk-rollback.md) after a recovery,
+so the first fault could have lost acknowledged records.
 
 ## Gain
 

@@ -41,7 +41,7 @@ public final class BrokerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    IndexSyncPatch.applyPatch();
+    KafkaPatches.applyPatches();
     NodeConfig node = options.createConfig();
     BrokerTopology topology = new BrokerTopology(options.getBootstrapServers());
     int nodeId = topology.getNodeId(node.advertise());

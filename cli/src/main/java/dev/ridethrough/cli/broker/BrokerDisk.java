@@ -1,6 +1,7 @@
 package dev.ridethrough.cli.broker;
 
 import dev.ridethrough.runtime.config.ConfigurationException;
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -115,6 +116,7 @@ public final class BrokerDisk {
    * with an empty disk. A current disk has lost nothing, because every append is synced.
    */
   void recoverLog(KafkaConfig config, long brokerEpoch) throws Exception {
+    LogDirFailureChannel failures = new LogDirFailureChannel(1);
     try (BrokerTopicStats statistics = new BrokerTopicStats()) {
       // The scheduler is never started, so no retention runs without the topics' settings.
       LogManager logManager =
@@ -125,8 +127,16 @@ public final class BrokerDisk {
               new KafkaScheduler(1),
               Time.SYSTEM,
               statistics,
-              new LogDirFailureChannel(1));
+              failures);
       logManager.startup(Set.of());
+      if (config.logDirs().stream()
+          .map(name -> new File(name).getAbsolutePath())
+          .anyMatch(failures::hasOfflineLogDir)) {
+        // A shutdown would mark the log as clean, and the next start would trust unsynced indexes.
+        throw new IOException(
+            "crash recovery of data-dir=%s failed with an I/O error; free or repair the disk and restart the broker"
+                .formatted(dataDirectory));
+      }
       logManager.shutdown(brokerEpoch);
     }
   }

@@ -1,7 +1,5 @@
 package dev.ridethrough.cli.broker;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassElement;
 import java.lang.classfile.ClassFile;
@@ -13,7 +11,6 @@ import java.lang.classfile.MethodTransform;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
-import java.lang.invoke.MethodHandles;
 import java.util.List;
 import org.apache.kafka.storage.internals.log.OffsetPosition;
 
@@ -24,36 +21,23 @@ import org.apache.kafka.storage.internals.log.OffsetPosition;
  * the active segment's indexes after a crash. See {@code journal/index-sync.md}.
  */
 final class IndexSyncPatch {
-  private static final String CLASS_NAME = "AbstractIndex";
+  static final String CLASS_NAME = "AbstractIndex";
   private static final ClassDesc INDEX_CLASS =
       ClassDesc.of(OffsetPosition.class.getPackageName(), CLASS_NAME);
   private static final String FLUSH_METHOD_NAME = "flush";
   private static final String TRIM_METHOD_NAME = "trimToValidSize";
   private static final String SYNC_METHOD_NAME = "syncIndex";
 
-  private static boolean isApplied;
-
   private IndexSyncPatch() {}
 
-  /** Defines the patched class. Throws {@link LinkageError} if Kafka has loaded the original. */
-  static synchronized void applyPatch() throws IOException, ReflectiveOperationException {
-    if (isApplied) {
-      return;
-    }
-    ClassFile classFile = ClassFile.of();
-    ClassModel original;
-    try (InputStream input = OffsetPosition.class.getResourceAsStream(CLASS_NAME + ".class")) {
-      original = classFile.parse(input.readAllBytes());
-    }
+  static byte[] transformClass(ClassModel original) throws NoSuchMethodException {
     List<String> methodNames =
         original.methods().stream().map(method -> method.methodName().stringValue()).toList();
     if (!methodNames.containsAll(List.of(FLUSH_METHOD_NAME, TRIM_METHOD_NAME))) {
       throw new NoSuchMethodException(
           "Kafka's %s lacks %s or %s".formatted(CLASS_NAME, FLUSH_METHOD_NAME, TRIM_METHOD_NAME));
     }
-    MethodHandles.privateLookupIn(OffsetPosition.class, MethodHandles.lookup())
-        .defineClass(classFile.transformClass(original, IndexSyncPatch::transformElement));
-    isApplied = true;
+    return ClassFile.of().transformClass(original, IndexSyncPatch::transformElement);
   }
 
   private static void transformElement(ClassBuilder builder, ClassElement element) {

@@ -25,7 +25,7 @@ class IndexSyncPatchTest {
 
   @BeforeAll
   static void applyPatch() throws Exception {
-    IndexSyncPatch.applyPatch();
+    KafkaPatches.applyPatches();
   }
 
   @Test

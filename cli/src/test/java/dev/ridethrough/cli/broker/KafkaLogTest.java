@@ -43,7 +43,7 @@ class KafkaLogTest {
 
   @BeforeAll
   static void startBroker() throws Exception {
-    IndexSyncPatch.applyPatch();
+    KafkaPatches.applyPatches();
     Endpoint endpoint = findFreeEndpoint();
     NodeConfig node =
         new NodeConfig("b", "r", endpoint, endpoint, 0, endpoint.toString(), null, null);

@@ -1,0 +1,47 @@
+package dev.ridethrough.cli.broker;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.invoke.MethodHandles;
+import org.apache.kafka.common.utils.internals.AppInfoParser;
+import org.apache.kafka.storage.internals.log.OffsetPosition;
+
+/** Defines the patched classes of Kafka's log package, before Kafka loads the originals. */
+final class KafkaPatches {
+  /** Before changing this, repeat the review in {@code journal/index-sync.md}. */
+  private static final String REVIEWED_KAFKA_VERSION = "4.4.0";
+
+  private static boolean isApplied;
+
+  private KafkaPatches() {}
+
+  /** Throws {@link LinkageError} if Kafka has already loaded one of the classes. */
+  static synchronized void applyPatches() throws IOException, ReflectiveOperationException {
+    if (isApplied) {
+      return;
+    }
+    checkVersion(AppInfoParser.getVersion());
+    MethodHandles.Lookup lookup =
+        MethodHandles.privateLookupIn(OffsetPosition.class, MethodHandles.lookup());
+    lookup.defineClass(IndexSyncPatch.transformClass(parseClass(IndexSyncPatch.CLASS_NAME)));
+    lookup.defineClass(LogRecoveryPatch.transformClass(parseClass(LogRecoveryPatch.CLASS_NAME)));
+    isApplied = true;
+  }
+
+  /** The patches also depend on the callers of the patched methods, which no signature shows. */
+  static void checkVersion(String kafkaVersion) {
+    if (!kafkaVersion.equals(REVIEWED_KAFKA_VERSION)) {
+      throw new IllegalStateException(
+          "the class path has Kafka version=%s, but the broker's patches require version=%s"
+              .formatted(kafkaVersion, REVIEWED_KAFKA_VERSION));
+    }
+  }
+
+  static ClassModel parseClass(String simpleName) throws IOException {
+    try (InputStream input = OffsetPosition.class.getResourceAsStream(simpleName + ".class")) {
+      return ClassFile.of().parse(input.readAllBytes());
+    }
+  }
+}
