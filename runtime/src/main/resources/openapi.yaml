@@ -159,6 +159,9 @@ paths:
     get:
       operationId: listRejectedRecords
       summary: List the rejected records
+      description: >-
+        An attempt that ended with 5xx or no reply may leave entries. A `future` record stays
+        listed if a retry accepts it, so send records again only from a 422 answer.
       parameters: [{$ref: "#/components/parameters/Cursor"}]
       responses:
         "200":

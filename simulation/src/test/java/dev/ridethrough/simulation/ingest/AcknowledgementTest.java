@@ -201,6 +201,26 @@ class AcknowledgementTest {
   }
 
   @Test
+  void keepsFutureRowListedAndCountsItOnceWhenRetryOfUnknownAttemptAcceptsIt() {
+    Runnable endOutage = fixture.cluster.getBroker().addOutage(p -> p.topic().endsWith("input"));
+    long nowMillis = fixture.scheduler.getEpochMillis();
+    IngestFixture.Batch batch =
+        fixture.createBatch(createHeaders("a", 0), nowMillis + 50_000, nowMillis + 70_000);
+    CompletableFuture<IngestReply> attempt = fixture.sendBatch(0, batch);
+    fixture.scheduler.runFor(20_000);
+    assertThat(attempt).isCompletedExceptionally();
+    endOutage.run();
+
+    assertThat(fixture.postBatch(1, batch).rejections()).isEmpty();
+
+    assertThat(fixture.listCountedKeys())
+        .containsExactlyInAnyOrder(batch.firstKey(), batch.firstKey() + 1);
+    assertThat(readRejectedPage(0L).records())
+        .extracting(RejectedRecord::reason)
+        .containsExactly(FUTURE);
+  }
+
+  @Test
   void pagesRejectedRecords() {
     fixture.postRows(null, LongStream.range(-2_500, 0).toArray());
     List<RejectedRecord> records = new ArrayList<>();
