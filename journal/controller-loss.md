@@ -50,6 +50,9 @@ It is a race: two probes failed to reproduce it. A third blocked the producer's 
 first attempt in flight to a frozen leader. The next append failed after 10 s in three trials without the change, and took
 0.06 to 1.2 s in three with it.
 
+`LogAppenderTest` checks the replacement with a mock producer. For the backoffs, `KafkaClientSettingsTest` checks only that the
+metadata retry precedes the reconnect at every jitter; it does not freeze a broker.
+
 ## The runs
 
 Four losses each, on 14 cores, except for the first two runs, which had two.

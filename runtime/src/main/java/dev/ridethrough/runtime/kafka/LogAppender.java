@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -35,7 +37,8 @@ final class LogAppender implements AutoCloseable {
       long retryDeadlineNanos,
       CompletableFuture<Long> offset) {}
 
-  private final KafkaClientSettings settings;
+  private final Function<AppendMode, Producer<byte[], byte[]>> producerFactory;
+  private final LongSupplier nanoClock;
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("log-appender").daemon().factory());
@@ -45,7 +48,13 @@ final class LogAppender implements AutoCloseable {
       new EnumMap<>(AppendMode.class);
 
   LogAppender(KafkaClientSettings settings) {
-    this.settings = settings;
+    this(mode -> createProducer(settings, mode), System::nanoTime);
+  }
+
+  LogAppender(
+      Function<AppendMode, Producer<byte[], byte[]>> producerFactory, LongSupplier nanoClock) {
+    this.producerFactory = producerFactory;
+    this.nanoClock = nanoClock;
   }
 
   CompletableFuture<Long> appendRecord(
@@ -60,7 +69,7 @@ final class LogAppender implements AutoCloseable {
             new ProducerRecord<>(
                 partition.topic(), partition.index(), timestampMillis, null, value),
             mode,
-            System.nanoTime() + RETRY_TIMEOUT_NANOS,
+            nanoClock.getAsLong() + RETRY_TIMEOUT_NANOS,
             new CompletableFuture<>());
     executor.execute(() -> sendRecord(append));
     return append.offset();
@@ -74,9 +83,8 @@ final class LogAppender implements AutoCloseable {
 
   private void sendRecord(Append append) {
     try {
-      Producer<byte[], byte[]> producer =
-          producers.computeIfAbsent(append.mode(), this::createProducer);
-      long sendTimeNanos = System.nanoTime();
+      Producer<byte[], byte[]> producer = producers.computeIfAbsent(append.mode(), producerFactory);
+      long sendTimeNanos = nanoClock.getAsLong();
       producer.send(
           append.record(),
           (metadata, failure) -> {
@@ -100,7 +108,7 @@ final class LogAppender implements AutoCloseable {
 
   private void retryOrFail(
       Append append, Producer<byte[], byte[]> producer, long sendTimeNanos, Exception failure) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = nanoClock.getAsLong();
     boolean isReplaced = !producer.equals(producers.get(append.mode()));
     if (!isReplaced && nowNanos - sendTimeNanos > RETRY_TIMEOUT_NANOS) {
       // The batch has expired. If this process was paused during its first attempt, the producer
@@ -115,7 +123,8 @@ final class LogAppender implements AutoCloseable {
     }
   }
 
-  private Producer<byte[], byte[]> createProducer(AppendMode mode) {
+  private static Producer<byte[], byte[]> createProducer(
+      KafkaClientSettings settings, AppendMode mode) {
     boolean batched = mode == AppendMode.BATCHED;
     long heapBytes = Runtime.getRuntime().maxMemory();
     return new KafkaProducer<>(
