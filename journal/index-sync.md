@@ -58,7 +58,9 @@ The `full-disk` fault had missed them, because it frees the disk before the rest
 | `LogManager` only reports a log that failed to load. `BrokerDisk` then marked the disk as clean, so the next start would have trusted that log's unsynced indexes. | `BrokerDisk` checks the failure channel, and the broker exits. |
 
 Kafka alone would refill the segment from a leader. Our brokers stay [eligible to lead](broker-disk-rollback.md) after a recovery,
-so the first fault could have lost acknowledged records.
+so the first fault could lose acknowledged records. In one trial for each build, a single real broker acknowledged 100 records,
+was killed, started with every write failing with ENOSPC, and started again normally. Before the fixes it then served with an
+empty segment. With them, the segment kept all 107,000 bytes.
 
 ## Gain
 
