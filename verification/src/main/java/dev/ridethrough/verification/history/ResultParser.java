@@ -26,10 +26,12 @@ final class ResultParser {
         endMillis - startMillis == query.windowMillis() && startMillis % query.windowMillis() == 0,
         "the window has the wrong length or alignment");
     Map<Long, Group> groups = new HashMap<>();
+    long previousKey = Long.MIN_VALUE;
     for (JsonNode group : json.path("groups")) {
       long key = parseLong(group.required("key").required(query.kind().getKeyColumn()));
-      requireRule(
-          groups.put(key, parseGroup(query.kind(), group)) == null, "a group key is repeated");
+      requireRule(key > previousKey, "a group key is repeated or out of order");
+      groups.put(key, parseGroup(query.kind(), group));
+      previousKey = key;
     }
     Status status = parseStatus(json);
     requireRule(
@@ -73,6 +75,7 @@ final class ResultParser {
     long meterId = kind == QueryKind.DISTRICT_TOP20 ? parseMeterId(json.required("meter_id")) : 0;
     long value = parseLong(json.required(kind.getValueColumn()));
     if (status == Status.EXACT) {
+      requireRule(!json.has("bounds"), "an exact row has bounds");
       return new Row(meterId, value, value, value);
     }
     JsonNode bounds = json.required("bounds").required(kind.getValueColumn());

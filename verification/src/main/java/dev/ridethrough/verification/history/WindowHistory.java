@@ -126,8 +126,7 @@ final class WindowHistory {
 
   private void checkSuccession(ResultVersion older, ResultVersion newer) {
     boolean regressed =
-        newer.status().compareTo(older.status()) < 0
-            || (older.status() == Status.EXACT && !older.groups().equals(newer.groups()));
+        newer.status().compareTo(older.status()) < 0 || older.status() == Status.EXACT;
     for (Map.Entry<Long, Group> group : older.groups().entrySet()) {
       regressed |= getGroupStatus(newer, group.getKey()).compareTo(group.getValue().status()) < 0;
     }

@@ -76,6 +76,26 @@ class ResultHistoryTest {
   }
 
   @Test
+  void detectsGroupsOutOfKeyOrder() {
+    recordSum(1, "exact", EXACT_FEEDER_2, formatFeeder(1, 10_000));
+    assertViolations(Promise.RESULT_IS_WELL_FORMED);
+  }
+
+  @Test
+  void detectsBoundsInExactGroup() {
+    String boundedGroup = formatFeeder(1, 10_000, 9_999, 10_001).replace("approximate", "exact");
+    recordSum(1, "exact", boundedGroup, EXACT_FEEDER_2);
+    assertViolations(Promise.RESULT_IS_WELL_FORMED);
+  }
+
+  @Test
+  void detectsVersionAfterExactVersion() {
+    recordSum(1, "exact", formatFeeder(1, 10_000), EXACT_FEEDER_2);
+    recordSum(2, "exact", formatFeeder(1, 10_000), EXACT_FEEDER_2);
+    assertViolations(Promise.STATUS_ONLY_IMPROVES);
+  }
+
+  @Test
   void detectsTwoContentsOfOneVersion() {
     recordSum(1, "approximate", formatFeeder(1, 10_000, 9_999, 10_001), EXACT_FEEDER_2);
     recordSum(1, "approximate", formatFeeder(1, 10_000, 9_998, 10_001), EXACT_FEEDER_2);
@@ -191,6 +211,9 @@ class ResultHistoryTest {
         .forEach(
             row -> rows.add(formatMeter(row.meterId(), row.value(), row.value(), row.value())));
     rows.set(rank, replacement);
+    if (status.equals("exact")) {
+      rows.replaceAll(row -> row.replaceFirst(", 'bounds': \\{.*?}", ""));
+    }
     recordResult(
         history.beginRead("read", RANKING),
         1,
