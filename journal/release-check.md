@@ -1,0 +1,88 @@
+# The release check
+
+## Problem
+
+The history checker could pass while a promise is broken, and the [index sync](index-sync.md) had never seen a power loss.
+So the promises were listed again from the interface and the manual, without reading the engine, and checked on separate machines.
+
+## Promises and coverage
+
+"Second client" is a Python client with its own oracle, written for this check and not in the repository. It ran beside the
+history checker in each run on separate machines.
+
+| promise | checked under faults by |
+| --- | --- |
+| An acknowledged record counts once, and a rejected one never | history checker, second client |
+| Bounds hold the true value and meet the budget; groups and rankings are complete | history checker, second client |
+| A version has one content, statuses only improve, and no read goes back | history checker, second client |
+| Streams resume on any gateway and deliver the final version | history checker |
+| Results within 2 s, within 15 s in recovery, and exact within 5 minutes; no early close | history checker |
+| A producer with `Producer-Watermark` holds windows open | history checker |
+| Groups are in key order, an exact row has no bounds, and no version follows the exact one | **gap**, now the history checker |
+| Safety through a power loss of every machine | **gap**, the runs below |
+| A batch gets the same answer for 10 minutes, also a 422, also after restarts | **gap**, second client |
+| Rejected records stay listed with their reasons | **gap**, second client |
+| A producer without `Producer-Watermark` holds windows through an outage | **gap**, second client |
+| A cursor works on any gateway, and a key filter keeps the version's content | **gap**, second client |
+| A created job accepts records at once; creations, deletions and forced watermarks are durable | **gap**, second client |
+| `HOP`, `MIN`, `MAX`, `AVG`, decimals, text keys, NULL, and a query's own budget of 0 | second client; `GeneratedQueriesIT` fails a worker |
+| The Kafka sink writes versions once, in order, and always the exact one | `ServingFaultsIT`, second client |
+| The Kafka source counts each message once | `KafkaSourceIT`; **not through a power loss** |
+| The file loader and the Java client count once | `CommandLineIT`, `JavaClientIT` |
+| Retention, size limits, 20-worker racks, 200-way merges, 10-minute replays | not in this check |
+
+## How the history checker can still pass wrongly
+
+- `check` takes each fault's end from `--fault-log` and does not look at replicas or placement. A cluster that stays degraded gets
+  the 15 s limit and no violation. That hid the stopped replica below.
+- A run without an approximate version checks no bound. The first run had none, because replay was too fast.
+- A delay ends at the first receipt by any client, and 503 or no reply is always permitted. So one gateway may fail reads for
+  most of a run. A stream that answers 500 is retried silently.
+- A record that the log loses after it was folded shows only if its window is computed again.
+- With `uncertain_window_count` above 0, those windows' values are only checked against a range.
+
+## Runs
+
+The first three used the release archive with TLS on three 4-core VMs, each a rack with a broker, a gateway and two workers. A fourth
+VM ran `verification/run check` at 200,000 readings/s with 2-second windows and a 30 s warm-up. The last two are
+`verification/run faults --once --seed 80127` on 4 cores and tmpfs; the second was limited to 4 minutes, to repeat the cold start.
+
+| commit | faults | acknowledged | windows (approximate first) | violations |
+| --- | --- | --- | --- | --- |
+| aba29bc | power loss of one rack 3, of all machines 6 (one during the restart from another) | 122M | 900 (0) | 0 |
+| aba29bc | partition 2, one-way partition 2, link between two racks 3, pause 1, kill 2 | 124M | 1,032 (13) | 0 |
+| 77d3146 | partition, one-way partition, link, pause and kill 1 each; power loss of one rack 2, of all 3 | 124M | 975 (4) | 0 |
+| aba29bc | all 40 local faults | 137M | 2,886 (33) | **18** `NORMAL_DELAY` |
+| 77d3146 | 7 local faults | 22M | 444 (3) | **26** `NORMAL_DELAY` |
+
+The second client had no violation in 1.1M records, 1,097 windows (5 approximate versions), 3,190 repeated batches,
+3,012 rejected records, 1,118 sink messages and 64 short-lived jobs.
+
+Before 7 of the 9 losses of all machines, the topics were set to roll every 1 to 5 s. In 5 of those, trimmed segments were still
+waiting for deletion. Before each restart, every rolled segment was compared with its two indexes, and none differed. Indexes of active
+segments had lost entries, so the losses did drop unsynced pages. At the ends of the runs, the replicas' checksums agreed at 110,000 offsets.
+The VMs do not tear a 4 KiB block, and any `fsync` there also saves all renames, so a missing directory sync would not show.
+
+## Findings
+
+**A replica can stop for good after its leader changes.** After a broken link had healed, one input partition stayed at two replicas
+for 107 s, until the next leader change. The follower had logged `UnexpectedAppendOffsetException: First offset 4044 is less than the
+next offset 4045`. These steps reproduce it with a plain Kafka client:
+
+1. The leader appends offset N, which no follower receives, and is paused.
+2. The new leader appends one batch from N to N+3, and the topic is trimmed to N+1, inside that batch.
+3. The old leader resumes. It does not truncate, receives a batch that starts below its end offset, and stops fetching.
+
+The trim probably removes the epoch history that would show the divergence. After a minute the replica was still out of sync. When
+the other follower was then killed, an append failed for all of its 40 s. So the cluster no longer survived the loss of one rack. The
+third run also had replicas behind for at least 29 s after a one-way partition; a later power loss erased those logs.
+
+**A cold start on 4 cores is far over 2 s.** With 11 nodes and the checker on those cores, the first windows took up to 9.2 s
+in one run and 15.3 s in the other, at 50,000 readings/s. In the second, one later window took 2.2 s.
+
+**Submitting a job makes all gateways unready together.** `/readyz` answered 503 on all three for 76 to 251 ms, in both of two submissions.
+
+**A broken link between two racks is slower than a lost rack.** The slowest 2-second window was usable after 6.7, 14.7, 3.5 and 9.3 s in
+four such faults, against at most 5.0 s for any fault of one rack. The slowest was `unavailable` after 13.1 s, which keeps the promise.
+
+**Kafka keeps `-stray` directories.** After the power losses each broker had five, from jobs' topics, and still had them 13 minutes later.
