@@ -22,6 +22,19 @@ loop's busy time, which leaves out the fetch threads and so errs high.
 A minimum over recent rates was rejected on paper for the baseline, because one ingest stall would drop
 the cap for ten minutes. The median was rejected because a surge lifts it once it is half the history.
 
+## The burst went to the wrong backups
+
+Each row is one run of `trade --modes adaptive --saturation-span 0s --long-window 1m --second-window --worker-cores 2 --rate 8000000`
+on a shared machine, and adds to the row above.
+
+| change | bytes a reading | delay after the loss |
+| --- | --- | --- |
+| none (49c82e2) | 0.276 | 2.35 s |
+| late checkpoints leave out light keys | 0.277 | 2.48 s |
+| a task that is barely due leaves 70% of the burst to later ones | 0.257 | 3.58 s, beside heavy builds |
+| a faster fold, and the [changes to the takeover](takeover-cost.md) | 0.201 | 1.35 s |
+| for comparison, `error_budget: 0` | 0.728 | 0.77 s |
+
 ## The key dictionary
 
 It is the largest transfer, 81 MB for 9M meters, and a change of primary or standby sends it again.
@@ -35,3 +48,6 @@ Until it has arrived the partition has no backups. Two ways around it were consi
 
 Instead, standbys are not rebalanced late in the longest window. That was added from arithmetic
 before the first full `surge` run, so its own gain is not known.
+
+With 50M meters the dictionary took minutes under a cap that followed the input alone, and a loss in that time took 8.0 s. The cap now
+has a floor of 0.2 bytes a second for each key, so any dictionary of 64-bit keys arrives in 45 s.

@@ -43,6 +43,23 @@ differences under a tenth mean little.
 A first attempt put the three workers on one core at 2.5M readings/s. At over 70% load they evicted each other, and
 results came up to 59 s late, so those runs say nothing about the inputs.
 
+## Leaving keys out of a checkpoint
+
+The checkpoint of the open pane was most of Gridwell's backup traffic (see the first wrong guess). Late in the pane, a light key can no
+longer reach the 10-second ranking. Its size for 9M meters, by how much of the pane has passed:
+
+| readings/s | all keys, exact | all keys, rounded | 80% | 83% | 86% | 93% |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8M | | | 5.1 to 6.0 MB | 2.5 | 1.3 | 0.9 |
+| 2M | 16.6 MB | 6.1 to 6.8 | | 4.5 to 4.9 | 3.0 to 3.4 | 1.6 |
+
+No group was unavailable at 8M/s. At 2M/s and 93%, 1 of 200 was: with two readings a key, one more reading can lift any key to the top.
+So keys are left out only from 6 rows a key. Such a checkpoint is useless to the long windows, so it is taken only while they have time
+to read that pane again.
+
+By itself this saved nothing in `trade`: 0.276 bytes a reading before, and 0.277 after. Checkpoints were sent as soon as they were due,
+which is too early to leave keys out. It pays only together with the [cap's reserve](backup-cap.md#the-burst-went-to-the-wrong-backups).
+
 ## Wrong guesses
 
 - **That the long windows would dominate the cost.** They are nearly free: a heavy-key backup late in the window is 0.6 MB
