@@ -29,10 +29,13 @@ record WindowPlan(long startMillis, long endMillis) {
     return new WindowPlan(endMillis - shape.longWindowMillis(), endMillis);
   }
 
-  /** Chooses a window after one more whole one, from whose results the controller can learn. */
+  /**
+   * Chooses a window after one more whole one, from whose results the controller can learn. Neither
+   * has a backlog, which workers at half load would not finish in time.
+   */
   static WindowPlan chooseSecondWindow(JobShape shape) {
-    WindowPlan first = chooseWindow(shape, 0);
-    return new WindowPlan(first.startMillis, first.endMillis + shape.longWindowMillis());
+    long startMillis = shape.findLongWindowEnd(Testbed.getNextStartMillis());
+    return new WindowPlan(startMillis, startMillis + 2 * shape.longWindowMillis());
   }
 
   /** Submits the job, starts the load, and returns when it has reached the clock. */
