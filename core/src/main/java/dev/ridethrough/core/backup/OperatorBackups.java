@@ -77,6 +77,10 @@ final class OperatorBackups {
         load, stream.countUnbackedRows(), getNextEnd() - eventTimeMillis);
   }
 
+  boolean expectsCheckpoints() {
+    return controller.expectsCheckpoints(load);
+  }
+
   boolean expectsBackups() {
     return controller.expectsBackups(load);
   }

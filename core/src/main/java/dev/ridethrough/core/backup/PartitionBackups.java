@@ -27,6 +27,9 @@ final class PartitionBackups {
   /** A backup waits for the key dictionary while the standby lacks more keys than this. */
   private static final int MAX_UNHELD_KEYS = 1_024;
 
+  /** A result waits for every partition, so one's keys precede the others' repeated backups. */
+  private static final double NEEDED_KEYS_RISK = Double.MAX_VALUE;
+
   /** How long the checkpoint of a sealed pane is kept while that pane's results are pending. */
   private static final long CHECKPOINT_GRACE_MILLIS = 1_000;
 
@@ -174,18 +177,18 @@ final class PartitionBackups {
       int aggregationIndex = operator.getPlan().aggregationIndex();
       int unheldCount = target.countUnheldKeys(aggregationIndex);
       keysComplete &= unheldCount <= MAX_UNHELD_KEYS;
-      double keyRisk = checkpointRisk;
+      boolean needsKeys = checkpointRisk >= 1 || operator.expectsCheckpoints();
       for (WindowContent window : operator.listOpenWindows()) {
         double risk = operator.computeWindowRisk(target, window);
-        keyRisk = Math.max(keyRisk, risk);
+        needsKeys |= risk >= 1;
         if (risk >= 1 && unheldCount <= MAX_UNHELD_KEYS) {
           tasks.add(
               createTask(risk, target, () -> addWindow(target, operator, window.endMillis())));
         }
       }
-      if (unheldCount > MAX_UNHELD_KEYS / 4 && (keyRisk >= 1 || operator.expectsBackups())) {
+      if (unheldCount > MAX_UNHELD_KEYS / 4 && (needsKeys || operator.expectsBackups())) {
         BackupTask task =
-            createTask(keyRisk >= 1 ? keyRisk : 0, target, () -> addKeys(target, operator));
+            createTask(needsKeys ? NEEDED_KEYS_RISK : 0, target, () -> addKeys(target, operator));
         tasks.addAll(
             Collections.nCopies(Math.ceilDiv(unheldCount, BackupStream.KEYS_PER_MESSAGE), task));
       }
