@@ -39,6 +39,9 @@ final class BackupController {
    */
   private static final double CATCH_UP_SAFETY_SHARE = 0.7;
 
+  /** Restoring a key and closing its windows costs as much as folding this many rows. */
+  private static final double RESTORE_ROWS_PER_KEY = 3;
+
   /** The rise in input for which the standby gets the key dictionary in advance. */
   private static final double SURGE_FACTOR = 4;
 
@@ -146,7 +149,7 @@ final class BackupController {
     double recoveryMillis =
         DETECTION_MILLIS
             + estimateReplayMillis(load, unbackedMillis)
-            + estimateCatchUpMillis(load, unbackedRows);
+            + estimateCatchUpMillis(load, unbackedRows + RESTORE_ROWS_PER_KEY * load.keyCount());
     double spareMillis = getSpareMillis(load, remainingMillis);
     return (long) (Math.max(0, recoveryMillis - spareMillis) + getDownstreamMillis(load));
   }

@@ -165,6 +165,14 @@ class BackupControllerTest {
     assertThat(controller.computeCheckpointRisk(limited, 400_000, 0)).isLessThan(1);
   }
 
+  @Test
+  void expectsLongerDelayForMoreKeysEvenWithCurrentBackup() {
+    Load manyKeys = createLoad(4_000_000, REPLAY_ROWS_PER_SECOND, 1, 48);
+
+    assertThat(controller.estimateDelayMillis(load, 0, 0, 0)).isLessThan(1_500);
+    assertThat(controller.estimateDelayMillis(manyKeys, 0, 0, 0)).isGreaterThan(3_000);
+  }
+
   private static List<Long> listBackupTimes(BackupController controller, Load load) {
     List<Long> times = new ArrayList<>();
     for (long timeMillis = PANE_MILLIS; timeMillis < WINDOW_MILLIS; timeMillis += PANE_MILLIS) {
