@@ -37,6 +37,9 @@ final class JobRunner {
   /** A live job's live input is exempt until its partials take the heap size divided by this. */
   private static final int LIVE_PARTIAL_HEAP_DIVISOR = 3;
 
+  /** A close has priority over the next pane's input for the pane's length divided by this. */
+  private static final int CLOSE_PRIORITY_DIVISOR = 4;
+
   /** While live input saturates the worker, replay gets one step in this many. */
   private static final int SATURATED_REPLAY_PERIOD = 10;
 
@@ -60,6 +63,8 @@ final class JobRunner {
   private FinishedWindows finished;
   private long nextMaintenanceMillis = Long.MIN_VALUE;
   private long nextStatusMillis = Long.MIN_VALUE;
+  private long closedTimeMillis;
+  private long closePriorityEndMillis = Long.MIN_VALUE;
   private long replayIdleAtMillis;
   private int stepsSinceReplay;
   private boolean readyReportInFlight;
@@ -124,8 +129,12 @@ final class JobRunner {
     long livePauseTimeMillis =
         job.isLive() ? findPauseTimeMillis(heapBytes / LIVE_PARTIAL_HEAP_DIVISOR) : pauseTimeMillis;
     int workCount = host.startPartitions(job, finished);
-    workCount += measureFold(true, () -> live.readRecords(livePauseTimeMillis));
+    long dueTimeMillis = Math.min(livePauseTimeMillis, findDueTimeMillis());
+    workCount += measureFold(true, () -> live.readRecords(dueTimeMillis));
     workCount += mergeService.doWork(replayPaused);
+    if (workCount == 0 && dueTimeMillis < livePauseTimeMillis) {
+      workCount = measureFold(true, () -> live.readRecords(livePauseTimeMillis));
+    }
     if (!live.isSealing()) {
       long startNanos = environment.clock().getNanos();
       int backupCount = backups.doWork(job, live.getCounters()::getTotals);
@@ -159,6 +168,20 @@ final class JobRunner {
 
   long getStandbyBytes() {
     return standbyStore.getRetainedBytes();
+  }
+
+  /** Returns the closed time while its results precede later input, or else Long.MAX_VALUE. */
+  private long findDueTimeMillis() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (closedTimeMillis != job.getClosedTimeMillis()) {
+      closedTimeMillis = job.getClosedTimeMillis();
+      closePriorityEndMillis = nowMillis + job.getPlan().paneMillis() / CLOSE_PRIORITY_DIVISOR;
+    }
+    boolean isDue =
+        job.isLive()
+            && nowMillis < closePriorityEndMillis
+            && finished.findFirstUnfinishedEndMillis() <= closedTimeMillis;
+    return isDue ? closedTimeMillis : Long.MAX_VALUE;
   }
 
   /** Returns the event time at which reading pauses, or Long.MAX_VALUE within the limit. */
