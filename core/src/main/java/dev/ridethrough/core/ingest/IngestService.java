@@ -41,6 +41,7 @@ public final class IngestService implements Agent {
   private final Deque<Departure> departures = new ArrayDeque<>();
   private List<NodeIdentity> memberGateways = List.of();
   private long clusterVersion;
+  private boolean ready;
 
   public IngestService(NodeEnvironment environment, ControlClient controlClient) {
     this.environment = environment;
@@ -58,10 +59,14 @@ public final class IngestService implements Agent {
     return workCount;
   }
 
-  /** Returns whether this gateway has folded every job's ledger up to its own start. */
+  /**
+   * Returns whether this gateway has folded every job's ledger up to its own start. The result
+   * stays true, because a submitted job would otherwise make all gateways unready at once.
+   */
   public boolean isReady() {
     updateJobs();
-    return controlClient.isReady() && jobs.values().stream().allMatch(JobIngest::isCaughtUp);
+    ready |= controlClient.isReady() && jobs.values().stream().allMatch(JobIngest::isCaughtUp);
+    return ready;
   }
 
   /** Finds a job by name. It is reported as missing only after a control barrier. */
