@@ -5,8 +5,10 @@ import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Properties;
 import java.util.Set;
 import kafka.server.KafkaConfig;
@@ -16,6 +18,7 @@ import org.apache.kafka.metadata.storage.Formatter;
 import org.apache.kafka.server.util.FileLock;
 import org.apache.kafka.server.util.KafkaScheduler;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
+import org.apache.kafka.storage.internals.log.LogFileUtils;
 import org.apache.kafka.storage.internals.log.LogManager;
 import org.apache.kafka.storage.log.metrics.BrokerTopicStats;
 
@@ -24,6 +27,9 @@ public final class BrokerDisk {
   private static final String LOG_DIRECTORY = "log";
   private static final String HISTORY_FILE = "history.json";
   private static final String META_PROPERTIES_FILE = "meta.properties";
+
+  /** The rate of {@link DeletionPacer}. */
+  private static final long FREED_BYTES_PER_MILLISECOND = 320_000;
 
   private final Path dataDirectory;
 
@@ -106,6 +112,32 @@ public final class BrokerDisk {
 
   void deleteOutdatedLogs() throws IOException {
     Utils.delete(getOutdatedDirectory().toFile());
+  }
+
+  /**
+   * Deletes the logs of partitions that were deleted or reassigned while this broker was down.
+   * Kafka only renames them. Call this only while all replicas of this broker are in sync.
+   */
+  void deleteStrayLogs() throws IOException, InterruptedException {
+    try (var directories =
+        Files.newDirectoryStream(getLogDirectory(), "*" + LogFileUtils.STRAY_DIR_SUFFIX)) {
+      for (Path directory : directories) {
+        truncateSegments(directory);
+        Utils.delete(directory.toFile());
+      }
+    }
+  }
+
+  /** Kafka keeps the segments of a stray log open, so deleting them would free no disk space. */
+  private static void truncateSegments(Path directory) throws IOException, InterruptedException {
+    try (var segments = Files.newDirectoryStream(directory, "*" + LogFileUtils.LOG_FILE_SUFFIX)) {
+      for (Path segment : segments) {
+        try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+          Thread.sleep(channel.size() / FREED_BYTES_PER_MILLISECOND);
+          channel.truncate(0);
+        }
+      }
+    }
   }
 
   /**

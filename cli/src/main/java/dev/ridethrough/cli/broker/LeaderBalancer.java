@@ -69,5 +69,6 @@ final class LeaderBalancer {
                       .get())
           .get();
     }
+    disk.deleteStrayLogs();
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.ridethrough.runtime.config.Endpoint;
 import dev.ridethrough.runtime.config.NodeConfig;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -52,6 +53,21 @@ class BrokerDiskTest {
         disk.getLogDirectory().resolve("recovery-point-offset-checkpoint"),
         "0\n1\ntopic 0 " + RECORD_COUNT + "\n");
     syncedRecords = Files.readAllBytes(getFile(0, "log"));
+  }
+
+  @Test
+  void freesOpenSegmentsOfStrayLogsOnly() throws Exception {
+    Path strayDirectory = Files.createDirectory(disk.getLogDirectory().resolve("topic-0.1f-stray"));
+    Path segment = getFile(0, "log");
+    Path straySegment = Files.copy(segment, strayDirectory.resolve(segment.getFileName()));
+
+    try (FileChannel openSegment = FileChannel.open(straySegment)) {
+      disk.deleteStrayLogs();
+      assertThat(openSegment.size()).isZero();
+    }
+
+    assertThat(strayDirectory).doesNotExist();
+    assertThat(segment).hasBinaryContent(syncedRecords);
   }
 
   @ParameterizedTest
