@@ -5,12 +5,16 @@ import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.invoke.MethodHandles;
+import kafka.server.FailedPartitions;
 import org.apache.kafka.common.utils.internals.AppInfoParser;
 import org.apache.kafka.storage.internals.log.OffsetPosition;
 
-/** Defines the patched classes of Kafka's log package, before Kafka loads the originals. */
+/** Defines the patched classes of Kafka, before Kafka loads the originals. */
 final class KafkaPatches {
-  /** Before changing this, repeat the review in {@code journal/index-sync.md}. */
+  /**
+   * Before changing this, repeat the reviews in {@code journal/index-sync.md} and {@code
+   * journal/stopped-replica.md}.
+   */
   private static final String REVIEWED_KAFKA_VERSION = "4.4.0";
 
   private static boolean isApplied;
@@ -27,6 +31,9 @@ final class KafkaPatches {
         MethodHandles.privateLookupIn(OffsetPosition.class, MethodHandles.lookup());
     lookup.defineClass(IndexSyncPatch.transformClass(parseClass(IndexSyncPatch.CLASS_NAME)));
     lookup.defineClass(LogRecoveryPatch.transformClass(parseClass(LogRecoveryPatch.CLASS_NAME)));
+    ClassModel fetcherClass = parseClass(FailedPartitions.class, ReplicaFetcherPatch.CLASS_NAME);
+    MethodHandles.privateLookupIn(FailedPartitions.class, MethodHandles.lookup())
+        .defineClass(ReplicaFetcherPatch.transformClass(fetcherClass));
     isApplied = true;
   }
 
@@ -40,7 +47,12 @@ final class KafkaPatches {
   }
 
   static ClassModel parseClass(String simpleName) throws IOException {
-    try (InputStream input = OffsetPosition.class.getResourceAsStream(simpleName + ".class")) {
+    return parseClass(OffsetPosition.class, simpleName);
+  }
+
+  private static ClassModel parseClass(Class<?> packageMember, String simpleName)
+      throws IOException {
+    try (InputStream input = packageMember.getResourceAsStream(simpleName + ".class")) {
       return ClassFile.of().parse(input.readAllBytes());
     }
   }

@@ -20,5 +20,7 @@ class KafkaPatchesTest {
         .hasMessageContaining("trimToValidSize");
     assertThatThrownBy(() -> LogRecoveryPatch.transformClass(otherClass))
         .hasMessageContaining("0 handlers of IOException");
+    assertThatThrownBy(() -> ReplicaFetcherPatch.transformClass(otherClass))
+        .hasMessageContaining("processPartitionData");
   }
 }
