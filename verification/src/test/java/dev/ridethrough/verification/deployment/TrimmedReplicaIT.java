@@ -44,7 +44,7 @@ class TrimmedReplicaIT {
       var assignment = Map.of(0, List.of(0, 1, 2));
       var topics = TOPICS.stream().map(topic -> new NewTopic(topic, assignment)).toList();
       admin.createTopics(topics).all().get();
-      pauseLeaderWithUnreplicatedBatches(cluster);
+      killLeaderWithUnreplicatedBatches(cluster);
       waitForInSyncCount(admin, 2);
 
       try (var producer = createProducer(cluster.getNode("broker-1"), "all")) {
@@ -52,7 +52,7 @@ class TrimmedReplicaIT {
           appendAndTrimBatch(admin, producer, divergence);
         }
       }
-      cluster.resumeNode("broker-0");
+      cluster.startNode("broker-0");
       waitForInSyncCount(admin, 3);
 
       // Without broker-2, an acknowledgement requires that broker-0 has fetched the record.
@@ -66,7 +66,7 @@ class TrimmedReplicaIT {
     }
   }
 
-  private static void pauseLeaderWithUnreplicatedBatches(LocalCluster cluster) throws Exception {
+  private static void killLeaderWithUnreplicatedBatches(LocalCluster cluster) throws Exception {
     Node leader = cluster.getNode("broker-0");
     List<Node> followers = List.of(cluster.getNode("broker-1"), cluster.getNode("broker-2"));
     try (var replicatedProducer = createProducer(leader, "all");
@@ -85,7 +85,7 @@ class TrimmedReplicaIT {
             .isEqualTo(DIVERGING_OFFSET);
       }
     }
-    cluster.pauseNode(leader.id());
+    cluster.killNode(leader.id());
     cluster.resumeNodes(followers);
   }
 
