@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes a lagging follower discard its log if the leader has trimmed all of its offsets. Kafka does
  * that only if the fetch offset is below the leader's start offset. If the two are equal and a
- * record batch on either side spans that offset, the follower stops fetching until the next leader
+ * record batch of the leader spans that offset, the follower stops fetching until the next leader
  * change. See {@code journal/stopped-replica.md}.
  */
 public final class ReplicaFetcherPatch {

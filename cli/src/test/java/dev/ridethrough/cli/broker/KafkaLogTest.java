@@ -19,13 +19,17 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -40,11 +44,13 @@ class KafkaLogTest {
   @TempDir private static Path dataDirectory;
   private static KafkaServer server;
   private static KafkaLog log;
+  private static String bootstrapServers;
 
   @BeforeAll
   static void startBroker() throws Exception {
     KafkaPatches.applyPatches();
     Endpoint endpoint = findFreeEndpoint();
+    bootstrapServers = endpoint.toString();
     NodeConfig node =
         new NodeConfig("b", "r", endpoint, endpoint, 0, endpoint.toString(), null, null);
     BrokerTopology topology = new BrokerTopology(List.of(endpoint));
@@ -104,6 +110,35 @@ class KafkaLogTest {
         .isEqualTo(new OffsetRange(2, 4));
     LogRecord first = takeRecord(log.openCursor(partition, 0, ReadClass.REPLAY));
     assertThat(List.of(first.offset(), first.timestampMillis())).containsExactly(2L, 200L);
+  }
+
+  @Test
+  void trimsExternalBrokersOnlyAtBatchBoundaries(@TempDir Path directory) throws IOException {
+    LogPartition partition = createTopic();
+    Path configFile = Files.createFile(directory.resolve("kafka.properties"));
+    var settings = KafkaClientSettings.fromConnection(bootstrapServers, null, configFile);
+    Map<String, Object> properties = settings.createProducerProperties();
+    properties.put("linger.ms", 60_000);
+    try (var producer = new KafkaProducer<byte[], byte[]>(properties)) {
+      for (int offset = 0; offset < 6; offset++) {
+        var _ =
+            producer.send(
+                new ProducerRecord<>(partition.topic(), partition.index(), null, new byte[1]));
+        if (offset == 2) {
+          producer.flush();
+        }
+      }
+    }
+
+    try (KafkaLog externalLog = new KafkaLog(settings, Runnable::run, () -> {})) {
+      LongStream startOffsets =
+          LongStream.of(-1, 2, 3, 5, 1, 6)
+              .map(
+                  offset ->
+                      KafkaLogTest.<Long>awaitCall(
+                          done -> externalLog.trimBefore(partition, offset, done)));
+      assertThat(startOffsets).containsExactly(0L, 0L, 3L, 3L, 3L, 6L);
+    }
   }
 
   @Test

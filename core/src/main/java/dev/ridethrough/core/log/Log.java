@@ -53,7 +53,10 @@ public interface Log {
 
   void getOffsetRange(LogPartition partition, Callback<OffsetRange> callback);
 
-  /** Deletes the records before {@code offset}, and reports the new start offset. */
+  /**
+   * Deletes the records before {@code offset}, and reports the new start offset. Records that the
+   * log stores in one batch with {@code offset} may remain.
+   */
   void trimBefore(LogPartition partition, long offset, Callback<Long> callback);
 
   /** Reports the bytes that one replica of {@code topic} retains. */

@@ -48,10 +48,16 @@ public final class KafkaClientSettings {
           "");
 
   private final Map<String, ?> connectionProperties;
+  private final boolean external;
 
   /** Takes {@code bootstrap.servers} and any security properties. */
   public KafkaClientSettings(Map<String, ?> connectionProperties) {
+    this(connectionProperties, true);
+  }
+
+  private KafkaClientSettings(Map<String, ?> connectionProperties, boolean external) {
     this.connectionProperties = Map.copyOf(connectionProperties);
+    this.external = external;
   }
 
   public static KafkaClientSettings fromNodeConfig(NodeConfig config) {
@@ -69,7 +75,12 @@ public final class KafkaClientSettings {
       properties.putAll(SharedSslEngineFactory.createClientProperties(credentials.getSslContext()));
     }
     properties.put("bootstrap.servers", bootstrapServers);
-    return new KafkaClientSettings(properties);
+    return new KafkaClientSettings(properties, kafkaConfigFile != null);
+  }
+
+  /** Returns whether the brokers are not known to be ours. */
+  boolean isExternal() {
+    return external;
   }
 
   /**

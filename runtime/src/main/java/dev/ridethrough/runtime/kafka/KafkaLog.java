@@ -21,6 +21,7 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,9 @@ public final class KafkaLog implements Log, AutoCloseable {
   private final RetryingAdmin retryingAdmin;
   private final Map<ReadClass, List<LogFetcher>> fetchers = new EnumMap<>(ReadClass.class);
 
+  /** Null on our own brokers, whose followers accept any start offset. */
+  private final @Nullable BatchBoundaryFinder boundaryFinder;
+
   /**
    * @param agentExecutor runs callbacks on the agent's thread
    * @param recordListener is called, on any thread, when a cursor has new records
@@ -46,6 +50,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     this.recordListener = recordListener;
     appender = new LogAppender(settings);
     retryingAdmin = new RetryingAdmin(settings);
+    boundaryFinder = settings.isExternal() ? new BatchBoundaryFinder(settings) : null;
   }
 
   @Override
@@ -96,10 +101,16 @@ public final class KafkaLog implements Log, AutoCloseable {
   @Override
   public void trimBefore(LogPartition partition, long offset, Callback<Long> callback) {
     // Kafka reads the offset -1 as "delete everything".
-    RecordsToDelete records = RecordsToDelete.beforeOffset(Math.max(0, offset));
+    long maxOffset = Math.max(0, offset);
+    TopicPartition topicPartition = toTopicPartition(partition);
     callAdmin(
         admin -> {
-          admin.deleteRecords(Map.of(toTopicPartition(partition), records)).all().get();
+          long startOffset =
+              boundaryFinder == null
+                  ? maxOffset
+                  : boundaryFinder.findBatchStart(admin, topicPartition, maxOffset);
+          RecordsToDelete records = RecordsToDelete.beforeOffset(startOffset);
+          admin.deleteRecords(Map.of(topicPartition, records)).all().get();
           return listOffset(admin, partition, OffsetSpec.earliest());
         },
         callback);
@@ -157,6 +168,9 @@ public final class KafkaLog implements Log, AutoCloseable {
     fetchers.values().forEach(classFetchers -> classFetchers.forEach(LogFetcher::close));
     appender.close();
     retryingAdmin.close();
+    if (boundaryFinder != null) {
+      boundaryFinder.close();
+    }
   }
 
   /** Blocks briefly. A new client that bootstraps from a frozen broker loses up to 2 s. */

@@ -1,0 +1,130 @@
+package dev.ridethrough.runtime.kafka;
+
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientRequest;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.NetworkClientUtils;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.NetworkException;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/**
+ * Finds the first offset of a record batch, which Kafka's consumer does not expose. On brokers
+ * without our patch, a trim inside a batch can stop a follower. See {@code
+ * journal/stopped-replica.md}.
+ */
+final class BatchBoundaryFinder implements AutoCloseable {
+  /** The last version of the request that identifies a topic by its name. */
+  private static final short MAX_FETCH_VERSION = 12;
+
+  /** A broker returns at least one whole batch. */
+  private static final int MAX_FETCH_BYTES = 1;
+
+  private final NetworkClient client;
+  private final int timeoutMillis;
+
+  BatchBoundaryFinder(KafkaClientSettings settings) {
+    AdminClientConfig config = new AdminClientConfig(settings.createAdminProperties());
+    timeoutMillis = config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG);
+    String clientId = "batch-boundary-finder";
+    client =
+        ClientUtils.createNetworkClient(
+            config,
+            config.getList(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG),
+            clientId,
+            new Metrics(),
+            clientId,
+            new LogContext(),
+            new ApiVersions(),
+            Time.SYSTEM,
+            /* maxInFlightRequestsPerConnection= */ 1,
+            timeoutMillis,
+            /* metadata= */ null,
+            new ManualMetadataUpdater(),
+            new DefaultHostResolver(),
+            /* throttleTimeSensor= */ null,
+            /* clientTelemetrySender= */ null);
+  }
+
+  /** Blocks. Returns {@code offset} itself if no batch of {@code partition} contains it. */
+  long findBatchStart(Admin admin, TopicPartition partition, long offset)
+      throws ExecutionException, InterruptedException {
+    PartitionData response = fetchBatch(findLeader(admin, partition), partition, offset);
+    Errors error = Errors.forCode(response.errorCode());
+    if (error == Errors.OFFSET_OUT_OF_RANGE || offset == response.highWatermark()) {
+      return offset;
+    }
+    if (error != Errors.NONE) {
+      throw new ExecutionException(error.exception());
+    }
+    Iterator<? extends RecordBatch> batches = FetchResponse.recordsOrFail(response).batchIterator();
+    if (!batches.hasNext()) {
+      throw new ExecutionException(Errors.OFFSET_NOT_AVAILABLE.exception());
+    }
+    return batches.next().baseOffset();
+  }
+
+  private static Node findLeader(Admin admin, TopicPartition partition)
+      throws ExecutionException, InterruptedException {
+    var topics = admin.describeTopics(List.of(partition.topic())).allTopicNames().get().values();
+    Node leader = topics.iterator().next().partitions().get(partition.partition()).leader();
+    if (leader == null || leader.isEmpty()) {
+      throw new ExecutionException(Errors.LEADER_NOT_AVAILABLE.exception());
+    }
+    return leader;
+  }
+
+  private synchronized PartitionData fetchBatch(Node leader, TopicPartition partition, long offset)
+      throws ExecutionException {
+    var position =
+        new FetchRequest.PartitionData(
+            Uuid.ZERO_UUID,
+            offset,
+            FetchRequest.INVALID_LOG_START_OFFSET,
+            MAX_FETCH_BYTES,
+            Optional.empty());
+    var fetch =
+        FetchRequest.Builder.forConsumer(MAX_FETCH_VERSION, 0, 0, Map.of(partition, position));
+    try {
+      if (!NetworkClientUtils.awaitReady(client, leader, Time.SYSTEM, timeoutMillis)) {
+        throw new IOException("the connection to broker=%s is not ready".formatted(leader));
+      }
+      ClientRequest request =
+          client.newClientRequest(leader.idString(), fetch, Time.SYSTEM.milliseconds(), true);
+      var response =
+          (FetchResponse)
+              NetworkClientUtils.sendAndReceive(client, request, Time.SYSTEM).responseBody();
+      return response.data().responses().stream()
+          .flatMap(topic -> topic.partitions().stream())
+          .findFirst()
+          .orElseThrow(() -> new IOException("broker=%s throttled the fetch".formatted(leader)));
+    } catch (IOException e) {
+      throw new ExecutionException(new NetworkException(e));
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    client.close();
+  }
+}
