@@ -76,13 +76,16 @@ next offset 4045`. These steps reproduce it with a plain Kafka client:
 The trim probably removes the epoch history that would show the divergence. After a minute the replica was still out of sync. When
 the other follower was then killed, an append failed for all of its 40 s. So the cluster no longer survived the loss of one rack. The
 third run also had replicas behind for at least 29 s after a one-way partition; a later power loss erased those logs.
+[The cause and the fix](stopped-replica.md) have their own entry.
 
 **A cold start on 4 cores is far over 2 s.** With 11 nodes and the checker on those cores, the first windows took up to 9.2 s
 in one run and 15.3 s in the other, at 50,000 readings/s. In the second, one later window took 2.2 s.
 
 **Submitting a job makes all gateways unready together.** `/readyz` answered 503 on all three for 76 to 251 ms, in both of two submissions.
+Readiness required a fold of every job's ledger, the new one included. It now requires that only until the gateway is first ready.
 
 **A broken link between two racks is slower than a lost rack.** The slowest 2-second window was usable after 6.7, 14.7, 3.5 and 9.3 s in
 four such faults, against at most 5.0 s for any fault of one rack. The slowest was `unavailable` after 13.1 s, which keeps the promise.
 
 **Kafka keeps `-stray` directories.** After the power losses each broker had five, from jobs' topics, and still had them 13 minutes later.
+Brokers [now delete them](stopped-replica.md#stray-logs).
