@@ -34,6 +34,8 @@ public abstract class Scenario implements Callable<Integer> {
               + " are not.")
   private Duration warmUp = Duration.ofSeconds(40);
 
+  private long warmUpViolationCount;
+
   /** Returns the figures, {@code violation_count} among them. */
   abstract Map<String, @Nullable Object> runScenario(Testbed testbed);
 
@@ -48,11 +50,17 @@ public abstract class Scenario implements Callable<Integer> {
     report.put("long_window_ms", options.job.createShape().longWindowMillis());
     report.put("warm_up_ms", warmUp.toMillis());
     try (Testbed testbed = new Testbed(options)) {
-      long warmUpViolationCount = warmUp.isPositive() ? runWarmUp(testbed) : 0;
+      warmUpCluster(testbed);
       report.putAll(runScenario(testbed));
       report.merge("violation_count", warmUpViolationCount, (a, b) -> (Long) a + (Long) b);
     }
     return Progress.printReport(report);
+  }
+
+  final void warmUpCluster(Testbed testbed) {
+    if (warmUp.isPositive()) {
+      warmUpViolationCount += runWarmUp(testbed);
+    }
   }
 
   /** Ramps from a tenth of the rate to all of it in the first half. Returns the violation count. */

@@ -104,6 +104,10 @@ final class TradeScenario extends Scenario {
     }
     for (Mode mode : saturationOnly ? List.<Mode>of() : modes) {
       selectMode(mode, budgetPercent);
+      if (!liveReports.isEmpty()) {
+        // The previous mode's victims have restarted, and every mode must start equally warm.
+        warmUpCluster(testbed);
+      }
       liveReports.put(mode.getName(), runLive(testbed, mode));
     }
     Map<String, @Nullable Object> report = new LinkedHashMap<>();
