@@ -126,3 +126,70 @@ The price is about 1.5 s more until a cluster on 8 cores is ready, and an idle w
   the warm-up runs too briefly, or follow branches that it never takes.
 - **Compiler threads at a low priority** (`ThreadPriorityPolicy=1`) gained about 0.2 s, which four runs cannot tell from noise. The option
   warns without root, and could starve the compiler on a saturated machine. It is the first thing to measure again.
+
+## Four cores
+
+The [release check](release-check.md) ran 11 nodes and the checker on 4 cores at 50,000 readings/s, and the first results took up to 15.3 s.
+Each run below is that test up to its first fault, with the log in memory, on 4 cores of a busy 32-core VM. The maximum heap was 768 MB for workers
+and 1 GB for the other nodes.
+
+```sh
+taskset -c 0-3 verification/run faults --once --duration 1s --seed 80127 --data-dir /dev/shm
+```
+
+### Where the CPU went
+
+Cores used during 15 s just after the load began, before the change, in one run. No core was idle.
+
+| brokers | workers | gateways | the nodes' C1 | the nodes' C2 | the nodes' collectors | the checker's JVM |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1.14 | 0.79 | 0.63 | 0.47 | 0.37 | 0.04 | 0.43 |
+
+We suspected C2 and the checker, and each was only a tenth. Most of the CPU serves requests: the cluster makes about 210 replicated appends
+a second even at this rate, and a broker's profile has no dominant method. That code starts in the interpreter, and then
+runs with profiling until it reaches the high C2 thresholds.
+
+### What each change gained
+
+The slowest result outside a fault, in seconds, one value for each run. A window that is still late when the fault begins also waits for the recovery,
+which explains the largest values.
+
+| options | slowest result | violations |
+| --- | --- | --- |
+| before | 15.2, 19.5 | 6, 35 |
+| C1 only | 4.4 | 14 |
+| C1 only, after 32 calls instead of 256 | 2.9 | 9 |
+| the same with the Serial collector | 2.4 | 3 |
+| C1 only, after 8 calls, with less inlining (kept) | 2.7, 1.7 | 6, 0 |
+| the same, but gateways keep C2 | 3.1 | 3 |
+
+The first and the kept row alternated. The lower thresholds and the inlining limits of the kept row were not measured separately.
+One run before the change also broke the 15 s limit for recovery. **The first window can still miss the promise.**
+
+### Cost in throughput
+
+An unpaced Arrow backfill into a new default cluster of 8 nodes, with the generator on the same 4 cores. The figures are acknowledged readings; no oracle checked the results.
+
+```sh
+ridethrough generate --url URLS --meters 900000 --rate 1000000 --start-time 2026-01-01T00:00:00Z
+```
+
+| options | M readings/s in each 10 s |
+| --- | --- |
+| C1 only, after 8 calls | 1.25, 1.89 |
+| before | 0.32, 0.70, 0.91, 1.46 |
+| before | 0.29, 0.68, 1.00, 1.27, 1.51, 1.84, 1.31, 1.24, 1.83, 1.58 |
+| kept | 1.32, 2.00, 2.18, 2.08 |
+
+We expected a loss, but C2 had not caught up after 100 s. Longer runs and text formats were not measured, and C2 may well be faster there.
+
+### Decisions
+
+| decision | reason |
+| --- | --- |
+| The kept options apply on at most 4 cores, from 2 nodes per core | That includes the default cluster on 4 cores, and no machine size with published figures. |
+| A cluster with TLS keeps C2, and so its slow start | C1 has no AES intrinsics ([fleet](fleet.md)). |
+| G1 stays | One run does not justify the Serial collector, whose full collections grow with a worker's state. |
+
+Not tried: compiler threads at a low priority, which would keep code in the interpreter for longer, and a temporary job that warms the brokers before
+`cluster start` returns.

@@ -23,7 +23,8 @@ CPU seconds used by one node until a default cluster was ready:
 Eight nodes thus need about 80 or 43 CPU seconds, and the first `demo` on two shared cores took 64 s to start its
 cluster. With C1 only on such a machine it took 30 s, and showed its first result 51 s after the command; the load from
 other work was also lower in that run. The first two windows were 9.0 and 5.4 s late, and the next two, after a rack
-was killed, 2.7 and 1.8 s. C1's cost in throughput was not measured, so it applies only above three nodes per core.
+was killed, 2.7 and 1.8 s. C1's cost in throughput was not measured, so it applied only above three nodes per core.
+It was [measured later](cold-start.md#four-cores), and on at most four cores C1 only now applies from two nodes per core.
 
 A class-data archive was not tried. It must be created on the user's machine, so it would not shorten the first run.
 

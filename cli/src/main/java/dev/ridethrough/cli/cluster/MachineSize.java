@@ -15,6 +15,24 @@ public record MachineSize(int coreCount, long memoryMib) {
 
   private static final int MAX_NODES_PER_CORE = 3;
 
+  private static final int EARLY_C1_MAX_CORE_COUNT = 4;
+  private static final int EARLY_C1_MIN_NODES_PER_CORE = 2;
+
+  /**
+   * C1 compiles a method after 8 calls instead of 256, and without profiling. Code that runs once
+   * per request then leaves the interpreter after the first few requests.
+   */
+  private static final List<String> EARLY_C1_OPTIONS =
+      List.of(
+          "-XX:TieredStopAtLevel=1",
+          "-XX:Tier0InvokeNotifyFreqLog=2",
+          "-XX:Tier3InvocationThreshold=6",
+          "-XX:Tier3MinInvocationThreshold=2",
+          "-XX:Tier3CompileThreshold=200",
+          "-XX:Tier3BackEdgeThreshold=2000",
+          "-XX:C1MaxInlineSize=15",
+          "-XX:C1MaxInlineLevel=4");
+
   /** A young collection copies little, so further threads only spin. */
   private static final int MAX_COLLECTOR_THREAD_COUNT = 4;
 
@@ -56,7 +74,12 @@ public record MachineSize(int coreCount, long memoryMib) {
     // TLS needs it regardless, because only it uses the processor's AES instructions.
     boolean crowded = totalNodeCount > MAX_NODES_PER_CORE * coreCount;
     boolean usesTls = cluster.settings().credentialsDir() != null;
-    if (crowded && !usesTls && (role == NodeRole.WORKER || coreCount <= 2)) {
+    if (!usesTls
+        && coreCount <= EARLY_C1_MAX_CORE_COUNT
+        && totalNodeCount >= EARLY_C1_MIN_NODES_PER_CORE * coreCount) {
+      return EARLY_C1_OPTIONS;
+    }
+    if (crowded && !usesTls && role == NodeRole.WORKER) {
       return List.of("-XX:TieredStopAtLevel=1");
     }
     // With half a spare core per node, code reaches its optimized form early. Without, only loops

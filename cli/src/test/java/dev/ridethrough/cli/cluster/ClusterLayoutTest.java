@@ -76,11 +76,28 @@ class ClusterLayoutTest {
   }
 
   @Test
+  void usesEarlyC1OnlyOnAtMostFourCoresWithAtLeastTwoNodesPerCore() {
+    String threshold = "-XX:Tier3InvocationThreshold=6";
+    MachineSize fourCores = new MachineSize(4, 16 << 10);
+
+    for (NodeRole role : NodeRole.values()) {
+      assertThat(fourCores.chooseJavaOptions(role, createCluster(3, 3)))
+          .contains("-XX:TieredStopAtLevel=1", threshold);
+      assertThat(fourCores.chooseJavaOptions(role, createCluster(3, 2)))
+          .doesNotContain("-XX:TieredStopAtLevel=1", threshold);
+      assertThat(new MachineSize(5, 16 << 10).chooseJavaOptions(role, createCluster(3, 6)))
+          .doesNotContain("-XX:TieredStopAtLevel=1", threshold);
+    }
+  }
+
+  @Test
   void keepsOptimizingCompilerForTlsOnCrowdedMachine() {
     LaunchSettings tls = new LaunchSettings("host", "host", "credentials", null, null, Map.of());
     ClusterDescriptor crowded = createCluster(3, 200).withSettings(tls);
 
     assertThat(new MachineSize(32, 128 << 10).chooseJavaOptions(NodeRole.WORKER, crowded))
+        .doesNotContain("-XX:TieredStopAtLevel=1");
+    assertThat(new MachineSize(4, 16 << 10).chooseJavaOptions(NodeRole.GATEWAY, crowded))
         .doesNotContain("-XX:TieredStopAtLevel=1");
   }
 
