@@ -156,11 +156,11 @@ which explains the largest values.
 
 | options | slowest result | violations |
 | --- | --- | --- |
-| before | 15.2, 19.5 | 6, 35 |
+| before | 15.2, 19.5, 18.7 | 6, 35, 9 |
 | C1 only | 4.4 | 14 |
 | C1 only, after 32 calls instead of 256 | 2.9 | 9 |
 | the same with the Serial collector | 2.4 | 3 |
-| C1 only, after 8 calls, with less inlining (kept) | 2.7, 1.7 | 6, 0 |
+| C1 only, after 8 calls, with less inlining (kept) | 2.7, 1.7, 2.9, 2.4 | 6, 0, 3, 3 |
 | the same, but gateways keep C2 | 3.1 | 3 |
 
 The first and the kept row alternated. The lower thresholds and the inlining limits of the kept row were not measured separately.
