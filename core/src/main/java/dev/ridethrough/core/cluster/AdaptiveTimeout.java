@@ -10,7 +10,7 @@ final class AdaptiveTimeout {
   static final long MAX_MILLIS = 60_000;
   static final long MAX_COLD_MILLIS = 8_000;
 
-  /** Covers class loading and interpreted code after a start. */
+  /** Covers class loading, interpreted code and heap growth after a process or a job starts. */
   private static final long STARTUP_MILLIS = 1_000;
 
   private static final long MAX_AFTER_EVICTION_MILLIS = 4_000;
@@ -47,6 +47,10 @@ final class AdaptiveTimeout {
 
   void recordFirstAssignment(long nowMillis) {
     coldExpiryMillis = nowMillis + HALF_LIFE_MILLIS;
+  }
+
+  void recordFirstInput(long nowMillis) {
+    raiseTimeout(STARTUP_MILLIS, nowMillis);
   }
 
   private long getLearnedMillis(long nowMillis) {

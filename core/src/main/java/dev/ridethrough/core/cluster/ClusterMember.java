@@ -76,6 +76,11 @@ public final class ClusterMember implements Agent {
     detector.recordStartup(durationMillis);
   }
 
+  /** Lengthens the failure timeout for the collection pauses while a job's state first grows. */
+  public void recordFirstInput() {
+    detector.recordFirstInput();
+  }
+
   /** Moves all work to other workers, and then leaves the cluster permanently. */
   public void startDrain() {
     draining = true;

@@ -64,6 +64,10 @@ final class FailureDetector implements Agent, Transport.Handler {
     timeout.recordStartup(durationMillis);
   }
 
+  void recordFirstInput() {
+    timeout.recordFirstInput(environment.clock().getMonotonicMillis());
+  }
+
   /** Returns whether a probed member has responded, in another rack if one is probed. */
   boolean hasReachedWatcher() {
     String rack = environment.identity().rack();

@@ -156,6 +156,10 @@ final class JobRunner {
     return inputStalled;
   }
 
+  boolean hasReadInput() {
+    return live.getCounters().getRowCount() > 0;
+  }
+
   int getPartitionCount() {
     return host.listPartitions().size();
   }

@@ -58,7 +58,11 @@ public final class WorkerNode implements Agent {
     }
     boolean isInputStalled = false;
     for (JobRunner runner : runners.values()) {
+      boolean hadInput = runner.hasReadInput();
       workCount += runner.doWork();
+      if (!hadInput && runner.hasReadInput()) {
+        member.recordFirstInput();
+      }
       isInputStalled |= runner.isInputStalled();
     }
     member.setInputStalled(isInputStalled);
