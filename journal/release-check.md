@@ -89,3 +89,50 @@ four such faults, against at most 5.0 s for any fault of one rack. The slowest w
 
 **Kafka keeps `-stray` directories.** After the power losses each broker had five, from jobs' topics, and still had them 13 minutes later.
 Brokers [now delete them](stopped-replica.md#stray-logs).
+
+## The second check
+
+Commit 4fb02fe, on four new VMs with the same layout and load.
+
+| faults | acknowledged | windows (approximate first) | violations |
+| --- | --- | --- | --- |
+| those of the third run | 124M | 975 (4) | **3** `NORMAL_DELAY` |
+
+The violations are the three queries of one window, at 2.9 s, 35 s after a rack had restarted. A later power loss erased the logs, so the
+cause is unknown. One server had 12% steal time, and the others under 1%. After two of the three losses of all machines, the producers were
+still behind when the next fault began, 67 s later. The second client had no violation in 371,601 records and 369 windows.
+No replica stopped, no index of a rolled segment differed, and the replicas' checksums agreed at 49,302 offsets.
+
+| earlier finding | at 4fb02fe |
+| --- | --- |
+| A replica stops after a trim | **Partly fixed.** It still stops if the other brokers crash after the trim; see below. |
+| A cold start on 4 cores | [Reduced](cold-start.md#four-cores), and a known fault. Not measured again here. |
+| Gateways are unready during a submission | Fixed in 6320ff4. Not measured again here. |
+| A broken link is slower than a lost rack | No change was made. |
+| `-stray` directories | Fixed. One broker logged a stray log, and none remained. |
+
+### Two faults found by reading the broker's changes
+
+Each trial ran once, with a plain Kafka client and three brokers on one machine. `cluster stop` sends SIGKILL.
+
+**A crash undoes a trim, but not its removal of the epoch history.** Kafka checkpoints the start offset every 60 s. In each trial the
+leader died with unreplicated records and end offset 3. The new leader appended other records and was trimmed to offset 5.
+
+| 5 s after the trim | new leader's batches | 30, 60 and 90 s after `cluster start` |
+| --- | --- | --- |
+| no stop | one that spans offset 3 | 3 replicas in sync, start offset 5 |
+| `cluster stop` | one that spans offset 3 | **The old leader has stopped fetching**, and `cluster start` has not returned. |
+| `cluster stop` | one per record | The old leader is in sync and leads. **It serves its unreplicated records at offsets 1 and 2, instead of acknowledged ones.** |
+
+The replaced records had been trimmed. But `LedgerReader` folds from the start offset and does not restore later snapshots, so a
+gateway could fold them. No wrong result was provoked.
+
+**One corrupt replica truncates the intact ones.** Three brokers acknowledged 120 records in 12 partitions and were stopped.
+Then one bit was flipped in the middle of each of one broker's 12 segments.
+
+| corrupt broker | none | 0 | 1 | 2 |
+| --- | --- | --- | --- | --- |
+| records after `cluster start` | 120 | **60** | 120 | **60** |
+
+Kafka's recovery truncates at the wrong checksum, and `BrokerDisk.recoverLog` still records a clean shutdown. So that broker stays
+eligible to lead, and if it is elected, the others truncate to its end offset.
