@@ -57,7 +57,20 @@ So `cluster stop` simply sends SIGKILL. Every stop takes the same path as a powe
 - The first test froze the lagging broker with SIGSTOP, assuming that it would learn nothing. On resuming, it read the
   buffered reports from its socket and exposed the old disk itself (generation 36, witnessed 74). The test now kills it.
 
+## A corrupt disk is not current
+
+The [release check](release-check.md) flipped one bit in each segment of one stopped broker. Recovery truncated them as if they were torn,
+the broker registered as clean, and in 2 of 3 trials it led: 60 of 120 acknowledged records were gone from all replicas.
+
+| option | verdict |
+| --- | --- |
+| Register as unclean after any truncation | A power loss tears writes on all brokers, which brings back the second hole above. |
+| Compare the end offset with the recovery point afterwards | The records behind the corrupt one are deleted by then, and may be the last copy. |
+| **Scan before recovery, and treat a corrupt disk as an empty one** | Chosen (`CorruptionScan`). An invalid batch below the checkpointed recovery point was synced, so it is not torn. |
+
+The checkpoint is now written every second instead of every five. The metadata log has none, so there an invalid batch counts as corrupt
+if a valid one follows. Both trials that had lost records then kept all 120.
+
 ## Limits
 
-A copy from the broker's last 200 ms is not detected. Two lost disks stop the cluster. Nothing here was tested with a
-real power failure.
+A copy from the broker's last 200 ms is not detected. Two lost disks stop the cluster. Power losses are tested in the [release check](release-check.md).

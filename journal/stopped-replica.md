@@ -56,9 +56,19 @@ The release check's reproduction, on three local brokers, once each:
 
 `TrimmedReplicaIT` trims inside the new leader's batch, the old leader's, both and neither. `KafkaLogTest` checks the boundaries.
 
-One case remains, from reading the source. Kafka checkpoints the start offset periodically, but the epochs at once. A broker that crashes
-after such a trim and leads again without first following reports a start below S, so the patch does not apply. The next leader change
-or restart after a later trim repairs the follower.
+## A crash after the trim
+
+Kafka checkpoints the start offset every 60 s, but the epochs at once. A broker that crashed after such a trim reported a start below S, so
+the patch did not apply. We first thought this only delayed the repair. The repeated release check showed worse: with batches aligned at S,
+the old leader rejoined, led, and served its unreplicated records at two offsets that had been acknowledged and trimmed.
+
+| option | verdict |
+| --- | --- |
+| A shorter checkpoint interval | Only narrows the gap. |
+| Never trim the epochs | A fourth patch, and `ListOffsets` would give consumers a wrong epoch for the start offset. |
+| **Before recovery, raise each start offset to that of the partition's first epoch** | Chosen (`BrokerDisk.restoreStartOffsets`). It uses Kafka's checkpoint classes, and costs nothing while running. |
+
+In one trial each of the spanning and the aligned case, all three replicas were then in sync and served only the acknowledged records.
 
 ## Stray logs
 

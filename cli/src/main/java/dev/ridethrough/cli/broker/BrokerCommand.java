@@ -2,6 +2,7 @@ package dev.ridethrough.cli.broker;
 
 import dev.ridethrough.cli.node.NodeOptions;
 import dev.ridethrough.core.node.Transport;
+import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.RetryingAdmin;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import kafka.server.KafkaConfig;
@@ -89,13 +91,21 @@ public final class BrokerCommand implements Callable<Integer> {
       BrokerDisk disk, DiskWitness witness, BrokerTopology topology, KafkaConfig config)
       throws Exception {
     int nodeId = config.nodeId();
-    DiskVerdict verdict = witness.awaitVerdict();
     Long brokerEpoch = witness.getHistory().brokerEpoch();
+    Optional<Path> corruptSegment =
+        brokerEpoch == null ? Optional.empty() : disk.findCorruptSegment();
+    corruptSegment.ifPresent(segment -> getLogger().error("segment={} is corrupt", segment));
+    DiskVerdict verdict = witness.awaitVerdict(corruptSegment.isPresent());
     if (verdict instanceof DiskVerdict.Outdated(long witnessedGeneration)) {
-      getLogger().warn("The disk is empty or old; refilling it from the other brokers");
+      getLogger().warn("The disk is empty, old or corrupt; refilling it from the other brokers");
       disk.moveLogAside();
       disk.formatLog(topology, nodeId, false);
       witness.recordReplacement(witnessedGeneration);
+    } else if (corruptSegment.isPresent()) {
+      throw new ConfigurationException(
+          ("segment=%s is corrupt, and no other broker can refill it; restore the file, or delete"
+                  + " %s and the witness file to discard its records from the corrupt one on")
+              .formatted(corruptSegment.get(), disk.getHistoryFile()));
     } else if (!disk.isFormatted()) {
       disk.moveLogAside();
       boolean neverRan = witness.getHistory().generation() == 0;

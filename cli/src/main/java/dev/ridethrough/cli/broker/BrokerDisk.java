@@ -9,17 +9,24 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import kafka.server.KafkaConfig;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.metadata.storage.Formatter;
 import org.apache.kafka.server.util.FileLock;
 import org.apache.kafka.server.util.KafkaScheduler;
+import org.apache.kafka.storage.internals.checkpoint.LeaderEpochCheckpointFile;
+import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.apache.kafka.storage.internals.log.LogFileUtils;
 import org.apache.kafka.storage.internals.log.LogManager;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.apache.kafka.storage.log.metrics.BrokerTopicStats;
 
 /** A broker's data directory, and the steps that prepare it before Kafka opens it. */
@@ -140,6 +147,11 @@ public final class BrokerDisk {
     }
   }
 
+  Optional<Path> findCorruptSegment() throws IOException {
+    return CorruptionScan.findCorruptSegment(
+        getLogDirectory(), openCheckpoint(LogManager.RECOVERY_POINT_CHECKPOINT_FILE).read());
+  }
+
   /**
    * Runs Kafka's crash recovery and then shuts the log down cleanly, as {@code brokerEpoch}.
    *
@@ -148,6 +160,7 @@ public final class BrokerDisk {
    * with an empty disk. A current disk has lost nothing, because every append is synced.
    */
   void recoverLog(KafkaConfig config, long brokerEpoch) throws Exception {
+    restoreStartOffsets();
     LogDirFailureChannel failures = new LogDirFailureChannel(1);
     try (BrokerTopicStats statistics = new BrokerTopicStats()) {
       // The scheduler is never started, so no retention runs without the topics' settings.
@@ -171,6 +184,35 @@ public final class BrokerDisk {
       }
       logManager.shutdown(brokerEpoch);
     }
+  }
+
+  /**
+   * A trim is stored at once in a partition's leader epochs, but only later in its start offset. A
+   * leader that served offsets below its first epoch could not tell a follower where they diverge.
+   */
+  private void restoreStartOffsets() throws IOException {
+    OffsetCheckpointFile checkpoint = openCheckpoint(LogManager.LOG_START_OFFSET_CHECKPOINT_FILE);
+    Map<TopicPartition, Long> startOffsets = new HashMap<>(checkpoint.read());
+    // The pattern excludes deleted and stray logs, whose names have a further suffix.
+    try (var directories = Files.newDirectoryStream(getLogDirectory(), "*[0-9]")) {
+      for (Path directory : directories) {
+        File epochFile = LeaderEpochCheckpointFile.newFile(directory.toFile());
+        if (epochFile.exists()) {
+          TopicPartition partition = UnifiedLog.parseTopicPartitionName(directory.toFile());
+          new LeaderEpochCheckpointFile(epochFile, new LogDirFailureChannel(1))
+              .read().stream()
+                  .findFirst()
+                  .ifPresent(
+                      epoch -> startOffsets.merge(partition, epoch.startOffset(), Math::max));
+        }
+      }
+    }
+    checkpoint.write(startOffsets);
+  }
+
+  private OffsetCheckpointFile openCheckpoint(String fileName) throws IOException {
+    return new OffsetCheckpointFile(
+        getLogDirectory().resolve(fileName).toFile(), new LogDirFailureChannel(1));
   }
 
   private Path getOutdatedDirectory() {

@@ -46,8 +46,8 @@ sealed interface DiskVerdict {
       return quorumMemberCount >= topology.getQuorumSize()
           ? new Outdated(witnessedGeneration)
           : new Pending(
-              ("the disk is empty or old (generation=%d, witnessed=%d), and the other controllers"
-                      + " have yet to form a quorum that can refill it")
+              ("the disk is empty, old or corrupt (generation=%d, witnessed=%d), and the other"
+                      + " controllers have yet to form a quorum that can refill it")
                   .formatted(diskGeneration, witnessedGeneration));
     }
     List<String> silentControllers =

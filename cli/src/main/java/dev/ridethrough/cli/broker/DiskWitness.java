@@ -80,15 +80,19 @@ final class DiskWitness {
         .toMillis();
   }
 
-  /** Blocks until the verdict is not {@link DiskVerdict.Pending}. */
-  DiskVerdict awaitVerdict() throws InterruptedException {
+  /**
+   * Blocks until the verdict is not {@link DiskVerdict.Pending}.
+   *
+   * @param isCorrupt makes the disk count as empty, if the other brokers can refill it
+   */
+  DiskVerdict awaitVerdict(boolean isCorrupt) throws InterruptedException {
     OptionalLong localWitness =
         witnessFile != null && Files.exists(witnessFile)
             ? OptionalLong.of(DiskHistory.readHistory(witnessFile).generation())
             : OptionalLong.empty();
-    long diskGeneration = getHistory().generation();
-    if (localWitness.orElse(0) > diskGeneration
-        && topology.listControllers().size() < BrokerTopology.MAX_CONTROLLER_COUNT) {
+    boolean canRefill = topology.listControllers().size() == BrokerTopology.MAX_CONTROLLER_COUNT;
+    long diskGeneration = isCorrupt && canRefill ? 0 : getHistory().generation();
+    if (localWitness.orElse(0) > diskGeneration && !canRefill) {
       throw new ConfigurationException(
           ("the broker's disk is empty or old, and only a cluster of %d brokers can refill it;"
                   + " restore the current disk, or start a new cluster")
@@ -112,7 +116,7 @@ final class DiskWitness {
 
   /** Records that the disk has been formatted anew, and so belongs to no earlier registration. */
   synchronized void recordReplacement(long witnessedGeneration) {
-    history = history.withGeneration(witnessedGeneration, null);
+    history = history.withGeneration(Math.max(history.generation(), witnessedGeneration), null);
   }
 
   /** Stores the next generation before it returns, and keeps advancing it afterwards. */

@@ -90,6 +90,7 @@ class BrokerDiskTest {
         Arrays.copyOf(syncedRecords, writtenByteCount),
         StandardOpenOption.APPEND);
 
+    assertThat(disk.findCorruptSegment()).isEmpty();
     recoverLog();
 
     assertThat(getFile(0, "log")).hasBinaryContent(syncedRecords);
@@ -110,6 +111,49 @@ class BrokerDiskTest {
     Files.createDirectory(getFile(0, "timeindex"));
 
     assertRecoveryFailsWithoutLoss();
+  }
+
+  /** The indexes are in the first batch's base offset, length, magic, checksum and value. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 8, 11, 16, 18, 5_000})
+  void findsFlippedBitInSyncedBatchWithoutChangingIt(int byteIndex) throws IOException {
+    syncedRecords[byteIndex] ^= 1;
+    Files.write(getFile(0, "log"), syncedRecords);
+
+    assertThat(disk.findCorruptSegment()).contains(getFile(0, "log"));
+    assertThat(getFile(0, "log")).hasBinaryContent(syncedRecords);
+  }
+
+  @Test
+  void treatsZerosAfterRecoveryPointAsTornWrite() throws IOException {
+    Files.write(getFile(0, "log"), new byte[4_096], StandardOpenOption.APPEND);
+
+    assertThat(disk.findCorruptSegment()).isEmpty();
+  }
+
+  @Test
+  void findsInvalidMetadataBatchOnlyBeforeValidOne() throws IOException {
+    Path segment =
+        Files.createDirectory(disk.getLogDirectory().resolve("__cluster_metadata-0"))
+            .resolve(getFile(0, "log").getFileName());
+    syncedRecords[25_000] ^= 1;
+    Files.write(segment, syncedRecords);
+    assertThat(disk.findCorruptSegment()).isEmpty();
+
+    syncedRecords[5_000] ^= 1;
+    Files.write(segment, syncedRecords);
+    assertThat(disk.findCorruptSegment()).contains(segment);
+  }
+
+  @Test
+  void restoresTrimThatOnlyLeaderEpochsRecord() throws Exception {
+    Files.writeString(partitionDirectory.resolve("leader-epoch-checkpoint"), "0\n1\n5 2\n");
+
+    recoverLog();
+
+    assertThat(disk.getLogDirectory().resolve("log-start-offset-checkpoint"))
+        .hasContent("0\n1\ntopic 0 2\n");
+    assertThat(getFile(0, "log")).hasBinaryContent(syncedRecords);
   }
 
   private void assertRecoveryFailsWithoutLoss() {
