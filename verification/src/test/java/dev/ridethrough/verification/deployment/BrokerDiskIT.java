@@ -2,6 +2,7 @@ package dev.ridethrough.verification.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.BrokerProbe;
@@ -20,7 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Brokers that return with an empty or an old disk while the others are down too. */
+/** Brokers that return with an empty, old or corrupt disk while the others are down too. */
 class BrokerDiskIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -88,6 +89,32 @@ class BrokerDiskIT {
         witness.stopNodes();
         topic.assertNothingLost();
       }
+    }
+  }
+
+  @Test
+  void refillsBrokerWhoseSyncedRecordsAreCorrupt() throws Exception {
+    try (LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(0, 3, 0, 3))) {
+      NumberedTopic topic = new NumberedTopic(cluster.getBootstrapServers());
+      topic.appendNumbers();
+      Path dataDirectory = cluster.getNode("broker-0").dataDirectory();
+      Path checkpoint = dataDirectory.resolve("log/recovery-point-offset-checkpoint");
+      Waits.waitUntil(
+          "the recovery point",
+          TIMEOUT,
+          () -> contentOf(checkpoint.toFile()).contains("numbers 0 10"));
+      cluster.killNodes(cluster.listNodes());
+      Path segment = dataDirectory.resolve("log/numbers-0/%020d.log".formatted(0));
+      byte[] bytes = Files.readAllBytes(segment);
+      bytes[bytes.length - 2] ^= 1;
+      Files.write(segment, bytes);
+
+      cluster.startAllNodes();
+
+      assertThat(dataDirectory.resolveSibling("logs/broker-0.log"))
+          .content()
+          .contains("refilling it from the other brokers");
+      topic.assertNothingLost();
     }
   }
 
