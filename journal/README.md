@@ -8,6 +8,7 @@ Figures here are as measured at the time; the current ones are in [docs/](../doc
 - [What a backup covers, and how a takeover uses it](recovery-model.md)
 - [The backup controller](backup-controller.md)
 - [Capping backups without starving them](backup-cap.md)
+- [What a takeover costs on a loaded worker](takeover-cost.md)
 - [What a backup keeps, and its certificate](backup-encoding.md)
 - [From merged intervals to a served result](result-bounds.md)
 - [Mergers without backups](merge-tree.md)
@@ -25,6 +26,7 @@ Figures here are as measured at the time; the current ones are in [docs/](../doc
 - [Losing a rack with the active controller](controller-loss.md)
 - [Trimming the input gradually](log-trimming.md)
 - [A broker that returns with an empty or old disk](broker-disk-rollback.md)
+- [A follower that stops after a trim](stopped-replica.md)
 - [Building, starting and sizing the processes](launcher.md)
 - [Running 600 workers](fleet.md)
 
@@ -56,6 +58,7 @@ Figures here are as measured at the time; the current ones are in [docs/](../doc
 - [The history checker and its faults](history-checker.md)
 - [The deterministic simulation](simulation.md)
 - [An audit of the interface from outside](interface-audit.md)
+- [The release check](release-check.md)
 
 ## Speed and other topics
 

@@ -32,7 +32,7 @@ on a shared machine, and adds to the row above.
 | none (49c82e2) | 0.276 | 2.35 s |
 | late checkpoints leave out light keys | 0.277 | 2.48 s |
 | a task that is barely due leaves 70% of the burst to later ones | 0.257 | 3.58 s, beside heavy builds |
-| a faster fold, and the [changes to the takeover](takeover-cost.md) | 0.201 | 1.35 s |
+| a faster fold and the [changes to the takeover](takeover-cost.md), on a quieter day | 0.201 | 1.35 s |
 | for comparison, `error_budget: 0` | 0.728 | 0.77 s |
 
 ## The key dictionary

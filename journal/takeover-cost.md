@@ -1,0 +1,62 @@
+# What a takeover costs on a loaded worker
+
+## Problem
+
+In `trade`, three workers share two cores at about half load, and one is killed 1 s before a window ends. The first result took
+2.0 to 4.0 s with 9M meters, although every checkpoint was under 3 s old. With cores to spare the same loss takes 0.9 s.
+
+## Profile
+
+One survivor's CPU in milliseconds, from the kill until 1.8 s (9M meters) or 4 s (50M) after the window's end, at about 58% load on a busy machine:
+
+| | 9M meters, 3 workers, 10M readings/s | 50M meters, 6 workers, 6M readings/s |
+| --- | --- | --- |
+| restoring | 180 | 480 |
+| folding, its own input included | 484 | 616 |
+| closing | 84 | 112 |
+| fetching | 296 | 368 |
+| compilers | 628 | 524 |
+| collector | 180 | 224 |
+
+The event loop had under half of the process's CPU, and needed most of that for the input that it had before the loss.
+
+## Changes
+
+Pairs ran alternately on an idle 32-core VM unless stated, with `trade --modes adaptive --saturation-span 0s --long-window 1m --second-window --worker-cores 2`.
+
+| change | load | delay before (s) | after (s) | verdict |
+| --- | --- | --- | --- | --- |
+| ec2564a, aba29bc: one snapshot for a window's partials, and no backups for 3 s after a takeover | 30%, 8M/s | 1.22, 1.40, 1.16 | 1.62, 1.25, 1.23 | No gain that we could measure. Kept, as it does less work. In `surge`: 1.04, 0.96, 0.85 against 0.81, 0.82, 0.88. |
+| a60cea7: the closed pane and its merges precede the next pane's input | 44%, 13M/s | 2.45, 1.47, 1.78 | 1.29, 2.24, 1.58 | Within the noise. One pair at 54% on a busy machine gave 2.93 and 2.59. Kept. |
+| d9572c4: needed key dictionaries precede repeated backups | 58%, 50M meters, busy machine | 24.1, with 400 groups unavailable | 6.1 and 7.9 | Kept. Each of the two later runs also had one of the options below. |
+| compiler threads at nice 10 | 58%, busy machine | 2.0, 3.3, 4.0 | 2.96 | Not kept. |
+| `-Xms3g -XX:+AlwaysPreTouch` | the same | the same | 3.63 | Not kept. |
+| a CPU cap that falls linearly with load | the same | the same | 2.74 | Not kept. |
+
+The third row was a starvation: partitions whose keys had arrived spent the cap on checkpoints, and the others' keys, which counted as
+background work, never found a full bucket. No automated test covers it.
+
+The expected delay in `job status` now counts three rows for each restored key. The decisions to back up do not: a backup cannot shorten the restore.
+
+## Wrong guesses
+
+- **That the CPU cap starved the checkpoints.** A trace of every backup showed that they went out as soon as they were due.
+- **That the first change had gained a second.** Single runs on different days gave 2.35 and 1.35 s. The same code took 75 ns a reading on
+  the idle VM and 120 on the busy one, which is far more than any of these changes.
+
+## A new job's first window
+
+Starting the measured job at its full rate, with 9M new keys in two seconds, made its first window late in some runs.
+
+| case | first result | cause |
+| --- | --- | --- |
+| warm workers, 9M meters | 3.3 and 4.3 s, in 2 of the 7 runs on the busy machine; none of 6 on the idle one | Young collections copied the new state into untouched pages, and took 430 to 760 ms. Workers were evicted, and their partitions replayed. |
+| warm workers, 50M meters on 3 cores | 3.0, 4.7 and 8.9 s; on 4 cores, under 2 s | The same, and too little CPU for the new keys. |
+| one worker had just restarted | 4.8 and 6.5 s | Not traced; that worker's code was cold. |
+
+A worker now asks for a failure timeout of 1 s when it reads its first input of a job (9588d4d). The last row came from `trade` itself, which
+warmed the cluster only before its first mode. It now does so before each, so it no longer sees that case; it is a [known fault](../docs/guarantees.md#known-faults).
+
+## Not tried
+
+A standby that keeps its dictionary decoded and indexed would save most of the restore, for about 20 more bytes a key.
