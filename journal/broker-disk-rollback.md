@@ -71,6 +71,10 @@ the broker registered as clean, and in 2 of 3 trials it led: 60 of 120 acknowled
 The checkpoint is now written every second instead of every five. The metadata log has none, so there an invalid batch counts as corrupt
 if a valid one follows. Both trials that had lost records then kept all 120.
 
+The next check found two gaps. Segments truncated to 0 bytes passed the scan, and all 120 records were lost. A follower that crashes while it
+truncates looks the same, so such a broker is not refilled, and only registers as unclean. A flipped leader epoch, which the checksum does not
+cover, could make `restoreStartOffsets` trim a whole log. The scan now requires that epochs never decrease, which misses a segment's last batch.
+
 ## Limits
 
 A copy from the broker's last 200 ms is not detected. Two lost disks stop the cluster. Power losses are tested in the [release check](release-check.md).

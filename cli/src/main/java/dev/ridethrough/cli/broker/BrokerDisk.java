@@ -35,6 +35,9 @@ public final class BrokerDisk {
   private static final String HISTORY_FILE = "history.json";
   private static final String META_PROPERTIES_FILE = "meta.properties";
 
+  /** Matches no registration, so the controller assumes that writes were lost. */
+  private static final long UNCLEAN_BROKER_EPOCH = -1;
+
   /** The rate of {@link DeletionPacer}. */
   private static final long FREED_BYTES_PER_MILLISECOND = 320_000;
 
@@ -148,8 +151,7 @@ public final class BrokerDisk {
   }
 
   Optional<Path> findCorruptSegment() throws IOException {
-    return CorruptionScan.findCorruptSegment(
-        getLogDirectory(), openCheckpoint(LogManager.RECOVERY_POINT_CHECKPOINT_FILE).read());
+    return CorruptionScan.findCorruptSegment(getLogDirectory(), readRecoveryPoints());
   }
 
   /**
@@ -161,6 +163,7 @@ public final class BrokerDisk {
    */
   void recoverLog(KafkaConfig config, long brokerEpoch) throws Exception {
     restoreStartOffsets();
+    Map<TopicPartition, Long> recoveryPoints = readRecoveryPoints();
     LogDirFailureChannel failures = new LogDirFailureChannel(1);
     try (BrokerTopicStats statistics = new BrokerTopicStats()) {
       // The scheduler is never started, so no retention runs without the topics' settings.
@@ -182,7 +185,13 @@ public final class BrokerDisk {
             "crash recovery of data-dir=%s failed with an I/O error; free or repair the disk and restart the broker"
                 .formatted(dataDirectory));
       }
-      logManager.shutdown(brokerEpoch);
+      // A log that ends below its recovery point may have lost synced records, and must not lead.
+      boolean isComplete =
+          logManager.allLogs().stream()
+              .allMatch(
+                  log ->
+                      log.logEndOffset() >= recoveryPoints.getOrDefault(log.topicPartition(), 0L));
+      logManager.shutdown(isComplete ? brokerEpoch : UNCLEAN_BROKER_EPOCH);
     }
   }
 
@@ -208,6 +217,10 @@ public final class BrokerDisk {
       }
     }
     checkpoint.write(startOffsets);
+  }
+
+  private Map<TopicPartition, Long> readRecoveryPoints() throws IOException {
+    return openCheckpoint(LogManager.RECOVERY_POINT_CHECKPOINT_FILE).read();
   }
 
   private OffsetCheckpointFile openCheckpoint(String fileName) throws IOException {

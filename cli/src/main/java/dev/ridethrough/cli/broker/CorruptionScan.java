@@ -63,6 +63,7 @@ final class CorruptionScan {
   private static boolean isCorrupt(Path segment, long recoveryPoint, boolean isMetadata)
       throws IOException {
     long nextOffset = LogFileUtils.offsetFromFile(segment.toFile());
+    int leaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
     long validBytes = 0;
     boolean hasInvalidBatch = false;
     try (FileRecords records = FileRecords.open(segment.toFile(), false)) {
@@ -71,11 +72,12 @@ final class CorruptionScan {
           hasInvalidBatch = true;
         } else if (hasInvalidBatch) {
           return isMetadata || nextOffset < recoveryPoint;
-        } else if (batch.baseOffset() < nextOffset) {
-          // The checksum does not cover the base offset.
+        } else if (batch.baseOffset() < nextOffset || batch.partitionLeaderEpoch() < leaderEpoch) {
+          // The checksum covers neither field.
           return true;
         } else {
           nextOffset = batch.nextOffset();
+          leaderEpoch = batch.partitionLeaderEpoch();
           validBytes += batch.sizeInBytes();
         }
       }

@@ -113,9 +113,9 @@ class BrokerDiskTest {
     assertRecoveryFailsWithoutLoss();
   }
 
-  /** The indexes are in the first batch's base offset, length, magic, checksum and value. */
+  /** The indexes are in the first batch's offset, length, epoch, magic, checksum and value. */
   @ParameterizedTest
-  @ValueSource(ints = {6, 8, 11, 16, 18, 5_000})
+  @ValueSource(ints = {6, 8, 11, 13, 16, 18, 5_000})
   void findsFlippedBitInSyncedBatchWithoutChangingIt(int byteIndex) throws IOException {
     syncedRecords[byteIndex] ^= 1;
     Files.write(getFile(0, "log"), syncedRecords);
@@ -154,6 +154,18 @@ class BrokerDiskTest {
     assertThat(disk.getLogDirectory().resolve("log-start-offset-checkpoint"))
         .hasContent("0\n1\ntopic 0 2\n");
     assertThat(getFile(0, "log")).hasBinaryContent(syncedRecords);
+  }
+
+  @Test
+  void discardsBrokerEpochOnlyWhenLogEndsBelowRecoveryPoint() throws Exception {
+    var shutdownFile = new CleanShutdownFileHandler(disk.getLogDirectory().toString());
+    recoverLog();
+    assertThat(shutdownFile.read()).hasValue(1);
+
+    shutdownFile.delete();
+    Files.write(getFile(0, "log"), new byte[0]);
+    recoverLog();
+    assertThat(shutdownFile.read()).hasValue(-1);
   }
 
   private void assertRecoveryFailsWithoutLoss() {
