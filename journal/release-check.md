@@ -136,3 +136,57 @@ Then one bit was flipped in the middle of each of one broker's 12 segments.
 
 Kafka's recovery truncates at the wrong checksum, and `BrokerDisk.recoverLog` still records a clean shutdown. So that broker stays
 eligible to lead, and if it is elected, the others truncate to its end offset.
+
+## The third check
+
+Both faults above were addressed in 4f78740. The runs on separate machines used four new VMs with the same layout and load, and the
+nodes' logs were copied before each power loss. The local runs had 6 cores, tmpfs and seed 80127. Each run was made once.
+
+| commit | where | faults | acknowledged | windows (approximate first) | violations |
+| --- | --- | --- | --- | --- | --- |
+| 4fb02fe | local, one hour | 132, of all 40 kinds | 296M | 6,315 (85) | 0 |
+| 4f78740 | local | all 18 of a broker, the controller, a whole rack or the cluster | 44M | 936 (6) | **3** `NORMAL_DELAY` |
+| 4f78740 | separate machines | the 10 of the second check, with its seed | 124M | 975 (10) | 0 |
+| 4f78740 | separate machines, seed 80137 | link 2, one-way partition 2, power loss of one rack 1, of all 2 (one during the restart from the other) | 56M | 414 (0) | **3** `RECOVERY_DELAY` |
+
+The hour's slowest 2-second window outside a fault of the whole cluster took 9.2 s. Its first fault had paused a rack of workers 7 s after
+the cluster was ready; later the maximum was 3.7 s. The three local violations are the queries of the first window, at 2.2 s, before any fault.
+
+In the repeated plan, the late window of the second check did not recur, so its cause remains unknown. After one of the three losses of all
+machines, the producers were still behind at the next fault, 66 s later. The second client had no violation in 371,723 records and 363 windows.
+No broker reported a corrupt segment, no replica stopped, no index of a rolled segment differed, and the replicas agreed at 37,568 offsets.
+These VMs do not tear a block, so only `BrokerDiskTest` shows that `CorruptionScan` accepts a torn write.
+
+**A broken link exceeded the 15 s limit.** In the last run, the link between racks 0 and 2 was down for 15 s, and the three queries of one
+2-second window had no version for 16.4 s. That run lasted only 280 s, and its history checker saw no approximate version. The second client had
+no violation in 167,958 records and 170 windows. The brokers' checks passed as above, and the replicas agreed at 36,263 offsets.
+
+| earlier finding | at 4f78740 |
+| --- | --- |
+| A replica stops or diverges after a trim and a crash | [Fixed](stopped-replica.md#a-crash-after-the-trim). Those trials were not repeated here. |
+| One corrupt replica truncates the intact ones | **Partly fixed.** A wrong checksum is detected; other damage is not. |
+| Unready gateways during a submission, and `-stray` directories | Fixed earlier. |
+| A slow cold start, and a slow broken link | Open. |
+
+### Damage that the scan does not detect
+
+Three brokers acknowledged 120 records in 12 partitions and were stopped. One broker's files were damaged, and the cluster was started,
+stopped and started again. Each trial ran once.
+
+| damage on one broker | records after the first start | after the second |
+| --- | --- | --- |
+| A bit under the checksum, in each segment | 120; the disk was refilled | 120 |
+| Each `leader-epoch-checkpoint` deleted, with one segment per partition | 120 | 120 |
+| Each segment truncated to 0 bytes | **0** | **0** |
+| A bit of the first batch's leader epoch, in each segment | 120 | 120, but 8 replicas stayed out of sync and `cluster start` did not return in 60 s |
+| The same bit in one partition, on its preferred leader | 120 | **110** |
+
+**A segment that ends at a batch boundary below the recovery point passes the scan.** The broker registers as clean, leads, and the others
+truncate to its end offset. Kafka truncates a follower before it checkpoints the lower recovery point, so a healthy disk can briefly look the same.
+
+**`restoreStartOffsets` trusts a corrupt leader epoch.** The checksum does not cover that field. Recovery replaces the partition's epochs with
+the wrong one, and the next election replaces that with an epoch that starts at the end offset. The next restart makes this the start offset,
+and the followers adopt it. Reading Kafka's source found no way for undamaged files to have a first epoch above untrimmed records.
+
+**Two brokers that report corruption keep the cluster down**, even if their corrupt partitions differ. In the metadata log, a power loss that
+saves a later unsynced batch but only part of an earlier one would count as corruption. Both cases are from reading, and were not reproduced.
