@@ -158,7 +158,9 @@ No broker reported a corrupt segment, no replica stopped, no index of a rolled s
 These VMs do not tear a block, so only `BrokerDiskTest` shows that `CorruptionScan` accepts a torn write.
 
 **A broken link exceeded the 15 s limit.** In the last run, the link between racks 0 and 2 was down for 15 s, and the three queries of one
-2-second window had no version for 16.4 s. That run lasted only 280 s, and its history checker saw no approximate version. The second client had
+2-second window had no version for 16.4 s. Results resumed only after the link had healed, so a longer fault may stall them for longer.
+The cause was not established; broker 2 took back 9 leaderships 5 s into the fault.
+That run lasted only 280 s, and its history checker saw no approximate version. The second client had
 no violation in 167,958 records and 170 windows. The brokers' checks passed as above, and the replicas agreed at 36,263 offsets.
 
 | earlier finding | at 4f78740 |
