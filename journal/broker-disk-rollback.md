@@ -74,6 +74,7 @@ if a valid one follows. Both trials that had lost records then kept all 120.
 The next check found two gaps. Segments truncated to 0 bytes passed the scan, and all 120 records were lost. A follower that crashes while it
 truncates looks the same, so such a broker is not refilled, and only registers as unclean. A flipped leader epoch, which the checksum does not
 cover, could make `restoreStartOffsets` trim a whole log. The scan now requires that epochs never decrease, which misses a segment's last batch.
+One trial each, with all segments emptied and with an epoch flipped in every partition, then kept all 120 records. No independent check has covered this (3d9c52a).
 
 ## Limits
 
