@@ -75,9 +75,7 @@ public final class BrokerCommand implements Callable<Integer> {
           () -> fenceCongestedBroker(monitor, server, nodeId));
     }
     startPeriodicTask(
-        "deletion-pacer",
-        DeletionPacer.STEP_INTERVAL_MILLIS,
-        new DeletionPacer(disk.getLogDirectory())::runStep);
+        "deletion-pacer", DeletionPacer.STEP_INTERVAL_MILLIS, disk.getDeletionPacer()::runStep);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopWithinTimeout(server)));
     getLogger().info("Broker {} is serving on {}", nodeId, node.advertise());
 
@@ -92,28 +90,36 @@ public final class BrokerCommand implements Callable<Integer> {
       throws Exception {
     int nodeId = config.nodeId();
     Long brokerEpoch = witness.getHistory().brokerEpoch();
-    Optional<Path> corruptSegment =
-        brokerEpoch == null ? Optional.empty() : disk.findCorruptSegment();
-    corruptSegment.ifPresent(segment -> getLogger().error("segment={} is corrupt", segment));
-    DiskVerdict verdict = witness.awaitVerdict(corruptSegment.isPresent());
+    CrashRecovery recovery = new CrashRecovery(disk.getLogDirectory());
+    Optional<String> corruption =
+        brokerEpoch == null ? Optional.empty() : recovery.findCorruption();
+    corruption.ifPresent(getLogger()::error);
+    DiskVerdict verdict = witness.awaitVerdict(corruption.isPresent());
     if (verdict instanceof DiskVerdict.Outdated(long witnessedGeneration)) {
       getLogger().warn("The disk is empty, old or corrupt; refilling it from the other brokers");
       disk.moveLogAside();
       disk.formatLog(topology, nodeId, false);
       witness.recordReplacement(witnessedGeneration);
-    } else if (corruptSegment.isPresent()) {
+    } else if (corruption.isPresent()) {
       throw new ConfigurationException(
-          ("segment=%s is corrupt, and no other broker can refill it; restore the file, or delete"
-                  + " %s and the witness file to discard its records from the corrupt one on")
-              .formatted(corruptSegment.get(), disk.getHistoryFile()));
+          ("%s; no other broker can refill it, so restore its files, or delete %s and the witness"
+                  + " file to accept the loss of records")
+              .formatted(corruption.get(), disk.getHistoryFile()));
     } else if (!disk.isFormatted()) {
       disk.moveLogAside();
       boolean neverRan = witness.getHistory().generation() == 0;
       disk.formatLog(topology, nodeId, neverRan && topology.isController(nodeId));
       witness.recordReplacement(witness.getHistory().generation());
     } else if (brokerEpoch != null) {
-      disk.recoverLog(config, brokerEpoch);
+      recovery.recoverLog(config, brokerEpoch);
+    } else {
+      disk.deleteSyncedRanges();
     }
+    SyncedRangeTracker.startTracking(disk.getLogDirectory());
+    startPeriodicTask(
+        "range-sync",
+        SyncedRangeTracker.SYNC_INTERVAL_MILLIS,
+        () -> SyncedRangeTracker.syncRanges(disk.getLogDirectory()));
   }
 
   private static CongestionMonitor startCongestionMonitor(

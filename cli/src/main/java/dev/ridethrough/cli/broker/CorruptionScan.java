@@ -1,89 +1,135 @@
 package dev.ridethrough.cli.broker;
 
+import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
-import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.CorruptRecordException;
-import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.FileRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.storage.internals.log.LogFileUtils;
 
 /**
- * Finds synced records that crash recovery would mistake for a torn write and truncate. It changes
- * no file. See {@code journal/broker-disk-rollback.md}.
+ * Checks that the files of one log hold its {@link SyncedRange}. What follows the range may be a
+ * torn write, and is not read. It changes no file. See {@code journal/broker-disk-rollback.md}.
  */
 final class CorruptionScan {
-  private CorruptionScan() {}
+  private final Path directory;
+  private final SyncedRange range;
+  private final NavigableMap<Long, Integer> leaderEpochs;
+  private long nextOffset;
 
-  /** {@code recoveryPoints} has the offset below which each partition is known to be synced. */
-  static Optional<Path> findCorruptSegment(
-      Path logDirectory, Map<TopicPartition, Long> recoveryPoints) throws IOException {
-    for (Map.Entry<TopicPartition, Long> entry : recoveryPoints.entrySet()) {
-      NavigableMap<Long, Path> segments = listSegments(logDirectory, entry.getKey());
-      long firstOffset = Objects.requireNonNullElse(segments.floorKey(entry.getValue()), 0L);
-      for (Path segment : segments.tailMap(firstOffset).values()) {
-        if (isCorrupt(segment, entry.getValue(), false)) {
-          return Optional.of(segment);
-        }
-      }
-    }
-    for (Path segment :
-        listSegments(logDirectory, Topic.CLUSTER_METADATA_TOPIC_PARTITION).values()) {
-      if (isCorrupt(segment, 0, true)) {
-        return Optional.of(segment);
-      }
-    }
-    return Optional.empty();
-  }
-
-  private static NavigableMap<Long, Path> listSegments(Path logDirectory, TopicPartition partition)
-      throws IOException {
-    NavigableMap<Long, Path> segmentsByOffset = new TreeMap<>();
-    Path directory = logDirectory.resolve(partition.toString());
-    if (Files.isDirectory(directory)) {
-      try (var files = Files.newDirectoryStream(directory, "*" + LogFileUtils.LOG_FILE_SUFFIX)) {
-        files.forEach(
-            file -> segmentsByOffset.put(LogFileUtils.offsetFromFile(file.toFile()), file));
-      }
-    }
-    return segmentsByOffset;
+  private CorruptionScan(Path directory, SyncedRange range) throws IOException {
+    this.directory = directory;
+    this.range = range;
+    leaderEpochs = LogFiles.readLeaderEpochs(directory);
   }
 
   /**
-   * @param isMetadata true for the log without a recovery point. Its appends are small, so a later
-   *     valid batch shows that an invalid one was synced.
+   * Returns a description of the first corruption.
+   *
+   * @param recoveryPoint Kafka's recovery truncates at an invalid batch in the segments from this
+   *     offset on, so those are read completely. Of earlier ones, only the last headers are read.
    */
-  private static boolean isCorrupt(Path segment, long recoveryPoint, boolean isMetadata)
+  static Optional<String> findCorruption(Path directory, SyncedRange range, long recoveryPoint)
       throws IOException {
-    long nextOffset = LogFileUtils.offsetFromFile(segment.toFile());
-    int leaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
-    long validBytes = 0;
-    boolean hasInvalidBatch = false;
-    try (FileRecords records = FileRecords.open(segment.toFile(), false)) {
-      for (RecordBatch batch : records.batches()) {
-        if (batch.magic() != RecordBatch.CURRENT_MAGIC_VALUE || !batch.isValid()) {
-          hasInvalidBatch = true;
-        } else if (hasInvalidBatch) {
-          return isMetadata || nextOffset < recoveryPoint;
-        } else if (batch.baseOffset() < nextOffset || batch.partitionLeaderEpoch() < leaderEpoch) {
-          // The checksum covers neither field.
-          return true;
-        } else {
-          nextOffset = batch.nextOffset();
-          leaderEpoch = batch.partitionLeaderEpoch();
-          validBytes += batch.sizeInBytes();
+    try {
+      new CorruptionScan(directory, range).checkLog(recoveryPoint);
+      return Optional.empty();
+    } catch (CorruptRecordException e) {
+      return Optional.of("log=%s is corrupt: %s".formatted(directory, e.getMessage()));
+    }
+  }
+
+  private void checkLog(long recoveryPoint) throws IOException {
+    // Kafka would replace a log without its topic ID by an empty one.
+    if (!range.topicId().equals(Uuid.ZERO_UUID)
+        && !range.topicId().equals(LogFiles.readTopicId(directory))) {
+      throw new CorruptRecordException("no partition.metadata with topicId=" + range.topicId());
+    }
+    if (range.startOffset() >= range.endOffset()) {
+      return;
+    }
+    NavigableMap<Long, Path> segments = LogFiles.listSegments(directory);
+    long firstRecoveredOffset =
+        findBaseOffset(segments, Math.min(recoveryPoint, range.endOffset()));
+    long firstOffset =
+        Math.min(firstRecoveredOffset, findBaseOffset(segments, range.startOffset()));
+    for (long baseOffset : segments.tailMap(firstOffset).keySet()) {
+      advanceTo(baseOffset);
+      if (nextOffset < range.endOffset()) {
+        checkSegment(baseOffset, baseOffset >= firstRecoveredOffset);
+      }
+      if (nextOffset >= range.endOffset()) {
+        return;
+      }
+    }
+    throw new CorruptRecordException(
+        "it ends at offset=%d, but was synced to offset=%d"
+            .formatted(nextOffset, range.endOffset()));
+  }
+
+  private void checkSegment(long baseOffset, boolean isRecovered) throws IOException {
+    File segment = LogFileUtils.logFile(directory.toFile(), baseOffset);
+    int position = isRecovered ? 0 : readLastIndexedPosition(baseOffset);
+    try (FileRecords records = FileRecords.open(segment, false)) {
+      for (var batch : records.batchesFrom(position)) {
+        if (position > 0 && batch.position() == position) {
+          nextOffset = batch.baseOffset();
+        }
+        checkBatch(batch, isRecovered);
+        if (nextOffset >= range.endOffset()) {
+          return;
         }
       }
-    } catch (CorruptRecordException _) {
-      return nextOffset < recoveryPoint;
     }
-    return validBytes < Files.size(segment) && nextOffset < recoveryPoint;
+  }
+
+  private void checkBatch(RecordBatch batch, boolean verifiesChecksum) {
+    if (batch.magic() != RecordBatch.CURRENT_MAGIC_VALUE
+        || batch.sizeInBytes() < DefaultRecordBatch.RECORD_BATCH_OVERHEAD
+        || (verifiesChecksum && !batch.isValid())) {
+      throw new CorruptRecordException("the batch at offset=%d is invalid".formatted(nextOffset));
+    }
+    // The checksum covers neither the base offset nor the leader epoch.
+    advanceTo(batch.baseOffset());
+    Map.Entry<Long, Integer> epoch = leaderEpochs.floorEntry(batch.lastOffset());
+    if (batch.lastOffset() >= range.getFirstRequiredOffset()
+        && (epoch == null || epoch.getValue() != batch.partitionLeaderEpoch())) {
+      throw new CorruptRecordException(
+          "leader-epoch-checkpoint lacks epoch=%d of the batch at offset=%d"
+              .formatted(batch.partitionLeaderEpoch(), nextOffset));
+    }
+    nextOffset = batch.nextOffset();
+  }
+
+  private void advanceTo(long offset) {
+    if (offset < nextOffset || offset > Math.max(nextOffset, range.getFirstRequiredOffset())) {
+      throw new CorruptRecordException(
+          "found offset=%d, expected offset=%d".formatted(offset, nextOffset));
+    }
+    nextOffset = offset;
+  }
+
+  /** An offset index ends with the byte position of one of its segment's last batches. */
+  private int readLastIndexedPosition(long baseOffset) throws IOException {
+    File file = LogFileUtils.offsetIndexFile(directory.toFile(), baseOffset);
+    if (file.length() < Integer.BYTES) {
+      return 0;
+    }
+    try (RandomAccessFile index = new RandomAccessFile(file, "r")) {
+      index.seek(index.length() - Integer.BYTES);
+      return Math.max(0, index.readInt());
+    }
+  }
+
+  private static long findBaseOffset(NavigableMap<Long, Path> segments, long offset) {
+    return Objects.requireNonNullElse(segments.floorKey(offset), 0L);
   }
 }

@@ -6,9 +6,11 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.storage.internals.log.LogFileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +31,7 @@ final class DeletionPacer {
   private static final int STEPS_PER_SCAN = 5;
   private static final int MAX_OPEN_SEGMENT_COUNT = 2048;
 
-  private record Segment(FileChannel channel, long byteCount) {}
+  private record Segment(FileChannel channel, long byteCount, boolean isStray) {}
 
   private final Path logDirectory;
   private final Map<Path, Segment> segments = new LinkedHashMap<>();
@@ -41,7 +43,7 @@ final class DeletionPacer {
   }
 
   /** Runs every {@link #STEP_INTERVAL_MILLIS}. */
-  void runStep() {
+  synchronized void runStep() {
     try {
       if (stepCount++ % STEPS_PER_SCAN == 0) {
         scanPartitions();
@@ -51,6 +53,23 @@ final class DeletionPacer {
       }
     } catch (IOException e) {
       LOGGER.warn("Pacing the deletions in {} failed: {}", logDirectory, e.toString());
+    }
+  }
+
+  /** Deletes stray logs up to the limit of open segments. Later steps free their blocks. */
+  synchronized void deleteStrayLogs() throws IOException {
+    try (var directories =
+        Files.newDirectoryStream(logDirectory, "*" + LogFileUtils.STRAY_DIR_SUFFIX)) {
+      for (Path directory : directories) {
+        for (Path file : LogFiles.listSegments(directory).values()) {
+          openSegment(file, true);
+          if (!segments.containsKey(file)) {
+            return;
+          }
+          Files.delete(file);
+        }
+        Utils.delete(directory.toFile());
+      }
     }
   }
 
@@ -77,29 +96,34 @@ final class DeletionPacer {
         Segment segment = entry.getValue();
         oldestFirst.remove();
         heldBytes -= segment.byteCount;
-        segment.channel.close();
+        try (FileChannel channel = segment.channel) {
+          // Kafka keeps the segments of a stray log open, so closing one frees no disk space.
+          if (segment.isStray) {
+            channel.truncate(0);
+          }
+        }
       }
     }
   }
 
   private void openDeletedSegments(Path partition) throws IOException {
-    String suffix =
-        LogFileUtils.LOG_FILE_SUFFIX
-            + (partition.toString().endsWith(LogFileUtils.DELETE_DIR_SUFFIX)
-                ? ""
-                : LogFileUtils.DELETED_FILE_SUFFIX);
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(partition, file -> file.toString().endsWith(suffix))) {
-      for (Path file : files) {
-        if (segments.size() < MAX_OPEN_SEGMENT_COUNT && !segments.containsKey(file)) {
-          FileChannel channel = FileChannel.open(file);
-          Segment segment = new Segment(channel, channel.size());
-          segments.put(file, segment);
-          heldBytes += segment.byteCount;
-        }
+    boolean isDeletedLog = partition.toString().endsWith(LogFileUtils.DELETE_DIR_SUFFIX);
+    String suffix = isDeletedLog ? "" : LogFileUtils.DELETED_FILE_SUFFIX;
+    try {
+      for (Path file : LogFiles.listSegments(partition, suffix).values()) {
+        openSegment(file, false);
       }
     } catch (NoSuchFileException _) {
-      // Kafka has renamed or deleted the partition, or deleted the file, since it was listed.
+      // The partition was renamed or deleted, or the file was deleted, since it was listed.
+    }
+  }
+
+  private void openSegment(Path file, boolean isStray) throws IOException {
+    if (segments.size() < MAX_OPEN_SEGMENT_COUNT && !segments.containsKey(file)) {
+      FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE);
+      Segment segment = new Segment(channel, channel.size(), isStray);
+      segments.put(file, segment);
+      heldBytes += segment.byteCount;
     }
   }
 }

@@ -2,8 +2,8 @@ package dev.ridethrough.cli.broker;
 
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassElement;
-import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.MethodModel;
@@ -11,7 +11,6 @@ import java.lang.classfile.MethodTransform;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
-import java.util.List;
 import org.apache.kafka.storage.internals.log.OffsetPosition;
 
 /**
@@ -30,14 +29,10 @@ final class IndexSyncPatch {
 
   private IndexSyncPatch() {}
 
-  static byte[] transformClass(ClassModel original) throws NoSuchMethodException {
-    List<String> methodNames =
-        original.methods().stream().map(method -> method.methodName().stringValue()).toList();
-    if (!methodNames.containsAll(List.of(FLUSH_METHOD_NAME, TRIM_METHOD_NAME))) {
-      throw new NoSuchMethodException(
-          "Kafka's %s lacks %s or %s".formatted(CLASS_NAME, FLUSH_METHOD_NAME, TRIM_METHOD_NAME));
-    }
-    return ClassFile.of().transformClass(original, IndexSyncPatch::transformElement);
+  static ClassTransform createTransform(ClassModel original) throws NoSuchMethodException {
+    MethodPatch.findMethod(original, TRIM_METHOD_NAME);
+    MethodPatch.findMethod(original, FLUSH_METHOD_NAME);
+    return IndexSyncPatch::transformElement;
   }
 
   private static void transformElement(ClassBuilder builder, ClassElement element) {

@@ -1,12 +1,8 @@
 package dev.ridethrough.cli.broker;
 
-import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeModel;
-import java.lang.classfile.CodeTransform;
-import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.ExceptionCatch;
 
 /**
@@ -15,39 +11,11 @@ import java.lang.classfile.instruction.ExceptionCatch;
  * journal/index-sync.md}.
  */
 final class LogRecoveryPatch {
-  static final String CLASS_NAME = "LogLoader";
-  private static final String METHOD_NAME = "recoverLog";
-
   private LogRecoveryPatch() {}
 
-  static byte[] transformClass(ClassModel original) throws NoSuchMethodException {
-    long handlerCount =
-        original.methods().stream()
-            .filter(LogRecoveryPatch::isRecoveryMethod)
-            .flatMap(method -> method.code().stream())
-            .flatMap(CodeModel::elementStream)
-            .filter(LogRecoveryPatch::isIoExceptionHandler)
-            .count();
-    if (handlerCount != 1) {
-      throw new NoSuchMethodException(
-          "Kafka's %s.%s has %d handlers of IOException, expected 1"
-              .formatted(CLASS_NAME, METHOD_NAME, handlerCount));
-    }
-    CodeTransform handlerRemoval =
-        (builder, element) -> {
-          if (!isIoExceptionHandler(element)) {
-            builder.with(element);
-          }
-        };
-    return ClassFile.of()
-        .transformClass(
-            original,
-            ClassTransform.transformingMethodBodies(
-                LogRecoveryPatch::isRecoveryMethod, handlerRemoval));
-  }
-
-  private static boolean isRecoveryMethod(MethodModel method) {
-    return method.methodName().equalsString(METHOD_NAME);
+  static ClassTransform createTransform(ClassModel original) throws NoSuchMethodException {
+    return MethodPatch.findMethod(original, "recoverLog")
+        .replaceElement("handlers of IOException", LogRecoveryPatch::isIoExceptionHandler, _ -> {});
   }
 
   private static boolean isIoExceptionHandler(CodeElement element) {

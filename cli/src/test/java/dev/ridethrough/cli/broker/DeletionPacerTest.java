@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.kafka.common.utils.Utils;
@@ -47,6 +48,22 @@ class DeletionPacerTest {
     Utils.delete(logDirectory.toFile());
     pacer.closeSegments(0);
     assertThat(pacer.getHeldBytes()).isZero();
+  }
+
+  @Test
+  void freesOpenSegmentOfStrayLogInLaterStep() throws IOException {
+    createSegment("input-0.1f-stray/0.log");
+    Path straySegment = logDirectory.resolve("input-0.1f-stray/0.log");
+
+    try (FileChannel openSegment = FileChannel.open(straySegment)) {
+      pacer.deleteStrayLogs();
+      assertThat(straySegment.getParent()).doesNotExist();
+      assertThat(openSegment.size()).isEqualTo(STEP_BYTES);
+
+      pacer.closeSegments(Long.MAX_VALUE);
+      assertThat(openSegment.size()).isZero();
+    }
+    assertThat(logDirectory.resolve("input-0/2.log")).hasSize(STEP_BYTES);
   }
 
   private void createSegment(String relativePath) throws IOException {

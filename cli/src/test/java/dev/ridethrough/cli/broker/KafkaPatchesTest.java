@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.lang.classfile.ClassModel;
+import org.apache.kafka.storage.internals.log.OffsetPosition;
 import org.junit.jupiter.api.Test;
 
 class KafkaPatchesTest {
@@ -15,12 +16,20 @@ class KafkaPatchesTest {
 
   @Test
   void rejectsClassWithoutPatchedMethods() throws IOException {
-    ClassModel otherClass = KafkaPatches.parseClass("OffsetPosition");
-    assertThatThrownBy(() -> IndexSyncPatch.transformClass(otherClass))
+    ClassModel otherClass = KafkaPatches.parseClass(OffsetPosition.class, "OffsetPosition");
+    assertThatThrownBy(() -> IndexSyncPatch.createTransform(otherClass))
         .hasMessageContaining("trimToValidSize");
-    assertThatThrownBy(() -> LogRecoveryPatch.transformClass(otherClass))
-        .hasMessageContaining("0 handlers of IOException");
-    assertThatThrownBy(() -> ReplicaFetcherPatch.transformClass(otherClass))
+    assertThatThrownBy(() -> LogRecoveryPatch.createTransform(otherClass))
+        .hasMessageContaining("0 methods named recoverLog");
+    assertThatThrownBy(() -> ReplicaFetcherPatch.createTransform(otherClass))
         .hasMessageContaining("processPartitionData");
+  }
+
+  @Test
+  void rejectsMethodWithoutReplacedElement() throws Exception {
+    ClassModel loader = KafkaPatches.parseClass(OffsetPosition.class, "LogLoader");
+    MethodPatch patch = MethodPatch.findMethod(loader, "recoverLog");
+    assertThatThrownBy(() -> patch.replaceElement("handlers", _ -> false, _ -> {}))
+        .hasMessage("Kafka's LogLoader.recoverLog has 0 handlers, expected 1");
   }
 }

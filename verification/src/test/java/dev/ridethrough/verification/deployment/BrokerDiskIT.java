@@ -2,7 +2,6 @@ package dev.ridethrough.verification.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.assertj.core.api.Assertions.contentOf;
 
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.BrokerProbe;
@@ -12,12 +11,14 @@ import dev.ridethrough.verification.cluster.Directories;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.cluster.Node;
 import dev.ridethrough.verification.cluster.PortRange;
+import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -93,29 +94,42 @@ class BrokerDiskIT {
   }
 
   @Test
-  void refillsBrokerWhoseSyncedRecordsAreCorrupt() throws Exception {
+  void refillsBrokerThatLostItsLastAcknowledgedRecords() throws Exception {
     try (LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(0, 3, 0, 3))) {
       NumberedTopic topic = new NumberedTopic(cluster.getBootstrapServers());
       topic.appendNumbers();
-      Path dataDirectory = cluster.getNode("broker-0").dataDirectory();
-      Path checkpoint = dataDirectory.resolve("log/recovery-point-offset-checkpoint");
-      Waits.waitUntil(
-          "the recovery point",
-          TIMEOUT,
-          () -> contentOf(checkpoint.toFile()).contains("numbers 0 10"));
-      cluster.killNodes(cluster.listNodes());
-      Path segment = dataDirectory.resolve("log/numbers-0/%020d.log".formatted(0));
-      byte[] bytes = Files.readAllBytes(segment);
-      bytes[bytes.length - 2] ^= 1;
-      Files.write(segment, bytes);
 
-      cluster.startAllNodes();
-
-      assertThat(dataDirectory.resolveSibling("logs/broker-0.log"))
-          .content()
-          .contains("refilling it from the other brokers");
+      assertRefilled(cluster, "broker-0", BrokerDiskIT::flipBitInLastRecord);
       topic.assertNothingLost();
+
+      assertRefilled(cluster, "broker-1", Directories::deleteTree);
+      topic.assertNothingLost();
+
+      assertThat(getLogFile(cluster.getNode("broker-2"))).content().doesNotContain("is corrupt");
     }
+  }
+
+  /** Kills all brokers, applies {@code corruption} to each partition of one, and starts them. */
+  private static void assertRefilled(
+      LocalCluster cluster, String brokerId, ThrowingConsumer<Path> corruption) {
+    Node broker = cluster.getNode(brokerId);
+    cluster.killNodes(cluster.listNodes());
+    for (int index = 0; index < NumberedTopic.PARTITION_COUNT; index++) {
+      corruption.accept(broker.dataDirectory().resolve("log/numbers-" + index));
+    }
+    cluster.startAllNodes();
+    assertThat(getLogFile(broker)).content().contains("refilling it from the other brokers");
+  }
+
+  private static void flipBitInLastRecord(Path partitionDirectory) throws IOException {
+    Path segment = partitionDirectory.resolve("%020d.log".formatted(0));
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[bytes.length - 2] ^= 1;
+    Files.write(segment, bytes);
+  }
+
+  private static Path getLogFile(Node broker) {
+    return broker.dataDirectory().resolveSibling("logs/%s.log".formatted(broker.id()));
   }
 
   private static void waitUntilReady(List<Machine> machines) {

@@ -25,7 +25,7 @@ import org.apache.kafka.common.serialization.IntegerSerializer;
 /** Consecutive numbers in a topic with enough partitions that every broker leads some. */
 final class NumberedTopic {
   private static final String TOPIC = "numbers";
-  private static final int PARTITION_COUNT = 12;
+  static final int PARTITION_COUNT = 12;
   private static final int RECORDS_PER_APPEND = 10 * PARTITION_COUNT;
 
   private final Map<String, Object> properties = new HashMap<>();
