@@ -64,8 +64,10 @@ public final class IngestService implements Agent {
    * stays true, because a submitted job would otherwise make all gateways unready at once.
    */
   public boolean isReady() {
-    updateJobs();
-    ready |= controlClient.isReady() && jobs.values().stream().allMatch(JobIngest::isCaughtUp);
+    if (!ready) {
+      updateJobs();
+      ready = controlClient.isReady() && jobs.values().stream().allMatch(JobIngest::isCaughtUp);
+    }
     return ready;
   }
 
