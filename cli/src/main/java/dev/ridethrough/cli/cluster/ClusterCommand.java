@@ -65,6 +65,22 @@ public final class ClusterCommand {
     }
   }
 
+  @Command(
+      name = "warm-up",
+      description = "Runs a temporary job, so that the first results of a new cluster are on time.")
+  void warmUpCluster(@Mixin DirectoryOption directoryOption) throws InterruptedException {
+    ClusterDirectory directory = directoryOption.openDirectory();
+    ClusterDescriptor cluster = directory.readDescriptor();
+    if (cluster.listNodes(NodeRole.GATEWAY).isEmpty()) {
+      throw new ConfigurationException("run `cluster warm-up` on a machine that has a gateway");
+    }
+    new ClusterLauncher(directory).awaitReady(cluster.nodes());
+    System.out.println(
+        ClusterWarmUp.warmUpCluster(cluster)
+            ? "The cluster is warmed up."
+            : "Skipped the warm-up, because the cluster has a job or has no worker.");
+  }
+
   @Command(name = "status", description = "Lists the nodes and their states.")
   int printStatus(
       @Mixin DirectoryOption directoryOption,

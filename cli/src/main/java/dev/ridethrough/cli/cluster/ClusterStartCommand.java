@@ -1,5 +1,6 @@
 package dev.ridethrough.cli.cluster;
 
+import dev.ridethrough.runtime.config.ConfigurationException;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,15 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Option(names = "--brokers", paramLabel = "N", description = "Kafka brokers to run.")
   private @Nullable Integer brokerCount;
 
+  /**
+   * Saves several seconds. It is off by default, because the first results may then be late. Set it
+   * in tests that check no delay. See journal/cold-start.md.
+   */
+  @Option(
+      names = "--skip-warm-up",
+      description = "Returns sooner, but the first results may be late.")
+  private boolean skipsWarmUp;
+
   @Override
   public Integer call() throws InterruptedException {
     ClusterDirectory directory = directoryOption.createDirectory();
@@ -33,11 +43,24 @@ final class ClusterStartCommand implements Callable<Integer> {
     ClusterLauncher launcher = new ClusterLauncher(directory);
     launcher.startNodes(cluster.nodes());
     launcher.awaitReady(cluster.nodes());
+    boolean hasStartedNodes = !directory.readDescriptor().nodes().equals(cluster.nodes());
+    if (hasStartedNodes && !skipsWarmUp && !cluster.listNodes(NodeRole.GATEWAY).isEmpty()) {
+      warmUpCluster(cluster);
+    }
     System.out.printf("The cluster is ready, with %d nodes.%n", cluster.nodes().size());
     for (NodeEntry gateway : cluster.listNodes(NodeRole.GATEWAY)) {
       System.out.printf("%s: %s%n", gateway.id(), gateway.url());
     }
     return ExitCode.OK;
+  }
+
+  /** A failure is only a warning, because a cold cluster gives correct results. */
+  private static void warmUpCluster(ClusterDescriptor cluster) throws InterruptedException {
+    try {
+      ClusterWarmUp.warmUpCluster(cluster);
+    } catch (ConfigurationException e) {
+      System.err.println("warning: " + e.getMessage());
+    }
   }
 
   private ClusterDescriptor createCluster() {

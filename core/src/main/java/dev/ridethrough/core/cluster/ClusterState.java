@@ -107,6 +107,11 @@ public final class ClusterState {
     return jobList;
   }
 
+  /** Omits warm-up jobs. */
+  public List<JobState> listUserJobs() {
+    return listJobs().stream().filter(job -> !job.getPlan().isWarmUp()).toList();
+  }
+
   public @Nullable JobState findJob(String name) {
     return jobList.stream()
         .filter(job -> job.getPlan().name().equals(name))

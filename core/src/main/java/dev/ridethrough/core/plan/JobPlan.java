@@ -21,6 +21,17 @@ public record JobPlan(
     RecoveryPlan recovery,
     long resultRetentionMillis,
     @Nullable KafkaEndpoint resultSink) {
+  public static final String WARM_UP_NAME_PREFIX = "ridethrough.warm-up.";
+
+  /**
+   * Returns whether this is a temporary job that warms up the cluster. Job lists and record
+   * counters omit it, and gateways delete it if its submitter does not.
+   */
+  @JsonIgnore
+  public boolean isWarmUp() {
+    return name.startsWith(WARM_UP_NAME_PREFIX);
+  }
+
   public JobPlan withLayout(PartitionLayout newLayout) {
     return new JobPlan(
         name,

@@ -32,7 +32,7 @@ public final class WorkerNode implements Agent {
     this.environment = environment;
     member = new ClusterMember(environment);
     statusRelay = new StatusRelay(environment);
-    speed = new WorkerSpeed(environment.clock(), environment.log().getFetchLimitBytes());
+    speed = createSpeed(environment);
     MergeRelay.setHandler(environment, this::handleMergeMessage);
     environment.transport().setHandler(Transport.Channel.BACKUP, this::handleBackupMessage);
   }
@@ -81,12 +81,24 @@ public final class WorkerNode implements Agent {
       }
     }
     for (JobState job : state.listJobs()) {
-      runners
-          .computeIfAbsent(
-              job.getId(),
-              _ -> new JobRunner(environment, controlClient, statusRelay, speed, counters, job))
-          .handleJobChange(job);
+      runners.computeIfAbsent(job.getId(), _ -> createRunner(job)).handleJobChange(job);
     }
+  }
+
+  private JobRunner createRunner(JobState job) {
+    // A warm-up runs interpreted code, whose speed would distort the estimates of later jobs.
+    boolean isWarmUp = job.getPlan().isWarmUp();
+    return new JobRunner(
+        environment,
+        member.getControlClient(),
+        statusRelay,
+        isWarmUp ? createSpeed(environment) : speed,
+        isWarmUp ? new WorkCounters() : counters,
+        job);
+  }
+
+  private static WorkerSpeed createSpeed(NodeEnvironment environment) {
+    return new WorkerSpeed(environment.clock(), environment.log().getFetchLimitBytes());
   }
 
   private void handleMergeMessage(MergeRelay.Route returnRoute, MergeMessage message) {

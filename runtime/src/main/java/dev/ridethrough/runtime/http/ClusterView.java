@@ -34,7 +34,7 @@ record ClusterView(
   static ClusterView fromState(String gatewayId, ClusterState state) {
     Map<NodeIdentity, Integer> primaryCounts = new HashMap<>();
     Map<NodeIdentity, Integer> standbyCounts = new HashMap<>();
-    for (JobState job : state.listJobs()) {
+    for (JobState job : state.listUserJobs()) {
       for (int partition = 0; partition < job.getPlan().layout().partitionCount(); partition++) {
         Assignment assignment = job.getAssignment(partition);
         primaryCounts.merge(assignment.primary(), 1, Integer::sum);
@@ -55,7 +55,7 @@ record ClusterView(
                         primaryCounts.getOrDefault(node.identity(), 0),
                         standbyCounts.getOrDefault(node.identity(), 0)))
             .toList();
-    List<String> jobNames = state.listJobs().stream().map(job -> job.getPlan().name()).toList();
+    List<String> jobNames = state.listUserJobs().stream().map(job -> job.getPlan().name()).toList();
     return new ClusterView(
         gatewayId, Instant.now(), nodes, jobNames, state.getFalseSuspicionCount());
   }

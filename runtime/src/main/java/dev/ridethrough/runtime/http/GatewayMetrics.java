@@ -71,7 +71,7 @@ final class GatewayMetrics implements MultiCollector {
       long nodeCount = state.listNodes().stream().filter(node -> node.status() == status).count();
       addSample(Gauge.CLUSTER_NODES, Labels.of("status", formatName(status)), nodeCount);
     }
-    state.listJobs().forEach(this::addJobSamples);
+    state.listUserJobs().forEach(this::addJobSamples);
     MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
     gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
     return snapshots

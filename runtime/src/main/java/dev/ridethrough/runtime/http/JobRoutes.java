@@ -101,7 +101,7 @@ final class JobRoutes implements HttpService {
     List<JobSummary> jobs =
         caller.callAndRead(
             gateway::readClusterState,
-            state -> state.listJobs().stream().map(JobSummary::fromJob).toList());
+            state -> state.listUserJobs().stream().map(JobSummary::fromJob).toList());
     JsonResponses.sendJson(response, Status.OK_200, Map.of("jobs", jobs));
   }
 

@@ -31,7 +31,7 @@ public final class IngestCounters {
   }
 
   void countReply(Admission admission, IngestReply reply) {
-    if (!admission.isRepeat()) {
+    if (!admission.isRepeat() && !admission.plan().isWarmUp()) {
       acceptedRecordCount.add(reply.acceptedCount());
       rejectedRecordCount.add(reply.rejections().size());
     }

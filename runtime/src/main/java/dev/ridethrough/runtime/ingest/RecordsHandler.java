@@ -92,7 +92,9 @@ final class RecordsHandler implements Handler {
       counters.countReply(batch.admission(), reply);
       sendReply(response, reply);
     } catch (ProblemException problem) {
-      counters.countProblem(problem.getStatus());
+      if (!target.plan.isWarmUp()) {
+        counters.countProblem(problem.getStatus());
+      }
       if (producer != null) {
         recordProblem(target, producer, problem.getStatus());
       }

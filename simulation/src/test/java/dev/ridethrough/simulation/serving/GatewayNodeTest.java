@@ -155,6 +155,28 @@ class GatewayNodeTest {
   }
 
   @Test
+  void deletesAnAbandonedWarmUpJobAndNoOtherJob() {
+    UUID jobId = awaitOutcome(submitJob(first));
+    String text = SOURCE_TEXT.replace("clicks", JobPlan.WARM_UP_NAME_PREFIX + "1");
+    JobPlan plan = JobPlanner.planJob(text, new ClusterSize(1, 1));
+    UUID warmUpJobId =
+        awaitOutcome(
+            this.<UUID>startCall(
+                first, (gateway, callback) -> gateway.submitJob(text, plan, callback)));
+    first.cutPower();
+
+    cluster.getScheduler().runFor(44_000);
+    assertThat(hasTopics(warmUpJobId)).isTrue();
+    assertThat(second.getAgent().getMember().getControlClient().getState().listUserJobs())
+        .extracting(JobState::getId)
+        .containsExactly(jobId);
+
+    cluster.getScheduler().runFor(56_000);
+    assertThat(hasTopics(warmUpJobId)).isFalse();
+    assertThat(hasTopics(jobId)).isTrue();
+  }
+
+  @Test
   void refusesASubmissionThatResumesAfterItsTopicsWereDeleted() {
     cluster
         .getScheduler()

@@ -8,6 +8,7 @@ import dev.ridethrough.verification.cluster.Commands;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.cluster.Node;
 import dev.ridethrough.verification.cluster.PortRange;
+import dev.ridethrough.verification.cluster.Role;
 import dev.ridethrough.verification.http.ApiClient;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
@@ -43,6 +45,42 @@ class ClusterCommandIT {
       assertThat(status).containsPattern("worker-1 +rack-1 +\\d+ +paused");
       cluster.stopAllNodes();
       assertThat(cluster.listNodes()).noneMatch(Node::isAlive);
+    }
+  }
+
+  @Test
+  void warmsUpOnlyWithoutJobsAndLeavesNoJobOrTopic() {
+    Map<String, String> environment = Map.of("RIDETHROUGH_SKIP_WARM_UP", "false");
+    try (LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(0, 1, 1, 1));
+        Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
+      cluster.runClusterCommand("start", List.of("--workers=1"), environment).requireSuccess();
+
+      Path logDirectory = cluster.getDataDirectory().resolve("logs");
+      ApiClient gateway = cluster.getGateway(0);
+      ApiClient worker = cluster.getClient(cluster.listNodes(Role.WORKER).getFirst());
+      assertThat(logDirectory.resolve("worker-0.log")).content().contains("ridethrough.warm-up.");
+      assertThat(worker.sendGet("/metrics").body())
+          .containsPattern("fetched_bytes_total\\{read_class=\"live\"} [1-9]")
+          .contains("live_rows_total 0.0");
+      assertThat(gateway.sendGet("/metrics").body())
+          .contains("accepted_records_total 0.0")
+          .doesNotContain("kind=\"ingest\"");
+      assertThat(gateway.sendGet("/v1/jobs").parseJson().get("jobs")).isEmpty();
+      Waits.waitUntil(
+          "the deletion of the topics",
+          Duration.ofSeconds(20),
+          () ->
+              admin
+                  .listTopics()
+                  .names()
+                  .toCompletionStage()
+                  .toCompletableFuture()
+                  .join()
+                  .equals(Set.of("ridethrough.control")));
+
+      gateway.submitJob(CountingJob.YAML).requireStatus(201);
+      cluster.runClusterCommand("start", List.of("--workers=2"), environment).requireSuccess();
+      assertThat(logDirectory.resolve("worker-1.log")).content().doesNotContain("warm-up");
     }
   }
 

@@ -50,6 +50,11 @@ record Machine(Path directory, List<String> joinArguments) implements AutoClosea
     runClusterCommand("join", joinArguments).requireSuccess();
   }
 
+  /** Ignores the exit code, because a slow machine reaches the warm-up's timeout. */
+  void warmUpCluster() {
+    runClusterCommand("warm-up", List.of());
+  }
+
   void stopNodes() {
     runClusterCommand("stop", List.of()).requireSuccess();
   }

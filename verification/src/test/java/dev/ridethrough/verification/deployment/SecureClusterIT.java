@@ -65,12 +65,20 @@ class SecureClusterIT {
     machines.forEach(Machine::joinCluster);
     Waits.waitUntil(
         "all nodes", Duration.ofMinutes(3), () -> machines.stream().allMatch(Machine::isReady));
+    machines.getFirst().warmUpCluster();
   }
 
   @AfterAll
   static void stopMachines() {
     machines.forEach(Machine::close);
     ports.close();
+  }
+
+  @Test
+  void warmsUpTheWorkersOfAllMachines() {
+    assertThat(machines)
+        .allSatisfy(
+            machine -> assertThat(machine.readLog("worker")).contains("ridethrough.warm-up."));
   }
 
   @Test
