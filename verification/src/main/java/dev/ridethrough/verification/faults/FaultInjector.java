@@ -87,6 +87,7 @@ final class FaultInjector {
               pickElement(List.of(Impairment.DROP_INBOUND, Impairment.DROP_OUTBOUND)),
               duration);
       case SLOW_LINK -> impairNetwork(victims, Impairment.THROTTLE, duration);
+      case BROKEN_LINK -> breakLink(victims, duration);
       case FULL_DISK -> fillDisk(victims, duration);
       case WRONG_CLOCK -> shiftClock(victims.getFirst(), duration);
       case EMPTY_DISK -> replaceDisk(victims.getFirst(), duration);
@@ -114,6 +115,20 @@ final class FaultInjector {
     Progress.printLine("impairment=" + impairment);
     holdFault(
         () -> NetworkFaults.impairNodes(victims, impairment), duration, NetworkFaults::healNetwork);
+  }
+
+  /** Separates {@code rackNodes} from one other rack. Both still reach the third. */
+  private void breakLink(List<Node> rackNodes, Duration duration) {
+    List<Node> otherGateways =
+        cluster.listNodes(Role.GATEWAY).stream().filter(node -> !rackNodes.contains(node)).toList();
+    String otherRack = pickElement(otherGateways).rack();
+    Progress.printLine(
+        "other_rack=%s controller_rack=%s"
+            .formatted(otherRack, new BrokerProbe(cluster).findControllerRack()));
+    holdFault(
+        () -> NetworkFaults.breakLink(rackNodes, cluster.listRackNodes(otherRack)),
+        duration,
+        NetworkFaults::healNetwork);
   }
 
   /** A node may exit on a full disk, as Kafka does, but must start again once there is space. */

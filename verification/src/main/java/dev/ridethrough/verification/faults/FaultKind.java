@@ -9,6 +9,7 @@ enum FaultKind {
   PARTITION(Target.ALL),
   ONE_WAY_PARTITION(Target.ROLES),
   SLOW_LINK(Target.ROLES),
+  BROKEN_LINK(List.of(Target.RACK)),
   FULL_DISK(Target.ROLES),
   WRONG_CLOCK(Target.ROLES),
   EMPTY_DISK(Target.ROLES),
@@ -44,6 +45,9 @@ enum FaultKind {
   }
 
   boolean needsNetworkNamespace() {
-    return this == PARTITION || this == ONE_WAY_PARTITION || this == SLOW_LINK;
+    return this == PARTITION
+        || this == ONE_WAY_PARTITION
+        || this == SLOW_LINK
+        || this == BROKEN_LINK;
   }
 }

@@ -24,28 +24,30 @@ final class NetworkFaults {
   private NetworkFaults() {}
 
   static void impairNodes(List<Node> nodes, Impairment impairment) {
-    List<String> addresses = nodes.stream().map(node -> formatAddress(node.pid())).toList();
-    List<String> ports = listListeningPorts(nodes);
-    List<String> sources = listMatches(addresses, "src", ports, "sport");
-    List<String> targets = listMatches(addresses, "dst", ports, "dport");
+    List<String> sources = listSourceMatches(nodes);
+    List<String> targets = listTargetMatches(nodes);
     String clientAddress = formatAddress(ProcessHandle.current().pid());
-    List<String> commands = new ArrayList<>();
-    commands.add("qdisc add dev lo root handle 1: htb");
-    commands.add("class add dev lo parent 1: classid 1:2 htb rate 20mbit quantum 65536");
-    commands.add(
-        "qdisc add dev lo parent 1:2 pfifo limit " + (impairment == Impairment.THROTTLE ? 100 : 0));
+    List<String> commands = listQueueCommands(impairment == Impairment.THROTTLE ? 100 : 0);
     // The flow ID 1:0 bypasses all classes.
     commands.add(formatFilter(1, "match ip src " + clientAddress, "1:0"));
     commands.add(formatFilter(1, "match ip dst " + clientAddress, "1:0"));
-    for (String source : sources) {
-      targets.forEach(target -> commands.add(formatFilter(1, source + " " + target, "1:0")));
-    }
+    commands.addAll(listPairFilters(sources, targets, "1:0"));
     if (impairment != Impairment.DROP_INBOUND) {
       sources.forEach(source -> commands.add(formatFilter(2, source, "1:2")));
     }
     if (impairment != Impairment.DROP_OUTBOUND) {
       targets.forEach(target -> commands.add(formatFilter(2, target, "1:2")));
     }
+    runTrafficControl(commands);
+  }
+
+  /** Drops the packets between {@code nodes} and {@code otherNodes}, and no others. */
+  static void breakLink(List<Node> nodes, List<Node> otherNodes) {
+    List<String> commands = listQueueCommands(0);
+    commands.addAll(
+        listPairFilters(listSourceMatches(nodes), listTargetMatches(otherNodes), "1:2"));
+    commands.addAll(
+        listPairFilters(listSourceMatches(otherNodes), listTargetMatches(nodes), "1:2"));
     runTrafficControl(commands);
   }
 
@@ -67,11 +69,38 @@ final class NetworkFaults {
         "sh", "-c", "printf '%s\\n' \"$1\" | tc -batch -", "sh", String.join("\n", commands));
   }
 
-  private static List<String> listMatches(
-      List<String> addresses, String addressField, List<String> ports, String portField) {
+  /** The flow ID 1:2 gets a throttled queue, which drops everything if {@code packetLimit} is 0. */
+  private static List<String> listQueueCommands(int packetLimit) {
+    return new ArrayList<>(
+        List.of(
+            "qdisc add dev lo root handle 1: htb",
+            "class add dev lo parent 1: classid 1:2 htb rate 20mbit quantum 65536",
+            "qdisc add dev lo parent 1:2 pfifo limit " + packetLimit));
+  }
+
+  private static List<String> listPairFilters(
+      List<String> sources, List<String> targets, String flowId) {
+    return sources.stream()
+        .flatMap(
+            source ->
+                targets.stream().map(target -> formatFilter(1, source + " " + target, flowId)))
+        .toList();
+  }
+
+  private static List<String> listSourceMatches(List<Node> nodes) {
+    return listMatches(nodes, "src", "sport");
+  }
+
+  private static List<String> listTargetMatches(List<Node> nodes) {
+    return listMatches(nodes, "dst", "dport");
+  }
+
+  private static List<String> listMatches(List<Node> nodes, String addressField, String portField) {
     return Stream.concat(
-            addresses.stream().map(address -> "match ip " + addressField + " " + address),
-            ports.stream().map(port -> "match ip " + portField + " " + port + " 0xffff"))
+            nodes.stream()
+                .map(node -> "match ip " + addressField + " " + formatAddress(node.pid())),
+            listListeningPorts(nodes).stream()
+                .map(port -> "match ip " + portField + " " + port + " 0xffff"))
         .toList();
   }
 

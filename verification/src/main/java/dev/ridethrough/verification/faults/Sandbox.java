@@ -5,6 +5,7 @@ import dev.ridethrough.verification.cluster.Commands;
 import dev.ridethrough.verification.cluster.Directories;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,6 +43,10 @@ public final class Sandbox {
       List<String> prefix = findNamespacePrefix();
       List<String> command = new ArrayList<>(prefix);
       command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+      // The child inherits the heap limits of RUN_JAVA_OPTIONS.
+      ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+          .filter(option -> option.startsWith("-Xm"))
+          .forEach(command::add);
       command.addAll(
           List.of(
               "-cp", System.getProperty("java.class.path"), VerificationCommand.class.getName()));
