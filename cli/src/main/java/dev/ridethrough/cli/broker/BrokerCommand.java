@@ -10,9 +10,7 @@ import dev.ridethrough.runtime.node.SystemClock;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import kafka.server.KafkaConfig;
 import org.apache.kafka.server.util.KafkaScheduler;
@@ -52,7 +50,10 @@ public final class BrokerCommand implements Callable<Integer> {
     DiskWitness witness = new DiskWitness(node, topology, disk.getHistoryFile(), witnessFile);
     witness.startReporting();
     MedianClock logClock = new MedianClock(new SystemClock());
-    var monitor = startCongestionMonitor(topology, nodeId, witness.getTransport(), logClock);
+    var detector =
+        new BrokenLinkDetector(nodeId, topology.listControllers().size(), new SystemClock());
+    var monitor =
+        startCongestionMonitor(topology, nodeId, witness.getTransport(), detector, logClock);
 
     KafkaConfig config = BrokerSettings.createKafkaConfig(node, topology, disk.getLogDirectory());
     prepareDisk(disk, witness, topology, config);
@@ -70,9 +71,10 @@ public final class BrokerCommand implements Callable<Integer> {
           PredecessorFencer.CHECK_INTERVAL_MILLIS,
           () -> fencer.checkLeader(server.getQuorumLeaderId()));
       startPeriodicTask(
-          "congestion-fencer",
+          "link-fencer",
           CongestionMonitor.PROBE_INTERVAL_MILLIS,
-          () -> fenceCongestedBroker(monitor, server, nodeId));
+          new LinkFencer(nodeId, topology.brokers().size(), server, monitor, detector)
+              ::fenceBrokers);
     }
     startPeriodicTask(
         "deletion-pacer", DeletionPacer.STEP_INTERVAL_MILLIS, disk.getDeletionPacer()::runStep);
@@ -123,7 +125,11 @@ public final class BrokerCommand implements Callable<Integer> {
   }
 
   private static CongestionMonitor startCongestionMonitor(
-      BrokerTopology topology, int nodeId, Transport transport, MedianClock logClock) {
+      BrokerTopology topology,
+      int nodeId,
+      Transport transport,
+      BrokenLinkDetector detector,
+      MedianClock logClock) {
     List<String> peerAddresses =
         topology.listControllers().stream()
             .filter(controller -> topology.getNodeId(controller) != nodeId)
@@ -131,22 +137,16 @@ public final class BrokerCommand implements Callable<Integer> {
             .toList();
     var monitor =
         new CongestionMonitor(
-            nodeId, peerAddresses, transport, new SystemClock(), logClock::recordPeerTime);
+            nodeId,
+            peerAddresses,
+            transport,
+            new SystemClock(),
+            detector,
+            logClock::recordPeerTime);
     transport.setHandler(Transport.Channel.STATUS, monitor);
     startPeriodicTask(
         "congestion-prober", CongestionMonitor.PROBE_INTERVAL_MILLIS, monitor::sendProbes);
     return monitor;
-  }
-
-  /** A fenced broker leads nothing, and is an in-sync replica again once it keeps up. */
-  private static void fenceCongestedBroker(
-      CongestionMonitor monitor, KafkaServer server, int nodeId) {
-    OptionalInt brokerId = monitor.findOnlyCongestedBroker();
-    if (brokerId.isPresent()
-        && Objects.equals(server.getQuorumLeaderId(), nodeId)
-        && server.isRedundantReplica(brokerId.getAsInt())) {
-      server.fenceBroker(brokerId.getAsInt(), "its network link is congested");
-    }
   }
 
   /** An exception is logged, and does not cancel later runs. */

@@ -33,16 +33,18 @@ final class CongestionMonitor implements Transport.Handler {
   private final List<String> peerAddresses;
   private final Transport transport;
   private final Clock clock;
+  private final BrokenLinkDetector detector;
   private final ObjLongConsumer<String> peerTimeListener;
   private final Map<String, Long> minRoundTripNanos = new HashMap<>();
   private final Set<Integer> congestedIds = new HashSet<>();
   private int slowIntervalCount;
-  private boolean wasCongested;
+  private boolean wasImpaired;
 
   /**
    * Creates the monitor of the broker {@code nodeId}.
    *
    * @param peerAddresses those of the controllers other than {@code nodeId}
+   * @param detector exchanges its reports in the probes
    * @param peerTimeListener receives a peer's address and epoch time from each fast round trip
    */
   CongestionMonitor(
@@ -50,11 +52,13 @@ final class CongestionMonitor implements Transport.Handler {
       List<String> peerAddresses,
       Transport transport,
       Clock clock,
+      BrokenLinkDetector detector,
       ObjLongConsumer<String> peerTimeListener) {
     this.nodeId = nodeId;
     this.peerAddresses = peerAddresses;
     this.transport = transport;
     this.clock = clock;
+    this.detector = detector;
     this.peerTimeListener = peerTimeListener;
   }
 
@@ -71,10 +75,10 @@ final class CongestionMonitor implements Transport.Handler {
         : OptionalInt.empty();
   }
 
-  /** Returns whether this broker has a peer and has been congested since the previous call. */
-  synchronized boolean takeCongestionFlag() {
-    boolean flag = wasCongested;
-    wasCongested = false;
+  /** Returns whether this broker has had a congested or a broken link since the previous call. */
+  synchronized boolean takeImpairmentFlag() {
+    boolean flag = wasImpaired;
+    wasImpaired = false;
     return flag;
   }
 
@@ -82,7 +86,9 @@ final class CongestionMonitor implements Transport.Handler {
   public void handleMessage(String senderAddress, byte[] message) {
     ByteReader reader = new ByteReader(message);
     reader.checkVersion("congestion probe", FORMAT_VERSION);
-    setCongested(reader.readVarInt(), reader.readBoolean());
+    int senderId = reader.readVarInt();
+    detector.readReport(senderId, reader);
+    setCongested(senderId, reader.readBoolean());
     boolean isResponse = reader.readBoolean();
     long requestNanos = reader.readLong();
     if (isResponse) {
@@ -94,6 +100,7 @@ final class CongestionMonitor implements Transport.Handler {
 
   private void sendProbe(String address, boolean isResponse, long requestNanos) {
     ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION).writeVarLong(nodeId);
+    detector.writeReport(writer);
     writer.writeBoolean(isCongested()).writeBoolean(isResponse).writeLong(requestNanos);
     writer.writeLong(clock.getEpochMillis());
     transport.sendMessage(address, Transport.Channel.STATUS, writer.toByteArray());
@@ -102,7 +109,7 @@ final class CongestionMonitor implements Transport.Handler {
   private synchronized void countInterval() {
     slowIntervalCount = Math.min(SLOW_INTERVAL_COUNT, slowIntervalCount + 1);
     setCongested(nodeId, isCongested());
-    wasCongested |= isCongested() && !minRoundTripNanos.isEmpty();
+    wasImpaired |= detector.checkLinks() || (isCongested() && !minRoundTripNanos.isEmpty());
   }
 
   private synchronized void recordRoundTrip(String address, long nanos, long peerEpochMillis) {

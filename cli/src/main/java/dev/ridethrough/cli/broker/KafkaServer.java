@@ -8,6 +8,9 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import kafka.server.BrokerServer;
 import kafka.server.ControllerServer;
 import kafka.server.KafkaConfig;
@@ -122,13 +125,23 @@ final class KafkaServer {
    */
   boolean isRedundantReplica(int brokerId) {
     List<PartitionRegistration> partitions =
-        broker.metadataCache().currentImage().topics().topicsById().values().stream()
-            .flatMap(topic -> topic.partitions().values().stream())
-            .filter(partition -> Replicas.contains(partition.isr, brokerId))
-            .toList();
+        streamPartitions().filter(partition -> Replicas.contains(partition.isr, brokerId)).toList();
     return !partitions.isEmpty()
         && partitions.stream()
             .allMatch(partition -> partition.isr.length - 1 > partition.replicas.length / 2);
+  }
+
+  /** Returns whether {@code brokerId} leads a partition with an in-sync {@code isSuccessor}. */
+  boolean isReplaceableLeader(int brokerId, IntPredicate isSuccessor) {
+    return streamPartitions()
+        .anyMatch(
+            partition ->
+                partition.leader == brokerId && IntStream.of(partition.isr).anyMatch(isSuccessor));
+  }
+
+  private Stream<PartitionRegistration> streamPartitions() {
+    return broker.metadataCache().currentImage().topics().topicsById().values().stream()
+        .flatMap(topic -> topic.partitions().values().stream());
   }
 
   /** Returns nothing until the broker has registered. */

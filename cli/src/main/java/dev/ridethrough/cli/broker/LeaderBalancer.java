@@ -52,8 +52,8 @@ final class LeaderBalancer {
   private void checkReplicas() throws ExecutionException, InterruptedException, IOException {
     ReplicaStatus status =
         retryingAdmin.submitCall(admin -> ReplicaStatus.fetchStatus(admin, topology, nodeId)).get();
-    // A congested broker may be back in sync before the next check.
-    inSyncCheckCount = !monitor.takeCongestionFlag() && status.inSync() ? inSyncCheckCount + 1 : 0;
+    // A broker with an impaired link may be back in sync before the next check.
+    inSyncCheckCount = !monitor.takeImpairmentFlag() && status.inSync() ? inSyncCheckCount + 1 : 0;
     if (inSyncCheckCount < STABLE_CHECK_COUNT) {
       return;
     }

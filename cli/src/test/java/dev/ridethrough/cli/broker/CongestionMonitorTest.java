@@ -50,9 +50,9 @@ class CongestionMonitorTest implements Clock {
     latenciesMillis[1] -= 20;
     runIntervals(2);
     assertVerdict(OptionalInt.empty());
-    assertThat(monitors.stream().map(CongestionMonitor::takeCongestionFlag))
+    assertThat(monitors.stream().map(CongestionMonitor::takeImpairmentFlag))
         .containsExactly(false, true, false);
-    assertThat(monitors.get(1).takeCongestionFlag()).isFalse();
+    assertThat(monitors.get(1).takeImpairmentFlag()).isFalse();
   }
 
   @Test
@@ -92,6 +92,12 @@ class CongestionMonitorTest implements Clock {
         };
     List<String> peerAddresses =
         IntStream.range(0, 3).filter(id -> id != nodeId).mapToObj(Integer::toString).toList();
-    return new CongestionMonitor(nodeId, peerAddresses, transport, this, (_, _) -> {});
+    return new CongestionMonitor(
+        nodeId,
+        peerAddresses,
+        transport,
+        this,
+        new BrokenLinkDetector(nodeId, 3, this),
+        (_, _) -> {});
   }
 }

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,11 @@ public final class ClusterState {
       RandomGenerator random, NodeIdentity sender, NodeIdentity target) {
     List<NodeIdentity> others = new ArrayList<>(membership.getRing().listWatchers(target));
     others.remove(sender);
+    // The broken link may be that between the two racks.
+    Predicate<NodeIdentity> isInSenderRack = node -> node.rack().equals(sender.rack());
+    if (!others.stream().allMatch(isInSenderRack)) {
+      others.removeIf(isInSenderRack);
+    }
     return others.isEmpty() ? null : others.get(random.nextInt(others.size()));
   }
 
