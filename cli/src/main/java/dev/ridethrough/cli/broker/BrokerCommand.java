@@ -73,7 +73,7 @@ public final class BrokerCommand implements Callable<Integer> {
       startPeriodicTask(
           "link-fencer",
           CongestionMonitor.PROBE_INTERVAL_MILLIS,
-          new LinkFencer(nodeId, topology.brokers().size(), server, monitor, detector)
+          new LinkFencer(nodeId, topology, server, monitor, detector)
               ::fenceBrokers);
     }
     startPeriodicTask(

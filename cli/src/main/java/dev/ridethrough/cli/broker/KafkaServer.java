@@ -27,6 +27,7 @@ import org.apache.kafka.controller.ControllerRequestContext;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.metadata.Replicas;
 import org.apache.kafka.metadata.properties.MetaPropertiesEnsemble;
+import org.apache.kafka.raft.LeaderAndEpoch;
 import org.apache.kafka.raft.QuorumConfig;
 import org.apache.kafka.raft.RaftClient;
 import org.apache.kafka.server.BrokerLifecycleManager;
@@ -89,6 +90,16 @@ final class KafkaServer {
     OptionalInt leaderId =
         client == null ? OptionalInt.empty() : client.leaderAndEpoch().leaderId();
     return leaderId.isPresent() ? leaderId.getAsInt() : null;
+  }
+
+  /** Starts an election that prefers the most current other voter, if this controller is active. */
+  void resignController(String reason) {
+    RaftClient<?> client = Objects.requireNonNull(raftClient);
+    LeaderAndEpoch leader = client.leaderAndEpoch();
+    if (leader.leaderId().equals(client.nodeId())) {
+      LOGGER.info("Resigning as the active controller: {}", reason);
+      client.resign(leader.epoch());
+    }
   }
 
   /**

@@ -119,9 +119,8 @@ final class FaultInjector {
 
   /** Separates {@code rackNodes} from one other rack. Both still reach the third. */
   private void breakLink(List<Node> rackNodes, Duration duration) {
-    List<Node> otherGateways =
-        cluster.listNodes(Role.GATEWAY).stream().filter(node -> !rackNodes.contains(node)).toList();
-    String otherRack = pickElement(otherGateways).rack();
+    List<Node> otherBrokers = cluster.listNodes(Role.BROKER).stream().filter(node -> !rackNodes.contains(node)).toList();
+    String otherRack = pickElement(otherBrokers).rack();
     Progress.printLine(
         "other_rack=%s controller_rack=%s"
             .formatted(otherRack, new BrokerProbe(cluster).findControllerRack()));
