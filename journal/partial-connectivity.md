@@ -3,7 +3,7 @@
 ## Problem
 
 Failure detection tests a node's link to three watchers, and its reads of the control topic. Kafka tests a broker's heartbeats.
-Four faults pass both tests and still hold up every window.
+Five faults pass both tests and still hold up every window.
 
 ## Two workers cannot reach each other
 
@@ -83,3 +83,36 @@ and it took its partitions back 4 s after its fencing, because it was back in sy
 wait too. After that change, the slowest result of the run in [wall-clock-steps](wall-clock-steps.md) during such a fault took 3.3 s.
 
 A link that drops packets without queueing them shows no delay, and is left to Kafka's timeouts.
+
+## Two racks cannot reach each other
+
+The [release check](release-check.md) cut the link between racks A and C, which both still reached B, and one window had no result for 16.4 s.
+We suspected the broker that took back its leaderships during the fault. It only restored the normal state, which is the real problem:
+A and C both lead partitions, so neither rack's nodes reach all leaders, and Kafka sees no fault as long as both reach the active controller.
+
+The fault test now has this fault, as `broken-link:rack`. It reproduced the stall at once, and showed that it lasts as long as the fault.
+
+| option | verdict |
+| --- | --- |
+| Treat one end as a lost rack | Not built. It gives up a third of the workers and a replica, although all are alive. |
+| Reassign the partitions with B as the preferred leader | Not built. The original order would have to be stored and restored. |
+| **Fence both ends once, which leaves B as the leader of everything** | Chosen (`BrokenLinkDetector`, `LinkFencer`). Both are in sync again within a second, through B. Appends fail meanwhile. |
+
+Each congestion probe now says for how long its sender has heard from each controller. A broker has a broken link if a controller has been silent
+for 0.8 s while another broker kept hearing it. A death does not qualify, because nobody then hears that controller.
+
+That is not enough if A is the active controller. C then gets no metadata, and Kafka's clients ask a broker that they are connected to
+(`NetworkClient.leastLoadedNode`), so those in rack C could keep stale leaders. An active controller with a broken link therefore resigns.
+We took this from Kafka's source, and did not measure the resignation by itself.
+
+A relay for partials was any watcher of the merger, and some of those are in the sender's own rack. It is now one in a third rack.
+
+`faults --faults broken-link --seed 5`, on 6 shared cores:
+
+| version | slowest usable 2-second window of each fault, in s |
+| --- | --- |
+| before; faults of 6 to 40 s | 9.0, 10.0, 6.3, 9.6, 17.3, 16.9, 10.2, 14.1, 17.7 |
+| fencing and the relay's rack | 2.8; the nine later faults prove nothing, because B still led everything |
+| and the resignation; faults of 4 to 30 s, 22 s apart, with 3 gateways | 3.6, 2.5, 2.6, 2.6, 5.1, 2.7, 1.6, 3.2, 2.9, 2.7 |
+
+In eight of the last ten faults the active controller was at one end. After the first two windows of a fault, results took at most 2.1 s.

@@ -73,8 +73,7 @@ public final class BrokerCommand implements Callable<Integer> {
       startPeriodicTask(
           "link-fencer",
           CongestionMonitor.PROBE_INTERVAL_MILLIS,
-          new LinkFencer(nodeId, topology, server, monitor, detector)
-              ::fenceBrokers);
+          new LinkFencer(nodeId, topology, server, monitor, detector)::fenceBrokers);
     }
     startPeriodicTask(
         "deletion-pacer", DeletionPacer.STEP_INTERVAL_MILLIS, disk.getDeletionPacer()::runStep);

@@ -14,14 +14,16 @@ record LinkFencer(
     KafkaServer server,
     CongestionMonitor monitor,
     BrokenLinkDetector detector) {
- private static final String BROKEN_LINK_REASON = "its link to another controller is broken";
+  private static final String BROKEN_LINK_REASON = "its link to another controller is broken";
 
   /** Runs every {@link CongestionMonitor#PROBE_INTERVAL_MILLIS}. */
   void fenceBrokers() {
     if (!Objects.equals(server.getQuorumLeaderId(), nodeId)) {
       return;
     }
-    if (detector.hasBrokenLink(nodeId) && IntStream.range(0, topology.listControllers().size()).anyMatch(detector::hasIntactLinks)) {
+    if (detector.hasBrokenLink(nodeId)
+        && IntStream.range(0, topology.listControllers().size())
+            .anyMatch(detector::hasIntactLinks)) {
       // The broker at the other end would give its rack's clients stale metadata.
       server.resignController(BROKEN_LINK_REASON);
       return;

@@ -75,7 +75,9 @@ class BrokenLinkDetectorTest implements Clock {
     runProbes(2 * RECONNECT_MILLIS);
     assertThat(flaggedIds).isEmpty();
 
-downLinks.remove(Set.of(1, 2)); runProbes(RECONNECT_MILLIS); assertThat(flaggedIds).containsExactly(2);
+    downLinks.remove(Set.of(1, 2));
+    runProbes(RECONNECT_MILLIS);
+    assertThat(flaggedIds).containsExactly(2);
 
     runProbes(DETECTION_MILLIS);
     assertThat(flaggedIds).containsExactlyInAnyOrder(0, 2, 3);

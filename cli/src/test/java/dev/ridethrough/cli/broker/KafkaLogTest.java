@@ -132,12 +132,12 @@ class KafkaLogTest {
 
     try (KafkaLog externalLog = new KafkaLog(settings, Runnable::run, () -> {})) {
       LongStream startOffsets =
-          LongStream.of(-1, 2, 3, 5, 1, 6)
+          LongStream.of(-1, 2, 3, 5, 1, 7, 6)
               .map(
                   offset ->
                       KafkaLogTest.<Long>awaitCall(
                           done -> externalLog.trimBefore(partition, offset, done)));
-      assertThat(startOffsets).containsExactly(0L, 0L, 3L, 3L, 3L, 6L);
+      assertThat(startOffsets).containsExactly(0L, 0L, 3L, 3L, 3L, 3L, 6L);
     }
   }
 

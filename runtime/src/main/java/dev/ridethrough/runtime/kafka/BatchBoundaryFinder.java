@@ -66,12 +66,16 @@ final class BatchBoundaryFinder implements AutoCloseable {
             /* clientTelemetrySender= */ null);
   }
 
-  /** Blocks. Returns {@code offset} itself if no batch of {@code partition} contains it. */
+  /** Blocks. Returns {@code offset} itself if it is the end offset, and 0 if it is out of range. */
   long findBatchStart(Admin admin, TopicPartition partition, long offset)
       throws ExecutionException, InterruptedException {
     PartitionData response = fetchBatch(findLeader(admin, partition), partition, offset);
     Errors error = Errors.forCode(response.errorCode());
-    if (error == Errors.OFFSET_OUT_OF_RANGE || offset == response.highWatermark()) {
+    if (error == Errors.OFFSET_OUT_OF_RANGE) {
+      // Either the offset is trimmed already, or a deposed leader does not have its batch.
+      return 0;
+    }
+    if (offset == response.highWatermark()) {
       return offset;
     }
     if (error != Errors.NONE) {

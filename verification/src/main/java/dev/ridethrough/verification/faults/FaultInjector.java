@@ -119,11 +119,10 @@ final class FaultInjector {
 
   /** Separates {@code rackNodes} from one other rack. Both still reach the third. */
   private void breakLink(List<Node> rackNodes, Duration duration) {
-    List<Node> otherBrokers = cluster.listNodes(Role.BROKER).stream().filter(node -> !rackNodes.contains(node)).toList();
+    List<Node> otherBrokers =
+        cluster.listNodes(Role.BROKER).stream().filter(node -> !rackNodes.contains(node)).toList();
     String otherRack = pickElement(otherBrokers).rack();
-    Progress.printLine(
-        "other_rack=%s controller_rack=%s"
-            .formatted(otherRack, new BrokerProbe(cluster).findControllerRack()));
+    Progress.printLine("other_rack=" + otherRack);
     holdFault(
         () -> NetworkFaults.breakLink(rackNodes, cluster.listRackNodes(otherRack)),
         duration,
