@@ -141,16 +141,24 @@ public final class JobPlanner {
                     2L * size.workerCount(),
                     MIN_DEFAULT_PARTITION_COUNT,
                     Limits.MAX_PARTITION_COUNT));
-    int defaultLogPartitionCount = Math.max(2 * size.brokerCount(), size.workerCount() / 5);
     return new PartitionLayout(
         partitionCount,
         readCount(source.findChild("log_partitions"), 1, partitionCount)
-            .orElse(Math.clamp(defaultLogPartitionCount, 1, partitionCount)),
+            .orElse(Math.clamp(chooseLogPartitionCount(size), 1, partitionCount)),
         readCount(
                 findSetting(findSection(root, "merge", "fan_in"), "fan_in"),
                 2,
                 Limits.MAX_PARTITION_COUNT)
             .orElse(DEFAULT_MERGE_FAN_IN));
+  }
+
+  /**
+   * A worker fetches a whole log partition to read any part of it, so a small cluster has one for
+   * each worker, even on one broker. See {@code journal/replay-speed.md}.
+   */
+  private static int chooseLogPartitionCount(ClusterSize size) {
+    int countForWorkers = Math.max(Math.min(size.workerCount(), 6), size.workerCount() / 5);
+    return Math.max(2 * size.brokerCount(), countForWorkers);
   }
 
   private static RecoveryPlan readRecovery(YamlValue root) {

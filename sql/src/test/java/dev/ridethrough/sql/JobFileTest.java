@@ -27,6 +27,14 @@ class JobFileTest {
     return MINIMAL_FILE.replace("queries:", settings.indent(2) + "queries:");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1, 2", "1, 3, 3", "1, 6, 6", "1, 20, 6", "3, 3, 6", "1, 50, 10"})
+  void derivesLogPartitionCountFromClusterSize(int brokerCount, int workerCount, int expected) {
+    JobPlan plan = JobPlanner.planJob(MINIMAL_FILE, new ClusterSize(brokerCount, workerCount));
+
+    assertThat(plan.layout().logPartitionCount()).isEqualTo(expected);
+  }
+
   @Test
   void appliesDefaults() {
     JobPlan plan = JobPlanner.planJob(MINIMAL_FILE, new ClusterSize(12, 600));
