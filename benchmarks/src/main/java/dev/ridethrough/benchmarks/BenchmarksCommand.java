@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       GridwellScenario.class,
       ColdStartScenario.class,
+      NewJobScenario.class,
       RackLossScenario.class,
       AllRolesRackLossScenario.class,
       SurgeScenario.class,

@@ -88,7 +88,7 @@ final class ColdStartScenario implements Callable<Integer> {
     }
   }
 
-  private static List<Long> listDelays(RunReport report) {
+  static List<Long> listDelays(RunReport report) {
     Map<Long, Long> delaysByEnd = new TreeMap<>();
     for (WindowTiming timing : report.delays().timings()) {
       timing

@@ -61,6 +61,13 @@ final class TradeScenario extends Scenario {
   private int workerCoreCount = 2;
 
   @Option(
+      names = "--mode-cores",
+      description =
+          "Replaces --worker-cores in one mode's live run, such as full_3s=3, so that a costly mode"
+              + " has the same rate and load as the others.")
+  private Map<Mode, Integer> coreCountByMode = new HashMap<>();
+
+  @Option(
       names = "--saturation-span",
       converter = DurationConverter.class,
       description = "Event time of the backfill. 0s leaves out the saturation runs.")
@@ -142,7 +149,7 @@ final class TradeScenario extends Scenario {
 
   private Map<String, @Nullable Object> runSaturation(
       Testbed testbed, String jobName, Duration span) {
-    confineWorkers(testbed.getCluster());
+    confineWorkers(testbed.getCluster(), workerCoreCount);
     testbed.submitJob(jobName);
     long endMillis =
         options
@@ -166,6 +173,7 @@ final class TradeScenario extends Scenario {
             "violation_count",
             run.finishRun(Testbed.RECOVERY_TIMEOUT, false).violations().countViolations());
         addCosts(report, first, last, run.getIngestHistory().getAcceptedCount());
+        report.put("load_percent", computeLoadPercent(first, last, workerCoreCount));
         return finishJob(testbed, run, report);
       }
     }
@@ -173,7 +181,8 @@ final class TradeScenario extends Scenario {
 
   private Map<String, @Nullable Object> runLive(Testbed testbed, Mode mode) {
     LocalCluster cluster = testbed.getCluster();
-    confineWorkers(cluster);
+    int coreCount = coreCountByMode.getOrDefault(mode, workerCoreCount);
+    confineWorkers(cluster, coreCount);
     WindowPlan window =
         usesSecondWindow
             ? WindowPlan.chooseSecondWindow(options.job.createShape())
@@ -206,7 +215,8 @@ final class TradeScenario extends Scenario {
         Map<String, @Nullable Object> report =
             run.finishRun(Testbed.RECOVERY_TIMEOUT, true).listFields();
         addCosts(report, first, last, readingCount);
-        report.put("load_percent", computeLoadPercent(caughtUp, last));
+        report.put("worker_core_count", coreCount);
+        report.put("load_percent", computeLoadPercent(caughtUp, last, coreCount));
         backupBytesPerReading.put(
             mode, last.getIncrease(Counter.BACKUP_BYTES, first) / readingCount);
         finishJob(testbed, run, report);
@@ -216,7 +226,7 @@ final class TradeScenario extends Scenario {
     }
   }
 
-  private void addCosts(
+  private static void addCosts(
       Map<String, @Nullable Object> report, Sample first, Sample last, long readingCount) {
     double cpuSeconds = last.getIncrease(Counter.WORKER_CPU_SECONDS, first);
     report.put("worker_cpu_ns_per_reading", computeRatio(1e9 * cpuSeconds, readingCount));
@@ -230,13 +240,12 @@ final class TradeScenario extends Scenario {
         "backup_bytes_per_reading",
         computeRatio(last.getIncrease(Counter.BACKUP_BYTES, first), readingCount));
     report.put("replayed_row_count", Math.round(last.getIncrease(Counter.REPLAY_ROWS, first)));
-    report.put("load_percent", computeLoadPercent(first, last));
   }
 
-  private @Nullable BigDecimal computeLoadPercent(Sample first, Sample last) {
+  static @Nullable BigDecimal computeLoadPercent(Sample first, Sample last, int coreCount) {
     return computeRatio(
         100 * last.getIncrease(Counter.WORKER_CPU_SECONDS, first),
-        workerCoreCount * last.getSecondsSince(first));
+        coreCount * last.getSecondsSince(first));
   }
 
   private static Map<String, @Nullable Object> finishJob(
@@ -246,9 +255,7 @@ final class TradeScenario extends Scenario {
     return report;
   }
 
-  private void confineWorkers(LocalCluster cluster) {
-    CpuSet.readAllowedCpus()
-        .selectLast(workerCoreCount)
-        .confineNodes(cluster.listNodes(Role.WORKER));
+  static void confineWorkers(LocalCluster cluster, int coreCount) {
+    CpuSet.readAllowedCpus().selectLast(coreCount).confineNodes(cluster.listNodes(Role.WORKER));
   }
 }
