@@ -11,11 +11,11 @@ public final class InitialHeap {
   /** Three G1 regions: the JVM's own objects, survivors, and the rounding of the large array. */
   private static final long RESERVED_BYTES = 48 << 20;
 
-  /** The rest of a large initial heap is a reserve, which takes no memory until it is used. */
-  private static final long MAX_OLD_BYTES = 256 << 20;
+  /** The default limit on the touched old regions, which one {@code long[]} must fill. */
+  private static final long MAX_OLD_MIB = 16_000;
 
   /** Keeps the compiler from removing the allocations. */
-  private static volatile byte[] lastArray = new byte[0];
+  private static volatile long[] lastArray = new long[0];
 
   private InitialHeap() {}
 
@@ -27,9 +27,10 @@ public final class InitialHeap {
     }
     // G1 puts a large array into old regions, and frees it in the next young collection.
     long oldBytes = Runtime.getRuntime().totalMemory() - youngBytes - RESERVED_BYTES;
-    lastArray = new byte[(int) Math.clamp(oldBytes, 0, MAX_OLD_BYTES)];
-    for (long byteCount = 0; byteCount < 2 * youngBytes; byteCount += lastArray.length) {
-      lastArray = new byte[SMALL_ARRAY_BYTES];
+    long maxOldBytes = Long.getLong("ridethrough.max-touched-old-mib", MAX_OLD_MIB) << 20;
+    lastArray = new long[(int) (Math.clamp(oldBytes, 0, maxOldBytes) / Long.BYTES)];
+    for (long count = 0; count < 2 * youngBytes / Long.BYTES; count += lastArray.length) {
+      lastArray = new long[SMALL_ARRAY_BYTES / Long.BYTES];
     }
   }
 }

@@ -29,6 +29,7 @@ public final class WorkerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    CompilerPriority.lowerPriority(Integer.getInteger("ridethrough.compiler-nice", 0));
     WorkerServer.startWorker(
         options.createConfig(),
         minFailureTimeout,

@@ -1,0 +1,69 @@
+package dev.ridethrough.cli.node;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lowers the priority of the optimizing compiler's threads on Linux. On saturated cores, they would
+ * otherwise take twice the CPU of a cold worker's event loop. See {@code journal/new-job.md}.
+ */
+final class CompilerPriority {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CompilerPriority.class);
+  private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
+  private static final int PRIO_PROCESS = 0;
+
+  private CompilerPriority() {}
+
+  /** Does nothing if {@code niceValue} is 0. Affects only existing threads. */
+  @SuppressWarnings("restricted") // The launcher enables native access.
+  static void lowerPriority(int niceValue) {
+    if (niceValue == 0 || !Files.isDirectory(THREAD_DIRECTORY)) {
+      return;
+    }
+    try {
+      Linker linker = Linker.nativeLinker();
+      MethodHandle setPriority =
+          linker.downcallHandle(
+              linker.defaultLookup().findOrThrow("setpriority"),
+              FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
+      for (int threadId : listCompilerThreadIds()) {
+        // The call fails only if the thread has exited or already has a lower priority.
+        setPriority.invokeExact(PRIO_PROCESS, threadId, niceValue);
+      }
+    } catch (Throwable e) {
+      LOGGER.warn("Cannot set nice={} for the compiler threads: {}", niceValue, e.toString());
+    }
+  }
+
+  static List<Integer> listCompilerThreadIds() throws IOException {
+    List<Integer> threadIds = new ArrayList<>();
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREAD_DIRECTORY)) {
+      for (Path thread : threads) {
+        if (isCompilerThread(thread)) {
+          threadIds.add(Integer.parseInt(THREAD_DIRECTORY.relativize(thread).toString()));
+        }
+      }
+    }
+    return threadIds;
+  }
+
+  private static boolean isCompilerThread(Path thread) {
+    try {
+      return Files.readString(thread.resolve("comm")).startsWith("C2 Compiler");
+    } catch (IOException _) {
+      // The thread has exited.
+      return false;
+    }
+  }
+}
