@@ -30,11 +30,12 @@ and it does not know that the benchmark confines the workers afterwards. `rideth
 
 | initial heap | compiler's priority | low thresholds | the JVM's thresholds |
 | --- | --- | --- | --- |
-| 384 MB | normal | 7.2 | 5.1, 5.9 |
-| 384 MB | nice 10, but only its first thread | 6.1, 5.3 | |
+| 384 MB | normal | 7.2, 5.3 | 5.1, 5.9 |
+| 384 MB | nice 10, but only its first thread | 6.1 | |
 | 384 MB | nice 10 | 4.0 | 5.1, 4.1 |
 | 2 GB, not touched | nice 10 | | 4.9, 4.1 |
 | 1.5 or 2 GB, touched | normal | 3.1 | 3.1, 2.1, 2.3 |
+| 1.5 GB, touched | nice 10, but only its first thread | 3.0 | |
 | 1.5 or 2 GB, touched | nice 10 | 3.1 | 1.6, 1.9, 1.9 |
 
 ## Decisions
@@ -44,7 +45,7 @@ and it does not know that the benchmark confines the workers afterwards. `rideth
 | A worker touches all of its `-Xms` before it is ready, not only 256 MB of old regions | It is the largest gain. |
 | The default stays 384 MB | A worker cannot know its jobs when it starts. 2 GB would cost every trial cluster that much memory and 5 s of CPU for each worker. |
 | `CompilerPriority` sets the optimizing compiler's threads to nice 10 | With the JVM's thresholds and a touched heap, it won all three pairs. It needs no root, unlike `ThreadPriorityPolicy`. Heaps under 1 GB keep the normal priority, as they were not measured. |
-| All compiler threads start with the JVM | One that started later had nice 0, which is the second row. |
+| All compiler threads start with the JVM | One that started later had nice 0. |
 | `cluster start` keeps the low thresholds | In one pair of `trade` runs, a warm worker took 87 ns a reading with them and 94 without. |
 
 ## Not tried

@@ -29,7 +29,7 @@ Pairs ran alternately on an idle 32-core VM unless stated, with `trade --modes a
 | ec2564a, aba29bc: one snapshot for a window's partials, and no backups for 3 s after a takeover | 30%, 8M/s | 1.22, 1.40, 1.16 | 1.62, 1.25, 1.23 | No gain that we could measure. Kept, as it does less work. In `surge`: 1.04, 0.96, 0.85 against 0.81, 0.82, 0.88. |
 | a60cea7: the closed pane and its merges precede the next pane's input | 44%, 13M/s | 2.45, 1.47, 1.78 | 1.29, 2.24, 1.58 | Within the noise. One pair at 54% on a busy machine gave 2.93 and 2.59. Kept. |
 | d9572c4: needed key dictionaries precede repeated backups | 58%, 50M meters, busy machine | 24.1, with 400 groups unavailable | 6.1 and 7.9 | Kept. Each of the two later runs also had one of the options below. |
-| compiler threads at nice 10 | 58%, busy machine | 2.0, 3.3, 4.0 | 2.96 | Not kept. |
+| compiler threads at nice 10 | 58%, busy machine | 2.0, 3.3, 4.0 | 2.96 | No gain here. Later kept for [a new job](new-job.md). |
 | `-Xms3g -XX:+AlwaysPreTouch` | the same | the same | 3.63 | Not kept. |
 | a CPU cap that falls linearly with load | the same | the same | 2.74 | Not kept. |
 
@@ -37,6 +37,14 @@ The third row was a starvation: partitions whose keys had arrived spent the cap 
 background work, never found a full bucket. No automated test covers it.
 
 The expected delay in `job status` now counts three rows for each restored key. The decisions to back up do not: a backup cannot shorten the restore.
+
+Two loops of ec2564a were later timed alone, inside `operators availability --meters 1500000 --partitions 8 --rate 333000` with a window of 1 minute.
+Each value is the median call for one partition in one JVM, and the versions alternated. Both are kept, although together they save a survivor only about 25 ms.
+
+| loop | before (ms) | after (ms) |
+| --- | --- | --- |
+| `Snapshot.addOmittedBounds`, with columns by group | 3.09, 2.63, 2.41 | 1.85, 1.74, 1.98 |
+| the bound of unlisted members, with `MemberTable.listRunningMaxima` | 1.39, 1.53, 1.30 | 0.54, 0.40, 0.56 |
 
 ## Wrong guesses
 
@@ -46,16 +54,7 @@ The expected delay in `job status` now counts three rows for each restored key. 
 
 ## A new job's first window
 
-Starting the measured job at its full rate, with 9M new keys in two seconds, made its first window late in some runs.
-
-| case | first result | cause |
-| --- | --- | --- |
-| warm workers, 9M meters | 3.3 and 4.3 s, in 2 of the 7 runs on the busy machine; none of 6 on the idle one | Young collections copied the new state into untouched pages, and took 430 to 760 ms. Workers were evicted, and their partitions replayed. |
-| warm workers, 50M meters on 3 cores | 3.0, 4.7 and 8.9 s; on 4 cores, under 2 s | The same, and too little CPU for the new keys. |
-| one worker had just restarted | 4.8 and 6.5 s | Not traced; that worker's code was cold. |
-
-A worker now asks for a failure timeout of 1 s when it reads its first input of a job (9588d4d). The last row came from `trade` itself, which
-warmed the cluster only before its first mode. It now does so before each, so it no longer sees that case; it is a [known fault](../docs/guarantees.md#known-faults).
+It has [its own entry](new-job.md). `trade` warms the cluster before each mode, so that no mode starts with a cold worker.
 
 ## Not tried
 
