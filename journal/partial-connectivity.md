@@ -116,3 +116,6 @@ A relay for partials was any watcher of the merger, and some of those are in the
 | and the resignation; faults of 4 to 30 s, 22 s apart, with 3 gateways | 3.6, 2.5, 2.6, 2.6, 5.1, 2.7, 1.6, 3.2, 2.9, 2.7 |
 
 In eight of the last ten faults the active controller was at one end. After the first two windows of a fault, results took at most 2.1 s.
+
+A rack without a broker is not covered, since the brokers see nothing. Its workers are evicted as described above, and its gateway answers 503.
+With five racks, four such faults of 8 to 70 s gave 8.0, 2.2, 5.8 and 1.5 s.
