@@ -32,7 +32,7 @@ Reading the controller's source showed a second hole. A broker that registers af
 the in-sync and the eligible replicas, since Kafka assumes that it lost unsynced writes. After a crash of all three,
 both sets become empty, and the controller elects the partition's last leader, whatever its disk holds now.
 
-Our brokers sync every append, so a crash loses nothing on a current disk. Once the disk is verified, `BrokerDisk` runs
+Our brokers sync every append, so a crash loses nothing on a current disk. Once the disk is verified, `CrashRecovery` runs
 Kafka's own log recovery and shuts the log manager down under the previous broker epoch. The registration is then a
 clean one, and only a replaced disk loses its eligibility. Writing the clean-shutdown marker by hand would have skipped
 the recovery of a torn last batch.
@@ -68,14 +68,66 @@ the broker registered as clean, and in 2 of 3 trials it led: 60 of 120 acknowled
 | Compare the end offset with the recovery point afterwards | The records behind the corrupt one are deleted by then, and may be the last copy. |
 | **Scan before recovery, and treat a corrupt disk as an empty one** | Chosen (`CorruptionScan`). An invalid batch below the checkpointed recovery point was synced, so it is not torn. |
 
-The checkpoint is now written every second instead of every five. The metadata log has none, so there an invalid batch counts as corrupt
-if a valid one follows. Both trials that had lost records then kept all 120.
+Both trials that had lost records then kept all 120. The next check lost them again, with segments truncated to 0 bytes and with a flipped
+leader epoch. Rules for those two still missed a deleted file, a segment's last epoch, and everything after the last checkpoint. The rule for the
+metadata log, "an invalid batch is corrupt if a valid one follows", was unsound: one append can hold several batches, written back in any order.
 
-The next check found two gaps. Segments truncated to 0 bytes passed the scan, and all 120 records were lost. A follower that crashes while it
-truncates looks the same, so such a broker is not refilled, and only registers as unclean. A flipped leader epoch, which the checksum does not
-cover, could make `restoreStartOffsets` trim a whole log. The scan now requires that epochs never decrease, which misses a segment's last batch.
-One trial each, with all segments emptied and with an epoch flipped in every partition, then kept all 120 records. No independent check has covered this (3d9c52a).
+## Synced ranges
+
+The common cause: Kafka's checkpoints follow the log late in both directions, so a missing record may be a crash during a truncation or a deletion.
+A false alarm on two brokers stops the cluster.
+
+| option | verdict |
+| --- | --- |
+| More rules over Kafka's checkpoints | Each needs an exception for a crash, and none covers the last second. |
+| Sync a marker with every append | Not built. It would double the [syncs of an append](index-sync.md). |
+| Elect the replica with the longest log | Not built. It would close the first limit below, but needs another election in Kafka's controller. |
+| **Record each log's synced range in a memory-mapped file** | Chosen (`SyncedRangeTracker`). The files must hold the range, and whatever follows it may be torn. |
+
+A range grows after the records' sync and before their acknowledgement, by a store to memory. So it is exact after a process crash. The file is
+synced every second, and before every operation that would make an older range false. The metadata log has a range like any other.
+
+Repeat this review before changing the version in `KafkaPatches`:
+
+| before Kafka's | the range | synced first |
+| --- | --- | --- |
+| `LocalLog.markFlushed` | ends later | no |
+| `UnifiedLog.updateLogStartOffset` | starts later | no |
+| `LocalLog.removeAndDeleteSegments`, a write of the leader epochs | is unchanged | if its start is not yet synced |
+| `LocalLog.truncateTo`, `truncateFullyAndStartAt` | shrinks | yes |
+| `UnifiedLog.replaceSegments` (compaction), an `append` with a gap | allows gaps up to there | yes |
+| `LocalLog.renameDir` (a deleted or stray log) | is removed | yes |
+
+`CorruptionScan` checks the topic ID, that consecutive segments have consecutive offsets, and that the log reaches the range's end. In the segments
+that recovery reads, it also checks each batch's checksum, offset and leader epoch, the last against Kafka's epoch file. A broker without the ranges,
+as after an upgrade, registers as unclean once.
+
+Two mistakes that the tests found. After a truncation inside a batch, Kafka's end offset is above its last record, which gave false alarms for 24 of 60
+random seeds, and for 0 of 100 after the fix. And the JDK's `transformingMethodBodies(...).andThen(...)` intersects the two filters, so at first no call was inserted.
+
+### Results
+
+Three brokers on one ext4 loop device were killed together during appends, trims, topic deletions and appends to a compacted topic. After each
+restart, a consumer looked for every acknowledged, untrimmed record: 1,300 to 7,400 in 12 partitions.
+
+| then | trials | lost records | refills |
+| --- | --- | --- | --- |
+| Before the change: one broker's partition directories deleted | 3 | all 7,446, in one trial | 0 |
+| On one broker, deleted: the directories, last segments, older segments, epoch files or topic IDs | 1 each | 0 | 5 |
+| On one broker: the last batches removed, their epochs flipped, or the metadata log shortened | 1 each | 0 | 3 |
+| On one broker, deleted: the recovery points, the ranges, or the ranges and the directories | 1 each | 0 | 0 |
+| Power loss of all: the device's image copied without the page cache | 14 | 0 | 0 |
+| Upgrade of all three from the release without ranges | 1 | 0 | 0 |
+
+Those power losses tore no write, so only `CrashRecoveryTest` covers torn and reordered writes.
+
+With 200 partitions, each appended to and trimmed once a round, six alternating runs made 810 to 1,112 device flushes a round before the change and
+580 to 706 after it, because a trim no longer writes the epochs. A round's appends took a median of 248 to 520 ms before and 274 to 668 ms after,
+longer in three of the six pairs. The machine was overloaded, so the effect on latency is not known.
 
 ## Limits
 
-A copy from the broker's last 200 ms is not detected. Two lost disks stop the cluster. Power losses are tested in the [release check](release-check.md).
+- After a power loss, a range may lack the records synced in the last second. Damage to just those leaves files that a torn append could have left too.
+- Of an older segment, only the last headers are read. A bit that flips before them is not found.
+- A range whose name or both copies are damaged no longer protects its log. Metadata snapshots and `quorum-state` are not checked.
+- A copy from the broker's last 200 ms is not detected. Two lost disks stop the cluster.

@@ -36,7 +36,7 @@ Repeat this before changing the version in `KafkaPatches`. It is a reading of th
 
 | power loss after | why the indexes are right |
 | --- | --- |
-| an append | `LogSegments.values` starts at the floor of the recovery point, so the last segment is rebuilt even if all its records are below that point. `BrokerDiskTest` checks this. |
+| an append | `LogSegments.values` starts at the floor of the recovery point, so the last segment is rebuilt even if all its records are below that point. `CrashRecoveryTest` checks this. |
 | a roll | `LocalLog.roll` trims, and so syncs, before it creates the next segment. The time index gets its last entry before the trim. |
 | a recovery | `LogSegment.recover` trims both indexes before the recovery point can advance. |
 | a clean shutdown | `LogManager.shutdown` calls `prepareActiveSegmentForClose` for every loaded log before it writes the clean-shutdown file. |
@@ -55,7 +55,7 @@ The `full-disk` fault had missed them, because it frees the disk before the rest
 | fault | fix |
 | --- | --- |
 | `LogLoader.recoverLog` treats any `IOException` as corruption, also one from writing the producer snapshot, and empties the segment. In `BrokerDiskTest`, 30,216 bytes of synced records became 0. | `LogRecoveryPatch` removes that handler. An incomplete or corrupt batch is still truncated, by other code. |
-| `LogManager` only reports a log that failed to load. `BrokerDisk` then marked the disk as clean, so the next start would have trusted that log's unsynced indexes. | `BrokerDisk` checks the failure channel, and the broker exits. |
+| `LogManager` only reports a log that failed to load. `BrokerDisk` then marked the disk as clean, so the next start would have trusted that log's unsynced indexes. | `CrashRecovery` checks the failure channel, and the broker exits. |
 
 Kafka alone would refill the segment from a leader. Our brokers stay [eligible to lead](broker-disk-rollback.md) after a recovery,
 so the first fault could lose acknowledged records. In one trial for each build, a single real broker acknowledged 100 records,

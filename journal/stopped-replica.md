@@ -66,13 +66,15 @@ the old leader rejoined, led, and served its unreplicated records at two offsets
 | --- | --- |
 | A shorter checkpoint interval | Only narrows the gap. |
 | Never trim the epochs | A fourth patch, and `ListOffsets` would give consumers a wrong epoch for the start offset. |
-| **Before recovery, raise each start offset to that of the partition's first epoch** | Chosen (`BrokerDisk.restoreStartOffsets`). It uses Kafka's checkpoint classes, and costs nothing while running. |
+| Before recovery, raise each start offset to that of the partition's first epoch | Built and removed. One flipped bit in an epoch made all three brokers trim a whole log. |
+| **Restore the start offset from the log's [synced range](broker-disk-rollback.md#synced-ranges)** | Chosen. It has a checksum, and is synced before the epochs are written or a segment is deleted. A trim no longer writes the epochs, so it makes no sync. |
 
-In one trial each of the spanning and the aligned case, all three replicas were then in sync and served only the acknowledged records.
+A power loss may forget the last second's trims, but then the epochs and segments are untrimmed too. In one trial each of the spanning and
+the aligned case, all three replicas returned to sync and served only the acknowledged records.
 
 ## Stray logs
 
 The same check found `-stray` directories. If a job is deleted while a broker is down, that broker renames the job's whole log at its
 next start, and never deletes it. So they can be as large as a job's log, and they accumulate. Kafka also keeps their segments open,
-so a deletion alone frees nothing. A broker now truncates and deletes them once it has been in sync for 15 s. After a job was cancelled
+so a deletion alone frees nothing. Once a broker has been in sync for 15 s, `DeletionPacer` deletes and truncates them. After a job was cancelled
 while one broker was dead, that broker had 9 such directories when it was ready, and none 22 s later.
