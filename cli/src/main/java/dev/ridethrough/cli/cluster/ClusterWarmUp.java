@@ -36,7 +36,7 @@ import tools.jackson.databind.json.JsonMapper;
  * from a request to a result before the first real job. See {@code journal/cold-start.md}.
  */
 final class ClusterWarmUp {
-  private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(35);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
