@@ -112,7 +112,9 @@ public final class BrokerCommand implements Callable<Integer> {
       disk.formatLog(topology, nodeId, neverRan && topology.isController(nodeId));
       witness.recordReplacement(witness.getHistory().generation());
     } else if (brokerEpoch != null) {
-      recovery.recoverLog(config, brokerEpoch);
+      long checkedEpoch = recovery.chooseBrokerEpoch(brokerEpoch);
+      witness.storeBrokerEpoch(checkedEpoch);
+      recovery.recoverLog(config, checkedEpoch);
     } else {
       disk.deleteSyncedRanges();
     }

@@ -2,7 +2,6 @@ package dev.ridethrough.cli.broker;
 
 import java.io.File;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -35,7 +34,7 @@ final class CorruptionScan {
    * Returns a description of the first corruption.
    *
    * @param recoveryPoint Kafka's recovery truncates at an invalid batch in the segments from this
-   *     offset on, so those are read completely. Of earlier ones, only the last headers are read.
+   *     offset on, so those are read completely. Of earlier ones, only the headers are read.
    */
   static Optional<String> findCorruption(Path directory, SyncedRange range, long recoveryPoint)
       throws IOException {
@@ -45,6 +44,12 @@ final class CorruptionScan {
     } catch (CorruptRecordException e) {
       return Optional.of("log=%s is corrupt: %s".formatted(directory, e.getMessage()));
     }
+  }
+
+  /** Returns whether the other fields of the header can be read. */
+  static boolean hasValidHeader(RecordBatch batch) {
+    return batch.magic() == RecordBatch.CURRENT_MAGIC_VALUE
+        && batch.sizeInBytes() >= DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
   }
 
   private void checkLog(long recoveryPoint) throws IOException {
@@ -77,12 +82,8 @@ final class CorruptionScan {
 
   private void checkSegment(long baseOffset, boolean isRecovered) throws IOException {
     File segment = LogFileUtils.logFile(directory.toFile(), baseOffset);
-    int position = isRecovered ? 0 : readLastIndexedPosition(baseOffset);
     try (FileRecords records = FileRecords.open(segment, false)) {
-      for (var batch : records.batchesFrom(position)) {
-        if (position > 0 && batch.position() == position) {
-          nextOffset = batch.baseOffset();
-        }
+      for (var batch : records.batches()) {
         checkBatch(batch, isRecovered);
         if (nextOffset >= range.endOffset()) {
           return;
@@ -92,9 +93,7 @@ final class CorruptionScan {
   }
 
   private void checkBatch(RecordBatch batch, boolean verifiesChecksum) {
-    if (batch.magic() != RecordBatch.CURRENT_MAGIC_VALUE
-        || batch.sizeInBytes() < DefaultRecordBatch.RECORD_BATCH_OVERHEAD
-        || (verifiesChecksum && !batch.isValid())) {
+    if (!hasValidHeader(batch) || (verifiesChecksum && !batch.isValid())) {
       throw new CorruptRecordException("the batch at offset=%d is invalid".formatted(nextOffset));
     }
     // The checksum covers neither the base offset nor the leader epoch.
@@ -115,18 +114,6 @@ final class CorruptionScan {
           "found offset=%d, expected offset=%d".formatted(offset, nextOffset));
     }
     nextOffset = offset;
-  }
-
-  /** An offset index ends with the byte position of one of its segment's last batches. */
-  private int readLastIndexedPosition(long baseOffset) throws IOException {
-    File file = LogFileUtils.offsetIndexFile(directory.toFile(), baseOffset);
-    if (file.length() < Integer.BYTES) {
-      return 0;
-    }
-    try (RandomAccessFile index = new RandomAccessFile(file, "r")) {
-      index.seek(index.length() - Integer.BYTES);
-      return Math.max(0, index.readInt());
-    }
   }
 
   private static long findBaseOffset(NavigableMap<Long, Path> segments, long offset) {

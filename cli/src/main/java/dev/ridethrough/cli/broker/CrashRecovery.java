@@ -13,11 +13,13 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.server.util.KafkaScheduler;
+import org.apache.kafka.storage.internals.checkpoint.CleanShutdownFileHandler;
 import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.apache.kafka.storage.internals.log.LogManager;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.apache.kafka.storage.log.metrics.BrokerTopicStats;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks and recovers the logs of a stopped broker. See {@code journal/broker-disk-rollback.md}.
@@ -30,6 +32,7 @@ final class CrashRecovery {
   private static final long UNCLEAN_BROKER_EPOCH = -1;
 
   private final Path logDirectory;
+  private @Nullable Map<TopicPartition, Long> checkedRecoveryPoints;
 
   CrashRecovery(Path logDirectory) {
     this.logDirectory = logDirectory;
@@ -37,7 +40,7 @@ final class CrashRecovery {
 
   /** Describes a log that has lost synced records, which no crash or power loss can cause. */
   Optional<String> findCorruption() throws IOException {
-    Map<TopicPartition, Long> recoveryPoints = readCheckpoint(RECOVERY_POINT_FILE);
+    Map<TopicPartition, Long> recoveryPoints = getRecoveryPoints();
     for (var entry : SyncedRangeFile.readRanges(logDirectory).entrySet()) {
       long recoveryPoint = recoveryPoints.getOrDefault(parsePartition(entry.getKey()), 0L);
       Optional<String> corruption =
@@ -50,6 +53,11 @@ final class CrashRecovery {
     return Optional.empty();
   }
 
+  /** Without all ranges some logs were not checked, so the broker must catch up before it leads. */
+  long chooseBrokerEpoch(long storedEpoch) throws IOException {
+    return SyncedRangeFile.isComplete(logDirectory) ? storedEpoch : UNCLEAN_BROKER_EPOCH;
+  }
+
   /**
    * Runs Kafka's crash recovery and then shuts the log down cleanly, as {@code brokerEpoch}.
    *
@@ -58,8 +66,9 @@ final class CrashRecovery {
    * with an empty disk. A current disk has lost nothing, because every append is synced.
    */
   void recoverLog(KafkaConfig config, long brokerEpoch) throws Exception {
-    Map<String, SyncedRange> ranges = SyncedRangeFile.readRanges(logDirectory);
-    rewriteCheckpoints(ranges);
+    // With this file, Kafka would take the end offsets from indexes that nothing has checked.
+    new CleanShutdownFileHandler(logDirectory.toString()).delete();
+    rewriteCheckpoints(SyncedRangeFile.readRanges(logDirectory));
     SyncedRangeTracker.startTracking(logDirectory);
     LogDirFailureChannel failures = new LogDirFailureChannel(1);
     try (BrokerTopicStats statistics = new BrokerTopicStats()) {
@@ -82,8 +91,7 @@ final class CrashRecovery {
             "crash recovery of directory=%s failed with an I/O error; free or repair the disk and restart the broker"
                 .formatted(logDirectory));
       }
-      // Without the ranges nothing was checked, so the broker must catch up before it leads.
-      logManager.shutdown(ranges.isEmpty() ? UNCLEAN_BROKER_EPOCH : brokerEpoch);
+      logManager.shutdown(brokerEpoch);
     }
   }
 
@@ -96,7 +104,19 @@ final class CrashRecovery {
     ranges.forEach(
         (logName, range) -> startOffsets.put(parsePartition(logName), range.startOffset()));
     openCheckpoint(START_OFFSET_FILE).write(startOffsets);
-    openCheckpoint(RECOVERY_POINT_FILE).write(readCheckpoint(RECOVERY_POINT_FILE));
+    openCheckpoint(RECOVERY_POINT_FILE).write(getRecoveryPoints());
+  }
+
+  private Map<TopicPartition, Long> getRecoveryPoints() throws IOException {
+    if (checkedRecoveryPoints == null) {
+      Map<TopicPartition, Long> recoveryPoints = new HashMap<>(readCheckpoint(RECOVERY_POINT_FILE));
+      for (var entry : recoveryPoints.entrySet()) {
+        Path directory = logDirectory.resolve(entry.getKey().toString());
+        entry.setValue(IndexScan.lowerRecoveryPoint(directory, entry.getValue()));
+      }
+      checkedRecoveryPoints = recoveryPoints;
+    }
+    return checkedRecoveryPoints;
   }
 
   private TopicPartition parsePartition(String logName) {

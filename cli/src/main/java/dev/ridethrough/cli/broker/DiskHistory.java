@@ -1,9 +1,15 @@
 package dev.ridethrough.cli.broker;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.ridethrough.cli.config.JsonFiles;
+import dev.ridethrough.runtime.config.ConfigurationException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,14 +23,42 @@ record DiskHistory(
     long generation, @Nullable Long brokerEpoch, Map<Integer, Long> witnessedGenerations) {
   static final int FORMAT_VERSION = 1;
 
+  /** Without the checksum, one flipped digit could make the other brokers' disks look old. */
+  record StoredHistory(
+      long generation,
+      @Nullable Long brokerEpoch,
+      Map<Integer, Long> witnessedGenerations,
+      @Nullable Long checksum) {}
+
   /** Returns generation 0 if the file does not exist. */
   static DiskHistory readHistory(Path file) {
-    return JsonFiles.readFile(file, FORMAT_VERSION, DiskHistory.class)
-        .orElseGet(() -> new DiskHistory(0, null, Map.of()));
+    StoredHistory stored =
+        JsonFiles.readFile(file, FORMAT_VERSION, StoredHistory.class)
+            .orElseGet(() -> new StoredHistory(0, null, Map.of(), null));
+    var history =
+        new DiskHistory(
+            stored.generation(),
+            stored.brokerEpoch(),
+            Objects.requireNonNullElse(stored.witnessedGenerations(), Map.of()));
+    if (stored.checksum() != null && stored.checksum() != history.computeChecksum()) {
+      throw new ConfigurationException(
+          "%s has a wrong checksum; delete it, and start the broker again".formatted(file));
+    }
+    return history;
   }
 
   void writeHistory(Path file) {
-    JsonFiles.writeFile(file, FORMAT_VERSION, this);
+    JsonFiles.writeFile(
+        file,
+        FORMAT_VERSION,
+        new StoredHistory(generation, brokerEpoch, witnessedGenerations, computeChecksum()));
+  }
+
+  private long computeChecksum() {
+    CRC32C checksum = new CRC32C();
+    String text = generation + " " + brokerEpoch + " " + new TreeMap<>(witnessedGenerations);
+    checksum.update(text.getBytes(US_ASCII));
+    return checksum.getValue();
   }
 
   long getWitnessedGeneration(int nodeId) {

@@ -119,6 +119,11 @@ final class DiskWitness {
     history = history.withGeneration(Math.max(history.generation(), witnessedGeneration), null);
   }
 
+  synchronized void storeBrokerEpoch(long brokerEpoch) {
+    history = history.withGeneration(history.generation(), brokerEpoch);
+    history.writeHistory(historyFile);
+  }
+
   /** Stores the next generation before it returns, and keeps advancing it afterwards. */
   synchronized void markVerified(KafkaServer verifiedServer) {
     server = verifiedServer;

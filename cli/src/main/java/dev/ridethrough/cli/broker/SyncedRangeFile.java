@@ -63,6 +63,12 @@ class SyncedRangeFile {
     return ranges;
   }
 
+  /** Returns false if the file is missing, truncated or without any range. */
+  static boolean isComplete(Path logDirectory) throws IOException {
+    Path file = logDirectory.resolve(FILE_NAME);
+    return !readSlots(file).isEmpty() && Files.size(file) % GROWTH_BYTES == 0;
+  }
+
   synchronized @Nullable SyncedRange getRange(String logName) {
     Slot slot = slots.get(logName);
     return slot == null ? null : slot.range;
@@ -124,8 +130,10 @@ class SyncedRangeFile {
   /** Extends the file with zeros, since a store into a sparse file would fail on a full disk. */
   private static MappedByteBuffer mapFile(Path file, int minByteCount) throws IOException {
     try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
+      long byteCount =
+          Math.ceilDiv(Math.max(minByteCount, output.length()), GROWTH_BYTES) * GROWTH_BYTES;
       output.seek(output.length());
-      output.write(new byte[(int) Math.max(0, minByteCount - output.length())]);
+      output.write(new byte[(int) (byteCount - output.length())]);
       output.getFD().sync();
       return output.getChannel().map(FileChannel.MapMode.READ_WRITE, 0, output.length());
     }

@@ -5,6 +5,8 @@ import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 
 /**
  * Makes Kafka report every change of a log to {@link SyncedRangeTracker}. See {@code
@@ -36,14 +38,26 @@ final class SyncedRangePatch {
 
   /**
    * Removes the write of the leader epochs after each trim, which would first have to sync the
-   * start offset. Kafka trims the epochs again when it opens the log.
+   * start offset. Kafka trims the epochs again when it opens the log. The write after a truncation
+   * becomes synchronous, since records of an earlier epoch may follow.
    */
   static ClassTransform createEpochCacheTransform(ClassModel original)
       throws NoSuchMethodException {
     // The scheduler stays on the stack instead of the call's result, which Kafka discards.
     return MethodPatch.findMethod(original, "truncateFromStartAsyncFlush")
         .replaceElement(
-            "calls of scheduleOnce", SyncedRangePatch::isSchedulerCall, CodeBuilder::pop2);
+            "calls of scheduleOnce", SyncedRangePatch::isSchedulerCall, CodeBuilder::pop2)
+        .andThen(
+            MethodPatch.findMethod(original, "truncateFromEndAsyncFlush")
+                .replaceElement(
+                    "calls of scheduleOnce",
+                    SyncedRangePatch::isSchedulerCall,
+                    SyncedRangePatch::runTaskInline));
+  }
+
+  private static void runTaskInline(CodeBuilder code) {
+    code.invokeinterface(ClassDesc.of(Runnable.class.getName()), "run", ConstantDescs.MTD_void)
+        .pop();
   }
 
   private static boolean isSchedulerCall(CodeElement element) {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A crashed log with three segments, each with three batches and a leader epoch of its own. */
@@ -50,8 +51,7 @@ class CrashRecoveryTest {
     for (int position = 0; position < syncedRecords.length; position += batchBytes) {
       // The header has 61 bytes, and the record follows.
       for (int bitIndex = 8 * position; bitIndex < 8 * (position + 70); bitIndex++) {
-        byte[] bytes = syncedRecords.clone();
-        bytes[bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
+        byte[] bytes = flipBit(syncedRecords, bitIndex);
         Files.write(lastSegment, bytes);
 
         assertThat(log.findCorruption()).as("bitIndex=%d", bitIndex).isPresent();
@@ -193,6 +193,48 @@ class CrashRecoveryTest {
     assertThat(index).isNotEmptyFile().hasBinaryContent(expectedEntries);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"index", "timeindex"})
+  void lowersRecoveryPointForEveryFlippedBitOfRolledIndex(String suffix) throws IOException {
+    Path index = log.getFile(BATCHES_PER_SEGMENT, suffix);
+    byte[] entries = Files.readAllBytes(index);
+    assertThat(entries).isNotEmpty();
+    assertThat(IndexScan.lowerRecoveryPoint(index.getParent(), END_OFFSET)).isEqualTo(END_OFFSET);
+
+    for (int bitIndex = 0; bitIndex < 8 * entries.length; bitIndex++) {
+      Files.write(index, flipBit(entries, bitIndex));
+      assertThat(IndexScan.lowerRecoveryPoint(index.getParent(), END_OFFSET))
+          .as("bitIndex=%d", bitIndex)
+          .isEqualTo(BATCHES_PER_SEGMENT);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, index", "3, timeindex", "6, index", "6, timeindex"})
+  void rebuildsDamagedIndexAfterCleanShutdown(int baseOffset, String suffix) throws Exception {
+    log.recoverLog();
+    Path index = log.getFile(baseOffset, suffix);
+    byte[] expectedEntries = Files.readAllBytes(index);
+
+    for (byte[] entries : List.of(flipBit(expectedEntries, 40), new byte[0])) {
+      Files.write(index, entries);
+      // An offset index without entries is slow, but right.
+      boolean isValid = entries.length == 0 && baseOffset == 0;
+      assertRecoveryKeepsRecordsFrom(0);
+      assertThat(index).hasBinaryContent(isValid ? entries : expectedEntries);
+    }
+  }
+
+  @Test
+  void discardsBrokerEpochWhenRangeFileIsTruncated() throws Exception {
+    Path file = logDirectory.resolve(SyncedRangeFile.FILE_NAME);
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 512));
+
+    log.recoverLog();
+
+    assertThat(log.getShutdownFile().read()).hasValue(-1);
+  }
+
   @Test
   void keepsRecordsAndFailsWhenProducerSnapshotCannotBeWritten() throws IOException {
     // A directory with the file's name causes an IOException, as a full disk does.
@@ -207,6 +249,12 @@ class CrashRecoveryTest {
     Files.createDirectory(log.getFile(LAST_BASE_OFFSET, "timeindex"));
 
     assertRecoveryFailsWithoutLoss();
+  }
+
+  private static byte[] flipBit(byte[] original, int bitIndex) {
+    byte[] bytes = original.clone();
+    bytes[bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
+    return bytes;
   }
 
   private void assertRecoveryKeepsRecordsFrom(long startOffset) throws Exception {

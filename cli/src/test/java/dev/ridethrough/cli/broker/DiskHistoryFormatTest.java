@@ -1,16 +1,34 @@
 package dev.ridethrough.cli.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskHistoryFormatTest {
-  @Test
-  void readsVersion1() {
-    assertThat(
-            DiskHistory.readHistory(Path.of("src/test/resources/stored-formats/v1/history.json")))
+  @ParameterizedTest
+  @ValueSource(strings = {"history.json", "history-with-checksum.json"})
+  void readsVersion1(String fileName) {
+    assertThat(DiskHistory.readHistory(Path.of("src/test/resources/stored-formats/v1", fileName)))
         .isEqualTo(new DiskHistory(17, 5L, Map.of(1, 16L, 2, 18L)));
+  }
+
+  @Test
+  void rejectsChangedDigit(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("history.json");
+    DiskHistory history = new DiskHistory(17, 5L, Map.of(1, 108L));
+    history.writeHistory(file);
+    assertThat(DiskHistory.readHistory(file)).isEqualTo(history);
+
+    Files.writeString(file, Files.readString(file).replace(": 108", ": 508"));
+    assertThatThrownBy(() -> DiskHistory.readHistory(file))
+        .hasMessageContaining(file + " has a wrong checksum");
   }
 }

@@ -104,8 +104,10 @@ final class TrackedLog {
     NodeConfig node =
         new NodeConfig("b", "r", endpoint, endpoint, 0, endpoint.toString(), null, null);
     BrokerTopology topology = new BrokerTopology(List.of(endpoint));
-    new CrashRecovery(logDirectory)
-        .recoverLog(BrokerSettings.createKafkaConfig(node, topology, logDirectory), 1);
+    CrashRecovery recovery = new CrashRecovery(logDirectory);
+    recovery.recoverLog(
+        BrokerSettings.createKafkaConfig(node, topology, logDirectory),
+        recovery.chooseBrokerEpoch(1));
   }
 
   void recoverAndReopenLog() throws Exception {
