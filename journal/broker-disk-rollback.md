@@ -125,9 +125,24 @@ With 200 partitions, each appended to and trimmed once a round, six alternating 
 580 to 706 after it, because a trim no longer writes the epochs. A round's appends took a median of 248 to 520 ms before and 274 to 668 ms after,
 longer in three of the six pairs. The machine was overloaded, so the effect on latency is not known.
 
+## Files beside the records
+
+An independent review then damaged one broker's other files. Each trial ran once before its fix and once after it, with 120 records.
+
+| damage | before | fix | after |
+| --- | --- | --- | --- |
+| A bit of each active offset index, after SIGTERM | 0 records | Recovery ignores Kafka's clean-shutdown file, so it always rebuilds those indexes. | 120 |
+| A bit of each rolled time index | 60 records, deleted by retention | `IndexScan` compares all entries with the batch headers. | 120 |
+| The ranges truncated, and the segments emptied | 0 records | The broker registers as unclean, and stores that decision. | 120 |
+| Two digits of `history.json` | Both healthy disks looked old | A checksum. A corrupt history counts as an empty disk. | 120 |
+
+A wrong index only lowers the recovery point, so a false alarm costs a longer recovery and no refill. The scan reads one header for each batch
+on the disk; we have not timed it on a large, uncached log. The review also found, by reading, that a crash between a truncation and Kafka's
+asynchronous write of the epochs looks like corruption. That write is now synchronous.
+
 ## Limits
 
 - After a power loss, a range may lack the records synced in the last second. Damage to just those leaves files that a torn append could have left too.
-- Of an older segment, only the last headers are read. A bit that flips before them is not found.
+- Of an older segment, only the batch headers are read. A bit that flips in a record is not found.
 - A range whose name or both copies are damaged no longer protects its log. Metadata snapshots and `quorum-state` are not checked.
 - A copy from the broker's last 200 ms is not detected. Two lost disks stop the cluster.

@@ -82,7 +82,8 @@ The faults do not meet the surges at the same times in both runs. In the first 9
 and it took its partitions back 4 s after its fencing, because it was back in sync before its own next check. Congestion now restarts that
 wait too. After that change, the slowest result of the run in [wall-clock-steps](wall-clock-steps.md) during such a fault took 3.3 s.
 
-A link that drops packets without queueing them shows no delay, and is left to Kafka's timeouts.
+A link that drops packets without queueing them shows no delay, and is left to Kafka's timeouts. On a busy machine, appends stalled for up to 13.8 s
+at 20% loss. At 35% they stalled for 10.4 s, and the rule of the next section once fenced a healthy broker, which cost 1.5 s.
 
 ## Two racks cannot reach each other
 

@@ -11,6 +11,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.databind.DatabindException;
 
 /**
  * What a broker records about the disks of the cluster.
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 record DiskHistory(
     long generation, @Nullable Long brokerEpoch, Map<Integer, Long> witnessedGenerations) {
   static final int FORMAT_VERSION = 1;
+  private static final DiskHistory EMPTY = new DiskHistory(0, null, Map.of());
 
   /** Without the checksum, one flipped digit could make the other brokers' disks look old. */
   record StoredHistory(
@@ -30,21 +33,30 @@ record DiskHistory(
       Map<Integer, Long> witnessedGenerations,
       @Nullable Long checksum) {}
 
-  /** Returns generation 0 if the file does not exist. */
+  /** Returns generation 0 if the file is missing or corrupt, as for an empty disk. */
   static DiskHistory readHistory(Path file) {
-    StoredHistory stored =
-        JsonFiles.readFile(file, FORMAT_VERSION, StoredHistory.class)
-            .orElseGet(() -> new StoredHistory(0, null, Map.of(), null));
+    try {
+      return JsonFiles.readFile(file, FORMAT_VERSION, StoredHistory.class)
+          .map(DiskHistory::verifyHistory)
+          .orElse(EMPTY);
+    } catch (ConfigurationException e) {
+      if (e.getCause() instanceof StreamReadException
+          || e.getCause() instanceof DatabindException) {
+        return EMPTY;
+      }
+      throw e;
+    }
+  }
+
+  private static DiskHistory verifyHistory(StoredHistory stored) {
     var history =
         new DiskHistory(
             stored.generation(),
             stored.brokerEpoch(),
             Objects.requireNonNullElse(stored.witnessedGenerations(), Map.of()));
-    if (stored.checksum() != null && stored.checksum() != history.computeChecksum()) {
-      throw new ConfigurationException(
-          "%s has a wrong checksum; delete it, and start the broker again".formatted(file));
-    }
-    return history;
+    return stored.checksum() == null || stored.checksum() == history.computeChecksum()
+        ? history
+        : EMPTY;
   }
 
   void writeHistory(Path file) {

@@ -7,7 +7,6 @@ import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.node.ProcessExit;
 import dev.ridethrough.runtime.transport.NettyTransport;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -86,10 +85,10 @@ final class DiskWitness {
    * @param isCorrupt makes the disk count as empty, if the other brokers can refill it
    */
   DiskVerdict awaitVerdict(boolean isCorrupt) throws InterruptedException {
+    long fileGeneration =
+        witnessFile == null ? 0 : DiskHistory.readHistory(witnessFile).generation();
     OptionalLong localWitness =
-        witnessFile != null && Files.exists(witnessFile)
-            ? OptionalLong.of(DiskHistory.readHistory(witnessFile).generation())
-            : OptionalLong.empty();
+        fileGeneration > 0 ? OptionalLong.of(fileGeneration) : OptionalLong.empty();
     boolean canRefill = topology.listControllers().size() == BrokerTopology.MAX_CONTROLLER_COUNT;
     long diskGeneration = isCorrupt && canRefill ? 0 : getHistory().generation();
     if (localWitness.orElse(0) > diskGeneration && !canRefill) {

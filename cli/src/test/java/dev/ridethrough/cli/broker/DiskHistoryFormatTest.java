@@ -1,11 +1,11 @@
 package dev.ridethrough.cli.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,14 +21,16 @@ class DiskHistoryFormatTest {
   }
 
   @Test
-  void rejectsChangedDigit(@TempDir Path directory) throws IOException {
+  void readsCorruptFileAsEmptyDisk(@TempDir Path directory) throws IOException {
     Path file = directory.resolve("history.json");
     DiskHistory history = new DiskHistory(17, 5L, Map.of(1, 108L));
     history.writeHistory(file);
     assertThat(DiskHistory.readHistory(file)).isEqualTo(history);
 
-    Files.writeString(file, Files.readString(file).replace(": 108", ": 508"));
-    assertThatThrownBy(() -> DiskHistory.readHistory(file))
-        .hasMessageContaining(file + " has a wrong checksum");
+    String content = Files.readString(file);
+    for (String replacement : List.of(": 508", ": q08")) {
+      Files.writeString(file, content.replace(": 108", replacement));
+      assertThat(DiskHistory.readHistory(file)).isEqualTo(new DiskHistory(0, null, Map.of()));
+    }
   }
 }
