@@ -47,6 +47,10 @@ once each, also to paused gateways.
 | partial counted twice | wrong bounds at once, and windows that never became exact; stopped before the final count |
 | acknowledgement before `Commit` | 0 before gap 3 was closed, 12 after (0 without the bug, with 24 uncertain windows) |
 
+At 35dce9d each bug ran again on a 4-core VM, with 8 faults:
+`faults --faults '^(kill|pause|partition):(gateway|rack|rack-workers)$' --duration 4m --ignore-delays --seed 1`. In the table's order, they gave
+4, 32, 18, at least 24 (stopped while it waited for exact results) and 36 violations.
+
 ## The oracle's speed
 
 CPU time per reading with 9M meters, over three windows of 80M readings, of which 15 to 21 ns regenerate the batch.
