@@ -4,7 +4,7 @@
 
 At 2M readings/s, the first windows of a new cluster on 8 cores arrived after 3 to 15 s, against the promised 2 s.
 A first round of JVM options brought that to 5 s, and [a second round](#second-round) to between 1.6 and 2.6 s.
-**On 8 cores the first window can still miss the promise.** On 14 it takes 0.9 to 1.2 s.
+[A temporary job](#a-warm-up-job) before `cluster start` returns brought it to between 0.9 and 1.2 s. **With TLS, 11 nodes on 4 cores can still miss the promise.**
 
 ## Method
 
@@ -164,7 +164,7 @@ which explains the largest values.
 | the same, but gateways keep C2 | 3.1 | 3 |
 
 The first and the kept row alternated. The lower thresholds and the inlining limits of the kept row were not measured separately.
-One run before the change also broke the 15 s limit for recovery. **The first window can still miss the promise.**
+One run before the change also broke the 15 s limit for recovery. The first window could still miss the promise.
 
 ### Cost in throughput
 
@@ -191,5 +191,77 @@ We expected a loss, but C2 had not caught up after 100 s. Longer runs and text f
 | A cluster with TLS keeps C2, and so its slow start | C1 has no AES intrinsics ([fleet](fleet.md)). |
 | G1 stays | One run does not justify the Serial collector, whose full collections grow with a worker's state. |
 
-Not tried: compiler threads at a low priority, which would keep code in the interpreter for longer, and a temporary job that warms the brokers before
+Not tried in this round: compiler threads at a low priority, which would keep code in the interpreter for longer, and a temporary job that warms the brokers before
 `cluster start` returns.
+
+## A warm-up job
+
+The nodes' own warm-ups never reached the brokers, the Kafka clients, the ledger, the transport or HTTP. `cluster start` now runs a job through
+all of them (`ClusterWarmUp`). The alternating runs are in [the manual](../docs/performance.md#cold-start). The VM's load varied, and the miss of 2.9 s on
+4 cores did not recur even without the job (1.2 to 1.8 s in six runs). The misses on 6 and 8 cores did.
+
+### Timeline
+
+Milliseconds after the window's end at which the last partition or query passed each step, from temporary log statements. One run for each setting,
+at 2M readings/s on 8 cores.
+
+| window | close | seal read | partials built | merged | result built | durable | received |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| first, without the job | 543 | 1,176 | 1,205 | 1,398 | 1,480 | 1,529 | 1,672 |
+| second, without the job | 528 | 1,021 | 1,034 | 1,194 | 1,268 | 1,314 | 1,363 |
+| first, with the job | 529 | 731 | 738 | 768 | 833 | 862 | 880 |
+
+Every step after the close is slower when cold, so we did not look for one-time work to remove. A worker closes its partitions one after another, so "seal read"
+includes the partials of the earlier ones. At 50,000 readings/s on 6 cores the close itself came after 1.2 to 1.5 s, and with the job after 0.5 to 0.6 s.
+
+### The job's size
+
+One run each. The first result is that of `cold-start`.
+
+| windows | readings/s for each worker | batch interval (ms) | duration (s) | first result (s) |
+| --- | --- | --- | --- | --- |
+| 16 | 25,000 | 100 | 10.8 | 1.02 |
+| 8 | 12,500 | 100 | 6.7 | 1.11 |
+| 8 (kept) | 25,000 | 200 | 6.4 | 0.88 |
+
+### Other effects
+
+- A new worker's long failure timeout ends 15 s after its first assignment, which is now the warm-up's. The pause of a rack's workers in the `faults` run
+  delayed results by 0.9 to 1.4 s with the job, and by 1.2 to 9.5 s without it (seven runs each).
+- With 36 workers of 96 MB on 8 cores, at 50,000 readings/s, the first result took 1.5 s instead of 6.3 s (one run each).
+- On 2 cores the start takes about 30 s plus 16 to 25 s for the job (five runs). With 48 workers on 8 cores it takes 51 s plus 28 s. One such start of each kind
+  counted a false suspicion, and all nodes were active at its end. The logs of two other starts on 2 cores show a gateway silent for 0.5 s as the job begins.
+- After a SIGKILL of `cluster start`, the job list was empty, and the topics were gone after 89 s.
+- With the workers' compiler at a low priority (`650fdb1`), the first result took 0.72 and 0.84 s on 4 cores, 0.68 s on 6, and 1.00 and 1.16 s on 8.
+
+### TLS on four cores
+
+11 nodes at 50,000 readings/s, with `verification/run check --submit --duration 12s`. The slowest result in seconds, one value for each run. The first series
+omitted `--start-time`, so the checker's own start counted as delay and caused a backlog. Its rows compare only with each other.
+
+| series | setting | slowest result |
+| --- | --- | --- |
+| first | no job | 16.0, 20.9, 31.5 |
+| first | the job, ended after 15 s | 7.4, 12.7, 20.1 |
+| first | the same with low compilation thresholds for `com.sun.crypto.provider` | 11.3 |
+| first | the 15 s job with early C1 only | 5.6 |
+| first | the 15 s job with early C1 without profiles, and C2 only for the small workers' directives | 4.9 |
+| first | the same with low thresholds for `com.sun.crypto.provider` | 3.7 |
+| first | the same with a second job | 2.8, 2.6 |
+| first | default options, and four jobs of at most 15 s | 1.2 |
+| second | no job | 13.3 |
+| second | the job with a timeout of 35 s (kept) | 4.1 and 7.9 after the timeout, 1.1 without it |
+
+The compiler options were not kept. None met the promise, and their cost in the steady state was not measured. They are the next thing to try, with the longer timeout.
+
+### Decisions
+
+| decision | reason |
+| --- | --- |
+| The launcher sends an ordinary job over HTTP | It runs the real path in every role, and only the launcher knows that all nodes are ready. `cluster join` returns before the other machines start, so it has a separate command. |
+| The event times are a few seconds old | The job is live, so it writes backups, and no window waits for the clock. |
+| A fixed amount of work, with a timeout | A fixed duration would warm the slowest machines least. |
+| No warm-up if the cluster has a job | The load saturates the cores, and would delay that job's results. |
+| A name prefix marks the job | No stored format changes. |
+| `demo` has no warm-up | Its first result is on time even on 2 cores: 1.6, 1.4 and 1.8 s. |
+| Only two integration tests run it | No integration test checks the delay of a first result. |
