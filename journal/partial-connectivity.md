@@ -107,6 +107,7 @@ That is not enough if A is the active controller. C then gets no metadata, and K
 We took this from Kafka's source, and did not measure the resignation by itself.
 
 A relay for partials was any watcher of the merger, and some of those are in the sender's own rack. It is now one in a third rack.
+At first that rule also applied to the root's results, and 3 of 40,000 simulation seeds failed: only a gateway in the root's own rack could still append.
 
 `faults --faults broken-link --seed 5`, on 6 shared cores:
 
@@ -120,3 +121,7 @@ In eight of the last ten faults the active controller was at one end. After the 
 
 A rack without a broker is not covered, since the brokers see nothing. Its workers are evicted as described above, and its gateway answers 503.
 With five racks, four such faults of 8 to 70 s gave 8.0, 2.2, 5.8 and 1.5 s.
+
+The next release check found the price: 18 s after a link had healed, both ends took back about 15 partitions each during one close, and that window
+took 2.18 s. We attribute it to the file sync that each replica makes for each election, but did not trace it. A broker now takes back one partition a second, or more if that
+would take over 30 s.

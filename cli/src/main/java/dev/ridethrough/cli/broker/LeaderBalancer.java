@@ -3,8 +3,12 @@ package dev.ridethrough.cli.broker;
 import dev.ridethrough.runtime.kafka.RetryingAdmin;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Gatherers;
 import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +20,8 @@ final class LeaderBalancer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderBalancer.class);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
   private static final int STABLE_CHECK_COUNT = 3;
+  private static final Duration BATCH_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_BATCH_COUNT = 30;
 
   private final RetryingAdmin retryingAdmin;
   private final BrokerTopology topology;
@@ -59,16 +65,27 @@ final class LeaderBalancer {
     }
     disk.deleteOutdatedLogs();
     if (!status.displacedPartitions().isEmpty()) {
-      LOGGER.info("Taking back {} partitions", status.displacedPartitions().size());
+      takeBackPartitions(List.copyOf(status.displacedPartitions()));
+    }
+    disk.deleteStrayLogs();
+  }
+
+  /** Each replica syncs a file for each election, so many at once would delay a window's result. */
+  private void takeBackPartitions(List<TopicPartition> partitions)
+      throws ExecutionException, InterruptedException {
+    LOGGER.info("Taking back {} partitions", partitions.size());
+    int batchSize = Math.ceilDiv(partitions.size(), MAX_BATCH_COUNT);
+    for (var batch : partitions.stream().gather(Gatherers.windowFixed(batchSize)).toList()) {
+      if (monitor.takeImpairmentFlag()) {
+        inSyncCheckCount = 0;
+        return;
+      }
       retryingAdmin
           .submitCall(
               admin ->
-                  admin
-                      .electLeaders(ElectionType.PREFERRED, status.displacedPartitions())
-                      .partitions()
-                      .get())
+                  admin.electLeaders(ElectionType.PREFERRED, Set.copyOf(batch)).partitions().get())
           .get();
+      Thread.sleep(BATCH_INTERVAL);
     }
-    disk.deleteStrayLogs();
   }
 }

@@ -98,7 +98,7 @@ public final class ClusterState {
     others.remove(sender);
     // The broken link may be that between the two racks.
     Predicate<NodeIdentity> isInSenderRack = node -> node.rack().equals(sender.rack());
-    if (!others.stream().allMatch(isInSenderRack)) {
+    if (!isInSenderRack.test(target) && !others.stream().allMatch(isInSenderRack)) {
       others.removeIf(isInSenderRack);
     }
     return others.isEmpty() ? null : others.get(random.nextInt(others.size()));

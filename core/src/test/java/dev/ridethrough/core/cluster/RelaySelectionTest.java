@@ -6,6 +6,7 @@ import dev.ridethrough.core.node.NodeIdentity;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,5 +24,16 @@ class RelaySelectionTest {
         .doesNotContain(sender)
         .extracting(NodeIdentity::rack)
         .containsOnly(expectedRack);
+  }
+
+  @Test
+  void drawsEveryWatcherForResultsOfRoot() {
+    ControlTopic topic = new ControlTopic();
+    List<NodeIdentity> workers = topic.joinWorkers(3, 2);
+    NodeIdentity root = workers.get(0);
+    Random random = new Random(1);
+
+    assertThat(Stream.generate(() -> topic.state.drawRelay(random, root, root)).limit(50))
+        .containsOnly(workers.get(1), workers.get(2));
   }
 }

@@ -136,6 +136,8 @@ class KafkaSourceIT {
       try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
         channel.truncate(retainedBytes);
       }
+      // With this file, the broker would detect the loss and refuse to start.
+      Files.delete(broker.dataDirectory().resolve("log/synced-ranges"));
       cluster.startNodes(victims);
       waitForSourceError(job, "has lost offset=152");
       produceAndWait(job, 5);
