@@ -27,6 +27,7 @@ Figures here are as measured at the time; the current ones are in [docs/](../doc
 - [Trimming the input gradually](log-trimming.md)
 - [A broker that returns with an empty or old disk](broker-disk-rollback.md)
 - [A follower that stops after a trim](stopped-replica.md)
+- [A truncated segment forgets its largest timestamp](forgotten-timestamp.md)
 - [Building, starting and sizing the processes](launcher.md)
 - [Running 600 workers](fleet.md)
 
@@ -64,6 +65,8 @@ Figures here are as measured at the time; the current ones are in [docs/](../doc
 
 - [The baseline](baseline.md)
 - [The first windows of a new cluster](cold-start.md)
+- [A new job's first window](new-job.md)
+- [Replaying a five-minute window](replay-speed.md)
 - [Comparing with Flink](flink-comparison.md)
 - [The fold: from blocks to per-key measures](fold-kernel.md)
 - [What a reading costs in the gateway](gateway-ingest-cost.md)

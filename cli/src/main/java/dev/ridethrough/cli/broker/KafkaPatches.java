@@ -42,6 +42,7 @@ final class KafkaPatches {
     }
     checkVersion(AppInfoParser.getVersion());
     defineClass(OffsetPosition.class, IndexSyncPatch.CLASS_NAME, IndexSyncPatch::createTransform);
+    defineClass(OffsetPosition.class, "LogSegment", SegmentTruncationPatch::createTransform);
     defineClass(OffsetPosition.class, "LogLoader", LogRecoveryPatch::createTransform);
     defineClass(OffsetPosition.class, "LocalLog", SyncedRangePatch::createLocalLogTransform);
     defineClass(OffsetPosition.class, "UnifiedLog", SyncedRangePatch::createUnifiedLogTransform);
