@@ -27,7 +27,7 @@ history checker in each run on separate machines.
 | A created job accepts records at once; creations, deletions and forced watermarks are durable | **gap**, second client |
 | `HOP`, `MIN`, `MAX`, `AVG`, decimals, text keys, NULL, and a query's own budget of 0 | second client; `GeneratedQueriesIT` fails a worker |
 | The Kafka sink writes versions once, in order, and always the exact one | `ServingFaultsIT`, second client |
-| The Kafka source counts each message once | `KafkaSourceIT`; **not through a power loss** |
+| The Kafka source counts each message once | `KafkaSourceIT`; through power losses in [the fourth check](#the-fourth-check) |
 | The file loader and the Java client count once | `CommandLineIT`, `JavaClientIT` |
 | Retention, size limits, 20-worker racks, 200-way merges, 10-minute replays | not in this check |
 
@@ -192,3 +192,81 @@ and the followers adopt it. Reading Kafka's source found no way for undamaged fi
 
 **Two brokers that report corruption keep the cluster down**, even if their corrupt partitions differ. In the metadata log, a power loss that
 saves a later unsynced batch but only part of an earlier one would count as corruption. Both cases are from reading, and were not reproduced.
+
+## The fourth check
+
+Commit 661ebaa. No test or checker rule had been weakened since 0f867db. A new listing of the promises found these missing from the first table.
+
+| promise | checked by |
+| --- | --- |
+| Timing holds while the link between two racks is down | history checker, both on one machine and on several |
+| After a warm-up, the first results are on time | history checker, now without `--warm-up` |
+| The warm-up leaves no trace, and does not run beside a job | the trials below |
+| A broker may return on an empty disk after all lost power; a power loss alone causes no refill | the runs below |
+| A Kafka source's backlog is on time after an outage, and its invalid messages are listed | a third client, below |
+| Backfills with wrong clocks, 429 at each limit, an external Kafka, upgrades | not in this check |
+
+### Runs
+
+The layout and load on separate machines were as before. Each new cluster got `cluster warm-up`, and the checker no allowance.
+The second run continued on the first one's cluster. In the second and third, segments rolled every 1 to 5 s. Each run was made once.
+
+| seed | faults | acknowledged | windows (approximate first) | violations |
+| --- | --- | --- | --- | --- |
+| 91411 | link 3 (each pair; one for 45 s), one-way link 2, partition, one-way partition, pause, kill 2 | 126M | 1,041 (15) | **3** `NORMAL_DELAY` |
+| 91423 | power loss of one rack 4, of all 4; one of each during a restart | 140M | 1,155 (9) | **51** `NORMAL_DELAY` |
+| 91437 | link 1; power loss of one rack 1, of all 4 (one during the broken link, one during a catch-up); after 4 of these 5, one machine's disk was empty | 148M | 1,221 (3) | 0 |
+
+- The two new clusters' first results took 1.5 and 1.1 s.
+- The slowest 2-second window took 4.5 s in a broken link, against 16.4 s in the third check, and 6.2 s in a one-way partition.
+- Brokers logged a refill for the four empty disks and for no other, and no corruption. No replica stopped, and the replicas' checksums
+  agreed at 390,000 or more offsets after each run. The power loss that was timed for a refill came after its end, so that case is untested.
+- The second client had no violation in 1.2M records and 1,223 windows.
+- A third client sent 955,200 messages to a Kafka source, and compared 1,043 windows with the topic. All were right, and no message was late.
+  It reported three invalid messages that were listed twice as rejected, after a rack's power loss. [Ingest](../docs/ingest.md#answers) permits that for a retry.
+
+**Two brokers took back their leaderships during one close.** The first run's violations are one window, at 2.2 s, 18 s after a link had healed.
+The elections, of 15 and 14 partitions, began 0.1 s before and 1.5 s after its end. In eight other such returns, no window took over 1.5 s.
+
+**The second run's late windows coincide with steal time.** They are 18 windows between faults, at 2.0 to 3.0 s. For 17 of them, the hypervisor
+withheld 24 to 35% of one server's CPU in the same 10 s, and for the other 12%. The logs show no election or eviction in the two periods that were read.
+That VM was replaced before the third run, which had at most 9% steal time and a p99 of 1.0 s. One slow machine thus delays every result.
+
+### A truncation hides acknowledged records from a lookup by time
+
+**This gave a wrong exact result.** No client saw it in the runs. But before one restart in the second run, a rolled segment had records and an
+empty time index. `IndexScan` rebuilt it, and the search for its origin led to Kafka's `LogSegment.truncateTo`.
+
+That method truncates the time index, and then recomputes the segment's largest timestamp only `if (maxTimestampSoFar() >= 0)`.
+After a clean shutdown, which our crash recovery also ends with, that value is loaded lazily from the index. If the truncation has emptied the
+index, the retained batches' timestamps are forgotten. A later append for an older pane then gets an index entry, and `ListOffsets` starts after them.
+`LogScan` and `InputTrimmer` both rely on that lookup.
+
+These steps reproduce it over HTTP, with three brokers and a backfill job with one partition:
+
+1. 1,000 records of window 1 are acknowledged, as the segment's first block.
+2. The followers are paused, the leader appends a block of window 2, and all brokers and the gateway are killed.
+3. The followers and the gateway restart. 1,000 records of window 0 are acknowledged, and then 1,000 more of window 1.
+4. The old leader restarts, truncates its unreplicated block, and takes back the leadership.
+5. Window 0 closes, the worker restarts, and window 1 closes.
+
+| build | exact count of window 1 |
+| --- | --- |
+| 661ebaa | **1,000** |
+| 661ebaa, in two earlier trials whose step 2 left no unreplicated block | 2,000 |
+| a copy whose `truncateTo` first calls `readMaxTimestampAndOffsetSoFar` | 2,000 |
+
+With a plain Kafka client, pausing the followers and killing only the leader made `ListOffsets` return 2 instead of 0. Random faults rarely get there:
+the truncation must fall just after a segment's first block, and the next block must be for an older pane.
+
+### The warm-up
+
+The README's first job worked on a new clone. After a complete warm-up, no job, topic or record count remained.
+
+| trial | result |
+| --- | --- |
+| SIGINT or SIGKILL during `cluster warm-up` | The job is in no list, but counts in the workers' `partitions` and `state_bytes`. After SIGINT its topics were deleted in 75 s. |
+| A job is submitted during a warm-up | Both succeed, and the job's results are the same after a restart. |
+| The cluster has a job | The warm-up is skipped. |
+| Ctrl-C during the warm-up of `cluster start` | The nodes stay ready. A second `cluster start` starts no node, so it does not warm up. |
+| `cluster warm-up` on a stopped cluster | It exits with 1, but says that `broker-0 failed to start`. |
