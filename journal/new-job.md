@@ -48,6 +48,11 @@ and it does not know that the benchmark confines the workers afterwards. `rideth
 | All compiler threads start with the JVM | One that started later had nice 0. |
 | `cluster start` keeps the low thresholds | In one pair of `trade` runs, a warm worker took 87 ns a reading with them and 94 without. |
 
+## A gateway can do the same
+
+One warm-up at 12M readings/s (2ffd2e0) shared its cores with a second benchmark. A gateway grew from 0.9 to 5.3 GB in 15 s, spent up to two cores in the kernel,
+and was evicted; one window closed 16 s late. We stopped that run. Its heap's reserve is not touched, and we did not trace what started the growth.
+
 ## Not tried
 
 - Touching pages on another thread as the heap grows. The cores are saturated then, so that would only move the same CPU out of the pauses.

@@ -23,4 +23,7 @@ The bytes are computed from 13.3 a reading. All three fit 300 to 360 MB/s. We ha
 The default is now at least one log partition for each worker, up to six. A single broker then takes as many appends as each of three replicating brokers
 already does. Clusters with three or more brokers are unchanged.
 
+The same command then took 18, 22 and 18 s (650fdb1, one run on a busy machine). That commit also lowers the compiler's priority, whose share was not measured.
+A survivor still fetches twice the bytes that it needs.
+
 Not tried: larger replay fetches, and a standby choice that keeps a takeover within one log partition at the expense of balance. Neither removes the unused bytes.

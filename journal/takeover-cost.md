@@ -52,6 +52,15 @@ Each value is the median call for one partition in one JVM, and the versions alt
 - **That the first change had gained a second.** Single runs on different days gave 2.35 and 1.35 s. The same code took 75 ns a reading on
   the idle VM and 120 on the busy one, which is far more than any of these changes.
 
+## 50M meters
+
+`adaptive` still misses 2 s there: 2.79 s at 36% load (650fdb1), and 2.86 s at 44% with a long window of 40 s. In the second run, a survivor with three quarters of a core
+restored its four partitions in 1.1 to 1.2 s. In both, the 10 s windows were exact at once, so the standbys probably had no checkpoint and read the whole open pane again.
+`exact` has four times the cap and took 1.31 s. A higher cap for `adaptive` was not tried.
+
+`full` at 3 s costs about 1.4 cores at any rate. On the other modes' four cores it ran at 74% load, and two of its windows took up to 2.2 s without a fault (09c511d).
+`--mode-cores` now gives it more cores at the same rate.
+
 ## A new job's first window
 
 It has [its own entry](new-job.md). `trade` warms the cluster before each mode, so that no mode starts with a cold worker.
