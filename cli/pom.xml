@@ -77,6 +77,18 @@
     </dependency>
   </dependencies>
 
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- KafkaPatches fails if an earlier test has loaded one of the patched classes. -->
+          <reuseForks>false</reuseForks>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+
   <profiles>
     <profile>
       <!-- Assembles target/ridethrough-VERSION/ with bin/ and lib/. ./ridethrough runs that. -->
