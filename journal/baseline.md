@@ -31,7 +31,13 @@ Medians of three alternating runs on an idle machine, with a long window of 1 mi
 | --- | --- | --- | --- |
 | `a765488` | 968,132 | 626,665 | 1.54 |
 | `8b64e3f` | 1,044,205 | 692,042 | 1.51 |
+| `9588d4d` | 1,036,090 | 647,703 | 1.60 |
+| `661ebaa` | 889,021 | 665,594 | 1.34 |
+| `d82db23` | 979,832 | 656,024 | 1.49 |
 
 The second gain is no larger, although the fold and the brokers' syncs became cheaper in between. At 2M readings/s most of the
 CPU is requests, wake-ups and compilation, and the fold is 3% of it. The acknowledgement's p99 did fall, from a median of
 158 ms to 128.
+
+The last two commits share their hot path, so their difference is noise; the host delayed the CPUs more during the runs of `661ebaa`.
+Whether the synced ranges or the compiler's lower priority cost a few percent against `9588d4d` was not separated.
