@@ -38,6 +38,9 @@ and it does not know that the benchmark confines the workers afterwards. `rideth
 | 1.5 GB, touched | nice 10, but only its first thread | 3.0 | |
 | 1.5 or 2 GB, touched | nice 10 | 3.1 | 1.6, 1.9, 1.9 |
 
+With 9M meters and the default initial heap, five jobs at 13M readings/s then took 0.9 to 1.5 s (2ffd2e0), two of them on workers that had all restarted.
+Before the changes, at 10M readings/s, a new cluster's first job took 5.6 s and three later ones 1.2 to 1.4 s. Those runs are not a pair: the first also had cold gateways.
+
 ## Decisions
 
 | decision | reason |
