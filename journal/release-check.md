@@ -216,8 +216,9 @@ The second run continued on the first one's cluster. In the second and third, se
 | 91411 | link 3 (each pair; one for 45 s), one-way link 2, partition, one-way partition, pause, kill 2 | 126M | 1,041 (15) | **3** `NORMAL_DELAY` |
 | 91423 | power loss of one rack 4, of all 4; one of each during a restart | 140M | 1,155 (9) | **51** `NORMAL_DELAY` |
 | 91437 | link 1; power loss of one rack 1, of all 4 (one during the broken link, one during a catch-up); after 4 of these 5, one machine's disk was empty | 148M | 1,221 (3) | 0 |
+| 91403 | one hour on one 8-core VM, with default heaps and tmpfs: 141, of all 41 kinds | 298M | 6,306 (105) | 0 |
 
-- The two new clusters' first results took 1.5 and 1.1 s.
+- The two new clusters' first results took 1.5 and 1.1 s, and the hour's 0.9 s. The other items are from separate machines.
 - The slowest 2-second window took 4.5 s in a broken link, against 16.4 s in the third check, and 6.2 s in a one-way partition.
 - Brokers logged a refill for the four empty disks and for no other, and no corruption. No replica stopped, and the replicas' checksums
   agreed at 390,000 or more offsets after each run. The power loss that was timed for a refill came after its end, so that case is untested.
@@ -227,20 +228,17 @@ The second run continued on the first one's cluster. In the second and third, se
 
 **Two brokers took back their leaderships during one close.** The first run's violations are one window, at 2.2 s, 18 s after a link had healed.
 The elections, of 15 and 14 partitions, began 0.1 s before and 1.5 s after its end. In eight other such returns, no window took over 1.5 s.
+Since fb58a67, a broker takes them back one by one; these runs do not test that.
 
 **The second run's late windows coincide with steal time.** They are 18 windows between faults, at 2.0 to 3.0 s. For 17 of them, the hypervisor
-withheld 24 to 35% of one server's CPU in the same 10 s, and for the other 12%. The logs show no election or eviction in the two periods that were read.
-That VM was replaced before the third run, which had at most 9% steal time and a p99 of 1.0 s. One slow machine thus delays every result.
+withheld 24 to 35% of one server's CPU in the same 10 s, and for the other 12%. The logs show no election or eviction then.
+That VM was replaced before the third run, which had at most 9% steal time and a p99 of 1.0 s. So one slow machine is the probable cause.
 
 ### A truncation hides acknowledged records from a lookup by time
 
 **This gave a wrong exact result.** No client saw it in the runs. But before one restart in the second run, a rolled segment had records and an
 empty time index. `IndexScan` rebuilt it, and the search for its origin led to Kafka's `LogSegment.truncateTo`.
-
-That method truncates the time index, and then recomputes the segment's largest timestamp only `if (maxTimestampSoFar() >= 0)`.
-After a clean shutdown, which our crash recovery also ends with, that value is loaded lazily from the index. If the truncation has emptied the
-index, the retained batches' timestamps are forgotten. A later append for an older pane then gets an index entry, and `ListOffsets` starts after them.
-`LogScan` and `InputTrimmer` both rely on that lookup.
+[The cause and the fix](forgotten-timestamp.md) have their own entry.
 
 These steps reproduce it over HTTP, with three brokers and a backfill job with one partition:
 
@@ -255,6 +253,7 @@ These steps reproduce it over HTTP, with three brokers and a backfill job with o
 | 661ebaa | **1,000** |
 | 661ebaa, in two earlier trials whose step 2 left no unreplicated block | 2,000 |
 | a copy whose `truncateTo` first calls `readMaxTimestampAndOffsetSoFar` | 2,000 |
+| 6a7dbca, which has the fix of d82db23 | 2,000 |
 
 With a plain Kafka client, pausing the followers and killing only the leader made `ListOffsets` return 2 instead of 0. Random faults rarely get there:
 the truncation must fall just after a segment's first block, and the next block must be for an older pane.
