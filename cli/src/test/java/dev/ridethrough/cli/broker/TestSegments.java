@@ -1,6 +1,5 @@
 package dev.ridethrough.cli.broker;
 
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
