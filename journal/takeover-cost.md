@@ -57,7 +57,8 @@ Each value is the median call for one partition in one JVM, and the versions alt
 `adaptive` still misses 2 s there: 2.79 s at 36% load (650fdb1), and 2.86 s at 44% with a long window of 40 s. In the second run, a survivor with three quarters of a core
 restored its four partitions in 1.1 to 1.2 s. In both, the 10 s windows were exact at once, so the standbys probably had no checkpoint and read the whole open pane again.
 `exact` has four times the cap and took 1.31 s. At 12M readings/s and 47% load, `adaptive` took 5.12 s and `exact` 0.95 s (2ffd2e0).
-A higher cap for `adaptive` was not tried.
+With the fourfold cap, one run of `adaptive` there took 3.06 s at 54% load and sent 0.66 bytes a reading. So the cap explains only part of the miss.
+We did not keep that, because the cap is what holds a surge's backups under 10%.
 
 `full` at 3 s costs about 1.4 cores at any rate. On the other modes' four cores it ran at 74% load, and two of its windows took up to 2.2 s without a fault (09c511d).
 `--mode-cores` now gives it more cores at the same rate.
