@@ -269,3 +269,32 @@ The README's first job worked on a new clone. After a complete warm-up, no job, 
 | The cluster has a job | The warm-up is skipped. |
 | Ctrl-C during the warm-up of `cluster start` | The nodes stay ready. A second `cluster start` starts no node, so it does not warm up. |
 | `cluster warm-up` on a stopped cluster | It exits with 1, but says that `broker-0 failed to start`. |
+
+## The fifth check
+
+Commit fb58a67, which takes back leaderships one by one, and **still had the truncation bug**. The steps above gave an exact count of **1,000** there,
+and 2,000 at d82db23, in one trial each. The runs below do not include that fix. Each was made once.
+
+| where | seed | faults | acknowledged | windows (approximate first) | violations |
+| --- | --- | --- | --- | --- | --- |
+| one hour on 8 cores of a shared VM, with tmpfs | 730419 | 137, of all 41 kinds | 304M | 6,444 (86) | 0 |
+| separate machines, as in the fourth check | 730427 | link 3 (each pair), partition, pause, kill 2, power loss of one rack and of all | 140M | 1,158 (9) | 0 |
+
+On separate machines:
+
+- The first result took 0.9 s. The slowest took 3.1 s in a broken link, 4.2 s in a fault of one rack, and 35 s after all lost power.
+- Each link's heal was followed by 60 s without a fault, in which two brokers took back 10 to 14 leaderships each. The slowest windows then took 0.9, 1.1 and 0.8 s.
+  Only one of nine returns was late before the change, so three do not prove it effective.
+- A broker does not stop its elections when another rack fails. The pause began 4 s into 12 such elections, and its slowest window took 3.0 s.
+- The second client had no violation in 420,310 records and 414 windows, and the Kafka source none in 333,350 messages and 361 windows.
+- No broker logged corruption or a refill, no replica stopped, and no index of a rolled segment differed. The replicas agreed at 392,738 offsets.
+
+In the hour, brokers logged a refill for the seven empty or old disks and for no other. One rack's pause made a 12-second window `unavailable` after 13 s and
+usable only after 20 s, which keeps the promise. Two workers had been evicted 12 s earlier, at the end of a pause of the whole cluster. They took over four partitions
+without a backup, and replayed 10 s of input at the run's limit of 10,000 readings/s.
+
+| change since 661ebaa | review |
+| --- | --- |
+| `KafkaSourceIT` deletes `synced-ranges` after it truncates a segment | As strict as before: the truncation, assertions and timeouts are the same, and it passes. |
+| The refusal to start that this avoids | In one trial, a single broker with an emptied segment exited and named the log. `CrashRecoveryTest` covers the detection. |
+| `LeaderBalancer` spreads its elections | No automated test covers the spacing. |
