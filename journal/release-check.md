@@ -298,3 +298,17 @@ without a backup, and replayed 10 s of input at the run's limit of 10,000 readin
 | `KafkaSourceIT` deletes `synced-ranges` after it truncates a segment | As strict as before: the truncation, assertions and timeouts are the same, and it passes. |
 | The refusal to start that this avoids | In one trial, a single broker with an emptied segment exited and named the log. `CrashRecoveryTest` covers the detection. |
 | `LeaderBalancer` spreads its elections | No automated test covers the spacing. |
+
+## The sixth check
+
+Commit d82db23, with the [timestamp fix](forgotten-timestamp.md). The reproduction counted 2,000, and `SegmentTruncationPatchTest` fails without the patch.
+A fuzzer of appends, rolls, truncations at batch boundaries and restarts found no wrong search in 3,000 trials, against 27 wrong trials without the patch.
+
+| where | seeds | faults | acknowledged | windows (approximate first) | violations |
+| --- | --- | --- | --- | --- | --- |
+| one machine, three runs | 640213, 640229, 640247 | all 41 | 79M | 1,689 (30) | 0 |
+| separate machines | 640261 | a broken link, a pause, 2 kills, power loss of one rack 1 and of all 2 | 140M | 1,155 (6) | 0 |
+
+Each run was made once. On one machine, 54 windows were checked only against a range. On separate machines the normal p99 was 1.51 s, and the slowest
+result took 4.0 s with a fault of one rack and 59 s after a loss of all. The second client had no violation in 420,279 records, nor the Kafka source in 323,750.
+No broker reported corruption, and the replicas agreed at 375,776 offsets.
