@@ -8,39 +8,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
-import dev.ridethrough.core.node.Clock;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class BrokenLinkDetectorTest implements Clock {
+class BrokenLinkDetectorTest {
   private static final int CONTROLLER_COUNT = 3;
   private static final int BROKER_COUNT = 4;
   private static final long DETECTION_MILLIS =
       SILENCE_TIMEOUT_MILLIS + CONFIRMATION_MILLIS + PROBE_INTERVAL_MILLIS;
 
+  private final ManualClock clock = new ManualClock();
   private final List<BrokenLinkDetector> detectors =
       IntStream.range(0, BROKER_COUNT)
-          .mapToObj(id -> new BrokenLinkDetector(id, CONTROLLER_COUNT, this))
+          .mapToObj(id -> new BrokenLinkDetector(id, CONTROLLER_COUNT, clock))
           .toList();
   private final Set<Set<Integer>> downLinks = new HashSet<>();
   private final Set<Integer> flaggedIds = new HashSet<>();
-  private long nowMillis;
-
-  @Override
-  public long getEpochMillis() {
-    return nowMillis;
-  }
-
-  @Override
-  public long getNanos() {
-    return TimeUnit.MILLISECONDS.toNanos(nowMillis);
-  }
 
   @BeforeEach
   void connectBrokers() {
@@ -96,8 +84,9 @@ class BrokenLinkDetectorTest implements Clock {
   }
 
   private void runProbes(long durationMillis) {
-    for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
-      nowMillis += PROBE_INTERVAL_MILLIS;
+    long endMillis = clock.getMonotonicMillis() + durationMillis;
+    while (clock.getMonotonicMillis() < endMillis) {
+      clock.advanceTime(PROBE_INTERVAL_MILLIS);
       flaggedIds.addAll(listIds(id -> detectors.get(id).checkLinks()));
       for (int controllerId = 0; controllerId < CONTROLLER_COUNT; controllerId++) {
         for (int brokerId = controllerId + 1; brokerId < BROKER_COUNT; brokerId++) {

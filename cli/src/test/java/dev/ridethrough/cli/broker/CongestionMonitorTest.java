@@ -4,33 +4,21 @@ import static dev.ridethrough.cli.broker.CongestionMonitor.PROBE_INTERVAL_MILLIS
 import static dev.ridethrough.cli.broker.CongestionMonitor.SLOW_INTERVAL_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.Transport;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class CongestionMonitorTest implements Clock {
+class CongestionMonitorTest {
   /** The latency that each broker's link adds to a message. It starts as that of distant sites. */
   private final long[] latenciesMillis = {15, 15, 15};
 
+  private final ManualClock clock = new ManualClock();
   private final List<CongestionMonitor> monitors =
       IntStream.range(0, 3).mapToObj(this::createMonitor).toList();
-  private long nowMillis;
-
-  @Override
-  public long getEpochMillis() {
-    return nowMillis;
-  }
-
-  @Override
-  public long getNanos() {
-    return TimeUnit.MILLISECONDS.toNanos(nowMillis);
-  }
 
   @BeforeEach
   void findsNoBrokerAtConstantLatency() {
@@ -70,7 +58,7 @@ class CongestionMonitorTest implements Clock {
 
   private void runIntervals(int intervalCount) {
     for (int index = 0; index < intervalCount; index++) {
-      nowMillis += PROBE_INTERVAL_MILLIS;
+      clock.advanceTime(PROBE_INTERVAL_MILLIS);
       monitors.forEach(CongestionMonitor::sendProbes);
     }
   }
@@ -86,7 +74,7 @@ class CongestionMonitorTest implements Clock {
           @Override
           public void sendMessage(String address, Channel channel, byte[] message) {
             int peerId = Integer.parseInt(address);
-            nowMillis += latenciesMillis[nodeId] + latenciesMillis[peerId];
+            clock.advanceTime(latenciesMillis[nodeId] + latenciesMillis[peerId]);
             monitors.get(peerId).handleMessage(Integer.toString(nodeId), message);
           }
         };
@@ -96,8 +84,8 @@ class CongestionMonitorTest implements Clock {
         nodeId,
         peerAddresses,
         transport,
-        this,
-        new BrokenLinkDetector(nodeId, 3, this),
+        clock,
+        new BrokenLinkDetector(nodeId, 3, clock),
         (_, _) -> {});
   }
 }
