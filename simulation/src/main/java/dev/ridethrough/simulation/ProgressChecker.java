@@ -2,8 +2,8 @@ package dev.ridethrough.simulation;
 
 import static dev.ridethrough.simulation.check.ViolationException.checkPromise;
 
-import dev.ridethrough.core.cluster.Assignment;
-import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.control.Assignment;
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.Log.OffsetRange;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;

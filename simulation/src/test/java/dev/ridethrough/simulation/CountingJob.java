@@ -1,9 +1,9 @@
 package dev.ridethrough.simulation;
 
 import dev.ridethrough.core.block.RowBatch;
-import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
-import dev.ridethrough.core.ingest.BatchRequest;
+import dev.ridethrough.core.gateway.ingest.BatchRequest;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.sql.ClusterSize;

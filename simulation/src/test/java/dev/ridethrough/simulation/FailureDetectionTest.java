@@ -2,8 +2,8 @@ package dev.ridethrough.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.cluster.ClusterMember;
-import dev.ridethrough.core.cluster.NodeState;
+import dev.ridethrough.core.control.ClusterMember;
+import dev.ridethrough.core.control.NodeState;
 import dev.ridethrough.core.log.Log.ReadClass;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.NodeIdentity;

@@ -2,7 +2,7 @@ package dev.ridethrough.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.worker.WorkerNode;

@@ -2,9 +2,9 @@ package dev.ridethrough.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.cluster.ClusterMember;
-import dev.ridethrough.core.cluster.ClusterState;
-import dev.ridethrough.core.cluster.ControlRecord;
+import dev.ridethrough.core.control.ClusterMember;
+import dev.ridethrough.core.control.ClusterState;
+import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.simulation.environment.Scheduler;

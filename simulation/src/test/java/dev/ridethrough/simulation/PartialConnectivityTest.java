@@ -2,8 +2,8 @@ package dev.ridethrough.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.cluster.ClusterState;
-import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.control.ClusterState;
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.log.Log.ReadClass;
 import dev.ridethrough.core.log.LogPartition;

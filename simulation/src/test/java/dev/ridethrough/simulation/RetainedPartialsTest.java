@@ -2,15 +2,15 @@ package dev.ridethrough.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.log.Log.ReadClass;
 import dev.ridethrough.core.log.Topics;
-import dev.ridethrough.core.merge.MergeMessage;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.node.Transport.Channel;
 import dev.ridethrough.core.worker.WorkerNode;
+import dev.ridethrough.core.worker.merge.MergeMessage;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.SimulatedProcess;

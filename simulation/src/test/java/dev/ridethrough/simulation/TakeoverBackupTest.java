@@ -2,12 +2,12 @@ package dev.ridethrough.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.backup.BackupMessage;
-import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.node.Transport.Channel;
 import dev.ridethrough.core.worker.WorkerNode;
+import dev.ridethrough.core.worker.backup.BackupMessage;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
 import java.util.HashSet;

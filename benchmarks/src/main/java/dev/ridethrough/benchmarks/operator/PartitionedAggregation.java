@@ -1,12 +1,12 @@
 package dev.ridethrough.benchmarks.operator;
 
-import dev.ridethrough.core.operator.AggregationState;
-import dev.ridethrough.core.operator.Completeness;
-import dev.ridethrough.core.operator.PartialMerger;
-import dev.ridethrough.core.operator.ScaleHints;
-import dev.ridethrough.core.operator.Segment;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.state.operator.AggregationState;
+import dev.ridethrough.core.state.operator.Completeness;
+import dev.ridethrough.core.state.operator.PartialMerger;
+import dev.ridethrough.core.state.operator.ScaleHints;
+import dev.ridethrough.core.state.operator.Segment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

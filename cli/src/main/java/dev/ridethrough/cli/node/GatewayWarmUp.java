@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.block.BlockEncoder;
 import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.gateway.serving.QueryHandle;
+import dev.ridethrough.core.gateway.serving.ResultRecordCodec;
+import dev.ridethrough.core.gateway.serving.ResultVersion;
+import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
-import dev.ridethrough.core.serving.QueryHandle;
-import dev.ridethrough.core.serving.ResultRecordCodec;
-import dev.ridethrough.core.serving.ResultVersion;
-import dev.ridethrough.core.serving.ServedResult;
 import dev.ridethrough.formats.BatchParser;
 import dev.ridethrough.generator.BatchFormat;
 import dev.ridethrough.generator.Population;

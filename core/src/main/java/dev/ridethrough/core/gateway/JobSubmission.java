@@ -1,12 +1,12 @@
 package dev.ridethrough.core.gateway;
 
-import dev.ridethrough.core.cluster.ControlClient;
-import dev.ridethrough.core.cluster.ControlRecord;
-import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.control.ControlClient;
+import dev.ridethrough.core.control.ControlRecord;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.gateway.serving.ServingException;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
-import dev.ridethrough.core.serving.ServingException;
 import java.util.UUID;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;

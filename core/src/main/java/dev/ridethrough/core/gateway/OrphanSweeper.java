@@ -1,7 +1,7 @@
 package dev.ridethrough.core.gateway;
 
-import dev.ridethrough.core.cluster.ControlClient;
-import dev.ridethrough.core.cluster.ControlRecord;
+import dev.ridethrough.core.control.ControlClient;
+import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;

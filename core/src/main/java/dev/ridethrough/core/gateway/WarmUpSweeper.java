@@ -1,8 +1,8 @@
 package dev.ridethrough.core.gateway;
 
-import dev.ridethrough.core.cluster.ControlClient;
-import dev.ridethrough.core.cluster.ControlRecord;
-import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.control.ControlClient;
+import dev.ridethrough.core.control.ControlRecord;
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.ridethrough.core.status;
 
-import dev.ridethrough.core.cluster.ControlClient;
-import dev.ridethrough.core.cluster.JobState;
-import dev.ridethrough.core.cluster.MergerId;
 import dev.ridethrough.core.codec.JsonCodec;
+import dev.ridethrough.core.control.ControlClient;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.MergerId;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;

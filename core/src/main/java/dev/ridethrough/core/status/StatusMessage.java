@@ -1,8 +1,8 @@
 package dev.ridethrough.core.status;
 
-import dev.ridethrough.core.cluster.MergerId;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.control.MergerId;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;

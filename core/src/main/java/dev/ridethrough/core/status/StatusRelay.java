@@ -1,9 +1,9 @@
 package dev.ridethrough.core.status;
 
-import dev.ridethrough.core.cluster.JobState;
-import dev.ridethrough.core.cluster.MergeTree;
-import dev.ridethrough.core.cluster.MergerId;
 import dev.ridethrough.core.codec.JsonCodec;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.MergeTree;
+import dev.ridethrough.core.control.MergerId;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport;

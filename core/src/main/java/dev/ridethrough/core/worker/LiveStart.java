@@ -1,10 +1,10 @@
 package dev.ridethrough.core.worker;
 
-import dev.ridethrough.core.cluster.JobState;
-import dev.ridethrough.core.merge.FinishedWindows;
-import dev.ridethrough.core.merge.OperatorPlan;
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.core.worker.merge.FinishedWindows;
+import dev.ridethrough.core.worker.merge.OperatorPlan;
 import java.util.OptionalLong;
 
 /** Chooses the event time at which live processing of a partition starts. Replay does the rest. */

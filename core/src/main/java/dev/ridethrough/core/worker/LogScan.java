@@ -9,7 +9,7 @@ import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
-import dev.ridethrough.core.partition.PaneAssembler;
+import dev.ridethrough.core.state.partition.PaneAssembler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;

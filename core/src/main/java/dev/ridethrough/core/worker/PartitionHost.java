@@ -1,17 +1,17 @@
 package dev.ridethrough.core.worker;
 
-import dev.ridethrough.core.backup.BackupScheduler;
-import dev.ridethrough.core.backup.StandbyCopy;
-import dev.ridethrough.core.backup.StandbyStore;
-import dev.ridethrough.core.cluster.Assignment;
-import dev.ridethrough.core.cluster.JobState;
-import dev.ridethrough.core.merge.FinishedWindows;
-import dev.ridethrough.core.merge.MergeService;
+import dev.ridethrough.core.control.Assignment;
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
-import dev.ridethrough.core.partition.PaneAssembler;
-import dev.ridethrough.core.partition.PartitionState;
+import dev.ridethrough.core.state.partition.PaneAssembler;
+import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.core.worker.backup.BackupScheduler;
+import dev.ridethrough.core.worker.backup.StandbyCopy;
+import dev.ridethrough.core.worker.backup.StandbyStore;
+import dev.ridethrough.core.worker.merge.FinishedWindows;
+import dev.ridethrough.core.worker.merge.MergeService;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

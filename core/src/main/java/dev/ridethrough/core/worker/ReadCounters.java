@@ -1,6 +1,6 @@
 package dev.ridethrough.core.worker;
 
-import dev.ridethrough.core.backup.InputTotals;
+import dev.ridethrough.core.worker.backup.InputTotals;
 
 /** Counts the rows that scans have applied, and their share of the log bytes. */
 final class ReadCounters {

@@ -1,18 +1,18 @@
 package dev.ridethrough.core.worker;
 
-import dev.ridethrough.core.backup.WorkerSpeed;
 import dev.ridethrough.core.block.InputRecordCodec;
-import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.NodeEnvironment;
-import dev.ridethrough.core.partition.PaneAssembler;
-import dev.ridethrough.core.partition.PartitionState;
 import dev.ridethrough.core.plan.PartitionLayout;
+import dev.ridethrough.core.state.partition.PaneAssembler;
+import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.time.TokenBucket;
+import dev.ridethrough.core.worker.backup.WorkerSpeed;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -1,17 +1,17 @@
 package dev.ridethrough.core.worker;
 
-import dev.ridethrough.core.backup.BackupMessage;
-import dev.ridethrough.core.backup.WorkerSpeed;
-import dev.ridethrough.core.cluster.ClusterMember;
-import dev.ridethrough.core.cluster.ClusterState;
-import dev.ridethrough.core.cluster.ControlClient;
-import dev.ridethrough.core.cluster.JobState;
-import dev.ridethrough.core.merge.MergeMessage;
-import dev.ridethrough.core.merge.MergeRelay;
+import dev.ridethrough.core.control.ClusterMember;
+import dev.ridethrough.core.control.ClusterState;
+import dev.ridethrough.core.control.ControlClient;
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.status.StatusRelay;
+import dev.ridethrough.core.worker.backup.BackupMessage;
+import dev.ridethrough.core.worker.backup.WorkerSpeed;
+import dev.ridethrough.core.worker.merge.MergeMessage;
+import dev.ridethrough.core.worker.merge.MergeRelay;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

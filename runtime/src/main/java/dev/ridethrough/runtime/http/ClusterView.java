@@ -1,9 +1,9 @@
 package dev.ridethrough.runtime.http;
 
-import dev.ridethrough.core.cluster.Assignment;
-import dev.ridethrough.core.cluster.ClusterState;
-import dev.ridethrough.core.cluster.JobState;
-import dev.ridethrough.core.cluster.NodeState;
+import dev.ridethrough.core.control.Assignment;
+import dev.ridethrough.core.control.ClusterState;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.NodeState;
 import dev.ridethrough.core.node.NodeIdentity;
 import java.time.Instant;
 import java.util.HashMap;

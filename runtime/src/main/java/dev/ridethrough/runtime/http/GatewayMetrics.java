@@ -1,8 +1,8 @@
 package dev.ridethrough.runtime.http;
 
-import dev.ridethrough.core.cluster.ClusterState;
-import dev.ridethrough.core.cluster.JobState;
-import dev.ridethrough.core.cluster.NodeState;
+import dev.ridethrough.core.control.ClusterState;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.NodeState;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.runtime.ingest.IngestCounters;

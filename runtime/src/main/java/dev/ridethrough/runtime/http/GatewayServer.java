@@ -1,6 +1,6 @@
 package dev.ridethrough.runtime.http;
 
-import dev.ridethrough.core.cluster.NodeState;
+import dev.ridethrough.core.control.NodeState;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.runtime.config.NodeConfig;

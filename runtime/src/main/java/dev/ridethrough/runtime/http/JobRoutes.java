@@ -2,8 +2,8 @@ package dev.ridethrough.runtime.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ridethrough.core.cluster.ClusterState;
-import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.control.ClusterState;
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.node.Callback;

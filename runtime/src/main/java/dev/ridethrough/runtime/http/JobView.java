@@ -1,17 +1,17 @@
 package dev.ridethrough.runtime.http;
 
-import dev.ridethrough.core.cluster.Assignment;
-import dev.ridethrough.core.cluster.JobState;
-import dev.ridethrough.core.cluster.Recovery;
+import dev.ridethrough.core.control.Assignment;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.Recovery;
 import dev.ridethrough.core.gateway.GatewayNode;
-import dev.ridethrough.core.ingest.ClosedInput;
-import dev.ridethrough.core.ingest.IngestStatus;
-import dev.ridethrough.core.merge.WindowEnds;
+import dev.ridethrough.core.gateway.ingest.ClosedInput;
+import dev.ridethrough.core.gateway.ingest.IngestStatus;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.status.PartitionStatus;
+import dev.ridethrough.core.worker.merge.WindowEnds;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;

@@ -1,5 +1,7 @@
 package dev.ridethrough.runtime.http;
 
+import dev.ridethrough.core.gateway.serving.ResultService.QuerySummary;
+import dev.ridethrough.core.gateway.serving.ResultVersion;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.Expression;
@@ -7,8 +9,6 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.OutputPlan;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.result.ResultStatus;
-import dev.ridethrough.core.serving.ResultService.QuerySummary;
-import dev.ridethrough.core.serving.ResultVersion;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,6 +1,6 @@
 package dev.ridethrough.runtime.http;
 
-import dev.ridethrough.core.serving.ServedResult;
+import dev.ridethrough.core.gateway.serving.ServedResult;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.UUID;

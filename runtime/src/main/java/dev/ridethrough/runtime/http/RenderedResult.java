@@ -2,10 +2,10 @@ package dev.ridethrough.runtime.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.OutputPlan;
 import dev.ridethrough.core.result.WindowResult;
-import dev.ridethrough.core.serving.ServedResult;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

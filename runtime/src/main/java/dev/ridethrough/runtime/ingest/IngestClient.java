@@ -1,13 +1,13 @@
 package dev.ridethrough.runtime.ingest;
 
-import dev.ridethrough.core.cluster.JobState;
-import dev.ridethrough.core.ingest.Admission;
-import dev.ridethrough.core.ingest.BatchExtent;
-import dev.ridethrough.core.ingest.BatchRequest;
-import dev.ridethrough.core.ingest.IngestRefusedException;
-import dev.ridethrough.core.ingest.IngestReply;
-import dev.ridethrough.core.ingest.IngestService;
-import dev.ridethrough.core.ingest.PreparedBatch;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.gateway.ingest.Admission;
+import dev.ridethrough.core.gateway.ingest.BatchExtent;
+import dev.ridethrough.core.gateway.ingest.BatchRequest;
+import dev.ridethrough.core.gateway.ingest.IngestRefusedException;
+import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.gateway.ingest.IngestService;
+import dev.ridethrough.core.gateway.ingest.PreparedBatch;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.node.NodeRuntime;

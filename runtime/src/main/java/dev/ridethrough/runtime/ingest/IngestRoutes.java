@@ -1,9 +1,9 @@
 package dev.ridethrough.runtime.ingest;
 
-import dev.ridethrough.core.ingest.IngestService;
-import dev.ridethrough.core.ingest.IngestStatus;
-import dev.ridethrough.core.ingest.RejectedPage;
-import dev.ridethrough.core.ingest.RejectedRecord;
+import dev.ridethrough.core.gateway.ingest.IngestService;
+import dev.ridethrough.core.gateway.ingest.IngestStatus;
+import dev.ridethrough.core.gateway.ingest.RejectedPage;
+import dev.ridethrough.core.gateway.ingest.RejectedRecord;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.http.TimeParameters;

@@ -1,6 +1,6 @@
 package dev.ridethrough.runtime.ingest;
 
-import dev.ridethrough.core.ingest.SourceCheckpoint.OffsetRange;
+import dev.ridethrough.core.gateway.ingest.SourceCheckpoint.OffsetRange;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import java.time.Duration;
 import java.util.ArrayList;

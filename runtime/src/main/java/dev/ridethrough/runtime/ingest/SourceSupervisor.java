@@ -1,8 +1,8 @@
 package dev.ridethrough.runtime.ingest;
 
-import dev.ridethrough.core.cluster.JobState;
-import dev.ridethrough.core.ingest.EndpointRole;
-import dev.ridethrough.core.ingest.IngestService;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.gateway.ingest.EndpointRole;
+import dev.ridethrough.core.gateway.ingest.IngestService;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.kafka.EndpointSettings;

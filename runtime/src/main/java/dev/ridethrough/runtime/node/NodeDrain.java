@@ -1,6 +1,6 @@
 package dev.ridethrough.runtime.node;
 
-import dev.ridethrough.core.cluster.ClusterMember;
+import dev.ridethrough.core.control.ClusterMember;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;

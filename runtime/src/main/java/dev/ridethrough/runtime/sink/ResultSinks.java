@@ -1,12 +1,12 @@
 package dev.ridethrough.runtime.sink;
 
-import dev.ridethrough.core.cluster.ClusterState;
-import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.control.ClusterState;
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
-import dev.ridethrough.core.ingest.EndpointRole;
+import dev.ridethrough.core.gateway.ingest.EndpointRole;
+import dev.ridethrough.core.gateway.serving.ServingException;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
-import dev.ridethrough.core.serving.ServingException;
 import dev.ridethrough.runtime.http.AgentCaller;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.node.NodeRuntime;

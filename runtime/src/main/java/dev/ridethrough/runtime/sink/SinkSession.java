@@ -1,10 +1,10 @@
 package dev.ridethrough.runtime.sink;
 
+import dev.ridethrough.core.gateway.serving.QueryHandle;
+import dev.ridethrough.core.gateway.serving.ResultService;
+import dev.ridethrough.core.gateway.serving.StreamPosition;
+import dev.ridethrough.core.gateway.serving.Subscription;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.serving.QueryHandle;
-import dev.ridethrough.core.serving.ResultService;
-import dev.ridethrough.core.serving.StreamPosition;
-import dev.ridethrough.core.serving.Subscription;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,10 +2,10 @@ package dev.ridethrough.runtime.sink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ridethrough.core.serving.QueryHandle;
-import dev.ridethrough.core.serving.ServedResult;
-import dev.ridethrough.core.serving.StreamPosition;
-import dev.ridethrough.core.serving.Subscription;
+import dev.ridethrough.core.gateway.serving.QueryHandle;
+import dev.ridethrough.core.gateway.serving.ServedResult;
+import dev.ridethrough.core.gateway.serving.StreamPosition;
+import dev.ridethrough.core.gateway.serving.Subscription;
 import dev.ridethrough.runtime.http.RenderedResult;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import java.time.Duration;

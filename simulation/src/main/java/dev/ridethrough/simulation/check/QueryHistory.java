@@ -2,9 +2,9 @@ package dev.ridethrough.simulation.check;
 
 import static dev.ridethrough.simulation.check.ViolationException.checkPromise;
 
+import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
-import dev.ridethrough.core.serving.ServedResult;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.workload.JobSpec;
 import dev.ridethrough.simulation.workload.QuerySpec;

@@ -1,6 +1,6 @@
 package dev.ridethrough.simulation.client;
 
-import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.simulation.check.DelayLimit;

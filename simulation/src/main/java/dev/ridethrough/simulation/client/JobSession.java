@@ -1,8 +1,8 @@
 package dev.ridethrough.simulation.client;
 
-import dev.ridethrough.core.ingest.IngestStatus;
+import dev.ridethrough.core.gateway.ingest.IngestStatus;
+import dev.ridethrough.core.gateway.serving.QueryHandle;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.serving.QueryHandle;
 import dev.ridethrough.simulation.check.CountedRows;
 import dev.ridethrough.simulation.check.DelayLimit;
 import dev.ridethrough.simulation.check.QueryHistory;

@@ -2,11 +2,11 @@ package dev.ridethrough.simulation.client;
 
 import static dev.ridethrough.simulation.check.ViolationException.checkPromise;
 
+import dev.ridethrough.core.gateway.serving.QueryHandle;
+import dev.ridethrough.core.gateway.serving.ResultPage;
+import dev.ridethrough.core.gateway.serving.ServedResult;
+import dev.ridethrough.core.gateway.serving.ServingException;
 import dev.ridethrough.core.node.Callback;
-import dev.ridethrough.core.serving.QueryHandle;
-import dev.ridethrough.core.serving.ResultPage;
-import dev.ridethrough.core.serving.ServedResult;
-import dev.ridethrough.core.serving.ServingException;
 import dev.ridethrough.simulation.check.QueryHistory;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,6 +1,6 @@
 package dev.ridethrough.simulation.fault;
 
-import dev.ridethrough.core.cluster.ClusterState;
+import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.worker.WorkerNode;

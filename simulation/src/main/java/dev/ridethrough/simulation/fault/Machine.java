@@ -1,6 +1,6 @@
 package dev.ridethrough.simulation.fault;
 
-import dev.ridethrough.core.cluster.ClusterMember;
+import dev.ridethrough.core.control.ClusterMember;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;

@@ -10,12 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.Rejection;
-import dev.ridethrough.core.cluster.ControlRecord;
-import dev.ridethrough.core.ingest.IngestRefusedException;
-import dev.ridethrough.core.ingest.IngestReply;
-import dev.ridethrough.core.ingest.IngestStatus;
-import dev.ridethrough.core.ingest.RejectedPage;
-import dev.ridethrough.core.ingest.RejectedRecord;
+import dev.ridethrough.core.control.ControlRecord;
+import dev.ridethrough.core.gateway.ingest.IngestRefusedException;
+import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.gateway.ingest.IngestStatus;
+import dev.ridethrough.core.gateway.ingest.RejectedPage;
+import dev.ridethrough.core.gateway.ingest.RejectedRecord;
 import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;

@@ -5,8 +5,8 @@ import static dev.ridethrough.simulation.ingest.IngestFixture.HISTORY_MILLIS;
 import static dev.ridethrough.simulation.ingest.IngestFixture.createHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.ingest.IngestStatus;
-import dev.ridethrough.core.ingest.ProducerHeaders;
+import dev.ridethrough.core.gateway.ingest.IngestStatus;
+import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

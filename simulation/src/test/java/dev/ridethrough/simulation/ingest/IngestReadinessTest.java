@@ -2,7 +2,7 @@ package dev.ridethrough.simulation.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.cluster.ControlRecord;
+import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.simulation.ingest.IngestFixture.Gateway;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;

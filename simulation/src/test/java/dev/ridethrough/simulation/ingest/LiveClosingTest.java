@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.Seal;
-import dev.ridethrough.core.ingest.IngestReply;
-import dev.ridethrough.core.ingest.IngestStatus;
-import dev.ridethrough.core.ingest.ProducerHeaders;
+import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.gateway.ingest.IngestStatus;
+import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.simulation.environment.StoredPartition;
 import java.util.ArrayList;

@@ -4,10 +4,10 @@ import static dev.ridethrough.simulation.environment.Scheduler.START_EPOCH_MILLI
 import static dev.ridethrough.simulation.ingest.IngestFixture.HISTORY_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.ingest.EventTimeSummary;
-import dev.ridethrough.core.ingest.SourceCheckpoint;
-import dev.ridethrough.core.ingest.SourceProgress;
-import dev.ridethrough.core.ingest.SourceWatermark;
+import dev.ridethrough.core.gateway.ingest.EventTimeSummary;
+import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
+import dev.ridethrough.core.gateway.ingest.SourceProgress;
+import dev.ridethrough.core.gateway.ingest.SourceWatermark;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

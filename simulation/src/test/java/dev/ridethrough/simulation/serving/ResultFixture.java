@@ -2,6 +2,11 @@ package dev.ridethrough.simulation.serving;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.gateway.serving.QueryHandle;
+import dev.ridethrough.core.gateway.serving.ResultPage;
+import dev.ridethrough.core.gateway.serving.ResultRecordCodec;
+import dev.ridethrough.core.gateway.serving.ResultService;
+import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
@@ -13,11 +18,6 @@ import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
-import dev.ridethrough.core.serving.QueryHandle;
-import dev.ridethrough.core.serving.ResultPage;
-import dev.ridethrough.core.serving.ResultRecordCodec;
-import dev.ridethrough.core.serving.ResultService;
-import dev.ridethrough.core.serving.ServedResult;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.SimulatedProcess;

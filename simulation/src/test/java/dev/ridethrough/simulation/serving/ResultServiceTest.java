@@ -7,13 +7,13 @@ import static dev.ridethrough.simulation.serving.ResultFixture.WINDOW_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.core.gateway.serving.ClosedWindows;
+import dev.ridethrough.core.gateway.serving.ResultService;
+import dev.ridethrough.core.gateway.serving.ServedResult;
+import dev.ridethrough.core.gateway.serving.StreamPosition;
+import dev.ridethrough.core.gateway.serving.Subscription;
 import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.result.ResultStatus;
-import dev.ridethrough.core.serving.ClosedWindows;
-import dev.ridethrough.core.serving.ResultService;
-import dev.ridethrough.core.serving.ServedResult;
-import dev.ridethrough.core.serving.StreamPosition;
-import dev.ridethrough.core.serving.Subscription;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.simulation.environment.LinkConditions;
 import dev.ridethrough.simulation.environment.Scheduler;

@@ -3,13 +3,13 @@ package dev.ridethrough.simulation.stored;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.block.RowBatch;
-import dev.ridethrough.core.cluster.JobState;
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.expression.DerivedColumnEvaluator;
 import dev.ridethrough.core.gateway.GatewayNode;
-import dev.ridethrough.core.ingest.BatchRequest;
-import dev.ridethrough.core.ingest.IngestReply;
-import dev.ridethrough.core.ingest.IngestStatus;
-import dev.ridethrough.core.ingest.ProducerHeaders;
+import dev.ridethrough.core.gateway.ingest.BatchRequest;
+import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.gateway.ingest.IngestStatus;
+import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.worker.WorkerNode;

@@ -2,8 +2,8 @@ package dev.ridethrough.simulation.stored;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.cluster.ControlRecord;
-import dev.ridethrough.core.ingest.IngestStatus;
+import dev.ridethrough.core.control.ControlRecord;
+import dev.ridethrough.core.gateway.ingest.IngestStatus;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.plan.JobPlan;

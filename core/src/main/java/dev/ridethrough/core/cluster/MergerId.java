@@ -1,4 +1,0 @@
-package dev.ridethrough.core.cluster;
-
-/** A node of the {@link MergeTree}. The inputs of level 0 are partitions. */
-public record MergerId(int level, int index) {}

@@ -1,0 +1,70 @@
+package dev.ridethrough.core.control;
+
+import dev.ridethrough.core.codec.JsonCodec;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The stored form of {@link ClusterState}. */
+record ClusterSnapshot(
+    long version,
+    long lastTickOffset,
+    long falseSuspicionCount,
+    long quickRejoinCount,
+    List<NodeState> nodes,
+    List<JobSnapshot> jobs,
+    List<UUID> retiredJobIds,
+    RebalanceSchedule.Snapshot schedule) {
+  private static final int FORMAT_VERSION = 1;
+
+  /** The stored form of {@link JobState}. */
+  record JobSnapshot(
+      ControlRecord.JobSubmitted submission,
+      long submittedOffset,
+      List<AssignmentSnapshot> partitions,
+      List<AssignmentSnapshot> mergers,
+      List<JobState.Phase> phases,
+      List<TimeRanges> finishedEnds,
+      List<Recovery> recoveries,
+      long closedTimeMillis,
+      boolean live) {}
+
+  /** An {@link Assignment} by node IDs, which suffice because only members are assigned. */
+  record AssignmentSnapshot(
+      @Nullable String primary, @Nullable String standby, @Nullable String successor, long epoch) {
+    static AssignmentSnapshot fromAssignment(Assignment assignment) {
+      return new AssignmentSnapshot(
+          findId(assignment.primary()),
+          findId(assignment.standby()),
+          findId(assignment.successor()),
+          assignment.epoch());
+    }
+
+    Assignment toAssignment(Membership membership) {
+      return new Assignment(
+          findIdentity(primary, membership),
+          findIdentity(standby, membership),
+          findIdentity(successor, membership),
+          epoch);
+    }
+
+    private static @Nullable String findId(@Nullable NodeIdentity node) {
+      return node == null ? null : node.id();
+    }
+
+    private static @Nullable NodeIdentity findIdentity(@Nullable String id, Membership membership) {
+      return id == null ? null : Objects.requireNonNull(membership.findNode(id)).identity();
+    }
+  }
+
+  byte[] encodeSnapshot() {
+    return JsonCodec.encodeValue(FORMAT_VERSION, this);
+  }
+
+  static ClusterSnapshot decodeSnapshot(byte[] bytes) {
+    return JsonCodec.decodeValue(FORMAT_VERSION, bytes, ClusterSnapshot.class);
+  }
+}

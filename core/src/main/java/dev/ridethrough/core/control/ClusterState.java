@@ -1,0 +1,310 @@
+package dev.ridethrough.core.control;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.ridethrough.core.control.ClusterSnapshot.JobSnapshot;
+import dev.ridethrough.core.control.ControlRecord.Barrier;
+import dev.ridethrough.core.control.ControlRecord.JobAbandoned;
+import dev.ridethrough.core.control.ControlRecord.JobClosed;
+import dev.ridethrough.core.control.ControlRecord.JobDeleted;
+import dev.ridethrough.core.control.ControlRecord.JobProgress;
+import dev.ridethrough.core.control.ControlRecord.JobSubmitted;
+import dev.ridethrough.core.control.ControlRecord.NodeDraining;
+import dev.ridethrough.core.control.ControlRecord.NodeJoined;
+import dev.ridethrough.core.control.ControlRecord.NodeLeft;
+import dev.ridethrough.core.control.ControlRecord.NodeSuspected;
+import dev.ridethrough.core.control.ControlRecord.PartitionsReady;
+import dev.ridethrough.core.control.ControlRecord.SnapshotChunk;
+import dev.ridethrough.core.control.ControlRecord.SuspicionRefuted;
+import dev.ridethrough.core.control.ControlRecord.Tick;
+import dev.ridethrough.core.control.NodeState.Status;
+import dev.ridethrough.core.node.NodeIdentity;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Membership, jobs and placement, as a deterministic fold of the control topic. Every node that has
+ * folded the same prefix has the same state, so the cluster needs no coordinator.
+ */
+public final class ClusterState {
+  private static final int MAX_RETIRED_JOB_COUNT = 4_096;
+
+  /** A process that joins again this soon after its eviction was only slow. */
+  private static final long QUICK_REJOIN_MILLIS = 2_000;
+
+  private final Map<UUID, JobState> jobs = new LinkedHashMap<>();
+  private final SequencedSet<UUID> retiredJobIds = new LinkedHashSet<>();
+  private final RebalanceSchedule schedule = new RebalanceSchedule();
+  private Membership membership = new Membership(List.of());
+  private List<JobState> jobList = List.of();
+  private long version;
+  private long membershipVersion;
+  private long lastTickOffset;
+  private long falseSuspicionCount;
+  private long quickRejoinCount;
+
+  /** Returns a number that grows with every change. */
+  public long getVersion() {
+    return version;
+  }
+
+  /** Returns the members and the recently departed nodes, ordered by ID. */
+  public List<NodeState> listNodes() {
+    return membership.listNodes();
+  }
+
+  public List<NodeIdentity> listMembers(NodeIdentity.Role role) {
+    return listNodes().stream()
+        .filter(NodeState::hasMembership)
+        .map(NodeState::identity)
+        .filter(node -> node.role() == role)
+        .toList();
+  }
+
+  /**
+   * Returns the jobs whose Kafka source and sink {@code gateway} should run. Rendezvous hashing
+   * moves a job only when its owner leaves or a gateway joins.
+   */
+  public List<JobState> listOwnedJobs(NodeIdentity gateway) {
+    List<NodeIdentity> gateways = listMembers(NodeIdentity.Role.GATEWAY);
+    return jobList.stream()
+        .filter(
+            job ->
+                gateways.stream()
+                    .max(
+                        Comparator.comparingLong(
+                            node -> Hashing.xxh3_64().hashCharsToLong(node.id() + job.getId())))
+                    .filter(gateway::equals)
+                    .isPresent())
+        .toList();
+  }
+
+  /**
+   * Returns a random watcher of {@code target} other than {@code sender}, or null if none exists.
+   * With any member as a relay, a slow target would get a TLS handshake from each of them.
+   */
+  public @Nullable NodeIdentity drawRelay(
+      RandomGenerator random, NodeIdentity sender, NodeIdentity target) {
+    List<NodeIdentity> others = new ArrayList<>(membership.getRing().listWatchers(target));
+    others.remove(sender);
+    // The broken link may be that between the two racks.
+    Predicate<NodeIdentity> isInSenderRack = node -> node.rack().equals(sender.rack());
+    if (!isInSenderRack.test(target) && !others.stream().allMatch(isInSenderRack)) {
+      others.removeIf(isInSenderRack);
+    }
+    return others.isEmpty() ? null : others.get(random.nextInt(others.size()));
+  }
+
+  public boolean isMember(NodeIdentity node) {
+    return membership.findMember(node) != null;
+  }
+
+  /** Returns the jobs in the order of their submission. */
+  public List<JobState> listJobs() {
+    return jobList;
+  }
+
+  /** Omits warm-up jobs. */
+  public List<JobState> listUserJobs() {
+    return listJobs().stream().filter(job -> !job.getPlan().isWarmUp()).toList();
+  }
+
+  public @Nullable JobState findJob(String name) {
+    return jobList.stream()
+        .filter(job -> job.getPlan().name().equals(name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  public @Nullable JobState findJob(UUID jobId) {
+    return jobs.get(jobId);
+  }
+
+  /** Returns how often an evicted process joined again, having been slow, paused or cut off. */
+  public long getFalseSuspicionCount() {
+    return falseSuspicionCount;
+  }
+
+  /** Applies the record at {@code offset}, whose append time is {@code timeMillis}. */
+  public void applyRecord(ControlRecord record, long offset, long timeMillis) {
+    schedule.advanceClock(timeMillis);
+    Placement placement = new Placement(membership, jobList, schedule, offset, timeMillis);
+    boolean changed = true;
+    switch (record) {
+      case JobSubmitted submission -> addJob(submission, offset, placement);
+      case JobDeleted deletion -> retireJob(deletion.jobId());
+      case JobAbandoned(UUID jobId) -> {
+        if (!jobs.containsKey(jobId)) {
+          retireJob(jobId);
+        }
+      }
+      case JobClosed close -> updateJob(close.jobId(), job -> job.applyClose(close));
+      case JobProgress progress -> updateJob(progress.jobId(), job -> job.applyProgress(progress));
+      case PartitionsReady ready ->
+          updateJob(ready.jobId(), job -> placement.markReady(job, ready));
+      case NodeJoined join -> addMember(join, offset, timeMillis, placement);
+      case NodeDraining drain -> drainMember(drain.node());
+      case NodeLeft leave -> placement.removeMember(leave.node(), Status.LEFT);
+      case NodeSuspected report -> applyReport(report, placement);
+      case SuspicionRefuted refutation -> membership.applyRefutation(refutation, offset);
+      case Tick tick -> changed = applyTick(tick, offset, placement);
+      case Barrier _, SnapshotChunk _ -> changed = false;
+    }
+    if (changed) {
+      version++;
+    }
+    if (record instanceof ControlRecord.NodeRecord) {
+      membershipVersion = version;
+    }
+  }
+
+  /** Returns the {@link #getVersion} of the last record that concerned a node. */
+  long getMembershipVersion() {
+    return membershipVersion;
+  }
+
+  Membership getMembership() {
+    return membership;
+  }
+
+  long getQuickRejoinCount() {
+    return quickRejoinCount;
+  }
+
+  /** Returns the append time from the node's last join or departure to the latest record. */
+  long getTenureMillis(NodeState node) {
+    return schedule.getAppendTimeMillis() - node.sinceMillis();
+  }
+
+  long getLastTickOffset() {
+    return lastTickOffset;
+  }
+
+  boolean isRebalancePending() {
+    return schedule.isPending();
+  }
+
+  ClusterSnapshot createSnapshot() {
+    return new ClusterSnapshot(
+        version,
+        lastTickOffset,
+        falseSuspicionCount,
+        quickRejoinCount,
+        listNodes(),
+        jobList.stream().map(JobState::createSnapshot).toList(),
+        List.copyOf(retiredJobIds),
+        schedule.createSnapshot());
+  }
+
+  /** Replaces the state. The {@link JobState} of a job that still exists keeps its identity. */
+  void restoreSnapshot(ClusterSnapshot snapshot) {
+    version = snapshot.version();
+    membershipVersion = version;
+    lastTickOffset = snapshot.lastTickOffset();
+    falseSuspicionCount = snapshot.falseSuspicionCount();
+    quickRejoinCount = snapshot.quickRejoinCount();
+    membership = new Membership(snapshot.nodes());
+    schedule.restoreSnapshot(snapshot.schedule());
+    retiredJobIds.clear();
+    retiredJobIds.addAll(snapshot.retiredJobIds());
+    jobList = snapshot.jobs().stream().map(this::restoreJob).toList();
+    jobs.clear();
+    jobList.forEach(job -> jobs.put(job.getId(), job));
+  }
+
+  private JobState restoreJob(JobSnapshot snapshot) {
+    JobState job =
+        jobs.computeIfAbsent(
+            snapshot.submission().jobId(),
+            _ -> new JobState(snapshot.submission(), snapshot.submittedOffset()));
+    job.restoreSnapshot(snapshot, membership);
+    return job;
+  }
+
+  private void addJob(JobSubmitted submission, long offset, Placement placement) {
+    UUID jobId = submission.jobId();
+    if (jobs.containsKey(jobId) || retiredJobIds.contains(jobId)) {
+      return;
+    }
+    if (findJob(submission.plan().name()) != null) {
+      retireJob(jobId);
+      return;
+    }
+    JobState job = new JobState(submission, offset);
+    placement.rebalanceJob(job);
+    jobs.put(jobId, job);
+    jobList = List.copyOf(jobs.values());
+  }
+
+  private void retireJob(UUID jobId) {
+    jobs.remove(jobId);
+    jobList = List.copyOf(jobs.values());
+    retiredJobIds.add(jobId);
+    if (retiredJobIds.size() > MAX_RETIRED_JOB_COUNT) {
+      retiredJobIds.removeFirst();
+    }
+  }
+
+  private void updateJob(UUID jobId, Consumer<JobState> update) {
+    JobState job = jobs.get(jobId);
+    if (job != null) {
+      update.accept(job);
+    }
+  }
+
+  private void addMember(NodeJoined join, long offset, long timeMillis, Placement placement) {
+    NodeState previous = membership.findNode(join.node().id());
+    if (previous != null) {
+      if (previous.sinceOffset() >= join.observedOffset() || isMember(join.node())) {
+        return;
+      }
+      if (previous.identity().equals(join.node())) {
+        falseSuspicionCount++;
+        quickRejoinCount += timeMillis - previous.sinceMillis() < QUICK_REJOIN_MILLIS ? 1 : 0;
+      }
+      placement.removeMember(previous.identity(), Status.FAILED);
+    }
+    membership.changeMembership(join.node(), Status.ACTIVE, offset, timeMillis);
+    if (join.node().role() == NodeIdentity.Role.WORKER) {
+      schedule.recordMembershipChange(membership.listWorkers().size());
+    }
+  }
+
+  private void drainMember(NodeIdentity node) {
+    NodeState member = membership.findMember(node);
+    if (member != null) {
+      membership.markDraining(member);
+      schedule.requestRebalance();
+    }
+  }
+
+  private void applyReport(NodeSuspected report, Placement placement) {
+    NodeIdentity evictedNode = membership.applyReport(report);
+    if (evictedNode != null) {
+      placement.removeMember(evictedNode, Status.FAILED);
+    }
+  }
+
+  /** Returns whether the tick rebalanced. Of concurrent ticks only the first one counts. */
+  private boolean applyTick(Tick tick, long offset, Placement placement) {
+    if (tick.observedOffset() <= lastTickOffset) {
+      return false;
+    }
+    lastTickOffset = offset;
+    schedule.recordWorkerCount(membership.listWorkers().size());
+    boolean due = schedule.pollRebalance();
+    if (due) {
+      jobList.forEach(placement::rebalanceJob);
+    }
+    return due;
+  }
+}

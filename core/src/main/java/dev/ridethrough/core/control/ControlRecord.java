@@ -1,0 +1,102 @@
+package dev.ridethrough.core.control;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.ridethrough.core.codec.JsonCodec;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * A record of the control topic. Any record may be stored twice, out of order, or long after its
+ * writer has failed. An {@code observedOffset} is the writer's next offset to fold; the fold
+ * ignores the record if its subject has changed at or after that offset.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+  @JsonSubTypes.Type(value = ControlRecord.JobSubmitted.class, name = "job_submitted"),
+  @JsonSubTypes.Type(value = ControlRecord.JobDeleted.class, name = "job_deleted"),
+  @JsonSubTypes.Type(value = ControlRecord.JobAbandoned.class, name = "job_abandoned"),
+  @JsonSubTypes.Type(value = ControlRecord.JobClosed.class, name = "job_closed"),
+  @JsonSubTypes.Type(value = ControlRecord.JobProgress.class, name = "job_progress"),
+  @JsonSubTypes.Type(value = ControlRecord.PartitionsReady.class, name = "partitions_ready"),
+  @JsonSubTypes.Type(value = ControlRecord.NodeJoined.class, name = "node_joined"),
+  @JsonSubTypes.Type(value = ControlRecord.NodeDraining.class, name = "node_draining"),
+  @JsonSubTypes.Type(value = ControlRecord.NodeLeft.class, name = "node_left"),
+  @JsonSubTypes.Type(value = ControlRecord.NodeSuspected.class, name = "node_suspected"),
+  @JsonSubTypes.Type(value = ControlRecord.SuspicionRefuted.class, name = "suspicion_refuted"),
+  @JsonSubTypes.Type(value = ControlRecord.Tick.class, name = "tick"),
+  @JsonSubTypes.Type(value = ControlRecord.Barrier.class, name = "barrier"),
+  @JsonSubTypes.Type(value = ControlRecord.SnapshotChunk.class, name = "snapshot_chunk")
+})
+public sealed interface ControlRecord {
+  int FORMAT_VERSION = 1;
+
+  default byte[] encodeRecord() {
+    return JsonCodec.encodeValue(FORMAT_VERSION, this);
+  }
+
+  static ControlRecord decodeRecord(byte[] bytes) {
+    return JsonCodec.decodeValue(FORMAT_VERSION, bytes, ControlRecord.class);
+  }
+
+  /** Creates a job, unless its name is taken. A refused or deleted ID is never accepted again. */
+  record JobSubmitted(UUID jobId, String sourceText, JobPlan plan) implements ControlRecord {}
+
+  /** Deletes a job. */
+  record JobDeleted(UUID jobId) implements ControlRecord {}
+
+  /** Refuses any later submission with this ID, unless the job exists already. */
+  record JobAbandoned(UUID jobId) implements ControlRecord {}
+
+  /** States that every log partition has a durable seal at {@code closedTimeMillis} or later. */
+  record JobClosed(UUID jobId, long closedTimeMillis, boolean live) implements ControlRecord {}
+
+  /** Adds, for each query, window ends whose exact result is durable or that are empty. */
+  record JobProgress(UUID jobId, List<TimeRanges> finishedEnds) implements ControlRecord {}
+
+  /** States that {@code worker} is live and exact. It completes moves and ends recoveries. */
+  record PartitionsReady(UUID jobId, List<Integer> partitions, NodeIdentity worker)
+      implements ControlRecord {}
+
+  /** A record that may change the node table. */
+  sealed interface NodeRecord extends ControlRecord {}
+
+  /** Adds a member. Another incarnation of the same ID fails. */
+  record NodeJoined(NodeIdentity node, long observedOffset) implements NodeRecord {}
+
+  /** Requests that all work moves away from a member. */
+  record NodeDraining(NodeIdentity node) implements NodeRecord {}
+
+  /** Removes a member at its own request. */
+  record NodeLeft(NodeIdentity node) implements NodeRecord {}
+
+  /**
+   * A watcher's failure report.
+   *
+   * @param persistent whether the reporter has seen its first report stand without refutation
+   */
+  record NodeSuspected(
+      String nodeId, NodeIdentity reporter, long observedOffset, boolean persistent)
+      implements NodeRecord {}
+
+  /** Discards the reports about a member that has answered a watcher since. */
+  record SuspicionRefuted(String nodeId, long observedOffset) implements NodeRecord {}
+
+  /** Advances the fold's clock and triggers rebalancing. The cluster writes one each second. */
+  record Tick(long observedOffset) implements ControlRecord {}
+
+  /** Changes nothing. A node that has folded its own barrier has folded all earlier records. */
+  record Barrier() implements ControlRecord {}
+
+  /**
+   * A part of the state that results from all records before {@code baseOffset}.
+   *
+   * @param snapshotId a random number that distinguishes the writers of one {@code baseOffset}
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record SnapshotChunk(long snapshotId, long baseOffset, int index, int count, byte[] content)
+      implements ControlRecord {}
+}

@@ -1,0 +1,215 @@
+package dev.ridethrough.core.control;
+
+import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.node.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Watches a few members, reports those that fail, and answers its own watchers. A node that is not
+ * a member reports nothing, and probes its future watchers instead.
+ */
+final class FailureDetector implements Agent, Transport.Handler {
+  static final long HEARTBEAT_INTERVAL_MILLIS = 100;
+
+  /** The most that one step adds to the running time, so that a pause is nobody else's silence. */
+  private static final long MAX_STEP_MILLIS = HEARTBEAT_INTERVAL_MILLIS;
+
+  /** In a large fleet, a few false suspicions indicate one slow machine and no general overload. */
+  private static final int MEMBERS_PER_FALSE_SUSPICION = 50;
+
+  /** A watch, and the append of its report or refutation. */
+  private record Entry(Watch watch, RetryingCall append) {}
+
+  private final NodeEnvironment environment;
+  private final ControlClient client;
+  private final AdaptiveTimeout timeout;
+  private List<Entry> entries = List.of();
+  private long minTimeoutMillis;
+  private boolean member;
+  private long membershipVersion;
+  private long updatedOffset;
+  private long quickRejoinCount;
+  private long lastStepMillis;
+  private long runningMillis;
+  private long nextHeartbeatMillis;
+
+  /** The fold's offset when the input stalled, or Long.MAX_VALUE. */
+  private long stallOffset = Long.MAX_VALUE;
+
+  FailureDetector(NodeEnvironment environment, ControlClient client) {
+    this.environment = environment;
+    this.client = client;
+    lastStepMillis = environment.clock().getMonotonicMillis();
+    timeout = new AdaptiveTimeout(lastStepMillis);
+    environment.transport().setHandler(Transport.Channel.HEARTBEAT, this);
+  }
+
+  void setMinTimeoutMillis(long minTimeoutMillis) {
+    this.minTimeoutMillis = minTimeoutMillis;
+  }
+
+  void setInputStalled(boolean isStalled) {
+    stallOffset = isStalled ? Math.min(stallOffset, client.getNextOffset()) : Long.MAX_VALUE;
+  }
+
+  boolean isInputStalled() {
+    return stallOffset != Long.MAX_VALUE;
+  }
+
+  void recordStartup(long durationMillis) {
+    timeout.recordStartup(durationMillis);
+  }
+
+  void recordFirstInput() {
+    timeout.recordFirstInput(environment.clock().getMonotonicMillis());
+  }
+
+  /** Returns whether a probed member has responded, in another rack if one is probed. */
+  boolean hasReachedWatcher() {
+    String rack = environment.identity().rack();
+    List<Watch> watches = entries.stream().map(Entry::watch).toList();
+    List<Watch> remoteWatches =
+        watches.stream()
+            .filter(watch -> !watch.getTarget().identity().rack().equals(rack))
+            .toList();
+    return (remoteWatches.isEmpty() ? watches : remoteWatches)
+        .stream().anyMatch(Watch::hasResponse);
+  }
+
+  @Override
+  public int doWork() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    timeout.recordStep(nowMillis - lastStepMillis, nowMillis);
+    runningMillis += Math.min(nowMillis - lastStepMillis, MAX_STEP_MILLIS);
+    lastStepMillis = nowMillis;
+    if (timeout.isAwaitingFirstAssignment() && hasAssignment()) {
+      timeout.recordFirstAssignment(nowMillis);
+    }
+    if (client.isReady() && membershipVersion != client.getState().getMembershipVersion()) {
+      updateWatches(nowMillis);
+    }
+    if (runningMillis >= nextHeartbeatMillis) {
+      nextHeartbeatMillis = runningMillis + HEARTBEAT_INTERVAL_MILLIS;
+      byte[] request = encodeHeartbeat(false);
+      entries.forEach(entry -> sendHeartbeat(getAddress(entry), request));
+    }
+    return member ? appendReports() : 0;
+  }
+
+  @Override
+  public void handleMessage(String senderAddress, byte[] message) {
+    Heartbeat heartbeat = Heartbeat.decodeHeartbeat(message);
+    if (!heartbeat.response()) {
+      sendHeartbeat(senderAddress, encodeHeartbeat(true));
+      return;
+    }
+    for (Entry entry : entries) {
+      if (getAddress(entry).equals(senderAddress)) {
+        entry.watch().handleResponse(heartbeat, client.getNextOffset(), runningMillis);
+      }
+    }
+  }
+
+  @Override
+  public void handleDisconnect(String address) {
+    for (Entry entry : entries) {
+      if (getAddress(entry).equals(address)) {
+        entry.watch().handleDisconnect();
+      }
+    }
+  }
+
+  private boolean hasAssignment() {
+    String id = environment.identity().id();
+    return member && client.getState().listJobs().stream().anyMatch(job -> job.namesWorker(id));
+  }
+
+  private void updateWatches(long nowMillis) {
+    ClusterState state = client.getState();
+    NodeIdentity identity = environment.identity();
+    WatchRing ring = state.getMembership().getRing();
+    long rejoinsPerRaise = 1 + ring.listMembers().size() / MEMBERS_PER_FALSE_SUSPICION;
+    if (membershipVersion != 0
+        && quickRejoinCount / rejoinsPerRaise != state.getQuickRejoinCount() / rejoinsPerRaise) {
+      timeout.recordFalseSuspicion(nowMillis);
+    }
+    quickRejoinCount = state.getQuickRejoinCount();
+    membershipVersion = state.getMembershipVersion();
+    if (member != state.isMember(identity)) {
+      if (member) {
+        timeout.recordOwnEviction(nowMillis);
+      }
+      member = !member;
+      entries = List.of();
+    }
+    List<Entry> newEntries = new ArrayList<>();
+    for (NodeIdentity node : member ? ring.listTargets(identity) : ring.listWatchers(identity)) {
+      NodeState target = Objects.requireNonNull(state.getMembership().findMember(node));
+      Entry entry = findOrCreateEntry(target);
+      entry.watch().updateTarget(target, runningMillis);
+      newEntries.add(entry);
+    }
+    entries = newEntries;
+    if (state.listNodes().stream().anyMatch(this::isNewWorkerFailure)) {
+      entries.forEach(entry -> entry.watch().handleWorkerFailure(runningMillis));
+    }
+    updatedOffset = client.getNextOffset();
+  }
+
+  private boolean isNewWorkerFailure(NodeState node) {
+    return node.status() == NodeState.Status.FAILED
+        && node.identity().role() == NodeIdentity.Role.WORKER
+        && node.sinceOffset() >= updatedOffset;
+  }
+
+  private Entry findOrCreateEntry(NodeState target) {
+    for (Entry entry : entries) {
+      if (entry.watch().getTarget().sinceOffset() == target.sinceOffset()) {
+        return entry;
+      }
+    }
+    return new Entry(
+        new Watch(
+            environment.identity(),
+            target,
+            client.getState().getTenureMillis(target),
+            runningMillis),
+        new RetryingCall(environment.clock(), HEARTBEAT_INTERVAL_MILLIS));
+  }
+
+  private int appendReports() {
+    int appendCount = 0;
+    for (Entry entry : entries) {
+      ControlRecord record =
+          entry.append().isDue()
+              ? entry.watch().pollRecord(client.getNextOffset(), runningMillis)
+              : null;
+      if (record != null) {
+        client.appendRecord(record, entry.append().startAttempt(_ -> {}));
+        appendCount++;
+      }
+    }
+    return appendCount;
+  }
+
+  private byte[] encodeHeartbeat(boolean response) {
+    long timeoutMillis =
+        Math.max(
+            minTimeoutMillis, timeout.getTimeoutMillis(environment.clock().getMonotonicMillis()));
+    long incarnation = environment.identity().incarnation();
+    long foldOffset = Math.min(stallOffset, client.getNextOffset());
+    return new Heartbeat(response, incarnation, foldOffset, timeoutMillis).encodeHeartbeat();
+  }
+
+  private void sendHeartbeat(String address, byte[] message) {
+    environment.transport().sendMessage(address, Transport.Channel.HEARTBEAT, message);
+  }
+
+  private static String getAddress(Entry entry) {
+    return entry.watch().getTarget().identity().address();
+  }
+}

@@ -1,0 +1,33 @@
+package dev.ridethrough.core.control;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+
+/**
+ * A message of the HEARTBEAT channel. A watcher sends a request, and the target's event loop sends
+ * a response, so one exchange tests both directions and the loop.
+ *
+ * @param foldOffset the sender's next control offset, which shows whether it can read the log; it
+ *     stands still while the sender cannot read its input
+ * @param timeoutMillis the silence that the sender asks its watchers to tolerate
+ */
+record Heartbeat(boolean response, long incarnation, long foldOffset, long timeoutMillis) {
+  private static final int FORMAT_VERSION = 1;
+
+  byte[] encodeHeartbeat() {
+    return new ByteWriter(32)
+        .writeByte(FORMAT_VERSION)
+        .writeBoolean(response)
+        .writeLong(incarnation)
+        .writeVarLong(foldOffset)
+        .writeVarLong(timeoutMillis)
+        .toByteArray();
+  }
+
+  static Heartbeat decodeHeartbeat(byte[] message) {
+    ByteReader reader = new ByteReader(message);
+    reader.checkVersion("Heartbeat", FORMAT_VERSION);
+    return new Heartbeat(
+        reader.readBoolean(), reader.readLong(), reader.readVarLong(), reader.readVarLong());
+  }
+}

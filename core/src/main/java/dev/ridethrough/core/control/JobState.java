@@ -1,0 +1,191 @@
+package dev.ridethrough.core.control;
+
+import dev.ridethrough.core.control.ClusterSnapshot.AssignmentSnapshot;
+import dev.ridethrough.core.control.ClusterSnapshot.JobSnapshot;
+import dev.ridethrough.core.control.ControlRecord.JobSubmitted;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+
+/** One job in the control fold. The fold updates this object in place until the job is deleted. */
+public final class JobState {
+  /** What the primary of a partition holds. */
+  enum Phase {
+    /** It started without a backup, so moving the partition discards little. */
+    COLD,
+    /** It was the standby, and is not exact yet. */
+    RESTORED,
+    /** It has reported that it is live and exact. */
+    READY
+  }
+
+  private final JobSubmitted submission;
+  private final long submittedOffset;
+  private final MergeTree mergeTree;
+  private final Assignment[] assignments;
+  private final Assignment[] mergerAssignments;
+  private final Phase[] phases;
+  private List<TimeRanges> finishedEnds;
+  private RecoveryHistory recoveryHistory = new RecoveryHistory(List.of());
+  private long placementVersion = 1;
+  private long closedTimeMillis;
+  private boolean live;
+
+  JobState(JobSubmitted submission, long submittedOffset) {
+    this.submission = submission;
+    this.submittedOffset = submittedOffset;
+    mergeTree = new MergeTree(getPlan().layout());
+    assignments = new Assignment[getPlan().layout().partitionCount()];
+    mergerAssignments = new Assignment[mergeTree.listMergers().size()];
+    phases = new Phase[assignments.length];
+    Arrays.fill(assignments, Assignment.NONE);
+    Arrays.fill(mergerAssignments, Assignment.NONE);
+    Arrays.fill(phases, Phase.COLD);
+    finishedEnds = Collections.nCopies(getPlan().queries().size(), TimeRanges.EMPTY);
+  }
+
+  public UUID getId() {
+    return submission.jobId();
+  }
+
+  public JobPlan getPlan() {
+    return submission.plan();
+  }
+
+  public String getSourceText() {
+    return submission.sourceText();
+  }
+
+  public MergeTree getMergeTree() {
+    return mergeTree;
+  }
+
+  /** Returns a positive number that grows whenever the assignment of a partition changes. */
+  public long getPlacementVersion() {
+    return placementVersion;
+  }
+
+  public Assignment getAssignment(int partition) {
+    return assignments[partition];
+  }
+
+  public Assignment getMergerAssignment(MergerId merger) {
+    return mergerAssignments[mergeTree.getOrdinal(merger)];
+  }
+
+  /** Returns whether the current primary has reported {@link ControlRecord.PartitionsReady}. */
+  public boolean isPartitionReady(int partition) {
+    return phases[partition] == Phase.READY;
+  }
+
+  /** Returns the window ends whose exact result is durable or that are empty. */
+  public TimeRanges getFinishedEnds(int queryIndex) {
+    return finishedEnds.get(queryIndex);
+  }
+
+  /** Returns a time up to which every log partition is sealed, or 0 before the first close. */
+  public long getClosedTimeMillis() {
+    return closedTimeMillis;
+  }
+
+  public boolean isLive() {
+    return live;
+  }
+
+  /** Returns the latest recoveries, oldest first. */
+  public List<Recovery> listRecoveries() {
+    return recoveryHistory.listRecoveries();
+  }
+
+  /** Returns whether {@code worker} is the primary of any partition or merger. */
+  boolean hasPrimary(NodeIdentity worker) {
+    return hasMerger(worker)
+        || Arrays.stream(assignments).anyMatch(assignment -> worker.equals(assignment.primary()));
+  }
+
+  /** Returns whether the worker has any role in a partition. */
+  boolean namesWorker(String id) {
+    return Arrays.stream(assignments).anyMatch(assignment -> assignment.namesWorker(id));
+  }
+
+  boolean hasMerger(NodeIdentity worker) {
+    return Arrays.stream(mergerAssignments)
+        .anyMatch(assignment -> assignment.namesWorker(worker.id()));
+  }
+
+  int getPartitionCount() {
+    return assignments.length;
+  }
+
+  int getLogPartition(int partition) {
+    return getPlan().layout().getLogPartition(partition);
+  }
+
+  long getSubmittedOffset() {
+    return submittedOffset;
+  }
+
+  Phase getPhase(int partition) {
+    return phases[partition];
+  }
+
+  RecoveryHistory getRecoveryHistory() {
+    return recoveryHistory;
+  }
+
+  void setPhase(int partition, Phase phase) {
+    phases[partition] = phase;
+  }
+
+  void setAssignment(int partition, Assignment assignment) {
+    assignments[partition] = assignment;
+    placementVersion++;
+  }
+
+  void setMergerAssignment(MergerId merger, Assignment assignment) {
+    mergerAssignments[mergeTree.getOrdinal(merger)] = assignment;
+  }
+
+  void applyClose(ControlRecord.JobClosed close) {
+    closedTimeMillis = Math.max(closedTimeMillis, close.closedTimeMillis());
+    live |= close.live();
+  }
+
+  void applyProgress(ControlRecord.JobProgress progress) {
+    List<TimeRanges> union = new ArrayList<>();
+    for (int queryIndex = 0; queryIndex < finishedEnds.size(); queryIndex++) {
+      union.add(finishedEnds.get(queryIndex).addRanges(progress.finishedEnds().get(queryIndex)));
+    }
+    finishedEnds = union;
+  }
+
+  JobSnapshot createSnapshot() {
+    return new JobSnapshot(
+        submission,
+        submittedOffset,
+        Arrays.stream(assignments).map(AssignmentSnapshot::fromAssignment).toList(),
+        Arrays.stream(mergerAssignments).map(AssignmentSnapshot::fromAssignment).toList(),
+        List.of(phases),
+        finishedEnds,
+        listRecoveries(),
+        closedTimeMillis,
+        live);
+  }
+
+  void restoreSnapshot(JobSnapshot snapshot, Membership membership) {
+    Arrays.setAll(assignments, index -> snapshot.partitions().get(index).toAssignment(membership));
+    Arrays.setAll(
+        mergerAssignments, index -> snapshot.mergers().get(index).toAssignment(membership));
+    Arrays.setAll(phases, snapshot.phases()::get);
+    placementVersion++;
+    finishedEnds = snapshot.finishedEnds();
+    recoveryHistory = new RecoveryHistory(snapshot.recoveries());
+    closedTimeMillis = snapshot.closedTimeMillis();
+    live = snapshot.live();
+  }
+}

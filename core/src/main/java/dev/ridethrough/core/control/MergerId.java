@@ -1,0 +1,4 @@
+package dev.ridethrough.core.control;
+
+/** A node of the {@link MergeTree}. The inputs of level 0 are partitions. */
+public record MergerId(int level, int index) {}

@@ -1,0 +1,41 @@
+package dev.ridethrough.core.control;
+
+import dev.ridethrough.core.node.NodeIdentity;
+import java.util.List;
+
+/**
+ * The latest incarnation of one node ID.
+ *
+ * @param sinceOffset the control offset of the last join or departure
+ * @param sinceMillis the append time of that record
+ * @param reporters the watchers whose failure reports stand
+ * @param refutedOffset the control offset of the last refutation or join
+ */
+public record NodeState(
+    NodeIdentity identity,
+    Status status,
+    long sinceOffset,
+    long sinceMillis,
+    List<NodeIdentity> reporters,
+    long refutedOffset) {
+  /** ACTIVE and DRAINING nodes are members. A FAILED node may join again. */
+  public enum Status {
+    ACTIVE,
+    DRAINING,
+    FAILED,
+    LEFT
+  }
+
+  public boolean hasMembership() {
+    return status == Status.ACTIVE || status == Status.DRAINING;
+  }
+
+  NodeState withStatus(Status newStatus) {
+    return new NodeState(identity, newStatus, sinceOffset, sinceMillis, reporters, refutedOffset);
+  }
+
+  NodeState withReporters(List<NodeIdentity> newReporters, long newRefutedOffset) {
+    return new NodeState(
+        identity, status, sinceOffset, sinceMillis, newReporters, newRefutedOffset);
+  }
+}

@@ -1,0 +1,182 @@
+package dev.ridethrough.core.control;
+
+import dev.ridethrough.core.control.JobState.Phase;
+import dev.ridethrough.core.node.NodeIdentity;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The changes of assignments that the control record at {@code offset} causes. */
+record Placement(
+    Membership membership,
+    List<JobState> jobs,
+    RebalanceSchedule schedule,
+    long offset,
+    long timeMillis) {
+  /** A standby that joined more recently may have been assigned to a primary that was dead. */
+  private static final long MIN_RESTORING_AGE_MILLIS = 5_000;
+
+  private static final long STANDBY_FREEZE_MILLIS = 90_000;
+
+  private static final Comparator<WorkerLoad> PARTITION_PREFERENCE =
+      Comparator.<WorkerLoad, Boolean>comparing(worker -> worker.atRisk)
+          .thenComparingInt(worker -> worker.partitions.size())
+          .thenComparingInt(WorkerLoad::getTotalPartitionCount);
+
+  private static final Comparator<WorkerLoad> MERGER_PREFERENCE =
+      Comparator.<WorkerLoad, Boolean>comparing(worker -> worker.atRisk)
+          .thenComparingInt(worker -> worker.mergerCount)
+          .thenComparingInt(WorkerLoad::getTotalPartitionCount);
+
+  /** Places what has no worker, and starts the next moves towards an even load. */
+  void rebalanceJob(JobState job) {
+    LoadTable table = createTable(job);
+    if (schedule.isAwaitingWorkers()) {
+      placeMergers(table, false);
+      return;
+    }
+    // A planned move replays the log, which would compete with a takeover.
+    boolean allowsPlannedMoves = !schedule.isAnyRackFailing();
+    new PrimaryBalancer(table, offset, allowsPlannedMoves).balancePrimaries();
+    StandbySelector standbys = new StandbySelector(table);
+    standbys.repairStandbys();
+    placeMergers(table, allowsPlannedMoves);
+    if (!allowsPlannedMoves || isNearWindowEnd(job) || standbys.balanceStandbys()) {
+      schedule.requestRebalance();
+    }
+  }
+
+  /** A new standby has no backups at first, which matters most late in the longest window. */
+  private boolean isNearWindowEnd(JobState job) {
+    long sizeMillis = job.getPlan().getLongestWindowMillis();
+    return job.isLive()
+        && sizeMillis > job.getPlan().paneMillis()
+        && sizeMillis - timeMillis % sizeMillis
+            < Math.min(STANDBY_FREEZE_MILLIS, sizeMillis * 3 / 4);
+  }
+
+  /** Removes {@code node} if it is a member, and gives its partitions to their standbys. */
+  void removeMember(NodeIdentity node, NodeState.Status status) {
+    if (membership.findMember(node) == null) {
+      return;
+    }
+    membership.changeMembership(node, status, offset, timeMillis);
+    if (node.role() == NodeIdentity.Role.WORKER) {
+      if (status == NodeState.Status.FAILED) {
+        schedule.recordFailure(node.rack());
+      }
+      schedule.recordMembershipChange(membership.listWorkers().size());
+      jobs.forEach(job -> replaceWorker(job, node));
+    }
+  }
+
+  void markReady(JobState job, ControlRecord.PartitionsReady report) {
+    NodeIdentity worker = report.worker();
+    List<Integer> readyPartitions = new ArrayList<>();
+    boolean moved = false;
+    for (int partition : report.partitions()) {
+      Assignment assignment = job.getAssignment(partition);
+      if (worker.equals(assignment.successor())) {
+        // A new primary sends a new key dictionary anyway, and the former primary had the capacity.
+        job.setAssignment(partition, new Assignment(worker, assignment.primary(), null, offset));
+        moved = true;
+      }
+      if (worker.equals(job.getAssignment(partition).primary())) {
+        job.setPhase(partition, Phase.READY);
+        readyPartitions.add(partition);
+      }
+    }
+    job.getRecoveryHistory().completePartitions(readyPartitions, timeMillis);
+    if (moved) {
+      new StandbySelector(createTable(job)).repairStandbys();
+      schedule.requestRebalance();
+    }
+  }
+
+  /** Is on the path of a takeover, so it leaves new standbys to the rebalance that follows. */
+  private void replaceWorker(JobState job, NodeIdentity departed) {
+    List<Integer> lostPartitions = new ArrayList<>();
+    for (int partition = 0; partition < job.getPartitionCount(); partition++) {
+      Assignment assignment = job.getAssignment(partition);
+      if (!assignment.namesWorker(departed.id())) {
+        continue;
+      }
+      if (departed.equals(assignment.primary())) {
+        lostPartitions.add(partition);
+        promoteStandby(job, partition);
+        continue;
+      }
+      if (departed.equals(assignment.standby())) {
+        assignment = assignment.withStandby(null);
+      }
+      if (departed.equals(assignment.successor())) {
+        assignment = assignment.withSuccessor(null);
+      }
+      job.setAssignment(partition, assignment);
+    }
+    if (job.hasMerger(departed)
+        || lostPartitions.stream().anyMatch(index -> job.getAssignment(index).primary() == null)) {
+      LoadTable table = createTable(job);
+      lostPartitions.forEach(partition -> placeOrphan(table, partition));
+      placeMergers(table, false);
+    }
+    if (!lostPartitions.isEmpty()) {
+      job.getRecoveryHistory().addFailure(departed.id(), lostPartitions, timeMillis);
+    }
+  }
+
+  private void promoteStandby(JobState job, int partition) {
+    NodeIdentity standby = job.getAssignment(partition).standby();
+    NodeIdentity successor = job.getAssignment(partition).successor();
+    NodeIdentity primary = standby == null ? successor : standby;
+    NodeIdentity remainingSuccessor = Objects.equals(primary, successor) ? null : successor;
+    job.setAssignment(partition, new Assignment(primary, null, remainingSuccessor, offset));
+    job.setPhase(partition, mayHoldBackups(job, standby) ? Phase.RESTORED : Phase.COLD);
+  }
+
+  private boolean mayHoldBackups(JobState job, @Nullable NodeIdentity standby) {
+    NodeState node = standby == null ? null : membership.findMember(standby);
+    return node != null
+        && (node.sinceOffset() < job.getSubmittedOffset()
+            || timeMillis - node.sinceMillis() >= MIN_RESTORING_AGE_MILLIS);
+  }
+
+  private void placeOrphan(LoadTable table, int partition) {
+    if (table.getJob().getAssignment(partition).primary() == null
+        && !schedule.isAwaitingWorkers()
+        && !table.listEligibleWorkers().isEmpty()) {
+      WorkerLoad worker = Collections.min(table.listEligibleWorkers(), PARTITION_PREFERENCE);
+      table.setAssignment(partition, new Assignment(worker.identity, null, null, offset));
+    }
+  }
+
+  /** Places the root first, so that it gets the least loaded worker. */
+  private void placeMergers(LoadTable table, boolean balances) {
+    JobState job = table.getJob();
+    for (MergerId merger : job.getMergeTree().listMergers().reversed()) {
+      NodeIdentity primary = job.getMergerAssignment(merger).primary();
+      WorkerLoad current = table.findWorker(primary);
+      if (table.listEligibleWorkers().isEmpty()) {
+        if (current == null && primary != null) {
+          job.setMergerAssignment(merger, new Assignment(null, null, null, offset));
+        }
+      } else if (current == null || current.draining || (balances && current.mergerCount > 1)) {
+        WorkerLoad best = Collections.min(table.listEligibleWorkers(), MERGER_PREFERENCE);
+        if (current == null || current.draining || best.mergerCount + 1 < current.mergerCount) {
+          job.setMergerAssignment(merger, new Assignment(best.identity, null, null, offset));
+          best.mergerCount++;
+          if (current != null) {
+            current.mergerCount--;
+          }
+        }
+      }
+    }
+  }
+
+  private LoadTable createTable(JobState job) {
+    return new LoadTable(job, jobs, membership, schedule);
+  }
+}

@@ -1,0 +1,167 @@
+package dev.ridethrough.core.control;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses standbys so that the partitions of any one rack spread evenly over the other racks. A
+ * standby is replaced only if it is invalid or overloaded, because a new one needs the whole key
+ * dictionary.
+ */
+final class StandbySelector {
+  private static final int COUNT_BITS = 20;
+
+  /** The search ends after this many workers if one is suitable, however large the fleet is. */
+  private static final int MIN_CANDIDATE_COUNT = 32;
+
+  private final LoadTable table;
+  private final JobState job;
+  private final int[] rackWorkerCounts;
+  private final int[] rackPartitionCounts;
+
+  StandbySelector(LoadTable table) {
+    this.table = table;
+    this.job = table.getJob();
+    rackWorkerCounts = new int[table.getRackCount()];
+    rackPartitionCounts = new int[table.getRackCount()];
+    table.listEligibleWorkers().forEach(worker -> rackWorkerCounts[worker.rackIndex]++);
+    for (WorkerLoad worker : table.listWorkers()) {
+      rackPartitionCounts[worker.rackIndex] += worker.partitions.size();
+      worker.takeoverCounts = new int[table.getRackCount()];
+      for (int partition : worker.standbyPartitions) {
+        worker.takeoverCounts[getPrimary(partition).rackIndex]++;
+      }
+    }
+  }
+
+  /** Replaces the standbys that are missing, draining, or needlessly in their primary's rack. */
+  void repairStandbys() {
+    for (int partition = 0; partition < job.getPartitionCount(); partition++) {
+      if (job.getAssignment(partition).primary() != null && !hasValidStandby(partition)) {
+        setStandby(partition, null);
+        setStandby(partition, findBestStandby(partition));
+      }
+    }
+  }
+
+  /**
+   * Replaces a few overloaded standbys of each primary, unless primaries are moving, and returns
+   * whether it replaced any.
+   */
+  boolean balanceStandbys() {
+    for (int partition = 0; partition < job.getPartitionCount(); partition++) {
+      if (job.getAssignment(partition).successor() != null) {
+        return false;
+      }
+    }
+    Map<String, Integer> changeCounts = new HashMap<>();
+    for (int partition = 0; partition < job.getPartitionCount(); partition++) {
+      WorkerLoad standby = table.findWorker(job.getAssignment(partition).standby());
+      if (standby == null || !isOverloaded(standby, getPrimary(partition))) {
+        continue;
+      }
+      WorkerLoad primary = getPrimary(partition);
+      WorkerLoad best = findBestStandby(partition);
+      if (best != null
+          && best.takeoverCounts[primary.rackIndex] < getTakeoverQuota(primary)
+          && changeCounts.merge(primary.identity.id(), 1, Integer::sum)
+              <= Math.ceilDiv(primary.partitions.size(), 8)) {
+        setStandby(partition, best);
+      }
+    }
+    return !changeCounts.isEmpty();
+  }
+
+  private boolean hasValidStandby(int partition) {
+    WorkerLoad primary = getPrimary(partition);
+    WorkerLoad standby = table.findWorker(job.getAssignment(partition).standby());
+    return standby != null
+        && !standby.draining
+        && (standby.rackIndex != primary.rackIndex || countWorkersOutsideRack(primary) == 0);
+  }
+
+  private boolean isOverloaded(WorkerLoad standby, WorkerLoad primary) {
+    int quota = getTakeoverQuota(primary);
+    return standby.takeoverCounts[primary.rackIndex] > quota + quota / 8;
+  }
+
+  /** Returns an even share of the partitions of the rack of {@code primary}. */
+  private int getTakeoverQuota(WorkerLoad primary) {
+    int outsideCount = countWorkersOutsideRack(primary);
+    int workerCount = outsideCount > 0 ? outsideCount : table.listEligibleWorkers().size();
+    return Math.ceilDiv(rackPartitionCounts[primary.rackIndex], Math.max(1, workerCount));
+  }
+
+  private int countWorkersOutsideRack(WorkerLoad worker) {
+    return table.listEligibleWorkers().size() - rackWorkerCounts[worker.rackIndex];
+  }
+
+  private @Nullable WorkerLoad findBestStandby(int partition) {
+    WorkerLoad primary = getPrimary(partition);
+    int quota = getTakeoverQuota(primary);
+    WorkerLoad best = null;
+    long bestCost = Long.MAX_VALUE;
+    List<WorkerLoad> candidates = table.listEligibleWorkers();
+    // Partitions are dealt in the order of this list, so the workers here read the same log
+    // partition.
+    long firstIndex =
+        (long) partition * candidates.size() / job.getPartitionCount() - MIN_CANDIDATE_COUNT / 2;
+    for (int index = 0; index < candidates.size(); index++) {
+      if (index >= MIN_CANDIDATE_COUNT && best != null && isSuitable(best, primary, quota)) {
+        break;
+      }
+      WorkerLoad candidate = candidates.get(Math.floorMod(firstIndex + index, candidates.size()));
+      long cost = computeCost(candidate, primary, partition, quota);
+      if (candidate != primary && cost < bestCost) {
+        best = candidate;
+        bestCost = cost;
+      }
+    }
+    return best;
+  }
+
+  private boolean isSuitable(WorkerLoad candidate, WorkerLoad primary, int quota) {
+    return (candidate.rackIndex != primary.rackIndex || countWorkersOutsideRack(primary) == 0)
+        && !candidate.atRisk
+        && candidate.takeoverCounts[primary.rackIndex] < quota;
+  }
+
+  /** Packs the criteria into one number, the most important in the highest bit. */
+  private long computeCost(WorkerLoad candidate, WorkerLoad primary, int partition, int quota) {
+    int takeoverCount = candidate.takeoverCounts[primary.rackIndex];
+    int standbyQuota = Math.ceilDiv(job.getPartitionCount(), table.listEligibleWorkers().size());
+    boolean belowQuota = takeoverCount < quota;
+    // With one rack, scattering each worker's partitions matters more than sharing a fetch.
+    boolean sharesFetch =
+        belowQuota
+            && candidate.rackIndex != primary.rackIndex
+            && candidate.standbyPartitions.size() <= standbyQuota
+            && (table.countSiblings(candidate.partitions, partition) > 0
+                || table.countSiblings(candidate.standbyPartitions, partition) > 0);
+    long cost = candidate.rackIndex == primary.rackIndex ? 1 : 0;
+    cost = cost << 1 | (candidate.atRisk ? 1 : 0);
+    cost = cost << 1 | (sharesFetch ? 0 : 1);
+    cost = cost << COUNT_BITS | takeoverCount;
+    return cost << COUNT_BITS | candidate.standbyPartitions.size();
+  }
+
+  private void setStandby(int partition, @Nullable WorkerLoad standby) {
+    Assignment assignment = job.getAssignment(partition);
+    int rackIndex = getPrimary(partition).rackIndex;
+    WorkerLoad previous = table.findWorker(assignment.standby());
+    if (previous != null) {
+      previous.takeoverCounts[rackIndex]--;
+    }
+    if (standby != null) {
+      standby.takeoverCounts[rackIndex]++;
+    }
+    table.setAssignment(
+        partition, assignment.withStandby(standby == null ? null : standby.identity));
+  }
+
+  private WorkerLoad getPrimary(int partition) {
+    return table.getWorker(job.getAssignment(partition).primary());
+  }
+}

@@ -1,0 +1,151 @@
+package dev.ridethrough.core.control;
+
+import dev.ridethrough.core.control.ControlRecord.NodeSuspected;
+import dev.ridethrough.core.control.ControlRecord.SuspicionRefuted;
+import dev.ridethrough.core.node.NodeIdentity;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One watcher's view of one tenure of a member. All times are the watcher's running time, which
+ * excludes its own pauses.
+ */
+final class Watch {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Watch.class);
+
+  /** Allows for a new connection and its handshake. */
+  private static final long FIRST_RESPONSE_TIMEOUT_MILLIS = 2_000;
+
+  /** A target that joined less than this long ago may run its first handshakes on cold code. */
+  private static final long COLD_TENURE_MILLIS = 15_000;
+
+  /** Exceeds a broker failover, during which some nodes resume reading before others. */
+  private static final long MAX_FOLD_LAG_MILLIS = 4_500;
+
+  /** How long the other watchers have to refute a single report. */
+  private static final long REFUTATION_PERIOD_MILLIS = 250;
+
+  private static final long TAKEOVER_PERIOD_MILLIS = 3_000;
+  private static final long TAKEOVER_GRACE_MILLIS = 1_500;
+  private static final long MIN_REPORT_DELAY_MILLIS = 100;
+  private static final long MAX_REPORT_DELAY_MILLIS = 5_000;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final NodeIdentity watcher;
+  private NodeState target;
+  private long timeoutMillis;
+  private long lastResponseMillis;
+  private long takeoverEndMillis = Long.MIN_VALUE;
+  private boolean responded;
+  private boolean disconnected;
+
+  /** The offset that the watcher had reached at {@link #expectedSinceMillis}. */
+  private long expectedOffset;
+
+  private long expectedSinceMillis;
+  private long suspectedSinceMillis = NEVER;
+  private long reportedSinceMillis = NEVER;
+  private long nextReportMillis;
+  private long reportDelayMillis = MIN_REPORT_DELAY_MILLIS;
+
+  Watch(NodeIdentity watcher, NodeState target, long tenureMillis, long nowMillis) {
+    this.watcher = watcher;
+    this.target = target;
+    timeoutMillis =
+        tenureMillis < COLD_TENURE_MILLIS
+            ? AdaptiveTimeout.MAX_COLD_MILLIS
+            : FIRST_RESPONSE_TIMEOUT_MILLIS;
+    lastResponseMillis = nowMillis;
+    expectedSinceMillis = nowMillis;
+  }
+
+  NodeState getTarget() {
+    return target;
+  }
+
+  boolean hasResponse() {
+    return responded;
+  }
+
+  void updateTarget(NodeState newTarget, long nowMillis) {
+    if (newTarget.refutedOffset() != target.refutedOffset()) {
+      suspectedSinceMillis = NEVER;
+      reportedSinceMillis = NEVER;
+    }
+    target = newTarget;
+    if (!target.reporters().isEmpty()) {
+      suspectedSinceMillis = Math.min(suspectedSinceMillis, nowMillis);
+    }
+    if (target.reporters().contains(watcher)) {
+      reportedSinceMillis = Math.min(reportedSinceMillis, nowMillis);
+    }
+  }
+
+  void handleResponse(Heartbeat response, long foldOffset, long nowMillis) {
+    if (response.incarnation() != target.identity().incarnation()) {
+      return;
+    }
+    responded = true;
+    disconnected = false;
+    lastResponseMillis = nowMillis;
+    timeoutMillis = response.timeoutMillis();
+    if (response.foldOffset() >= expectedOffset) {
+      expectedOffset = foldOffset;
+      expectedSinceMillis = nowMillis;
+      reportDelayMillis = MIN_REPORT_DELAY_MILLIS;
+    }
+  }
+
+  /** Tolerates the long steps of a takeover, unless the target fell silent with the failed node. */
+  void handleWorkerFailure(long nowMillis) {
+    if (nowMillis - lastResponseMillis < AdaptiveTimeout.BASE_MILLIS / 2) {
+      takeoverEndMillis = nowMillis + TAKEOVER_PERIOD_MILLIS;
+    }
+  }
+
+  /**
+   * Only a node that expects suspensions asks for a longer timeout, and those close connections.
+   */
+  void handleDisconnect() {
+    disconnected = timeoutMillis <= AdaptiveTimeout.MAX_MILLIS;
+  }
+
+  /** Returns the report or refutation that is due, which the caller must append. */
+  @Nullable ControlRecord pollRecord(long foldOffset, long nowMillis) {
+    String targetId = target.identity().id();
+    if (!isFailing(nowMillis)) {
+      // Only a response after the report refutes it: watchers notice a failure at different times.
+      boolean refuted = Math.min(lastResponseMillis, expectedSinceMillis) > suspectedSinceMillis;
+      return refuted ? new SuspicionRefuted(targetId, foldOffset) : null;
+    }
+    if (reportedSinceMillis != NEVER) {
+      boolean persistent = nowMillis - reportedSinceMillis >= getRefutationPeriodMillis();
+      return persistent ? new NodeSuspected(targetId, watcher, foldOffset, true) : null;
+    }
+    if (nowMillis < nextReportMillis) {
+      return null;
+    }
+    LOGGER.info(
+        "Suspecting node {}: disconnected={} silenceMillis={} foldLagMillis={} timeoutMillis={}",
+        targetId,
+        disconnected,
+        nowMillis - lastResponseMillis,
+        nowMillis - expectedSinceMillis,
+        timeoutMillis);
+    nextReportMillis = nowMillis + reportDelayMillis;
+    reportDelayMillis = Math.min(MAX_REPORT_DELAY_MILLIS, 2 * reportDelayMillis);
+    return new NodeSuspected(targetId, watcher, foldOffset, false);
+  }
+
+  private long getRefutationPeriodMillis() {
+    return Math.max(REFUTATION_PERIOD_MILLIS, Math.min(timeoutMillis, 2_000) / 2);
+  }
+
+  private boolean isFailing(long nowMillis) {
+    long graceMillis = lastResponseMillis < takeoverEndMillis ? TAKEOVER_GRACE_MILLIS : 0;
+    return disconnected
+        || nowMillis - lastResponseMillis > timeoutMillis + graceMillis
+        || nowMillis - expectedSinceMillis > timeoutMillis + MAX_FOLD_LAG_MILLIS;
+  }
+}

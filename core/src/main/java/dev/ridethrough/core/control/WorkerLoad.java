@@ -1,0 +1,38 @@
+package dev.ridethrough.core.control;
+
+import dev.ridethrough.core.node.NodeIdentity;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+
+/** What one worker holds while one job is being placed. */
+final class WorkerLoad {
+  final NodeIdentity identity;
+  final int rackIndex;
+  final boolean draining;
+
+  /** Whether the worker is suspected, or another worker of its rack has just failed. */
+  final boolean atRisk;
+
+  /** The job's partitions that the worker owns once the planned moves have completed. */
+  final IntList partitions = new IntArrayList();
+
+  final IntList standbyPartitions = new IntArrayList();
+  int otherJobPartitionCount;
+
+  /** By rack index, the number of partitions that the worker takes over if that rack fails. */
+  int[] takeoverCounts = {};
+
+  /** The mergers of all jobs. */
+  int mergerCount;
+
+  WorkerLoad(NodeState node, int rackIndex, boolean rackFailing) {
+    this.identity = node.identity();
+    this.rackIndex = rackIndex;
+    this.draining = node.status() == NodeState.Status.DRAINING;
+    this.atRisk = rackFailing || !node.reporters().isEmpty();
+  }
+
+  int getTotalPartitionCount() {
+    return partitions.size() + otherJobPartitionCount;
+  }
+}

@@ -1,0 +1,21 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.plan.JobPlan;
+import java.util.UUID;
+
+/**
+ * The permission to store one attempt at a batch. Until the attempt is committed or expires, the
+ * gateway does not confirm a close of the admitted rows' panes. Immutable.
+ *
+ * @param attemptId identifies the attempt within the job and gateway
+ * @param isRepeat whether the ledger has the batch already, so that nothing is stored again
+ */
+public record Admission(
+    UUID jobId,
+    JobPlan plan,
+    long attemptId,
+    BatchRequest request,
+    long batchId,
+    BatchExtent extent,
+    AcceptedRange range,
+    boolean isRepeat) {}

@@ -1,0 +1,170 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits attempts at batches, and tracks them until their commits are submitted. The gateway admits
+ * rows only while the ledger lists it as admitting, so every close waits for these attempts.
+ */
+final class AdmissionTable {
+  /** After this long without a batch, the gateway stops taking part in closes. */
+  private static final long IDLE_TIMEOUT_MILLIS = 5_000;
+
+  /** The producer of an older attempt is being delayed by ingest, so its timeout restarts. */
+  private static final long SLOW_ATTEMPT_MILLIS = 1_000;
+
+  /** The longest time for which an attempt holds closes, in case its caller never returns. */
+  private static final long ATTEMPT_TIMEOUT_MILLIS = 60_000;
+
+  private static final int MAX_ATTEMPT_COUNT = 8_192;
+
+  /** {@code holdMillis} is at or before the first pane that the attempt stores. */
+  private record Attempt(@Nullable ProducerHeaders producer, long holdMillis, long startMillis) {}
+
+  private final NodeEnvironment environment;
+  private final JobState job;
+  private final LedgerReader reader;
+  private final LedgerWriter writer;
+  private final ConditionQueue conditions;
+  private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+  private long nextAttemptId;
+  private int waitingCount;
+  private long idleTimeMillis = Long.MIN_VALUE;
+  private long requiredSequence = 1;
+
+  AdmissionTable(
+      NodeEnvironment environment,
+      JobState job,
+      LedgerReader reader,
+      LedgerWriter writer,
+      ConditionQueue conditions) {
+    this.environment = environment;
+    this.job = job;
+    this.reader = reader;
+    this.writer = writer;
+    this.conditions = conditions;
+  }
+
+  void admitBatch(BatchRequest request, BatchExtent extent, Callback<Admission> callback) {
+    if (waitingCount + attempts.size() >= MAX_ATTEMPT_COUNT) {
+      callback.handleFailure(
+          new IngestRefusedException(
+              IngestRefusedException.Reason.OVERLOADED,
+              "the gateway has %d requests of this job in flight".formatted(MAX_ATTEMPT_COUNT)));
+      return;
+    }
+    boolean hasRows = extent.minTimeMillis() <= extent.maxTimeMillis();
+    if (hasRows) {
+      idleTimeMillis = environment.clock().getMonotonicMillis() + IDLE_TIMEOUT_MILLIS;
+    }
+    waitingCount++;
+    // A row that may be future needs a barrier: for the current clock, and for an earlier answer.
+    long barrierSequence = writer.getNextSequence();
+    conditions.awaitCondition(
+        "the ledger, before anything was stored",
+        () ->
+            writer.getFoldedSequence() >= requiredSequence
+                && (!hasRows || isRegistered())
+                && (extent.maxTimeMillis() <= reader.getState().getTime().getNeverFutureMillis()
+                    || writer.getFoldedSequence() >= barrierSequence),
+        () -> {
+          waitingCount--;
+          callback.handleSuccess(createAdmission(request, extent));
+        },
+        cause -> {
+          waitingCount--;
+          callback.handleFailure(cause);
+        });
+  }
+
+  void removeAttempt(long attemptId) {
+    attempts.remove(attemptId);
+  }
+
+  /** Admits nothing more until the fold has reached an entry that is sent after this call. */
+  void requireBarrier() {
+    requiredSequence = writer.getNextSequence();
+  }
+
+  int getAttemptCount() {
+    return attempts.size();
+  }
+
+  /** Returns whether a batch is waiting for an entry of this gateway. */
+  boolean hasWaitingBatches() {
+    return waitingCount > 0;
+  }
+
+  boolean isAdmitting() {
+    return waitingCount > 0
+        || !attempts.isEmpty()
+        || environment.clock().getMonotonicMillis() < idleTimeMillis;
+  }
+
+  /** Returns the window end before which no attempt, present or future, stores a row. */
+  long computeDrainedMillis() {
+    long drainedMillis = reader.getState().getClosingMillis();
+    for (Attempt attempt : attempts.values()) {
+      drainedMillis = Math.min(drainedMillis, attempt.holdMillis);
+    }
+    return job.getPlan().getLastWindowEnd(drainedMillis);
+  }
+
+  void checkSlowAttempts() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    Iterator<Attempt> oldestFirst = attempts.values().iterator();
+    while (oldestFirst.hasNext()) {
+      Attempt attempt = oldestFirst.next();
+      long ageMillis = nowMillis - attempt.startMillis;
+      if (ageMillis < SLOW_ATTEMPT_MILLIS) {
+        return;
+      }
+      if (attempt.producer != null) {
+        writer.renewProducer(attempt.producer.id());
+      }
+      if (ageMillis >= ATTEMPT_TIMEOUT_MILLIS) {
+        oldestFirst.remove();
+      }
+    }
+  }
+
+  private boolean isRegistered() {
+    return writer.hasSentAdmitting()
+        && reader.getState().getWriters().isAdmitting(writer.getWriterId());
+  }
+
+  private Admission createAdmission(BatchRequest request, BatchExtent extent) {
+    LedgerState state = reader.getState();
+    Long batchId = request.batchId();
+    AcceptedRange answer = batchId == null ? null : state.getBatches().findAnswer(batchId);
+    long futureLimitMillis = state.getTime().getFutureLimitMillis();
+    AcceptedRange range =
+        answer != null
+            ? answer
+            : new AcceptedRange(
+                extent.minTimeMillis() < state.getClosingMillis() ? state.getClosingMillis() : 0,
+                extent.maxTimeMillis() > futureLimitMillis ? futureLimitMillis : Long.MAX_VALUE);
+    long holdMillis =
+        answer != null || extent.maxTimeMillis() < range.fromMillis()
+            ? Long.MAX_VALUE
+            : Math.max(range.fromMillis(), extent.minTimeMillis());
+    long attemptId = nextAttemptId++;
+    long nowMillis = environment.clock().getMonotonicMillis();
+    attempts.put(attemptId, new Attempt(request.producer(), holdMillis, nowMillis));
+    return new Admission(
+        job.getId(),
+        job.getPlan(),
+        attemptId,
+        request,
+        batchId != null ? batchId : environment.random().nextLong(),
+        extent,
+        range,
+        answer != null);
+  }
+}

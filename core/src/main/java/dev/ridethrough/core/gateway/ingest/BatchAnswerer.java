@@ -1,0 +1,90 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.Commit;
+import dev.ridethrough.core.node.Callback;
+import java.util.Objects;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+
+/** Builds a stored batch's commit, and decides from the ledger's fold how the batch is answered. */
+final class BatchAnswerer {
+  private final LedgerReader reader;
+  private final ConditionQueue conditions;
+  private final Sealer sealer;
+
+  BatchAnswerer(LedgerReader reader, ConditionQueue conditions, Sealer sealer) {
+    this.reader = reader;
+    this.conditions = conditions;
+    this.sealer = sealer;
+  }
+
+  Commit createCommit(PreparedBatch batch) {
+    BatchRequest request = batch.admission().request();
+    return new Commit(
+        request.batchId(),
+        batch.admission().range(),
+        batch.computeStoredPanes(),
+        batch.summary(),
+        request.producer(),
+        reusesSequence(request));
+  }
+
+  /** The fold cannot decide this, because gateways retain different parts of the batch table. */
+  private boolean reusesSequence(BatchRequest request) {
+    ProducerHeaders headers = request.producer();
+    if (headers == null || headers.sequence() == null || request.batchId() == null) {
+      return false;
+    }
+    ProducerState producer = reader.getState().getProducers().findProducer(headers.id());
+    return producer != null
+        && headers.sequence() < producer.getRun().getNextSequence()
+        && reader.getState().getBatches().findAnswer(request.batchId()) == null;
+  }
+
+  /** {@code closedMillis} is the closed time at the point where {@code commit} applied. */
+  void answerCommit(
+      Admission admission, Commit commit, long closedMillis, Callback<AcceptedRange> callback) {
+    AcceptedRange range = commit.computeAcceptedRange(closedMillis);
+    Long batchId = commit.batchId();
+    if (batchId == null) {
+      answerRange(commit, range, callback);
+      return;
+    }
+    if (!admission.isRepeat()
+        && range.untilMillis() < reader.getState().getTime().getNeverFutureMillis()) {
+      // A gateway that has not folded this commit would store the future rows of a repeat.
+      callback.handleFailure(
+          new TimeoutException(
+              "the clock passed the batch's future records while it was being stored"));
+      return;
+    }
+    // Until the late rows' panes are sealed, another attempt at the batch could still store them.
+    Supplier<AcceptedRange> answer =
+        () -> Objects.requireNonNullElse(reader.getState().getBatches().findAnswer(batchId), range);
+    conditions.awaitCondition(
+        "the seal of the late records' windows",
+        () -> admission.extent().areLateRowsBefore(answer.get(), getFinalizedMillis()),
+        () -> answerRange(commit, answer.get(), callback),
+        callback::handleFailure);
+  }
+
+  /**
+   * Returns the event time before which rows are sealed and every commit that acknowledges them is
+   * folded. The sealed time comes from the control topic, so it can be ahead of the ledger's fold.
+   */
+  private long getFinalizedMillis() {
+    return Math.min(sealer.getSealedMillis(), reader.getState().getClosedMillis());
+  }
+
+  /** A row that was stored but is not acknowledged may precede a seal, so it is never "late". */
+  private static void answerRange(
+      Commit commit, AcceptedRange range, Callback<AcceptedRange> callback) {
+    if (commit.storedBefore(range.fromMillis())
+        || commit.range().untilMillis() > range.untilMillis()) {
+      callback.handleFailure(
+          new TimeoutException("a window closed while the batch was being stored"));
+    } else {
+      callback.handleSuccess(range);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.block.EncodedBlock;
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
+import java.util.Iterator;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Appends one batch's blocks and rejections, with a bounded number of appends in flight. */
+final class BatchAppender implements Callback<Long> {
+  private static final int MAX_APPENDS_IN_FLIGHT = 16_384;
+
+  private final Log log;
+  private final UUID jobId;
+  private final Log.AppendMode mode;
+  private final Iterator<EncodedBlock> blocks;
+  private final Iterator<byte[]> rejectedRecords;
+  private final Runnable successHandler;
+  private final Consumer<Exception> failureHandler;
+  private int inFlightCount;
+  private @Nullable Exception failure;
+
+  /** One handler runs, once no append is in flight, so that the log holds none of the buffers. */
+  BatchAppender(
+      Log log,
+      PreparedBatch batch,
+      Log.AppendMode mode,
+      Runnable successHandler,
+      Consumer<Exception> failureHandler) {
+    this.log = log;
+    this.jobId = batch.admission().jobId();
+    this.mode = mode;
+    this.blocks = batch.blocks().iterator();
+    this.rejectedRecords = batch.rejectedRecords().iterator();
+    this.successHandler = successHandler;
+    this.failureHandler = failureHandler;
+  }
+
+  void continueAppends() {
+    while (failure == null && inFlightCount < MAX_APPENDS_IN_FLIGHT && appendNextRecord()) {
+      inFlightCount++;
+    }
+    if (inFlightCount > 0) {
+      return;
+    }
+    if (failure == null) {
+      successHandler.run();
+    } else {
+      failureHandler.accept(failure);
+    }
+  }
+
+  @Override
+  public void handleSuccess(Long offset) {
+    inFlightCount--;
+    continueAppends();
+  }
+
+  @Override
+  public void handleFailure(Exception cause) {
+    failure = cause;
+    inFlightCount--;
+    continueAppends();
+  }
+
+  private boolean appendNextRecord() {
+    if (blocks.hasNext()) {
+      EncodedBlock block = blocks.next();
+      LogPartition partition = Topics.getInput(jobId, block.logPartition());
+      log.appendRecord(partition, block.paneStartMillis(), block.bytes(), mode, this);
+      return true;
+    }
+    if (rejectedRecords.hasNext()) {
+      log.appendRecord(Topics.getRejected(jobId), 0, rejectedRecords.next(), mode, this);
+      return true;
+    }
+    return false;
+  }
+}

@@ -1,0 +1,106 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.plan.JobPlan;
+import java.util.UUID;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether the log and the ledger have room for a request, before its body is read. */
+final class CapacityGuard {
+  private static final long POLL_INTERVAL_MILLIS = 2_000;
+
+  /** Above this share of the size limit, only the producer that holds the watermark is served. */
+  private static final double SOFT_LIMIT_SHARE = 0.9;
+
+  /** The disk space kept for seals, results and the control topic, which let the log shrink. */
+  private static final long DISK_RESERVE_BYTES = 128L << 20;
+
+  /** The reserve grows by this many polling intervals of appends, for the other gateways' too. */
+  private static final int RESERVED_INTERVAL_COUNT = 4;
+
+  private final NodeEnvironment environment;
+  private final String inputTopic;
+  private final long maxLogBytes;
+  private long logBytes;
+  private long usableBytes = Long.MAX_VALUE;
+  private long appendedBytes;
+  private long previousAppendedBytes;
+  private long nextPollTimeMillis = Long.MIN_VALUE;
+  private int unfinishedPollCount;
+  private @Nullable String resultRefusal;
+
+  CapacityGuard(NodeEnvironment environment, UUID jobId, JobPlan plan) {
+    this.environment = environment;
+    this.inputTopic = Topics.getInput(jobId, 0).topic();
+    this.maxLogBytes = plan.source().maxLogBytes();
+  }
+
+  void addAppendedBytes(long byteCount) {
+    logBytes += byteCount;
+    appendedBytes += byteCount;
+  }
+
+  void setResultRefusal(@Nullable String message) {
+    resultRefusal = message;
+  }
+
+  boolean isNearLimit() {
+    return logBytes >= maxLogBytes * SOFT_LIMIT_SHARE;
+  }
+
+  /** Returns why a request with records must be refused, or null if it may proceed. */
+  @Nullable String findRefusal(LedgerState state, @Nullable String producerId, long clockMillis) {
+    pollIfDue();
+    long reserveBytes =
+        DISK_RESERVE_BYTES
+            + RESERVED_INTERVAL_COUNT * Math.max(appendedBytes, previousAppendedBytes);
+    if (usableBytes < reserveBytes) {
+      return "a broker has %d bytes of free disk space, below the reserve of %d bytes"
+          .formatted(usableBytes, reserveBytes);
+    }
+    if (logBytes >= maxLogBytes || (isNearLimit() && !isHolder(state, producerId, clockMillis))) {
+      return ("the input log holds %d bytes of at most %d; it shrinks once its oldest windows"
+              + " have closed and have exact results")
+          .formatted(logBytes, maxLogBytes);
+    }
+    if (producerId != null && state.getBatches().isFull()) {
+      return "the job has reached %d deduplicated batches in 10 minutes; send larger batches"
+          .formatted(BatchTable.MAX_BATCH_COUNT);
+    }
+    return state.getWatermark().isLive() ? null : resultRefusal;
+  }
+
+  private static boolean isHolder(
+      LedgerState state, @Nullable String producerId, long clockMillis) {
+    return producerId != null
+        && producerId.equals(state.getWatermark().findHolderName(clockMillis));
+  }
+
+  /** Only requests trigger a poll, so an idle job costs the brokers nothing. */
+  private void pollIfDue() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (unfinishedPollCount > 0 || nowMillis < nextPollTimeMillis) {
+      return;
+    }
+    nextPollTimeMillis = nowMillis + POLL_INTERVAL_MILLIS;
+    previousAppendedBytes = appendedBytes;
+    appendedBytes = 0;
+    Log log = environment.log();
+    log.getTopicBytes(inputTopic, startPoll(byteCount -> logBytes = byteCount + appendedBytes));
+    log.getUsableBytes(startPoll(byteCount -> usableBytes = byteCount));
+  }
+
+  private Callback<Long> startPoll(LongConsumer resultHandler) {
+    unfinishedPollCount++;
+    return Callback.of(
+        byteCount -> {
+          unfinishedPollCount--;
+          resultHandler.accept(byteCount);
+        },
+        _ -> unfinishedPollCount--);
+  }
+}

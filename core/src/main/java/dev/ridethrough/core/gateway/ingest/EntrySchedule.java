@@ -1,0 +1,84 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.NodeEnvironment;
+
+/**
+ * Decides when a gateway writes a ledger entry. Where any gateway's entry would do, the author of
+ * the latest entry goes first, and the others follow only if it has not.
+ */
+final class EntrySchedule {
+  /** The interval of group commits while further requests are about to join them. */
+  private static final long COMMIT_INTERVAL_MILLIS = 50;
+
+  private static final long DRAIN_HEARTBEAT_INTERVAL_MILLIS = 200;
+
+  /** The interval of entries that only advance the active time or renew producers. */
+  private static final long TICK_INTERVAL_MILLIS = 500;
+
+  private static final long SHORT_TICK_INTERVAL_MILLIS = 100;
+
+  private static final long MIN_FOLLOWER_DELAY_MILLIS = 100;
+
+  private final Clock clock;
+  private final LedgerWriter writer;
+  private final AdmissionTable admissions;
+  private final long followerDelayMillis;
+  private long delayMillis;
+  private long foldTimeMillis;
+
+  EntrySchedule(NodeEnvironment environment, LedgerWriter writer, AdmissionTable admissions) {
+    this.clock = environment.clock();
+    this.writer = writer;
+    this.admissions = admissions;
+    this.followerDelayMillis =
+        MIN_FOLLOWER_DELAY_MILLIS + environment.random().nextLong(MIN_FOLLOWER_DELAY_MILLIS);
+  }
+
+  void handleEntry(LedgerRecord.Entry entry) {
+    delayMillis = entry.writerId() == writer.getWriterId() ? 0 : followerDelayMillis;
+    foldTimeMillis = clock.getMonotonicMillis();
+  }
+
+  boolean isEntryDue(LedgerState state) {
+    if (writer.hasUnfoldedEntry()) {
+      return false;
+    }
+    long sinceSendMillis = clock.getMonotonicMillis() - writer.getSendTimeMillis();
+    return writer.getFoldedSequence() == 0
+        || isCommitDue(sinceSendMillis)
+        || isDrainReportDue(state, sinceSendMillis)
+        || isTickDue(state)
+        || isCloseDue(state);
+  }
+
+  private boolean isCommitDue(long sinceSendMillis) {
+    if (writer.hasCommands() || admissions.hasWaitingBatches()) {
+      return admissions.getAttemptCount() == 0 || sinceSendMillis >= COMMIT_INTERVAL_MILLIS;
+    }
+    return writer.hasRenewals() && sinceSendMillis >= TICK_INTERVAL_MILLIS;
+  }
+
+  private boolean isDrainReportDue(LedgerState state, long sinceSendMillis) {
+    long reportedMillis = state.getWriters().getDrainedMillis(writer.getWriterId());
+    return reportedMillis < state.getClosingMillis()
+        && (sinceSendMillis >= DRAIN_HEARTBEAT_INTERVAL_MILLIS
+            || admissions.computeDrainedMillis() > reportedMillis);
+  }
+
+  private boolean isTickDue(LedgerState state) {
+    long quietMillis = clock.getMonotonicMillis() - foldTimeMillis - delayMillis;
+    // A leader whose clock is ahead keeps a job from turning live, and only an entry retests that.
+    if (state.hasShortTimeout() || state.isLiveModeDue(clock.getEpochMillis())) {
+      return quietMillis >= SHORT_TICK_INTERVAL_MILLIS;
+    }
+    return state.getClosedMillis() < state.getClosingMillis()
+        ? quietMillis >= DRAIN_HEARTBEAT_INTERVAL_MILLIS
+        : quietMillis >= TICK_INTERVAL_MILLIS && state.hasRunningTimeout();
+  }
+
+  private boolean isCloseDue(LedgerState state) {
+    long clockMillis = Math.min(writer.estimateClockMillis(), clock.getEpochMillis());
+    return state.computeClosingMillis(clockMillis - delayMillis) > state.getClosingMillis();
+  }
+}

@@ -1,0 +1,23 @@
+package dev.ridethrough.core.gateway.ingest;
+
+/** A request was refused, and nothing of it was stored. Any other failure leaves that unknown. */
+public final class IngestRefusedException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  /** Whether a retry can succeed. */
+  public enum Reason {
+    JOB_NOT_FOUND,
+    OVERLOADED
+  }
+
+  private final Reason reason;
+
+  public IngestRefusedException(Reason reason, String message) {
+    super(message, null, false, false);
+    this.reason = reason;
+  }
+
+  public Reason getReason() {
+    return reason;
+  }
+}

@@ -1,0 +1,271 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.control.ClusterState;
+import dev.ridethrough.core.control.ControlClient;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ingest for all jobs of a gateway.
+ *
+ * <p>A batch takes three steps: {@link #admitBatch}, {@link PreparedBatch#encodeBatch} on any
+ * thread, and {@link #commitBatch}. A failure with {@link IngestRefusedException} means that
+ * nothing was stored; after any other failure each row is counted at most once. A refusal may be
+ * reported before the call returns.
+ */
+public final class IngestService implements Agent {
+  /** A gateway that was suspected falsely joins again within this time, and keeps its requests. */
+  private static final long REJOIN_GRACE_MILLIS = 1_000;
+
+  private record Departure(NodeIdentity gateway, long confirmationMillis) {}
+
+  private final NodeEnvironment environment;
+  private final ControlClient controlClient;
+  private final Map<UUID, JobIngest> jobs = new LinkedHashMap<>();
+  private final Deque<Departure> departures = new ArrayDeque<>();
+  private List<NodeIdentity> memberGateways = List.of();
+  private long clusterVersion;
+  private boolean ready;
+
+  public IngestService(NodeEnvironment environment, ControlClient controlClient) {
+    this.environment = environment;
+    this.controlClient = controlClient;
+  }
+
+  @Override
+  public int doWork() {
+    updateJobs();
+    confirmDepartures();
+    int workCount = 0;
+    for (JobIngest job : List.copyOf(jobs.values())) {
+      workCount += job.doWork();
+    }
+    return workCount;
+  }
+
+  /**
+   * Returns whether this gateway has folded every job's ledger up to its own start. The result
+   * stays true, because a submitted job would otherwise make all gateways unready at once.
+   */
+  public boolean isReady() {
+    if (!ready) {
+      updateJobs();
+      ready = controlClient.isReady() && jobs.values().stream().allMatch(JobIngest::isCaughtUp);
+    }
+    return ready;
+  }
+
+  /** Finds a job by name. It is reported as missing only after a control barrier. */
+  public void resolveJob(String name, Callback<JobState> callback) {
+    JobState knownJob = controlClient.isReady() ? controlClient.getState().findJob(name) : null;
+    if (knownJob != null) {
+      callback.handleSuccess(knownJob);
+      return;
+    }
+    controlClient.awaitBarrier(
+        Callback.of(
+            _ -> {
+              JobState job = controlClient.getState().findJob(name);
+              if (job == null) {
+                callback.handleFailure(createNotFound(name));
+              } else {
+                callback.handleSuccess(job);
+              }
+            },
+            callback::handleFailure));
+  }
+
+  /**
+   * Registers a request whose headers have arrived, and returns why it must be answered with 429,
+   * if it must. The producer keeps its hold while it is refused.
+   */
+  public Optional<String> registerRequest(
+      UUID jobId, @Nullable ProducerHeaders producer, boolean hasRecords) {
+    return findJob(jobId).map(job -> job.registerRequest(producer, hasRecords));
+  }
+
+  /** Returns why the reader of a Kafka source must pause, if it must. */
+  public Optional<String> findSourceRefusal(UUID jobId, KafkaEndpoint source) {
+    return findJob(jobId).map(job -> job.findSourceRefusal(source));
+  }
+
+  /** Restarts the timeout of a producer whose request the caller refused for lack of capacity. */
+  public void renewProducer(UUID jobId, String producerId) {
+    findJob(jobId).ifPresent(job -> job.renewProducer(producerId));
+  }
+
+  /** Counts a sequence as answered, because its body was malformed. Best effort. */
+  public void skipSequence(UUID jobId, String producerId, long sequence) {
+    ProducerHeaders headers = new ProducerHeaders(producerId, sequence, null);
+    LedgerCommand command =
+        new LedgerCommand.Commit(null, AcceptedRange.ALL, TimeRanges.EMPTY, null, headers, false);
+    findJob(jobId).ifPresent(job -> job.applyCommand(command, Callback.ignoreOutcome()));
+  }
+
+  /** Fixes which rows of this attempt are late or future. */
+  public void admitBatch(
+      UUID jobId, BatchRequest request, BatchExtent extent, Callback<Admission> callback) {
+    callJob(jobId, callback, job -> job.admitBatch(request, extent, callback));
+  }
+
+  /** Stores the batch, and reports the acknowledged rows once its commit is in the ledger. */
+  public void commitBatch(PreparedBatch batch, Callback<AcceptedRange> callback) {
+    callJob(batch.admission().jobId(), callback, job -> job.commitBatch(batch, callback));
+  }
+
+  /** Checks the capacity and runs all steps on this thread. {@code rows} has all log columns. */
+  public void ingestBatch(
+      UUID jobId, BatchRequest request, RowBatch rows, Callback<IngestReply> callback) {
+    Optional<String> refusal = registerRequest(jobId, request.producer(), rows.getRowCount() > 0);
+    if (refusal.isPresent()) {
+      callback.handleFailure(
+          new IngestRefusedException(IngestRefusedException.Reason.OVERLOADED, refusal.get()));
+      return;
+    }
+    Consumer<Admission> admissionHandler =
+        admission -> {
+          PreparedBatch batch = PreparedBatch.encodeBatch(admission, rows, null);
+          commitBatch(
+              batch,
+              Callback.of(
+                  range -> callback.handleSuccess(batch.buildReply(range)),
+                  callback::handleFailure));
+        };
+    BatchExtent extent = BatchExtent.fromRows(rows);
+    admitBatch(jobId, request, extent, Callback.of(admissionHandler, callback::handleFailure));
+  }
+
+  /** Closes the windows that end by {@code timeMillis} and by the clock, whoever holds them. */
+  public void closeWindows(UUID jobId, long timeMillis, Callback<IngestStatus> callback) {
+    LedgerCommand command = new LedgerCommand.ForceClose(timeMillis);
+    callJob(jobId, callback, job -> job.applyCommand(command, callback));
+  }
+
+  /** Ends a producer's hold. An unknown ID is not an error. */
+  public void deleteProducer(UUID jobId, String producerId, Callback<IngestStatus> callback) {
+    LedgerCommand command = new LedgerCommand.DeleteProducer(producerId);
+    callJob(jobId, callback, job -> job.applyCommand(command, callback));
+  }
+
+  /** Proposes a checkpoint, and reports the ledger's, which differs if another gateway's won. */
+  public void updateSource(
+      UUID jobId, SourceCheckpoint checkpoint, Callback<SourceProgress> callback) {
+    callJob(jobId, callback, job -> job.updateSource(checkpoint, callback));
+  }
+
+  /** Logs a changed error and shows it in every gateway's status; null clears it. Best effort. */
+  public void setEndpointError(UUID jobId, EndpointRole role, @Nullable String message) {
+    findJob(jobId).ifPresent(job -> job.setEndpointError(role, message));
+  }
+
+  /** Refuses a backfill's records with {@code message} until it is set to null. */
+  public void setResultRefusal(UUID jobId, @Nullable String message) {
+    findJob(jobId).ifPresent(job -> job.setResultRefusal(message));
+  }
+
+  public void readRejectedPage(UUID jobId, long startOffset, Callback<RejectedPage> callback) {
+    callJob(jobId, callback, job -> job.readRejectedPage(startOffset, callback));
+  }
+
+  /** Returns the jobs whose Kafka source this gateway should read. A second reader is harmless. */
+  public List<JobState> listAssignedSources() {
+    updateJobs();
+    return controlClient.getState().listOwnedJobs(environment.identity()).stream()
+        .filter(job -> controlClient.isReady() && job.getPlan().source().kafka() != null)
+        .toList();
+  }
+
+  /** Returns nothing until this gateway has caught up with the job's ledger. */
+  public Optional<SourceProgress> findSourceProgress(UUID jobId) {
+    return findJob(jobId).filter(JobIngest::isCaughtUp).map(JobIngest::getSourceProgress);
+  }
+
+  public Optional<IngestStatus> findStatus(UUID jobId) {
+    return findJob(jobId).map(JobIngest::getStatus);
+  }
+
+  public Optional<ClosedInput> findClosedInput(UUID jobId) {
+    return findJob(jobId).map(job -> job.getState().getClosedInput());
+  }
+
+  private Optional<JobIngest> findJob(UUID jobId) {
+    updateJobs();
+    return Optional.ofNullable(jobs.get(jobId));
+  }
+
+  private void callJob(UUID jobId, Callback<?> callback, Consumer<JobIngest> call) {
+    findJob(jobId)
+        .ifPresentOrElse(
+            call,
+            () ->
+                callback.handleFailure(
+                    controlClient.isReady()
+                        ? createDeletedException(jobId)
+                        : new IllegalStateException("the gateway is starting")));
+  }
+
+  private void updateJobs() {
+    ClusterState state = controlClient.getState();
+    if (!controlClient.isReady() || state.getVersion() == clusterVersion) {
+      return;
+    }
+    clusterVersion = state.getVersion();
+    updateGateways(state);
+    for (JobState job : state.listJobs()) {
+      jobs.computeIfAbsent(job.getId(), _ -> new JobIngest(environment, controlClient, job));
+    }
+    for (UUID jobId : List.copyOf(jobs.keySet())) {
+      if (state.findJob(jobId) == null) {
+        Objects.requireNonNull(jobs.remove(jobId)).handleDeletion(createDeletedException(jobId));
+      }
+    }
+  }
+
+  private void confirmDepartures() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    while (!departures.isEmpty() && departures.getFirst().confirmationMillis <= nowMillis) {
+      NodeIdentity gateway = departures.removeFirst().gateway;
+      if (!memberGateways.contains(gateway)) {
+        jobs.values().forEach(job -> job.handleGatewayDeparture(gateway.incarnation()));
+      }
+    }
+  }
+
+  private void updateGateways(ClusterState state) {
+    for (NodeIdentity gateway : memberGateways) {
+      if (!state.isMember(gateway)) {
+        long nowMillis = environment.clock().getMonotonicMillis();
+        departures.addLast(new Departure(gateway, nowMillis + REJOIN_GRACE_MILLIS));
+      }
+    }
+    memberGateways = state.listMembers(NodeIdentity.Role.GATEWAY);
+  }
+
+  /**
+   * Is not JOB_NOT_FOUND: a gateway that was behind may have resolved a name that has been reused.
+   */
+  private static IllegalStateException createDeletedException(UUID jobId) {
+    return new IllegalStateException("jobId=%s was deleted during the request".formatted(jobId));
+  }
+
+  private static IngestRefusedException createNotFound(String job) {
+    return new IngestRefusedException(
+        IngestRefusedException.Reason.JOB_NOT_FOUND, "job=%s does not exist".formatted(job));
+  }
+}

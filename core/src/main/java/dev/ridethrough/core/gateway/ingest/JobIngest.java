@@ -1,0 +1,323 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.control.ControlClient;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.Commit;
+import dev.ridethrough.core.gateway.ingest.LedgerWriter.Submission;
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.plan.KafkaEndpoint;
+import java.util.EnumSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One job's ingest on one gateway: it drives the ledger, and takes each batch to its commit. */
+final class JobIngest implements LedgerReader.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JobIngest.class);
+
+  /** After a longer pause of this process, the other gateways may have closed panes without it. */
+  private static final long PAUSE_MILLIS = 500;
+
+  /** Appends linger for this long after two requests have overlapped. */
+  private static final long BATCHING_MILLIS = 50;
+
+  private static final long SLOW_CHECK_INTERVAL_MILLIS = 100;
+
+  private final NodeEnvironment environment;
+  private final LedgerReader reader;
+  private final LedgerWriter writer;
+  private final ConditionQueue conditions;
+  private final AdmissionTable admissions;
+  private final AppendLimiter limiter;
+  private final EntrySchedule schedule;
+  private final Sealer sealer;
+  private final BatchAnswerer answerer;
+  private final CapacityGuard capacity;
+  private final RejectedLog rejectedLog;
+  private final String jobName;
+  private final Set<EndpointRole> unappliedErrors = EnumSet.noneOf(EndpointRole.class);
+  private long workTimeMillis;
+  private long slowCheckTimeMillis;
+  private long batchingEndMillis = Long.MIN_VALUE;
+
+  JobIngest(NodeEnvironment environment, ControlClient controlClient, JobState job) {
+    this.environment = environment;
+    jobName = job.getPlan().name();
+    reader = new LedgerReader(environment.log(), job.getId(), job.getPlan());
+    writer = new LedgerWriter(environment, job.getId());
+    conditions = new ConditionQueue(environment.clock());
+    admissions = new AdmissionTable(environment, job, reader, writer, conditions);
+    limiter = new AppendLimiter(conditions, job.getPlan().layout().logPartitionCount());
+    schedule = new EntrySchedule(environment, writer, admissions);
+    sealer = new Sealer(environment, controlClient, job);
+    answerer = new BatchAnswerer(reader, conditions, sealer);
+    capacity = new CapacityGuard(environment, job.getId(), job.getPlan());
+    rejectedLog = new RejectedLog(environment, conditions, job.getId());
+    workTimeMillis = environment.clock().getMonotonicMillis();
+    slowCheckTimeMillis = workTimeMillis;
+  }
+
+  int doWork() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (nowMillis - workTimeMillis > PAUSE_MILLIS) {
+      admissions.requireBarrier();
+    }
+    workTimeMillis = nowMillis;
+    int workCount = reader.foldRecords(this);
+    workCount += conditions.runContinuations();
+    if (nowMillis >= slowCheckTimeMillis) {
+      slowCheckTimeMillis = nowMillis + SLOW_CHECK_INTERVAL_MILLIS;
+      admissions.checkSlowAttempts();
+      rejectedLog.trimIfDue();
+    }
+    if (isCaughtUp()) {
+      sealer.sealIfDue(getState());
+    }
+    writer.retryIfDue();
+    if (schedule.isEntryDue(getState())) {
+      writer.sendEntry(admissions.isAdmitting(), admissions.computeDrainedMillis());
+      workCount++;
+    }
+    return workCount;
+  }
+
+  @Override
+  public void handleEntry(
+      LedgerRecord.Entry entry, long appendTimeMillis, long previousClosedMillis) {
+    writer.handleEntry(entry, appendTimeMillis, previousClosedMillis);
+    schedule.handleEntry(entry);
+    conditions.markChanged();
+    if (entry.writerId() == writer.getWriterId()) {
+      if (getState().getClosedMillis() > previousClosedMillis) {
+        sealer.takeOwnership(getState().getClosedMillis());
+      }
+      reader.writeSnapshotIfDue();
+    }
+  }
+
+  @Override
+  public void handleGap() {
+    writer.abandonEntry();
+  }
+
+  LedgerState getState() {
+    return reader.getState();
+  }
+
+  /** Returns whether the fold includes everything that was durable when this gateway started. */
+  boolean isCaughtUp() {
+    return writer.getFoldedSequence() > 0;
+  }
+
+  long estimateClockMillis() {
+    return isCaughtUp() ? writer.estimateClockMillis() : getState().getTime().getAppendTimeMillis();
+  }
+
+  /** Returns why a request must be refused, or null; a refusal renews the producer. */
+  @Nullable String registerRequest(@Nullable ProducerHeaders producer, boolean hasRecords) {
+    String producerId = producer == null ? null : producer.id();
+    ProducerTable producers = getState().getProducers();
+    if (producerId != null
+        && producers.getActiveCount() >= ProducerTable.MAX_PRODUCER_COUNT
+        && producers.findProducer(producerId) == null) {
+      return "the job has %d active producers, which is the limit"
+          .formatted(ProducerTable.MAX_PRODUCER_COUNT);
+    }
+    if (producer != null) {
+      announceSequence(producer);
+    }
+    String refusal =
+        hasRecords ? capacity.findRefusal(getState(), producerId, estimateClockMillis()) : null;
+    if (refusal != null && producerId != null) {
+      renewProducer(producerId);
+    }
+    return refusal;
+  }
+
+  @Nullable String findSourceRefusal(KafkaEndpoint source) {
+    return capacity.findRefusal(getState(), source.formatProducerId(), estimateClockMillis());
+  }
+
+  void renewProducer(String producerId) {
+    writer.renewProducer(producerId);
+  }
+
+  void admitBatch(BatchRequest request, BatchExtent extent, Callback<Admission> callback) {
+    admissions.admitBatch(request, extent, renewOnFailure(request, callback));
+  }
+
+  void commitBatch(PreparedBatch batch, Callback<AcceptedRange> requestCallback) {
+    Admission admission = batch.admission();
+    Callback<AcceptedRange> callback = renewOnFailure(admission.request(), requestCallback);
+    conditions.awaitCondition(
+        "the appends of earlier batches, or the close of the late records' windows",
+        () -> isStorable(batch),
+        () -> storeBatch(batch.omitStoredRecords(findAnswer(admission)), callback),
+        cause -> {
+          admissions.removeAttempt(admission.attemptId());
+          callback.handleFailure(cause);
+        });
+  }
+
+  private boolean isStorable(PreparedBatch batch) {
+    Admission admission = batch.admission();
+    // Until their panes close, another attempt may acknowledge the rows that this one finds late.
+    if (admission.request().batchId() != null
+        && !batch.rejectedRecords().isEmpty()
+        && !admission.extent().areLateRowsBefore(admission.range(), getState().getClosedMillis())) {
+      return false;
+    }
+    return limiter.isBelowLimit()
+        || batch.omitStoredRecords(findAnswer(admission)).blocks().isEmpty();
+  }
+
+  private @Nullable AcceptedRange findAnswer(Admission admission) {
+    Long batchId = admission.request().batchId();
+    return batchId == null ? null : getState().getBatches().findAnswer(batchId);
+  }
+
+  private void storeBatch(PreparedBatch batch, Callback<AcceptedRange> callback) {
+    Admission admission = batch.admission();
+    batch.blocks().forEach(block -> capacity.addAppendedBytes(block.bytes().length));
+    if (!batch.rejectedRecords().isEmpty()) {
+      rejectedLog.markGrown();
+    }
+    Log.AppendMode mode = selectAppendMode(batch);
+    long byteCount = batch.sumRecordBytes();
+    limiter.acquireBytes(byteCount);
+    Runnable successHandler =
+        () -> {
+          limiter.releaseBytes(byteCount);
+          admissions.removeAttempt(admission.attemptId());
+          Commit commit = answerer.createCommit(batch);
+          submitCommand(
+              commit,
+              closedMillis -> answerer.answerCommit(admission, commit, closedMillis, callback),
+              callback::handleFailure);
+        };
+    Consumer<Exception> failureHandler =
+        cause -> {
+          limiter.releaseBytes(byteCount);
+          admissions.removeAttempt(admission.attemptId());
+          callback.handleFailure(cause);
+        };
+    new BatchAppender(environment.log(), batch, mode, successHandler, failureHandler)
+        .continueAppends();
+  }
+
+  /** Applies {@code command}, waits until the panes then closing have closed, and reports. */
+  void applyCommand(LedgerCommand command, Callback<IngestStatus> callback) {
+    submitCommand(
+        command,
+        _ -> {
+          long closingMillis = getState().getClosingMillis();
+          conditions.awaitCondition(
+              "the requests in flight",
+              () -> getState().getClosedMillis() >= closingMillis,
+              () -> callback.handleSuccess(getStatus()),
+              callback::handleFailure);
+        },
+        callback::handleFailure);
+  }
+
+  void updateSource(SourceCheckpoint checkpoint, Callback<SourceProgress> callback) {
+    submitCommand(
+        new LedgerCommand.UpdateSource(checkpoint),
+        _ -> callback.handleSuccess(getSourceProgress()),
+        callback::handleFailure);
+  }
+
+  SourceProgress getSourceProgress() {
+    JobWatermark watermark = getState().getWatermark();
+    return new SourceProgress(
+        watermark.getSource(), watermark.isLive(), capacity.isNearLimit(), estimateClockMillis());
+  }
+
+  IngestStatus getStatus() {
+    return IngestStatus.fromState(getState(), estimateClockMillis());
+  }
+
+  void readRejectedPage(long startOffset, Callback<RejectedPage> callback) {
+    rejectedLog.readPage(startOffset, callback);
+  }
+
+  void handleGatewayDeparture(long writerId) {
+    if (writerId != writer.getWriterId() && getState().getWriters().isAdmitting(writerId)) {
+      submitCommand(new LedgerCommand.RemoveWriter(writerId), _ -> {}, _ -> {});
+    }
+  }
+
+  void setResultRefusal(@Nullable String message) {
+    capacity.setResultRefusal(message);
+  }
+
+  void setEndpointError(EndpointRole role, @Nullable String message) {
+    if (!Objects.equals(message, getState().findEndpointError(role)) && unappliedErrors.add(role)) {
+      submitCommand(
+          new LedgerCommand.SetEndpointError(role, message),
+          _ -> unappliedErrors.remove(role),
+          _ -> unappliedErrors.remove(role));
+      if (message != null) {
+        LOGGER.warn("job={} {}", jobName, message);
+      }
+    }
+  }
+
+  void handleDeletion(Exception cause) {
+    reader.closeCursor();
+    conditions.failPermanently(cause);
+  }
+
+  /** A later sequence may be answered first, and must not start the run without this one. */
+  private void announceSequence(ProducerHeaders headers) {
+    Long sequence = headers.sequence();
+    if (sequence == null || headers.watermarkMillis() != null) {
+      return;
+    }
+    ProducerState producer = getState().getProducers().findProducer(headers.id());
+    if (producer == null || producer.getRun().isBeforeStart(sequence)) {
+      submitCommand(new LedgerCommand.AnnounceSequence(headers.id(), sequence), _ -> {}, _ -> {});
+    }
+  }
+
+  /** A client that sends one request at a time gains nothing from a linger, so it has none. */
+  private Log.AppendMode selectAppendMode(PreparedBatch batch) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (!batch.blocks().isEmpty()
+        && (admissions.getAttemptCount() > 1 || writer.hasUnappliedRows())) {
+      batchingEndMillis = nowMillis + BATCHING_MILLIS;
+    }
+    return nowMillis < batchingEndMillis ? Log.AppendMode.BATCHED : Log.AppendMode.IMMEDIATE;
+  }
+
+  private <T> Callback<T> renewOnFailure(BatchRequest request, Callback<T> callback) {
+    return Callback.of(
+        callback::handleSuccess,
+        cause -> {
+          if (request.producer() != null) {
+            renewProducer(request.producer().id());
+          }
+          callback.handleFailure(cause);
+        });
+  }
+
+  /** {@code continuation} receives the closed time at the point where the command applied. */
+  private void submitCommand(
+      LedgerCommand command, LongConsumer continuation, Consumer<Exception> failureHandler) {
+    Submission submission = writer.submitCommand(command);
+    conditions.awaitCondition(
+        "the ledger",
+        submission::isApplied,
+        () -> continuation.accept(submission.getClosedMillis()),
+        cause -> {
+          writer.cancelSubmission(submission);
+          failureHandler.accept(cause);
+        });
+  }
+}

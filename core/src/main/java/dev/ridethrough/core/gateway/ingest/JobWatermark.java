@@ -1,0 +1,165 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.JobPlan;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The rules that give a job's watermark from its records, its producers and the clock. */
+final class JobWatermark {
+  /** How close to the clock the watermark of a job with a long delay must come, beyond it. */
+  private static final long LIVE_MARGIN_MILLIS = 30_000;
+
+  private final JobPlan plan;
+  private final LedgerTime time;
+  private final ProducerTable producers;
+  private final long delayMillis;
+  private final EventTimeProgress progress;
+  private SourceCheckpoint source = SourceCheckpoint.INITIAL;
+  private long recordActiveMillis;
+  private long forcedMillis;
+  private boolean isLive;
+
+  JobWatermark(JobPlan plan, LedgerTime time, ProducerTable producers) {
+    this.plan = plan;
+    this.time = time;
+    this.producers = producers;
+    this.progress = new EventTimeProgress(time);
+    this.delayMillis = plan.source().watermarkDelayMillis();
+  }
+
+  void readFrom(ByteReader reader) {
+    progress.readFrom(reader);
+    source = SourceCheckpoint.readFrom(reader);
+    recordActiveMillis = reader.readVarLong();
+    forcedMillis = reader.readVarLong();
+    isLive = reader.readBoolean();
+  }
+
+  void writeTo(ByteWriter writer) {
+    progress.writeTo(writer);
+    source.writeTo(writer);
+    writer.writeVarLong(recordActiveMillis).writeVarLong(forcedMillis).writeBoolean(isLive);
+  }
+
+  boolean isLive() {
+    return isLive;
+  }
+
+  SourceCheckpoint getSource() {
+    return source;
+  }
+
+  void addSummary(EventTimeSummary summary, @Nullable ProducerHeaders producer) {
+    progress.addSummary(summary, producer);
+    recordActiveMillis = time.getActiveMillis();
+  }
+
+  void forceWatermark(long timeMillis) {
+    forcedMillis = Math.max(forcedMillis, timeMillis);
+  }
+
+  void updateSource(SourceCheckpoint checkpoint) {
+    if (checkpoint.version() == source.version() + 1) {
+      source = checkpoint;
+    }
+  }
+
+  /** Applies the transitions that the passage of time causes in a backfill. */
+  void updateMode(long clockMillis) {
+    if (isAwaitingCorroboration()
+        && time.getActiveMillis() - recordActiveMillis >= plan.source().producerTimeoutMillis()) {
+      progress.getTracker().acceptLeadingTime();
+    }
+    progress.updateConfirmedTime();
+    isLive |= isNearTime(time.getAppendTimeMillis(), clockMillis);
+  }
+
+  /** Returns whether a backfill would turn live if the leader's clock were {@code clockMillis}. */
+  boolean isLiveModeDue(long clockMillis) {
+    return !isLive && isNearTime(clockMillis, clockMillis);
+  }
+
+  private boolean isNearTime(long timeMillis, long clockMillis) {
+    long liveLagMillis =
+        Math.max(EventTimeSummary.CLOCK_TOLERANCE_MILLIS, delayMillis + LIVE_MARGIN_MILLIS);
+    long unclampedMillis = Math.min(computeProgress(clockMillis), getHoldMillis());
+    return Math.max(forcedMillis, unclampedMillis) >= timeMillis - liveLagMillis;
+  }
+
+  boolean isAwaitingConfirmation() {
+    return !isLive && progress.hasUnconfirmedJump();
+  }
+
+  /**
+   * Returns whether a backfill's last record would close a window, but no second record agrees with
+   * it. If it is within the longest window plus the clock tolerance, it counts once input has
+   * stopped for the timeout.
+   */
+  boolean isAwaitingCorroboration() {
+    long reachedMillis = progress.getTracker().getReachedMillis();
+    long leadingMillis = progress.getTracker().getLeadingMillis();
+    return !isLive
+        && leadingMillis - reachedMillis
+            <= plan.getLongestWindowMillis() + EventTimeSummary.CLOCK_TOLERANCE_MILLIS
+        && plan.getLastWindowEnd(leadingMillis - delayMillis)
+            > plan.getLastWindowEnd(reachedMillis - delayMillis);
+  }
+
+  long computeWatermark(long clockMillis) {
+    long unheldMillis = Math.min(computeProgress(clockMillis), clockMillis - delayMillis);
+    return Math.max(forcedMillis, Math.min(unheldMillis, getHoldMillis()));
+  }
+
+  /** Returns the producer or source topic that limits the watermark, if any does. */
+  @Nullable String findHolderName(long clockMillis) {
+    long holdMillis = getHoldMillis();
+    if (holdMillis > Math.min(computeProgress(clockMillis), clockMillis)) {
+      return null;
+    }
+    ProducerState holder = producers.getHolder();
+    return holder != null && holder.getWatermarkMillis() == holdMillis
+        ? holder.getId()
+        : Objects.requireNonNull(plan.source().kafka()).formatProducerId();
+  }
+
+  /** The Kafka source never times out, because its messages remain readable. */
+  private long getHoldMillis() {
+    long sourceMillis = plan.source().kafka() == null ? Long.MAX_VALUE : source.watermarkMillis();
+    ProducerState holder = producers.getHolder();
+    return holder == null ? sourceMillis : Math.min(sourceMillis, holder.getWatermarkMillis());
+  }
+
+  private long computeProgress(long clockMillis) {
+    if (isLive || isOnlyRecordDue(clockMillis)) {
+      return clockMillis - delayMillis;
+    }
+    return Math.max(
+        progress.getConfirmedMillis() - delayMillis, producers.getMaxDeclaredWatermarkMillis());
+  }
+
+  /**
+   * A job's only record, stamped with the current time, may open a live stream or carry a wrong
+   * clock. The decision waits until its first window is due, and at least for the confirmation
+   * delay, so that a backfill can contradict it. If that window was due on arrival, the decision
+   * waits for the producer timeout.
+   */
+  private boolean isOnlyRecordDue(long clockMillis) {
+    EventTimeTracker tracker = progress.getTracker();
+    long arrivalMillis = tracker.getLeadingArrivalMillis();
+    long waitMillis =
+        isLeadingWindowDue(arrivalMillis)
+            ? plan.source().producerTimeoutMillis()
+            : EventTimeProgress.CONFIRMATION_DELAY_MILLIS;
+    return tracker.getReachedMillis() == 0
+        && tracker.arrivedWithin(EventTimeSummary.CLOCK_TOLERANCE_MILLIS)
+        && isLeadingWindowDue(clockMillis)
+        && clockMillis - arrivalMillis >= waitMillis;
+  }
+
+  private boolean isLeadingWindowDue(long clockMillis) {
+    return plan.getLastWindowEnd(clockMillis - delayMillis)
+        > progress.getTracker().getLeadingMillis();
+  }
+}

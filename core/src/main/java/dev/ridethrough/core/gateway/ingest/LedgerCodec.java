@@ -1,0 +1,120 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.AnnounceSequence;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.Commit;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.DeleteProducer;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.ForceClose;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.RemoveWriter;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.RenewProducer;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.SetEndpointError;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.UpdateSource;
+import dev.ridethrough.core.gateway.ingest.LedgerRecord.Entry;
+import dev.ridethrough.core.gateway.ingest.LedgerRecord.Snapshot;
+import dev.ridethrough.core.time.TimeRanges;
+
+/** The stored form of a ledger record: a version, a tag, then the fields in declaration order. */
+final class LedgerCodec {
+  private static final int VERSION = 1;
+  private static final int ENTRY_TAG = 1;
+  private static final int SNAPSHOT_TAG = 2;
+  private static final int COMMIT_TAG = 1;
+  private static final int RENEW_PRODUCER_TAG = 2;
+  private static final int DELETE_PRODUCER_TAG = 3;
+  private static final int FORCE_CLOSE_TAG = 4;
+  private static final int UPDATE_SOURCE_TAG = 5;
+  private static final int REMOVE_WRITER_TAG = 6;
+  private static final int SET_ENDPOINT_ERROR_TAG = 7;
+  private static final int ANNOUNCE_SEQUENCE_TAG = 8;
+
+  private LedgerCodec() {}
+
+  static byte[] encodeRecord(LedgerRecord record) {
+    ByteWriter writer = new ByteWriter().writeByte(VERSION);
+    switch (record) {
+      case Entry entry -> {
+        writer.writeByte(ENTRY_TAG).writeLong(entry.writerId()).writeVarLong(entry.sequence());
+        writer.writeSignedVarLong(entry.writerClockMillis()).writeBoolean(entry.isAdmitting());
+        writer.writeVarLong(entry.drainedMillis());
+        writer.writeList(entry.commands(), command -> writeCommand(writer, command));
+      }
+      case Snapshot snapshot -> {
+        writer.writeByte(SNAPSHOT_TAG).writeVarLong(snapshot.nextOffset());
+        writer.writeVarLong(snapshot.activeMillis()).writeBytes(snapshot.state());
+      }
+    }
+    return writer.toByteArray();
+  }
+
+  static LedgerRecord decodeRecord(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    reader.checkVersion("ledger record", VERSION);
+    int tag = reader.readByte();
+    return switch (tag) {
+      case ENTRY_TAG ->
+          new Entry(
+              reader.readLong(),
+              reader.readVarLong(),
+              reader.readSignedVarLong(),
+              reader.readBoolean(),
+              reader.readVarLong(),
+              reader.readList(() -> readCommand(reader)));
+      case SNAPSHOT_TAG ->
+          new Snapshot(reader.readVarLong(), reader.readVarLong(), reader.readBytes());
+      default -> throw new FormatException("ledger record has unknown tag=" + tag);
+    };
+  }
+
+  private static void writeCommand(ByteWriter writer, LedgerCommand command) {
+    switch (command) {
+      case Commit commit -> {
+        writer.writeByte(COMMIT_TAG).writeOptional(commit.batchId(), writer::writeLong);
+        commit.range().writeTo(writer);
+        commit.storedPanes().writeTo(writer);
+        writer.writeOptional(commit.summary(), summary -> summary.writeTo(writer));
+        writer.writeOptional(commit.producer(), producer -> producer.writeTo(writer));
+        writer.writeBoolean(commit.reusesSequence());
+      }
+      case RenewProducer(String id) -> writer.writeByte(RENEW_PRODUCER_TAG).writeString(id);
+      case AnnounceSequence(String id, long sequence) ->
+          writer.writeByte(ANNOUNCE_SEQUENCE_TAG).writeString(id).writeVarLong(sequence);
+      case DeleteProducer(String id) -> writer.writeByte(DELETE_PRODUCER_TAG).writeString(id);
+      case ForceClose(long timeMillis) ->
+          writer.writeByte(FORCE_CLOSE_TAG).writeSignedVarLong(timeMillis);
+      case RemoveWriter(long writerId) -> writer.writeByte(REMOVE_WRITER_TAG).writeLong(writerId);
+      case SetEndpointError error ->
+          writer
+              .writeByte(SET_ENDPOINT_ERROR_TAG)
+              .writeByte(error.role().ordinal())
+              .writeOptional(error.message(), writer::writeString);
+      case UpdateSource(SourceCheckpoint checkpoint) ->
+          checkpoint.writeTo(writer.writeByte(UPDATE_SOURCE_TAG));
+    }
+  }
+
+  private static LedgerCommand readCommand(ByteReader reader) {
+    int tag = reader.readByte();
+    return switch (tag) {
+      case COMMIT_TAG ->
+          new Commit(
+              reader.readOptional(reader::readLong),
+              AcceptedRange.readFrom(reader),
+              TimeRanges.readFrom(reader),
+              reader.readOptional(() -> EventTimeSummary.readFrom(reader)),
+              reader.readOptional(() -> ProducerHeaders.readFrom(reader)),
+              reader.readBoolean());
+      case RENEW_PRODUCER_TAG -> new RenewProducer(reader.readString());
+      case ANNOUNCE_SEQUENCE_TAG -> new AnnounceSequence(reader.readString(), reader.readVarLong());
+      case DELETE_PRODUCER_TAG -> new DeleteProducer(reader.readString());
+      case FORCE_CLOSE_TAG -> new ForceClose(reader.readSignedVarLong());
+      case REMOVE_WRITER_TAG -> new RemoveWriter(reader.readLong());
+      case SET_ENDPOINT_ERROR_TAG ->
+          new SetEndpointError(
+              EndpointRole.values()[reader.readByte()], reader.readOptional(reader::readString));
+      case UPDATE_SOURCE_TAG -> new UpdateSource(SourceCheckpoint.readFrom(reader));
+      default -> throw new FormatException("ledger command has unknown tag=" + tag);
+    };
+  }
+}

@@ -1,0 +1,54 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.time.TimeRanges;
+import org.jspecify.annotations.Nullable;
+
+/** One change that a {@link LedgerRecord.Entry} proposes. */
+sealed interface LedgerCommand {
+  /**
+   * Acknowledges an attempt at a batch, whose blocks are durable.
+   *
+   * @param batchId null if the batch is not deduplicated
+   * @param range the rows that this attempt or an earlier one stored
+   * @param storedPanes a superset of the panes that this attempt stored, with the same start
+   * @param reusesSequence whether the producer had used the sequence for another batch
+   */
+  record Commit(
+      @Nullable Long batchId,
+      AcceptedRange range,
+      TimeRanges storedPanes,
+      @Nullable EventTimeSummary summary,
+      @Nullable ProducerHeaders producer,
+      boolean reusesSequence)
+      implements LedgerCommand {
+    /** Returns the rows that are acknowledged if panes before {@code closedMillis} have closed. */
+    AcceptedRange computeAcceptedRange(long closedMillis) {
+      return storedBefore(closedMillis)
+          ? new AcceptedRange(closedMillis, range.untilMillis())
+          : range;
+    }
+
+    boolean storedBefore(long timeMillis) {
+      return storedPanes.hasAny() && storedPanes.ranges().getFirst().startMillis() < timeMillis;
+    }
+  }
+
+  /** Restarts the timeout of a producer whose request ingest refused, failed or delayed. */
+  record RenewProducer(String producerId) implements LedgerCommand {}
+
+  /** Reports a request in flight whose sequence may be the lowest of a producer's first run. */
+  record AnnounceSequence(String producerId, long sequence) implements LedgerCommand {}
+
+  record DeleteProducer(String producerId) implements LedgerCommand {}
+
+  /** Closes the windows that end by {@code timeMillis} and by the clock, whoever holds them. */
+  record ForceClose(long timeMillis) implements LedgerCommand {}
+
+  /** Stops closes from waiting for a gateway that has left the cluster or failed. */
+  record RemoveWriter(long writerId) implements LedgerCommand {}
+
+  /** Records why a user's Kafka topic cannot be read or written; null clears the error. */
+  record SetEndpointError(EndpointRole role, @Nullable String message) implements LedgerCommand {}
+
+  record UpdateSource(SourceCheckpoint checkpoint) implements LedgerCommand {}
+}

@@ -1,0 +1,204 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.block.Seal;
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.AnnounceSequence;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.Commit;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.DeleteProducer;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.ForceClose;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.RemoveWriter;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.RenewProducer;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.SetEndpointError;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.UpdateSource;
+import dev.ridethrough.core.plan.JobPlan;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deterministic fold of a job's ledger, which every gateway computes.
+ *
+ * <p>A pane is open, then closing, then closed. It is <em>closing</em> once the watermark has
+ * passed it: gateways admit no more rows for it, but still commit those in flight. It is
+ * <em>closed</em> once they have, or have timed out: later commits do not acknowledge its rows, and
+ * it may be sealed. Both times are window ends, so a row is late exactly if it is earlier.
+ */
+final class LedgerState {
+  /** After a longer interval without entries, producers need time to find a gateway again. */
+  private static final long OUTAGE_MILLIS = 5_000;
+
+  private final JobPlan plan;
+  private final LedgerTime time = new LedgerTime();
+  private final BatchTable batches = new BatchTable();
+  private final WriterTable writers = new WriterTable(time);
+  private final ProducerTable producers;
+  private final JobWatermark watermark;
+  private ClosedInput closedInput = ClosedInput.INITIAL;
+  private long closingMillis;
+  private final @Nullable String[] endpointErrors = new String[EndpointRole.values().length];
+
+  LedgerState(JobPlan plan) {
+    this.plan = plan;
+    producers = new ProducerTable(plan.source(), time);
+    watermark = new JobWatermark(plan, time, producers);
+  }
+
+  static LedgerState decodeState(JobPlan plan, byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    LedgerState state = new LedgerState(plan);
+    state.time.readFrom(reader);
+    state.writers.readFrom(reader);
+    state.producers.readFrom(reader);
+    state.watermark.readFrom(reader);
+    state.closedInput = ClosedInput.readFrom(reader);
+    Arrays.setAll(state.endpointErrors, _ -> reader.readOptional(reader::readString));
+    state.closingMillis = reader.readVarLong();
+    state.producers.updateHolder(state.closingMillis);
+    return state;
+  }
+
+  byte[] encodeState() {
+    ByteWriter writer = new ByteWriter();
+    time.writeTo(writer);
+    writers.writeTo(writer);
+    producers.writeTo(writer);
+    watermark.writeTo(writer);
+    closedInput.writeTo(writer);
+    for (String error : endpointErrors) {
+      writer.writeOptional(error, writer::writeString);
+    }
+    return writer.writeVarLong(closingMillis).toByteArray();
+  }
+
+  /** Applies the entry's commands, then closes what may close. Returns false for a duplicate. */
+  boolean applyEntry(LedgerRecord.Entry entry, long appendTimeMillis) {
+    if (writers.isDuplicate(entry)) {
+      return false;
+    }
+    if (time.advanceTime(appendTimeMillis) > OUTAGE_MILLIS) {
+      producers.restartTimeouts();
+    }
+    // Two clocks must agree, so neither one gateway nor one broker closes a window early.
+    long clockMillis = Math.min(appendTimeMillis, entry.writerClockMillis());
+    time.advanceNeverFutureTime(clockMillis);
+    long previousClosingMillis = closingMillis;
+    entry.commands().forEach(command -> applyCommand(command, clockMillis));
+    batches.removeExpired(time.getActiveMillis());
+    producers.checkTimeouts();
+    producers.updateHolder(closingMillis);
+    watermark.updateMode(clockMillis);
+    closingMillis = computeClosingMillis(clockMillis);
+
+    long drainedMillis = writers.applyEntry(entry, previousClosingMillis, closingMillis);
+    long closableMillis = plan.getLastWindowEnd(drainedMillis);
+    if (closableMillis > getClosedMillis()) {
+      closedInput = closedInput.addClose(new Seal(closableMillis, appendTimeMillis));
+    }
+    return true;
+  }
+
+  /** Returns the closing time that an empty entry would set at {@code clockMillis}. */
+  long computeClosingMillis(long clockMillis) {
+    return Math.max(closingMillis, plan.getLastWindowEnd(watermark.computeWatermark(clockMillis)));
+  }
+
+  /** Returns whether a timeout is running, so that the active time must keep advancing. */
+  boolean hasRunningTimeout() {
+    return producers.getActiveCount() > 0 || watermark.isAwaitingCorroboration();
+  }
+
+  /** Returns whether a timeout of about a second is running, which needs more frequent entries. */
+  boolean hasShortTimeout() {
+    return producers.hasUndecidedRunStart() || watermark.isAwaitingConfirmation();
+  }
+
+  boolean isLiveModeDue(long clockMillis) {
+    return watermark.isLiveModeDue(clockMillis);
+  }
+
+  long getClosingMillis() {
+    return closingMillis;
+  }
+
+  long getClosedMillis() {
+    return closedInput.closedTimeMillis();
+  }
+
+  ClosedInput getClosedInput() {
+    return closedInput;
+  }
+
+  @Nullable String findEndpointError(EndpointRole role) {
+    return endpointErrors[role.ordinal()];
+  }
+
+  LedgerTime getTime() {
+    return time;
+  }
+
+  BatchTable getBatches() {
+    return batches;
+  }
+
+  WriterTable getWriters() {
+    return writers;
+  }
+
+  ProducerTable getProducers() {
+    return producers;
+  }
+
+  JobWatermark getWatermark() {
+    return watermark;
+  }
+
+  private void applyCommand(LedgerCommand command, long clockMillis) {
+    switch (command) {
+      case Commit commit -> applyCommit(commit);
+      case RenewProducer(String id) -> {
+        ProducerState producer = producers.registerProducer(id, closingMillis);
+        if (producer != null) {
+          producer.restartTimeout(time.getActiveMillis());
+        }
+      }
+      case AnnounceSequence(String id, long sequence) -> {
+        ProducerState producer = producers.registerProducer(id, closingMillis);
+        if (producer != null) {
+          producer.getRun().announceSequence(sequence);
+        }
+      }
+      case DeleteProducer(String id) -> producers.deleteProducer(id);
+      case ForceClose(long timeMillis) -> {
+        long forcedMillis = Math.clamp(timeMillis, 0, Math.max(0, clockMillis));
+        watermark.forceWatermark(forcedMillis);
+        closingMillis = Math.max(closingMillis, plan.getLastWindowEnd(forcedMillis));
+      }
+      case RemoveWriter(long writerId) -> {
+        // The producers that were using the gateway need time to find another.
+        if (writers.stopAdmitting(writerId)) {
+          producers.restartTimeouts();
+        }
+      }
+      case SetEndpointError error -> endpointErrors[error.role().ordinal()] = error.message();
+      case UpdateSource(SourceCheckpoint checkpoint) -> watermark.updateSource(checkpoint);
+    }
+  }
+
+  private void applyCommit(Commit commit) {
+    if (commit.batchId() != null) {
+      AcceptedRange range = commit.computeAcceptedRange(getClosedMillis());
+      batches.addAttempt(commit.batchId(), range, time.getActiveMillis());
+    }
+    closedInput = closedInput.addPanes(commit.storedPanes());
+    if (commit.summary() != null) {
+      watermark.addSummary(commit.summary(), commit.producer());
+    }
+    ProducerHeaders headers = commit.producer();
+    if (headers != null) {
+      ProducerState producer = producers.registerProducer(headers.id(), closingMillis);
+      if (producer != null) {
+        producer.applyCommit(headers, commit, plan.source(), time);
+      }
+    }
+  }
+}

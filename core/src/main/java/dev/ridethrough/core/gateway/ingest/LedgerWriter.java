@@ -1,0 +1,205 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one gateway's entries to a job's ledger, one at a time. An entry is appended again until
+ * the gateway has folded it; the fold ignores the copies.
+ */
+final class LedgerWriter {
+  /** A commit takes at most about 450 bytes, so an entry fits in one log record. */
+  private static final int MAX_COMMANDS_PER_ENTRY = 2_000;
+
+  private static final long RETRY_DELAY_MILLIS = 100;
+
+  /** An entry that is durable but not folded by then may have been trimmed unread. */
+  private static final long FOLD_TIMEOUT_MILLIS = 5_000;
+
+  /** An append takes about this long to reach the leader, which then reads its clock. */
+  private static final long APPEND_LATENCY_MILLIS = 3;
+
+  /** A submitted command. */
+  static final class Submission {
+    private final LedgerCommand command;
+    private boolean isApplied;
+    private long closedMillis;
+
+    private Submission(LedgerCommand command) {
+      this.command = command;
+    }
+
+    boolean isApplied() {
+      return isApplied;
+    }
+
+    /** Returns the closed time at the point where the fold applied the command. */
+    long getClosedMillis() {
+      return closedMillis;
+    }
+  }
+
+  private record SentEntry(long sequence, byte[] bytes, List<Submission> submissions) {}
+
+  private final NodeEnvironment environment;
+  private final LogPartition partition;
+  private final Set<Submission> queue = new LinkedHashSet<>();
+  private final Set<String> renewedProducerIds = new LinkedHashSet<>();
+  private @Nullable SentEntry unfoldedEntry;
+  private long nextSequence = 1;
+  private long foldedSequence;
+  private long sendTimeMillis;
+  private long retryTimeMillis;
+  private boolean sentAdmitting;
+
+  /** The ledger leader's wall clock, less this gateway's monotonic clock. */
+  private long clockOffsetMillis;
+
+  LedgerWriter(NodeEnvironment environment, UUID jobId) {
+    this.environment = environment;
+    this.partition = Topics.getLedger(jobId);
+  }
+
+  long getWriterId() {
+    return environment.identity().incarnation();
+  }
+
+  /** Returns the sequence of the next entry. Folding that entry is a read barrier. */
+  long getNextSequence() {
+    return nextSequence;
+  }
+
+  long getFoldedSequence() {
+    return foldedSequence;
+  }
+
+  long getSendTimeMillis() {
+    return sendTimeMillis;
+  }
+
+  boolean hasUnfoldedEntry() {
+    return unfoldedEntry != null;
+  }
+
+  boolean hasCommands() {
+    return !queue.isEmpty();
+  }
+
+  /** Returns whether a commit of stored rows is queued or in flight. */
+  boolean hasUnappliedRows() {
+    List<Submission> sent = unfoldedEntry == null ? List.of() : unfoldedEntry.submissions;
+    return Stream.concat(queue.stream(), sent.stream())
+        .anyMatch(
+            submission ->
+                submission.command instanceof LedgerCommand.Commit commit
+                    && commit.storedPanes().hasAny());
+  }
+
+  boolean hasRenewals() {
+    return !renewedProducerIds.isEmpty();
+  }
+
+  /** Returns whether the latest entry, folded or not, stated that this gateway admits batches. */
+  boolean hasSentAdmitting() {
+    return sentAdmitting;
+  }
+
+  /** Returns an estimate of the ledger leader's clock, valid once an own entry is folded. */
+  long estimateClockMillis() {
+    return environment.clock().getMonotonicMillis() + clockOffsetMillis;
+  }
+
+  Submission submitCommand(LedgerCommand command) {
+    Submission submission = new Submission(command);
+    queue.add(submission);
+    return submission;
+  }
+
+  /** Withdraws a submission unless it has been sent. */
+  void cancelSubmission(Submission submission) {
+    queue.remove(submission);
+  }
+
+  void renewProducer(String producerId) {
+    if (renewedProducerIds.size() < MAX_COMMANDS_PER_ENTRY / 2) {
+      renewedProducerIds.add(producerId);
+    }
+  }
+
+  /** Sends the queued commands. {@code drainedMillis} covers every commit that is not queued. */
+  void sendEntry(boolean isAdmitting, long drainedMillis) {
+    List<LedgerCommand> commands = new ArrayList<>();
+    renewedProducerIds.forEach(id -> commands.add(new LedgerCommand.RenewProducer(id)));
+    renewedProducerIds.clear();
+    List<Submission> submissions =
+        queue.stream().limit(MAX_COMMANDS_PER_ENTRY - commands.size()).toList();
+    for (Submission submission : submissions) {
+      queue.remove(submission);
+      commands.add(submission.command);
+    }
+    LedgerRecord.Entry entry =
+        new LedgerRecord.Entry(
+            getWriterId(),
+            nextSequence++,
+            environment.clock().getEpochMillis(),
+            isAdmitting,
+            queue.isEmpty() ? drainedMillis : 0,
+            commands);
+    sentAdmitting = isAdmitting;
+    sendTimeMillis = environment.clock().getMonotonicMillis();
+    unfoldedEntry = new SentEntry(entry.sequence(), LedgerCodec.encodeRecord(entry), submissions);
+    appendEntry(unfoldedEntry);
+  }
+
+  void retryIfDue() {
+    if (unfoldedEntry != null && environment.clock().getMonotonicMillis() >= retryTimeMillis) {
+      appendEntry(unfoldedEntry);
+    }
+  }
+
+  void handleEntry(LedgerRecord.Entry entry, long appendTimeMillis, long previousClosedMillis) {
+    SentEntry sent = unfoldedEntry;
+    if (sent == null || entry.writerId() != getWriterId() || entry.sequence() != sent.sequence) {
+      return;
+    }
+    // A slow append makes the estimate early, which the resulting early entry corrects.
+    clockOffsetMillis = appendTimeMillis - sendTimeMillis - APPEND_LATENCY_MILLIS;
+    foldedSequence = sent.sequence;
+    unfoldedEntry = null;
+    for (Submission submission : sent.submissions) {
+      submission.isApplied = true;
+      submission.closedMillis = previousClosedMillis;
+    }
+  }
+
+  /** Abandons the unfolded entry, whose outcome can no longer be read. */
+  void abandonEntry() {
+    unfoldedEntry = null;
+    foldedSequence = 0;
+  }
+
+  private void appendEntry(SentEntry entry) {
+    retryTimeMillis = Long.MAX_VALUE;
+    Callback<Long> callback =
+        Callback.of(
+            _ -> scheduleRetry(entry, FOLD_TIMEOUT_MILLIS),
+            _ -> scheduleRetry(entry, RETRY_DELAY_MILLIS));
+    environment.log().appendRecord(partition, 0, entry.bytes, Log.AppendMode.IMMEDIATE, callback);
+  }
+
+  private void scheduleRetry(SentEntry entry, long delayMillis) {
+    if (unfoldedEntry != null && unfoldedEntry.sequence == entry.sequence) {
+      retryTimeMillis = environment.clock().getMonotonicMillis() + delayMillis;
+    }
+  }
+}

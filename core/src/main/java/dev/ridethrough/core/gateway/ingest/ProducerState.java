@@ -1,0 +1,167 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.SourcePlan;
+
+/** One named producer in the ledger's fold. */
+final class ProducerState {
+  /** Where the watermark comes from. A provisional watermark may be replaced by a lower one. */
+  private enum Origin {
+    PROVISIONAL,
+    DERIVED,
+    DECLARED
+  }
+
+  /** How long a run that lacks sequence 0 waits for an earlier request to reach a gateway. */
+  private static final long RUN_START_DELAY_MILLIS = 1_000;
+
+  private final String id;
+  private final SequenceRun run;
+  private Origin origin = Origin.PROVISIONAL;
+  private long watermarkMillis;
+  private long renewalActiveMillis;
+  private long commitActiveMillis;
+  private long runStartActiveMillis;
+  private boolean isTimedOut;
+
+  ProducerState(String id, long watermarkMillis, long activeMillis) {
+    this(id, new SequenceRun());
+    this.watermarkMillis = watermarkMillis;
+    this.renewalActiveMillis = activeMillis;
+  }
+
+  private ProducerState(String id, SequenceRun run) {
+    this.id = id;
+    this.run = run;
+  }
+
+  static ProducerState readFrom(ByteReader reader) {
+    ProducerState producer = new ProducerState(reader.readString(), SequenceRun.readFrom(reader));
+    producer.origin = Origin.values()[reader.readByte()];
+    producer.watermarkMillis = reader.readVarLong();
+    producer.renewalActiveMillis = reader.readVarLong();
+    producer.commitActiveMillis = reader.readVarLong();
+    producer.runStartActiveMillis = reader.readVarLong();
+    producer.isTimedOut = reader.readBoolean();
+    return producer;
+  }
+
+  void writeTo(ByteWriter writer) {
+    run.writeTo(writer.writeString(id));
+    writer.writeByte(origin.ordinal()).writeVarLong(watermarkMillis);
+    writer
+        .writeVarLong(renewalActiveMillis)
+        .writeVarLong(commitActiveMillis)
+        .writeVarLong(runStartActiveMillis)
+        .writeBoolean(isTimedOut);
+  }
+
+  String getId() {
+    return id;
+  }
+
+  long getWatermarkMillis() {
+    return watermarkMillis;
+  }
+
+  /** Returns the watermark if the producer declared it, and otherwise 0. */
+  long getDeclaredWatermarkMillis() {
+    return origin == Origin.DECLARED ? watermarkMillis : 0;
+  }
+
+  SequenceRun getRun() {
+    return run;
+  }
+
+  long getRenewalActiveMillis() {
+    return renewalActiveMillis;
+  }
+
+  boolean isTimedOut() {
+    return isTimedOut;
+  }
+
+  void restartTimeout(long activeMillis) {
+    renewalActiveMillis = activeMillis;
+    isTimedOut = false;
+  }
+
+  /** After a failure, an earlier request may need until {@code activeMillis} to be sent again. */
+  void postponeRunStart(long activeMillis) {
+    if (run.isStartUndecided()) {
+      runStartActiveMillis = activeMillis;
+    }
+  }
+
+  void applyCommit(
+      ProducerHeaders headers, LedgerCommand.Commit commit, SourcePlan source, LedgerTime time) {
+    commitActiveMillis = time.getActiveMillis();
+    boolean isRecentRun =
+        commitActiveMillis - runStartActiveMillis < source.producerTimeoutMillis();
+    if (run.getNextSequence() == 0 && !run.isStartUndecided()) {
+      runStartActiveMillis = commitActiveMillis + RUN_START_DELAY_MILLIS;
+    } else if (headers.sequence() != null && run.precedesAllAnswers(headers.sequence())) {
+      // The requests are being reordered, so a still earlier one may follow.
+      runStartActiveMillis =
+          Math.max(runStartActiveMillis, commitActiveMillis + RUN_START_DELAY_MILLIS);
+    }
+    if (headers.sequence() == null) {
+      run.getTracker().addSummary(commit.summary(), time.getAppendTimeMillis());
+    } else if (run.addSequence(
+        headers.sequence(), commit, isRecentRun, time.getAppendTimeMillis())) {
+      origin = Origin.PROVISIONAL;
+      restartTimeout(time.getActiveMillis());
+    }
+    if (headers.watermarkMillis() != null) {
+      updateWatermark(headers.watermarkMillis(), Origin.DECLARED, time);
+    } else if (commit.summary() != null || headers.sequence() != null) {
+      deriveWatermark(source, time);
+    }
+  }
+
+  /** At the timeout, the sequences that never came are skipped as of the producer's last commit. */
+  void checkTimeout(SourcePlan source, LedgerTime time) {
+    if (run.isStartUndecided() && time.getActiveMillis() >= runStartActiveMillis) {
+      run.startAtFirstSequence(time.getAppendTimeMillis());
+      if (origin != Origin.DECLARED) {
+        deriveWatermark(source, time);
+      }
+    }
+    long expiryMillis = time.getActiveMillis() - source.producerTimeoutMillis();
+    if (renewalActiveMillis <= expiryMillis
+        && run.skipGaps(time.getAppendTimeMillis())
+        && origin != Origin.DECLARED) {
+      deriveWatermark(source, time);
+      renewalActiveMillis = Math.min(renewalActiveMillis, commitActiveMillis);
+    }
+    isTimedOut = renewalActiveMillis <= expiryMillis;
+  }
+
+  private void deriveWatermark(SourcePlan source, LedgerTime time) {
+    EventTimeTracker tracker = run.getTracker();
+    long delayMillis = source.watermarkDelayMillis();
+    if (tracker.getReachedMillis() > 0) {
+      long derivedMillis = tracker.getReachedMillis() - delayMillis;
+      if (origin == Origin.PROVISIONAL || derivedMillis > watermarkMillis) {
+        updateWatermark(derivedMillis, Origin.DERIVED, time);
+      }
+    } else if (origin == Origin.PROVISIONAL && tracker.getLeadingMillis() > 0) {
+      updateWatermark(tracker.getLeadingMillis() - delayMillis, Origin.PROVISIONAL, time);
+    }
+  }
+
+  /** Requests in flight may be reordered, so an active producer's watermark only increases. */
+  private void updateWatermark(long candidateMillis, Origin candidateOrigin, LedgerTime time) {
+    long newMillis = Math.max(0, candidateMillis);
+    boolean mayDecrease = origin == Origin.PROVISIONAL || isTimedOut;
+    if (newMillis < watermarkMillis && !mayDecrease) {
+      return;
+    }
+    if (newMillis != watermarkMillis) {
+      restartTimeout(time.getActiveMillis());
+    }
+    watermarkMillis = newMillis;
+    origin = candidateOrigin;
+  }
+}

@@ -1,0 +1,125 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.SourcePlan;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The named producers of a job, and the hold that they have on its windows. */
+final class ProducerTable {
+  /** The most producers that have not timed out. Gateways refuse further IDs. */
+  static final int MAX_PRODUCER_COUNT = 4096;
+
+  private final SourcePlan source;
+  private final LedgerTime time;
+  private final Map<String, ProducerState> producers = new LinkedHashMap<>();
+  private @Nullable ProducerState holder;
+  private long maxDeclaredWatermarkMillis;
+  private int activeCount;
+  private boolean hasUndecidedRunStart;
+
+  ProducerTable(SourcePlan source, LedgerTime time) {
+    this.source = source;
+    this.time = time;
+  }
+
+  void readFrom(ByteReader reader) {
+    reader
+        .readList(() -> ProducerState.readFrom(reader))
+        .forEach(producer -> producers.put(producer.getId(), producer));
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeList(producers.values(), producer -> producer.writeTo(writer));
+  }
+
+  Collection<ProducerState> listProducers() {
+    return producers.values();
+  }
+
+  @Nullable ProducerState findProducer(String id) {
+    return producers.get(id);
+  }
+
+  /**
+   * Returns the producer, or null if the table is full. A new producer holds every window after
+   * {@code closingMillis} until it has a watermark.
+   */
+  @Nullable ProducerState registerProducer(String id, long closingMillis) {
+    ProducerState producer = producers.get(id);
+    if (producer != null) {
+      return producer;
+    }
+    if (producers.size() >= MAX_PRODUCER_COUNT
+        && !producers.values().removeIf(ProducerState::isTimedOut)) {
+      return null;
+    }
+    producer = new ProducerState(id, closingMillis, time.getActiveMillis());
+    producers.put(id, producer);
+    return producer;
+  }
+
+  void deleteProducer(String id) {
+    producers.remove(id);
+  }
+
+  /** Gives every producer that has not timed out a whole timeout again. */
+  void restartTimeouts() {
+    for (ProducerState producer : producers.values()) {
+      if (!producer.isTimedOut()) {
+        producer.restartTimeout(time.getActiveMillis());
+        producer.postponeRunStart(time.getActiveMillis() + source.producerTimeoutMillis());
+      }
+    }
+  }
+
+  void checkTimeouts() {
+    long removalMillis = time.getActiveMillis() - BatchTable.RETENTION_MILLIS;
+    producers.values().forEach(producer -> producer.checkTimeout(source, time));
+    producers
+        .values()
+        .removeIf(
+            producer -> producer.isTimedOut() && producer.getRenewalActiveMillis() < removalMillis);
+  }
+
+  /** Recomputes the values that the getters return. */
+  void updateHolder(long closingMillis) {
+    holder = null;
+    maxDeclaredWatermarkMillis = 0;
+    activeCount = 0;
+    hasUndecidedRunStart = false;
+    for (ProducerState producer : producers.values()) {
+      maxDeclaredWatermarkMillis =
+          Math.max(maxDeclaredWatermarkMillis, producer.getDeclaredWatermarkMillis());
+      if (!producer.isTimedOut()) {
+        activeCount++;
+        hasUndecidedRunStart |= producer.getRun().isStartUndecided();
+        if (producer.getWatermarkMillis() >= closingMillis
+            && (holder == null || producer.getWatermarkMillis() < holder.getWatermarkMillis())) {
+          holder = producer;
+        }
+      }
+    }
+  }
+
+  /** Returns the producer with the lowest watermark among those that may hold windows. */
+  @Nullable ProducerState getHolder() {
+    return holder;
+  }
+
+  long getMaxDeclaredWatermarkMillis() {
+    return maxDeclaredWatermarkMillis;
+  }
+
+  boolean hasUndecidedRunStart() {
+    return hasUndecidedRunStart;
+  }
+
+  /** Returns the number of producers that have not timed out. */
+  int getActiveCount() {
+    return activeCount;
+  }
+}

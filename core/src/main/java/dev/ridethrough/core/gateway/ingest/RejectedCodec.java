@@ -1,0 +1,96 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.block.Rejection;
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.log.LogRecord;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored form of a record of the rejected topic: a version, the producer headers, then rows up
+ * to the record's end. A message that equals the previous row's is omitted.
+ */
+final class RejectedCodec {
+  private static final int VERSION = 1;
+  private static final int MAX_ROWS_PER_RECORD = 1_000;
+  private static final int TARGET_RECORD_BYTES = 256 << 10;
+  private static final int MAX_MESSAGE_LENGTH = 4_096;
+
+  /** One batch's rejections are kept up to this size, which bounds a request's memory. */
+  private static final int MAX_BATCH_BYTES = 32 << 20;
+
+  private RejectedCodec() {}
+
+  /** {@code rowOrigins} is null if the index identifies a row. */
+  static List<byte[]> encodeRecords(
+      @Nullable ProducerHeaders producer,
+      RowBatch rows,
+      List<Rejection> rejections,
+      @Nullable IntFunction<String> rowOrigins) {
+    List<byte[]> records = new ArrayList<>();
+    Iterator<Rejection> remaining = rejections.iterator();
+    long batchBytes = 0;
+    while (remaining.hasNext() && batchBytes < MAX_BATCH_BYTES) {
+      ByteWriter writer = new ByteWriter().writeByte(VERSION);
+      writer.writeOptional(producer, headers -> headers.writeTo(writer));
+      writeRows(writer, rows, remaining, rowOrigins);
+      batchBytes += writer.getLength();
+      records.add(writer.toByteArray());
+    }
+    return records;
+  }
+
+  static List<RejectedRecord> decodeRecord(LogRecord record) {
+    ByteReader reader = new ByteReader(record.value());
+    reader.checkVersion("rejected record", VERSION);
+    ProducerHeaders producer = reader.readOptional(() -> ProducerHeaders.readFrom(reader));
+    Instant rejectedAt = Instant.ofEpochMilli(record.timestampMillis());
+    List<RejectedRecord> rows = new ArrayList<>();
+    String message = "";
+    while (reader.getRemainingBytes() > 0) {
+      message = Objects.requireNonNullElse(reader.readOptional(reader::readString), message);
+      rows.add(
+          new RejectedRecord(
+              rejectedAt,
+              producer == null ? null : producer.id(),
+              producer == null ? null : producer.sequence(),
+              reader.readVarInt(),
+              reader.readOptional(reader::readString),
+              Rejection.Reason.values()[reader.readByte()],
+              message,
+              reader.readString()));
+    }
+    return rows;
+  }
+
+  private static void writeRows(
+      ByteWriter writer,
+      RowBatch rows,
+      Iterator<Rejection> remaining,
+      @Nullable IntFunction<String> rowOrigins) {
+    String previousMessage = "";
+    for (int rowCount = 0;
+        remaining.hasNext()
+            && rowCount < MAX_ROWS_PER_RECORD
+            && writer.getLength() < TARGET_RECORD_BYTES;
+        rowCount++) {
+      Rejection rejection = remaining.next();
+      String message = rejection.message();
+      message = message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH));
+      writer.writeOptional(message.equals(previousMessage) ? null : message, writer::writeString);
+      previousMessage = message;
+      writer.writeVarLong(rejection.index());
+      writer.writeOptional(
+          rowOrigins == null ? null : rowOrigins.apply(rejection.index()), writer::writeString);
+      writer.writeByte(rejection.reason().ordinal());
+      writer.writeString(rows.getRowText(rejection.index()));
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.log.LogCursor;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+
+/** Reads pages of a job's rejected topic, and keeps the topic within its size limit. */
+final class RejectedLog {
+  /** Above this size the older half of the topic's records is deleted. */
+  private static final long MAX_TOPIC_BYTES = 256L << 20;
+
+  /** Longer than a broker takes to delete trimmed segments, so that a trim is not repeated. */
+  private static final long SIZE_CHECK_INTERVAL_MILLIS = 5_000;
+
+  private static final int TARGET_PAGE_ROW_COUNT = 1_000;
+  private static final int MAX_READ_COUNT = 16;
+
+  private final NodeEnvironment environment;
+  private final ConditionQueue conditions;
+  private final LogPartition partition;
+  private final Set<LogCursor> openCursors = new LinkedHashSet<>();
+  private boolean hasGrown;
+  private long nextCheckTimeMillis = Long.MIN_VALUE;
+
+  RejectedLog(NodeEnvironment environment, ConditionQueue conditions, UUID jobId) {
+    this.environment = environment;
+    this.conditions = conditions;
+    this.partition = Topics.getRejected(jobId);
+  }
+
+  void markGrown() {
+    hasGrown = true;
+  }
+
+  void trimIfDue() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (hasGrown && nowMillis >= nextCheckTimeMillis) {
+      hasGrown = false;
+      nextCheckTimeMillis = nowMillis + SIZE_CHECK_INTERVAL_MILLIS;
+      environment.log().getTopicBytes(partition.topic(), Callback.of(this::trimIfLarge, _ -> {}));
+    }
+  }
+
+  void readPage(long startOffset, Callback<RejectedPage> callback) {
+    environment
+        .log()
+        .getOffsetRange(
+            partition,
+            Callback.of(
+                range ->
+                    readRange(
+                        Math.max(startOffset, range.startOffset()), range.endOffset(), callback),
+                callback::handleFailure));
+  }
+
+  private void trimIfLarge(long topicBytes) {
+    Log log = environment.log();
+    if (topicBytes > MAX_TOPIC_BYTES) {
+      log.getOffsetRange(
+          partition,
+          Callback.of(
+              range ->
+                  log.trimBefore(
+                      partition,
+                      (range.startOffset() + range.endOffset()) / 2,
+                      Callback.ignoreOutcome()),
+              _ -> markGrown()));
+    }
+  }
+
+  private void readRange(long startOffset, long endOffset, Callback<RejectedPage> callback) {
+    if (startOffset >= endOffset) {
+      callback.handleSuccess(new RejectedPage(List.of(), null));
+      return;
+    }
+    if (openCursors.size() >= MAX_READ_COUNT) {
+      callback.handleFailure(
+          new IngestRefusedException(
+              IngestRefusedException.Reason.OVERLOADED,
+              "%d reads of the rejected list are in progress".formatted(MAX_READ_COUNT)));
+      return;
+    }
+    PageRead read = new PageRead(startOffset, endOffset);
+    conditions.awaitCondition(
+        "the rejected topic",
+        read::pollRecords,
+        () -> callback.handleSuccess(read.finishPage()),
+        cause -> {
+          read.finishPage();
+          callback.handleFailure(cause);
+        });
+  }
+
+  private final class PageRead {
+    private final LogCursor cursor;
+    private final long endOffset;
+    private final List<RejectedRecord> rows = new ArrayList<>();
+    private long nextOffset;
+
+    PageRead(long startOffset, long endOffset) {
+      this.cursor = environment.log().openCursor(partition, startOffset, Log.ReadClass.REPLAY);
+      this.endOffset = endOffset;
+      this.nextOffset = startOffset;
+      openCursors.add(cursor);
+    }
+
+    /** Returns whether the page is complete. */
+    boolean pollRecords() {
+      while (nextOffset < endOffset && rows.size() < TARGET_PAGE_ROW_COUNT) {
+        LogRecord record = cursor.pollRecord();
+        if (record == null) {
+          return false;
+        }
+        rows.addAll(RejectedCodec.decodeRecord(record));
+        nextOffset = record.offset() + 1;
+      }
+      return true;
+    }
+
+    RejectedPage finishPage() {
+      cursor.close();
+      openCursors.remove(cursor);
+      return new RejectedPage(rows, nextOffset < endOffset ? nextOffset : null);
+    }
+  }
+}

@@ -1,0 +1,14 @@
+package dev.ridethrough.core.gateway.serving;
+
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * What the ledger knows about a job's windows.
+ *
+ * @param closedTimeMillis every window that ends by this time has closed
+ * @param populatedTimes the panes with acknowledged rows
+ * @param closedAtMillisByEnd when the window with a given end closed
+ */
+public record ClosedWindows(
+    long closedTimeMillis, TimeRanges populatedTimes, LongUnaryOperator closedAtMillisByEnd) {}

@@ -1,0 +1,254 @@
+package dev.ridethrough.core.gateway.serving;
+
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.plan.JobPlan;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Answers reads and stream polls from the fold of one job. */
+final class JobResults {
+  private static final long MAX_PAGE_BYTES = 4 << 20;
+  private static final long MAX_BATCH_BYTES = 256 << 10;
+  private static final int MAX_BATCH_RESULTS = 256;
+  private static final long POLL_TIMEOUT_MILLIS = 2_000;
+
+  /** Longer than the election of a new log leader, which affects every gateway alike. */
+  private static final long MAX_STREAM_STALENESS_MILLIS = 8_000;
+
+  /** Barriers without a request expire old results, and show whether streams are current. */
+  private static final long IDLE_BARRIER_INTERVAL_MILLIS = 60_000;
+
+  private static final long STREAM_BARRIER_INTERVAL_MILLIS = 1_000;
+
+  private record Poll(
+      Subscription subscription, long deadlineMillis, Callback<Subscription.Batch> callback) {}
+
+  private final NodeEnvironment environment;
+  private final JobPlan plan;
+  private final LogPartition partition;
+  private final FragmentStore fragmentStore;
+  private final ResultReader reader;
+  private final ReadBarrier barrier;
+  private final Queue<Poll> newPolls = new ArrayDeque<>();
+
+  /** Polls for which the fold had nothing at {@code polledNextOffset}, by deadline. */
+  private final Queue<Poll> waitingPolls = new ArrayDeque<>();
+
+  private long polledNextOffset;
+  private long streamedUntilMillis = Long.MIN_VALUE;
+
+  JobResults(NodeEnvironment environment, UUID jobId, JobPlan plan, FragmentStore fragmentStore) {
+    this.environment = environment;
+    this.plan = plan;
+    this.partition = Topics.getResults(jobId);
+    this.fragmentStore = fragmentStore;
+    this.reader = new ResultReader(environment, partition, plan, fragmentStore);
+    this.barrier = new ReadBarrier(environment, partition, new ResultRecordCodec(plan));
+  }
+
+  QueryFold getQuery(int queryIndex) {
+    return reader.getFold().getQuery(queryIndex);
+  }
+
+  int countWindows() {
+    return reader.getFold().countWindows();
+  }
+
+  JobPlan getPlan() {
+    return plan;
+  }
+
+  ReadBarrier getBarrier() {
+    return barrier;
+  }
+
+  void listResults(
+      QueryHandle query, long fromMillis, long toMillis, int limit, Callback<ResultPage> callback) {
+    NavigableMap<Long, ResultVersion> windows =
+        getQuery(query.queryIndex())
+            .selectWindows(query.getWindowEnd(fromMillis), query.getWindowEnd(toMillis));
+    List<ResultVersion> versions = takeVersions(windows.values(), _ -> true, limit, MAX_PAGE_BYTES);
+    Long nextEnd =
+        versions.isEmpty() ? null : windows.higherKey(versions.getLast().windowEndMillis());
+    Long nextFromMillis =
+        nextEnd == null ? null : Long.valueOf(nextEnd - query.getQuery().window().sizeMillis());
+    loadResults(query, versions, results -> new ResultPage(results, nextFromMillis), callback);
+  }
+
+  void listLatestResults(QueryHandle query, int limit, Callback<List<ServedResult>> callback) {
+    Collection<ResultVersion> newestFirst =
+        getQuery(query.queryIndex()).selectWindows(0, Long.MAX_VALUE).descendingMap().values();
+    loadResults(
+        query,
+        takeVersions(newestFirst, _ -> true, limit, MAX_PAGE_BYTES),
+        List::reversed,
+        callback);
+  }
+
+  Subscription createSubscription(
+      QueryHandle query, @Nullable Long fromMillis, @Nullable StreamPosition lastPosition) {
+    long lastOffset = reader.getFold().getNextOffset() - 1;
+    StreamPosition position;
+    if (lastPosition == null) {
+      position =
+          fromMillis == null
+              ? StreamPosition.ofLaterVersions(query.jobId(), lastOffset)
+              : new StreamPosition(query.jobId(), true, lastOffset, 0);
+    } else {
+      // Every window of a job has changed since an event of its deleted namesake.
+      position =
+          lastPosition.jobId().equals(query.jobId())
+              ? lastPosition
+              : StreamPosition.ofFirstVersion(query.jobId());
+    }
+    return new Subscription(
+        query, fromMillis == null ? 0 : query.getWindowEnd(fromMillis), position);
+  }
+
+  void pollSubscription(Subscription subscription, Callback<Subscription.Batch> callback) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    streamedUntilMillis = nowMillis + IDLE_BARRIER_INTERVAL_MILLIS;
+    newPolls.add(new Poll(subscription, nowMillis + POLL_TIMEOUT_MILLIS, callback));
+  }
+
+  int doWork() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    int workCount = reader.doWork();
+    long nextOffset = reader.getFold().getNextOffset();
+    long barrierIntervalMillis =
+        nowMillis < streamedUntilMillis
+            ? STREAM_BARRIER_INTERVAL_MILLIS
+            : Math.min(IDLE_BARRIER_INTERVAL_MILLIS, plan.resultRetentionMillis());
+    workCount += barrier.doWork(nextOffset, barrierIntervalMillis);
+    if (barrier.getStalenessMillis() > MAX_STREAM_STALENESS_MILLIS) {
+      return workCount + failPolls(ReadBarrier.createStaleException());
+    }
+    if (polledNextOffset != nextOffset) {
+      polledNextOffset = nextOffset;
+      drainPolls(waitingPolls, this::servePoll);
+    }
+    workCount += drainPolls(newPolls, this::servePoll);
+    while (!waitingPolls.isEmpty() && waitingPolls.element().deadlineMillis() <= nowMillis) {
+      Poll poll = waitingPolls.remove();
+      Subscription subscription = poll.subscription();
+      StreamPosition position =
+          StreamPosition.ofLaterVersions(subscription.query().jobId(), nextOffset - 1);
+      poll.callback()
+          .handleSuccess(new Subscription.Batch(List.of(), subscription.moveTo(position)));
+    }
+    return workCount;
+  }
+
+  void close() {
+    reader.close();
+    ServingException cause = ServingException.ofUnknownJob(plan.name());
+    barrier.failWaiters(cause);
+    failPolls(cause);
+  }
+
+  private int failPolls(ServingException cause) {
+    Consumer<Poll> failPoll = poll -> poll.callback().handleFailure(cause);
+    return drainPolls(waitingPolls, failPoll) + drainPolls(newPolls, failPoll);
+  }
+
+  /** Removes the polls that are queued now; {@code handler} may queue more. */
+  private static int drainPolls(Queue<Poll> polls, Consumer<Poll> handler) {
+    int pollCount = polls.size();
+    for (int pollIndex = 0; pollIndex < pollCount; pollIndex++) {
+      handler.accept(polls.remove());
+    }
+    return pollCount;
+  }
+
+  private void servePoll(Poll poll) {
+    Subscription subscription = poll.subscription();
+    List<ResultVersion> versions = selectNextVersions(subscription);
+    if (versions.isEmpty()) {
+      waitingPolls.add(poll);
+      return;
+    }
+    Subscription next = subscription.moveTo(subscription.position().advanceTo(versions.getLast()));
+    loadResults(
+        subscription.query(),
+        versions,
+        results -> new Subscription.Batch(results, next),
+        poll.callback());
+  }
+
+  private List<ResultVersion> selectNextVersions(Subscription subscription) {
+    QueryFold query = getQuery(subscription.query().queryIndex());
+    StreamPosition position = subscription.position();
+    long minEndMillis = subscription.minWindowEndMillis();
+    if (position.replaying()) {
+      long fromMillis = Math.max(minEndMillis, position.windowEndMillis() + 1);
+      List<ResultVersion> versions =
+          takeVersions(
+              query.selectWindows(fromMillis, Long.MAX_VALUE).values(),
+              version -> version.version() <= position.version(),
+              MAX_BATCH_RESULTS,
+              MAX_BATCH_BYTES);
+      if (!versions.isEmpty()) {
+        return versions;
+      }
+    }
+    long afterEndMillis = position.replaying() ? Long.MAX_VALUE : position.windowEndMillis();
+    return takeVersions(
+        query.selectChangesAfter(position.version(), afterEndMillis),
+        version -> version.windowEndMillis() >= minEndMillis,
+        MAX_BATCH_RESULTS,
+        MAX_BATCH_BYTES);
+  }
+
+  /** Returns the first matching versions, up to the one that reaches {@code maxBytes}. */
+  private static List<ResultVersion> takeVersions(
+      Collection<ResultVersion> versions,
+      Predicate<ResultVersion> filter,
+      int maxCount,
+      long maxBytes) {
+    List<ResultVersion> taken = new ArrayList<>();
+    long byteCount = 0;
+    for (ResultVersion version : versions) {
+      if (taken.size() == maxCount || byteCount >= maxBytes) {
+        break;
+      }
+      if (filter.test(version)) {
+        taken.add(version);
+        byteCount += version.byteCount();
+      }
+    }
+    return taken;
+  }
+
+  private <T> void loadResults(
+      QueryHandle query,
+      List<ResultVersion> versions,
+      Function<List<ServedResult>, T> wrapper,
+      Callback<T> callback) {
+    fragmentStore.readRecords(
+        partition,
+        versions.stream().flatMap(version -> version.fragmentOffsets().stream()).toList(),
+        Callback.of(
+            records -> {
+              List<ServedResult> results = new ArrayList<>();
+              for (ResultVersion version : versions) {
+                List<byte[]> fragments =
+                    version.fragmentOffsets().stream().map(records::get).toList();
+                results.add(new ServedResult(query, version, fragments));
+              }
+              callback.handleSuccess(wrapper.apply(results));
+            },
+            callback::handleFailure));
+  }
+}

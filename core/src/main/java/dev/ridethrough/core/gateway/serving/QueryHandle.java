@@ -1,0 +1,31 @@
+package dev.ridethrough.core.gateway.serving;
+
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.QueryPlan;
+import java.util.List;
+import java.util.UUID;
+
+/** One query of one submission of a job. A later job of the same name has another ID. */
+public record QueryHandle(UUID jobId, JobPlan plan, int queryIndex) {
+  /** Throws a {@link ServingException} if the job has no query named {@code queryName}. */
+  public static QueryHandle findQuery(UUID jobId, JobPlan plan, String queryName) {
+    List<String> queryNames = plan.queries().stream().map(QueryPlan::name).toList();
+    if (!queryNames.contains(queryName)) {
+      throw new ServingException(
+          ServingException.Kind.NOT_FOUND,
+          "job=%s has no query=%s; its queries are %s"
+              .formatted(plan.name(), queryName, queryNames));
+    }
+    return new QueryHandle(jobId, plan, queryNames.indexOf(queryName));
+  }
+
+  public QueryPlan getQuery() {
+    return plan.queries().get(queryIndex);
+  }
+
+  /** Returns the end of a window that starts at {@code startMillis}, at most Long.MAX_VALUE. */
+  long getWindowEnd(long startMillis) {
+    long sizeMillis = getQuery().window().sizeMillis();
+    return Math.min(startMillis, Long.MAX_VALUE - sizeMillis) + sizeMillis;
+  }
+}

@@ -1,0 +1,118 @@
+package dev.ridethrough.core.gateway.serving;
+
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Proves that a fold holds every record that was durable when a request arrived: it appends a
+ * record after the arrival, and waits until the fold has applied it. Asking for the end offset
+ * would not do, because a deposed leader reports a stale one. Requests share appends.
+ */
+final class ReadBarrier {
+  static final long TIMEOUT_MILLIS = 5_000;
+
+  /** An append that takes longer is not waited for, since it may be stuck at a dead leader. */
+  private static final long RESEND_MILLIS = 1_000;
+
+  private static final long FAILURE_BACKOFF_MILLIS = 100;
+
+  /** Served by append number {@code firstAttempt} or a later one. */
+  private record Waiter(long firstAttempt, long deadlineMillis, Callback<Long> callback) {}
+
+  private record DurableAttempt(long attempt, long sentAtMillis) {}
+
+  private final NodeEnvironment environment;
+  private final LogPartition partition;
+  private final ResultRecordCodec codec;
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private final SortedMap<Long, DurableAttempt> attemptsByOffset = new TreeMap<>();
+  private long nextAttempt;
+  private long nextSendMillis = Long.MIN_VALUE;
+  private long lastSendMillis;
+  private long provenAtMillis;
+
+  ReadBarrier(NodeEnvironment environment, LogPartition partition, ResultRecordCodec codec) {
+    this.environment = environment;
+    this.partition = partition;
+    this.codec = codec;
+    this.lastSendMillis = environment.clock().getMonotonicMillis();
+    this.provenAtMillis = lastSendMillis;
+  }
+
+  /** Reports the fold's last offset once the fold is current. */
+  void awaitBarrier(Callback<Long> callback) {
+    long deadlineMillis = environment.clock().getMonotonicMillis() + TIMEOUT_MILLIS;
+    waiters.add(new Waiter(nextAttempt, deadlineMillis, callback));
+  }
+
+  /** Returns the age of the latest moment as of which the fold is known to be current. */
+  long getStalenessMillis() {
+    return environment.clock().getMonotonicMillis() - provenAtMillis;
+  }
+
+  /** Also appends a barrier without a request, {@code idleIntervalMillis} after the last one. */
+  int doWork(long foldNextOffset, long idleIntervalMillis) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    int workCount = 0;
+    while (!attemptsByOffset.isEmpty() && attemptsByOffset.firstKey() < foldNextOffset) {
+      DurableAttempt passed = attemptsByOffset.pollFirstEntry().getValue();
+      provenAtMillis = Math.max(provenAtMillis, passed.sentAtMillis());
+      while (!waiters.isEmpty() && waiters.element().firstAttempt() <= passed.attempt()) {
+        waiters.remove().callback().handleSuccess(foldNextOffset - 1);
+        workCount++;
+      }
+    }
+    while (!waiters.isEmpty() && waiters.element().deadlineMillis() <= nowMillis) {
+      waiters.remove().callback().handleFailure(createStaleException());
+      workCount++;
+    }
+    if ((!waiters.isEmpty() || nowMillis - lastSendMillis >= idleIntervalMillis)
+        && nowMillis >= nextSendMillis
+        && attemptsByOffset.isEmpty()) {
+      appendBarrier(nowMillis);
+      workCount++;
+    }
+    return workCount;
+  }
+
+  void failWaiters(Exception cause) {
+    while (!waiters.isEmpty()) {
+      waiters.remove().callback().handleFailure(cause);
+    }
+  }
+
+  static ServingException createStaleException() {
+    return new ServingException(
+        ServingException.Kind.UNAVAILABLE,
+        "the gateway has not caught up with the results log; retry, or use another gateway");
+  }
+
+  private void appendBarrier(long nowMillis) {
+    long attempt = nextAttempt++;
+    lastSendMillis = nowMillis;
+    nextSendMillis = nowMillis + RESEND_MILLIS;
+    long epochMillis = environment.clock().getEpochMillis();
+    Callback<Long> callback =
+        Callback.of(
+            offset -> {
+              attemptsByOffset.put(offset, new DurableAttempt(attempt, nowMillis));
+              nextSendMillis = Long.MIN_VALUE;
+            },
+            _ ->
+                nextSendMillis = Math.min(nextSendMillis, lastSendMillis + FAILURE_BACKOFF_MILLIS));
+    environment
+        .log()
+        .appendRecord(
+            partition,
+            epochMillis,
+            codec.encodeBarrier(epochMillis),
+            Log.AppendMode.IMMEDIATE,
+            callback);
+  }
+}

@@ -1,0 +1,155 @@
+package dev.ridethrough.core.gateway.serving;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.gateway.serving.ResultRecord.Fragment;
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Encodes and decodes the records of a job's results topic. */
+public final class ResultRecordCodec {
+  private static final int FORMAT_VERSION = 1;
+  private static final int CANDIDATE = 0;
+  private static final int PROGRESS = 1;
+  private static final int SNAPSHOT = 2;
+  private static final int BARRIER = 3;
+  private static final int MAX_FRAGMENT_BYTES = Log.MAX_RECORD_BYTES / 2;
+
+  private final int queryCount;
+
+  public ResultRecordCodec(JobPlan plan) {
+    this.queryCount = plan.queries().size();
+  }
+
+  /**
+   * Returns the fragments of a candidate, which may be appended in any order and more than once.
+   * The candidate takes effect at the offset that completes it.
+   *
+   * @param candidateId distinguishes this content from every other candidate for the same window,
+   *     whichever node wrote it; use a random number
+   */
+  public List<byte[]> encodeCandidate(WindowResult result, long candidateId) {
+    List<WindowResult.Group> groups = ResultPayloadCodec.sortGroups(result.groups());
+    byte[] payload = ResultPayloadCodec.encodePayload(result.reason(), groups);
+    byte[] groupStatuses =
+        new byte[result.status() == ResultStatus.APPROXIMATE ? groups.size() : 0];
+    for (int groupIndex = 0; groupIndex < groupStatuses.length; groupIndex++) {
+      groupStatuses[groupIndex] = ResultPayloadCodec.encodeStatus(groups.get(groupIndex).status());
+    }
+    int fragmentCount = Math.ceilDiv(payload.length + groupStatuses.length, MAX_FRAGMENT_BYTES);
+    List<byte[]> records = new ArrayList<>();
+    for (int index = 0; index < fragmentCount; index++) {
+      ByteWriter writer =
+          startRecord(CANDIDATE)
+              .writeVarLong(result.queryIndex())
+              .writeVarLong(result.windowEndMillis())
+              .writeLong(candidateId)
+              .writeSignedVarLong(result.closedAtMillis())
+              .writeByte(ResultPayloadCodec.encodeStatus(result.status()))
+              .writeBytes(sliceBytes(groupStatuses, index, fragmentCount));
+      records.add(finishFragment(writer, payload, index, fragmentCount));
+    }
+    return records;
+  }
+
+  /**
+   * Returns a record that finishes windows. Append it only after every fragment of the exact
+   * candidates that it covers is durable: a finished window without one is served as empty.
+   *
+   * @param finishedEnds for each query, the ends of its finished windows
+   */
+  public byte[] encodeProgress(List<TimeRanges> finishedEnds) {
+    if (finishedEnds.size() != queryCount) {
+      throw new IllegalArgumentException(
+          "finishedEnds has size=%d, expected %d".formatted(finishedEnds.size(), queryCount));
+    }
+    ByteWriter writer = startRecord(PROGRESS);
+    finishedEnds.forEach(ranges -> ranges.writeTo(writer));
+    return writer.toByteArray();
+  }
+
+  List<byte[]> encodeSnapshot(long nextOffset, byte[] state) {
+    int fragmentCount = Math.ceilDiv(state.length, MAX_FRAGMENT_BYTES);
+    List<byte[]> records = new ArrayList<>();
+    for (int index = 0; index < fragmentCount; index++) {
+      ByteWriter writer = startRecord(SNAPSHOT).writeVarLong(nextOffset);
+      records.add(finishFragment(writer, state, index, fragmentCount));
+    }
+    return records;
+  }
+
+  byte[] encodeBarrier(long writerTimeMillis) {
+    return startRecord(BARRIER).writeSignedVarLong(writerTimeMillis).toByteArray();
+  }
+
+  ResultRecord decodeRecord(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    reader.checkVersion("result record", FORMAT_VERSION);
+    int kind = reader.readByte();
+    return switch (kind) {
+      case CANDIDATE -> readCandidate(reader);
+      case PROGRESS -> readProgress(reader);
+      case SNAPSHOT -> new ResultRecord.Snapshot(reader.readVarLong(), readFragment(reader));
+      case BARRIER -> new ResultRecord.Barrier(reader.readSignedVarLong());
+      default -> throw new FormatException("result record has unknown kind=" + kind);
+    };
+  }
+
+  private ResultRecord readCandidate(ByteReader reader) {
+    int queryIndex = reader.readVarInt();
+    if (queryIndex >= queryCount) {
+      throw new FormatException(
+          "candidate has queryIndex=%d, but queryCount=%d".formatted(queryIndex, queryCount));
+    }
+    return new ResultRecord.Candidate(
+        queryIndex,
+        reader.readVarLong(),
+        reader.readLong(),
+        reader.readSignedVarLong(),
+        ResultPayloadCodec.readStatus(reader),
+        reader.readBytes(),
+        readFragment(reader));
+  }
+
+  private ResultRecord readProgress(ByteReader reader) {
+    List<TimeRanges> finishedEnds = new ArrayList<>();
+    for (int queryIndex = 0; queryIndex < queryCount; queryIndex++) {
+      finishedEnds.add(TimeRanges.readFrom(reader));
+    }
+    return new ResultRecord.Progress(finishedEnds);
+  }
+
+  private static Fragment readFragment(ByteReader reader) {
+    int index = reader.readVarInt();
+    int count = reader.readVarInt();
+    if (index >= count) {
+      throw new FormatException("fragment has index=%d, but count=%d".formatted(index, count));
+    }
+    return new Fragment(index, count, reader.readBytes());
+  }
+
+  private static ByteWriter startRecord(int kind) {
+    return new ByteWriter().writeByte(FORMAT_VERSION).writeByte(kind);
+  }
+
+  private static byte[] finishFragment(ByteWriter writer, byte[] bytes, int index, int count) {
+    return writer
+        .writeVarLong(index)
+        .writeVarLong(count)
+        .writeBytes(sliceBytes(bytes, index, count))
+        .toByteArray();
+  }
+
+  private static byte[] sliceBytes(byte[] bytes, int index, int count) {
+    long length = bytes.length;
+    return Arrays.copyOfRange(
+        bytes, (int) (length * index / count), (int) (length * (index + 1) / count));
+  }
+}

@@ -1,0 +1,171 @@
+package dev.ridethrough.core.gateway.serving;
+
+import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.plan.JobPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the results of every job on one gateway. Each read, and the start of each stream, first
+ * passes a {@link ReadBarrier}, so it returns no version older than one that any client has seen.
+ * Failures are {@link ServingException}s; that of a deleted job is reported before the call
+ * returns.
+ */
+public final class ResultService implements Agent {
+  private static final long CACHE_BYTES = 64 << 20;
+  private static final int MAX_BACKFILL_WINDOW_COUNT = ResultFold.MAX_WINDOW_COUNT / 2;
+
+  /**
+   * One query's windows as this gateway knows them, without a barrier.
+   *
+   * @param latest the current version of the newest window, if there is one
+   */
+  public record QuerySummary(
+      String name, int windowCount, int inexactWindowCount, @Nullable ResultVersion latest) {}
+
+  private final NodeEnvironment environment;
+  private final FragmentStore fragmentStore;
+  private final SortedMap<UUID, JobResults> jobs = new TreeMap<>();
+  private final SortedMap<UUID, UnavailablePublisher> publishers = new TreeMap<>();
+
+  public ResultService(NodeEnvironment environment) {
+    this(environment, CACHE_BYTES);
+  }
+
+  ResultService(NodeEnvironment environment, long cacheBytes) {
+    this.environment = environment;
+    this.fragmentStore = new FragmentStore(environment, cacheBytes);
+  }
+
+  /** Starts to fold the job's results topic. */
+  public void openJob(UUID jobId, JobPlan plan) {
+    JobResults job = new JobResults(environment, jobId, plan, fragmentStore);
+    jobs.put(jobId, job);
+    publishers.put(jobId, new UnavailablePublisher(environment, jobId, job));
+  }
+
+  /** Fails the job's pending reads, and ends its streams. */
+  public void closeJob(UUID jobId) {
+    publishers.remove(jobId);
+    JobResults job = jobs.remove(jobId);
+    if (job != null) {
+      job.close();
+    }
+  }
+
+  /** Reports the offset of the job's last result record once this gateway has applied it. */
+  public void awaitBarrier(UUID jobId, Callback<Long> callback) {
+    callJob(jobId, callback, job -> job.getBarrier().awaitBarrier(callback));
+  }
+
+  /** Reports at most {@code limit} windows with {@code fromMillis <= start < toMillis}. */
+  public void listResults(
+      QueryHandle query, long fromMillis, long toMillis, int limit, Callback<ResultPage> callback) {
+    callAfterBarrier(
+        query, callback, job -> job.listResults(query, fromMillis, toMillis, limit, callback));
+  }
+
+  /** Reports at most {@code limit} of the newest windows, oldest first. */
+  public void listLatestResults(
+      QueryHandle query, int limit, Callback<List<ServedResult>> callback) {
+    callAfterBarrier(query, callback, job -> job.listLatestResults(query, limit, callback));
+  }
+
+  /**
+   * Starts a stream: after {@code lastPosition} if there is one, else with the current versions
+   * from {@code fromMillis} on, else with new versions.
+   *
+   * @param fromMillis windows that start earlier are never delivered
+   */
+  public void openSubscription(
+      QueryHandle query,
+      @Nullable Long fromMillis,
+      @Nullable StreamPosition lastPosition,
+      Callback<Subscription> callback) {
+    callAfterBarrier(
+        query,
+        callback,
+        job -> callback.handleSuccess(job.createSubscription(query, fromMillis, lastPosition)));
+  }
+
+  /**
+   * Reports the next versions of a subscription that this gateway opened, or none after a timeout.
+   * Fails if the gateway has lost contact with the log, so that the subscriber moves to another.
+   */
+  public void pollSubscription(Subscription subscription, Callback<Subscription.Batch> callback) {
+    callJob(
+        subscription.query().jobId(),
+        callback,
+        job -> job.pollSubscription(subscription, callback));
+  }
+
+  /** Publishes as unavailable the windows of a live job that have rows and no result in time. */
+  public void publishOverdueWindows(UUID jobId, ClosedWindows closedWindows) {
+    UnavailablePublisher publisher = publishers.get(jobId);
+    if (publisher != null) {
+      publisher.publishOverdueWindows(closedWindows);
+    }
+  }
+
+  /** Returns why a backfill must pause, well before its results would expire early. */
+  public Optional<String> findBackfillRefusal(UUID jobId) {
+    return Optional.ofNullable(jobs.get(jobId))
+        .filter(job -> job.countWindows() >= MAX_BACKFILL_WINDOW_COUNT)
+        .map(
+            _ ->
+                ("the job retains %d or more result windows, which is the limit of a backfill; it"
+                        + " continues as they expire, so use a shorter results.retention or longer"
+                        + " windows")
+                    .formatted(MAX_BACKFILL_WINDOW_COUNT));
+  }
+
+  public List<QuerySummary> summarizeQueries(UUID jobId) {
+    JobResults job = jobs.get(jobId);
+    List<QuerySummary> summaries = new ArrayList<>();
+    for (int index = 0; job != null && index < job.getPlan().queries().size(); index++) {
+      QueryFold query = job.getQuery(index);
+      Map.Entry<Long, ResultVersion> latest = query.selectWindows(0, Long.MAX_VALUE).lastEntry();
+      summaries.add(
+          new QuerySummary(
+              job.getPlan().queries().get(index).name(),
+              query.getWindowCount(),
+              query.getInexactWindowCount(),
+              latest == null ? null : latest.getValue()));
+    }
+    return summaries;
+  }
+
+  @Override
+  public int doWork() {
+    int workCount = 0;
+    for (JobResults job : List.copyOf(jobs.values())) {
+      workCount += job.doWork();
+    }
+    return workCount + fragmentStore.doWork();
+  }
+
+  private void callAfterBarrier(
+      QueryHandle query, Callback<?> callback, Consumer<JobResults> call) {
+    awaitBarrier(
+        query.jobId(),
+        Callback.of(_ -> callJob(query.jobId(), callback, call), callback::handleFailure));
+  }
+
+  private void callJob(UUID jobId, Callback<?> callback, Consumer<JobResults> call) {
+    JobResults job = jobs.get(jobId);
+    if (job == null) {
+      callback.handleFailure(ServingException.ofUnknownJob(jobId.toString()));
+    } else {
+      call.accept(job);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package dev.ridethrough.core.gateway.serving;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.result.ResultStatus;
+import java.util.List;
+
+/**
+ * The index entry of one version of one window. Its groups stay in the log.
+ *
+ * @param version the offset of the record that made this the current version
+ * @param publishedAtMillis the largest append time up to that record
+ * @param fragmentOffsets the offset of each fragment, in payload order; none if there are no groups
+ * @param byteCount the size of the payload
+ */
+public record ResultVersion(
+    long windowEndMillis,
+    long version,
+    ResultStatus status,
+    long closedAtMillis,
+    long publishedAtMillis,
+    List<Long> fragmentOffsets,
+    long byteCount) {
+
+  static ResultVersion readFrom(ByteReader reader) {
+    long windowEndMillis = reader.readVarLong();
+    long version = reader.readVarLong();
+    return new ResultVersion(
+        windowEndMillis,
+        version,
+        ResultPayloadCodec.readStatus(reader),
+        windowEndMillis + reader.readSignedVarLong(),
+        windowEndMillis + reader.readSignedVarLong(),
+        List.copyOf(reader.readList(() -> version - reader.readVarLong())),
+        reader.readVarLong());
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer
+        .writeVarLong(windowEndMillis)
+        .writeVarLong(version)
+        .writeByte(ResultPayloadCodec.encodeStatus(status))
+        .writeSignedVarLong(closedAtMillis - windowEndMillis)
+        .writeSignedVarLong(publishedAtMillis - windowEndMillis)
+        .writeList(fragmentOffsets, offset -> writer.writeVarLong(version - offset))
+        .writeVarLong(byteCount);
+  }
+}

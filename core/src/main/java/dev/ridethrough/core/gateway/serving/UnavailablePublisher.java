@@ -1,0 +1,133 @@
+package dev.ridethrough.core.gateway.serving;
+
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Publishes {@code unavailable} for a closed window that has rows and no result. Gateways do this,
+ * since every worker may be dead. The fold keeps the first such candidate, and none after a result.
+ */
+final class UnavailablePublisher {
+  /** Leaves 2 s of the promised 15 s for the append and the delivery. */
+  private static final long RESULT_DEADLINE_MILLIS = 13_000;
+
+  /** A window that closed late gets this long after its close, up to the last deadline. */
+  private static final long COMPUTE_MILLIS = 2_000;
+
+  /** A window that closes even later has missed the 15 s, and gets a deadline from its close. */
+  private static final long LAST_DEADLINE_MILLIS = 14_500;
+
+  private static final int MAX_APPENDS_PER_ROUND = 64;
+  private static final String REASON =
+      "the workers have produced no result within the error budget yet; the exact result follows"
+          + " once they have read this window's input";
+
+  private final NodeEnvironment environment;
+  private final UUID jobId;
+  private final JobResults job;
+  private final ResultRecordCodec codec;
+
+  /** Whether the barrier before a round of appends is outstanding. */
+  private boolean publishing;
+
+  UnavailablePublisher(NodeEnvironment environment, UUID jobId, JobResults job) {
+    this.environment = environment;
+    this.jobId = jobId;
+    this.job = job;
+    this.codec = new ResultRecordCodec(job.getPlan());
+  }
+
+  /** Looks again after a barrier, so that a gateway that is behind appends nothing needless. */
+  void publishOverdueWindows(ClosedWindows closedWindows) {
+    if (!publishing && !listOverdueWindows(closedWindows).isEmpty()) {
+      publishing = true;
+      job.getBarrier()
+          .awaitBarrier(
+              Callback.of(
+                  _ -> appendCandidates(listOverdueWindows(closedWindows)),
+                  _ -> publishing = false));
+    }
+  }
+
+  private void appendCandidates(List<WindowResult> results) {
+    publishing = false;
+    for (WindowResult result : results) {
+      for (byte[] fragment : codec.encodeCandidate(result, environment.random().nextLong())) {
+        environment
+            .log()
+            .appendRecord(
+                Topics.getResults(jobId),
+                environment.clock().getEpochMillis(),
+                fragment,
+                Log.AppendMode.IMMEDIATE,
+                Callback.ignoreOutcome());
+      }
+    }
+  }
+
+  /** Lists the newest windows first, because a backlog of old ones must not delay them. */
+  private List<WindowResult> listOverdueWindows(ClosedWindows closedWindows) {
+    List<WindowResult> results = new ArrayList<>();
+    for (int queryIndex = 0; queryIndex < job.getPlan().queries().size(); queryIndex++) {
+      WindowSpec window = job.getPlan().queries().get(queryIndex).window();
+      QueryFold query = job.getQuery(queryIndex);
+      int maxSize = results.size() + MAX_APPENDS_PER_ROUND;
+      TimeRanges unfinishedEnds =
+          findPopulatedEnds(window, closedWindows).subtractRanges(query.getFinishedEnds());
+      for (TimeRange range : unfinishedEnds.ranges().reversed()) {
+        for (long endMillis = window.getFirstEnd(range.endMillis() - 1) - window.slideMillis();
+            endMillis >= range.startMillis() && results.size() < maxSize;
+            endMillis -= window.slideMillis()) {
+          if (!query.hasVersion(endMillis)) {
+            long closedAtMillis = closedWindows.closedAtMillisByEnd().applyAsLong(endMillis);
+            if (isOverdue(endMillis, closedAtMillis)) {
+              results.add(
+                  new WindowResult(
+                      queryIndex,
+                      endMillis,
+                      closedAtMillis,
+                      ResultStatus.UNAVAILABLE,
+                      REASON,
+                      List.of()));
+            }
+          }
+        }
+      }
+    }
+    return results;
+  }
+
+  private static TimeRanges findPopulatedEnds(WindowSpec window, ClosedWindows closedWindows) {
+    List<TimeRange> ranges = new ArrayList<>();
+    for (TimeRange times : closedWindows.populatedTimes().ranges()) {
+      long firstEndMillis = window.getFirstEnd(times.startMillis());
+      long lastEndMillis =
+          Math.min(window.getLastEnd(times.endMillis() - 1), closedWindows.closedTimeMillis());
+      if (firstEndMillis <= lastEndMillis) {
+        ranges.add(new TimeRange(firstEndMillis, lastEndMillis + 1));
+      }
+    }
+    // The union merges the ranges that overlap.
+    return TimeRanges.EMPTY.addRanges(new TimeRanges(ranges));
+  }
+
+  private boolean isOverdue(long endMillis, long closedAtMillis) {
+    long closeDelayMillis = closedAtMillis - endMillis;
+    long maxDelayMillis =
+        closeDelayMillis > LAST_DEADLINE_MILLIS
+            ? closeDelayMillis + RESULT_DEADLINE_MILLIS
+            : Math.clamp(
+                closeDelayMillis + COMPUTE_MILLIS, RESULT_DEADLINE_MILLIS, LAST_DEADLINE_MILLIS);
+    return environment.clock().getEpochMillis() >= endMillis + maxDelayMillis;
+  }
+}

@@ -1,0 +1,85 @@
+package dev.ridethrough.core.state.operator;
+
+import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.plan.AggregationPlan;
+import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.Measure;
+import java.util.List;
+import java.util.Objects;
+
+/** An aggregation's plan with the types of its columns. */
+record AggregationSchema(
+    int aggregationIndex,
+    AggregationPlan plan,
+    List<ColumnType> groupTypes,
+    List<ColumnType> memberTypes,
+    List<Measure.Kind> measureKinds,
+    List<ColumnType> measureTypes) {
+
+  static AggregationSchema fromPlan(JobPlan job, int aggregationIndex) {
+    AggregationPlan plan = job.aggregations().get(aggregationIndex);
+    List<ColumnType> types = job.listLogColumns().stream().map(Column::type).toList();
+    return new AggregationSchema(
+        aggregationIndex,
+        plan,
+        plan.groupColumnIndexes().stream().map(types::get).toList(),
+        plan.memberColumnIndexes().stream().map(types::get).toList(),
+        plan.measures().stream().map(Measure::kind).toList(),
+        plan.measures().stream().map(measure -> getMeasureType(measure, types)).toList());
+  }
+
+  boolean hasMembers() {
+    return !memberTypes.isEmpty();
+  }
+
+  int getMeasureCount() {
+    return measureKinds.size();
+  }
+
+  boolean isAdditive(int measureIndex) {
+    return Accumulator.isAdditive(measureKinds.get(measureIndex));
+  }
+
+  /** Returns whether a result may give bounds for the measure. */
+  boolean isNumeric(int measureIndex) {
+    ColumnType.Kind kind = measureTypes.get(measureIndex).kind();
+    return kind != ColumnType.Kind.TIMESTAMP && kind != ColumnType.Kind.BOOLEAN;
+  }
+
+  /** Returns the first row in {@code [fromRow, toRow)} that passes the filter, or {@code toRow}. */
+  int findAcceptedRow(Block block, int fromRow, int toRow) {
+    return plan.filterColumnIndex() == null ? fromRow : findRow(block, fromRow, toRow, true);
+  }
+
+  /** Returns the first row in {@code [fromRow, toRow)} that fails the filter, or {@code toRow}. */
+  int findRejectedRow(Block block, int fromRow, int toRow) {
+    return plan.filterColumnIndex() == null ? toRow : findRow(block, fromRow, toRow, false);
+  }
+
+  RowSet createGroupRows() {
+    return new RowSet(groupTypes, false);
+  }
+
+  RowSet createMemberRows() {
+    return new RowSet(memberTypes, true);
+  }
+
+  private int findRow(Block block, int fromRow, int toRow, boolean accepted) {
+    int column = Objects.requireNonNull(plan.filterColumnIndex());
+    int row = fromRow;
+    while (row < toRow
+        && (!block.isNull(column, row) && block.getLong(column, row) != 0) != accepted) {
+      row++;
+    }
+    return row;
+  }
+
+  private static ColumnType getMeasureType(Measure measure, List<ColumnType> types) {
+    Integer column = measure.columnIndex();
+    return column == null || measure.kind() == Measure.Kind.COUNT
+        ? ColumnType.of(ColumnType.Kind.BIGINT)
+        : types.get(column);
+  }
+}

@@ -1,0 +1,196 @@
+package dev.ridethrough.core.state.operator;
+
+import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.Reduction;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's state for one aggregation: an append-only dictionary from keys to dense IDs,
+ * which is stable across windows, and the segments that refer to it. A standby's replica is a state
+ * that is filled by {@link #appendKeys}; it builds a hash index only when it takes over.
+ *
+ * <p>Not thread-safe. The methods that decode throw {@code FormatException} for malformed bytes.
+ */
+public final class AggregationState {
+  private static final int KEYS_VERSION = 1;
+  private static final int MIN_COMPACTION_KEY_COUNT = 64;
+
+  private final AggregationSchema schema;
+
+  private final RowBuffer buffer;
+  private KeyDictionary dictionary;
+
+  /** The next pane reuses these, so that the collector does not copy and promote new arrays. */
+  private @Nullable KeySlots spareSlots;
+
+  /** The most keys in any segment that was released since the last compaction. */
+  private int workingSetSize;
+
+  public AggregationState(JobPlan plan, int aggregationIndex, int partition) {
+
+    schema = AggregationSchema.fromPlan(plan, aggregationIndex);
+    dictionary = new KeyDictionary(schema);
+    buffer = new RowBuffer(this, plan.listLogColumns(), partition);
+  }
+
+  /** Returns whether a backup decodes to an exact segment. */
+  public static boolean isExactBackup(byte[] backup) {
+    return BackupDecoder.readExactFlag(new ByteReader(backup));
+  }
+
+  public Segment createSegment() {
+    return new Segment(this);
+  }
+
+  /** Returns the key count without the keys that only buffered rows have. Takes constant time. */
+  public int getFoldedKeyCount() {
+    return dictionary.getKeyCount();
+  }
+
+  /** Folds the buffered rows first, so it should not be called for each block. */
+  public int getKeyCount() {
+    buffer.foldRows();
+    return dictionary.getKeyCount();
+  }
+
+  /**
+   * Encodes the keys with IDs in {@code [fromId, toId)}, for a replica with {@code fromId} keys.
+   */
+  public byte[] encodeKeys(int fromId, int toId) {
+    Objects.checkFromToIndex(fromId, toId, getKeyCount());
+    ByteWriter writer = new ByteWriter().writeByte(KEYS_VERSION).writeVarLong(fromId);
+    dictionary.writeKeys(writer, IntStream.range(fromId, toId).toArray());
+    return writer.toByteArray();
+  }
+
+  /** Appends encoded keys, which must start at this state's key count. */
+  public void appendKeys(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    reader.checkVersion("key range", KEYS_VERSION);
+    int fromId = reader.readVarInt();
+    if (fromId != getKeyCount()) {
+      throw new FormatException(
+          "key range has fromId=%d, expected keyCount=%d".formatted(fromId, getKeyCount()));
+    }
+    dictionary.appendKeys(reader);
+  }
+
+  /**
+   * Drops the keys that no live segment has and renumbers the rest, if that at least halves the
+   * dictionary. It declines while the dictionary is less than twice as large as a recently released
+   * segment, because those keys are likely to return in the next window.
+   *
+   * @param liveSegments every segment that will be used again
+   * @return whether IDs changed, which invalidates replicas and their backups
+   */
+  public boolean compactKeys(List<Segment> liveSegments) {
+    int keyCount = dictionary.getKeyCount();
+    if (keyCount < MIN_COMPACTION_KEY_COUNT || keyCount / 2 < workingSetSize) {
+      return false;
+    }
+    BitVector liveKeys = new BitVector();
+    for (Segment segment : liveSegments) {
+      segment.checkOwner(this);
+      segment.getSlots().collectKeyIds(liveKeys);
+    }
+    if (liveKeys.countBits() > getKeyCount() / 2) {
+      return false;
+    }
+    retainKeys(liveKeys.listIndexes(), liveSegments);
+    return true;
+  }
+
+  /**
+   * Encodes the sum of disjoint parts for a standby that holds the first {@code heldKeyCount} keys.
+   */
+  public byte[] encodeBackup(List<Segment> parts, int heldKeyCount, Completeness completeness) {
+    return BackupEncoder.encodeBackup(
+        Snapshot.fromSegments(this, parts), heldKeyCount, completeness);
+  }
+
+  /** Restores a backup on the replica. Keys that the backup has inline are added to this state. */
+  public Segment decodeBackup(byte[] backup) {
+    return BackupDecoder.decodeBackup(this, backup);
+  }
+
+  /** Encodes a reduction of the sum of disjoint parts, for a {@link PartialMerger}. */
+  public byte[] encodePartial(Reduction reduction, List<Segment> parts) {
+    return encodePartials(List.of(reduction), parts).getFirst();
+  }
+
+  /** Encodes several reductions, and adds the parts only once. */
+  public List<byte[]> encodePartials(List<Reduction> reductions, List<Segment> parts) {
+    Snapshot snapshot = Snapshot.fromSegments(this, parts);
+    return reductions.stream()
+        .map(reduction -> PartialBuilder.buildPartial(snapshot, reduction).encodePartial())
+        .toList();
+  }
+
+  /** Returns the size of the dictionary and the buffers, without the segments. */
+  public long getRetainedBytes() {
+    return dictionary.getRetainedBytes()
+        + buffer.getRetainedBytes()
+        + (spareSlots == null ? 0 : spareSlots.getRetainedBytes());
+  }
+
+  AggregationSchema getSchema() {
+    return schema;
+  }
+
+  KeyDictionary getDictionary() {
+    return dictionary;
+  }
+
+  boolean bufferRows(Segment segment, Block block) {
+    return buffer.addRows(segment, block);
+  }
+
+  void foldBufferedRows(Segment segment) {
+    buffer.foldRows(segment);
+  }
+
+  /** Takes ownership of the slots of a released segment. */
+  void releaseSlots(KeySlots slots) {
+    workingSetSize = Math.max(workingSetSize, slots.getPresentSlots().countBits());
+    if (slots.isDense()) {
+      spareSlots = slots;
+    }
+  }
+
+  /** Returns empty dense slots, if a released segment has left any. */
+  Optional<KeySlots> takeSpareSlots() {
+    Optional<KeySlots> slots = Optional.ofNullable(spareSlots);
+    spareSlots = null;
+    slots.ifPresent(KeySlots::clearSlots);
+    return slots;
+  }
+
+  private void retainKeys(int[] keyIds, List<Segment> liveSegments) {
+    ByteWriter writer = new ByteWriter();
+    dictionary.writeKeys(writer, keyIds);
+    KeyDictionary compacted = new KeyDictionary(schema);
+    compacted.appendKeys(new ByteReader(writer.toByteArray()));
+    int[] oldGroups = dictionary.listGroupIds(keyIds);
+    int[] newGroups = compacted.listGroupIds(IntMapping.createIdentity(keyIds.length));
+    int[] newKeyIds = new int[dictionary.getKeyCount()];
+    int[] newGroupIds = new int[dictionary.getGroupCount()];
+    for (int keyId = 0; keyId < keyIds.length; keyId++) {
+      newKeyIds[keyIds[keyId]] = keyId;
+      newGroupIds[oldGroups[keyId]] = newGroups[keyId];
+    }
+    dictionary = compacted;
+    spareSlots = null;
+    liveSegments.stream()
+        .distinct()
+        .forEach(segment -> segment.renumberKeys(newKeyIds, newGroupIds, keyIds.length));
+    workingSetSize = 0;
+  }
+}

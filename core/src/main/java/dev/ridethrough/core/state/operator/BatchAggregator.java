@@ -1,0 +1,128 @@
+package dev.ridethrough.core.state.operator;
+
+import dev.ridethrough.core.block.ColumnQueue;
+import dev.ridethrough.core.plan.Measure;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Folds queued batches in three passes: over the hash index, the stored keys, and the measures.
+ * Each pass streams its own array into the L2 cache and unpacks only the columns that it needs, one
+ * batch at a time. Only the key IDs are kept between passes. See journal/fold-kernel.md.
+ */
+final class BatchAggregator {
+  private final AggregationSchema schema;
+  private final ColumnQueue[] groupQueues;
+  private final ColumnQueue[] memberQueues;
+
+  /** Null for {@code COUNT(*)}. */
+  private final @Nullable ColumnQueue[] measureQueues;
+
+  private final RowSet groupRows;
+  private final RowSet memberRows;
+  private final LongVector[] inputs;
+  private final Prefetcher prefetcher = new Prefetcher();
+  private int[] batchKeyIds = IntArrays.EMPTY_ARRAY;
+  private int[] queueKeyIds = IntArrays.EMPTY_ARRAY;
+
+  BatchAggregator(AggregationSchema schema, IntFunction<ColumnQueue> queueByColumn) {
+    this.schema = schema;
+    groupQueues = selectQueues(schema.plan().groupColumnIndexes(), queueByColumn);
+    memberQueues = selectQueues(schema.plan().memberColumnIndexes(), queueByColumn);
+    groupRows = schema.createGroupRows();
+    memberRows = schema.createMemberRows();
+    inputs = new LongVector[schema.getMeasureCount()];
+    measureQueues = new ColumnQueue[inputs.length];
+    for (int index = 0; index < inputs.length; index++) {
+      Integer column = schema.plan().measures().get(index).columnIndex();
+      measureQueues[index] = column == null ? null : queueByColumn.apply(column);
+      inputs[index] = new LongVector();
+    }
+  }
+
+  /** Adds the rows of {@code batches}, which are in queue order, to their segments. */
+  void foldBatches(List<QueuedBatch> batches, KeyDictionary dictionary) {
+    int rowCount = 0;
+    for (QueuedBatch batch : batches) {
+      rowCount += batch.rowCount;
+      batchKeyIds = Capacity.ensureLength(batchKeyIds, batch.rowCount);
+    }
+    queueKeyIds = Capacity.ensureLength(queueKeyIds, batches.getLast().getEndRow());
+    boolean prefetches = Prefetcher.isWorthwhile(rowCount, dictionary.getKeyCount());
+    if (prefetches) {
+      dictionary.prefetchIndex(prefetcher);
+    }
+    for (QueuedBatch batch : batches) {
+      proposeKeys(batch, dictionary);
+    }
+    if (prefetches && batches.getLast().needsVerification) {
+      dictionary.getKeyTable().getKeys().prefetchColumns(prefetcher);
+    }
+    for (QueuedBatch batch : batches) {
+      if (batch.needsVerification) {
+        verifyKeys(batch, dictionary);
+      }
+    }
+    for (QueuedBatch batch : batches) {
+      addMeasures(batch);
+    }
+  }
+
+  long getRetainedBytes() {
+    return groupRows.getRetainedBytes()
+        + memberRows.getRetainedBytes()
+        + Arrays.stream(inputs).mapToLong(LongVector::getRetainedBytes).sum()
+        + (long) Integer.BYTES * (batchKeyIds.length + queueKeyIds.length);
+  }
+
+  private void proposeKeys(QueuedBatch batch, KeyDictionary dictionary) {
+    RowSet probes = loadProbes(batch);
+    resolveGroups(batch, dictionary);
+    batch.needsVerification = !dictionary.getKeyTable().proposeKeys(probes, batchKeyIds);
+    System.arraycopy(batchKeyIds, 0, queueKeyIds, batch.firstRow, batch.rowCount);
+  }
+
+  private void verifyKeys(QueuedBatch batch, KeyDictionary dictionary) {
+    RowSet probes = loadProbes(batch);
+    System.arraycopy(queueKeyIds, batch.firstRow, batchKeyIds, 0, batch.rowCount);
+    if (!dictionary.getKeyTable().verifyKeys(probes, batchKeyIds)) {
+      resolveGroups(batch, dictionary);
+      dictionary.getKeyTable().correctKeys(probes, batchKeyIds);
+      System.arraycopy(batchKeyIds, 0, queueKeyIds, batch.firstRow, batch.rowCount);
+    }
+  }
+
+  private void addMeasures(QueuedBatch batch) {
+    for (int index = 0; index < inputs.length; index++) {
+      ColumnQueue queue = measureQueues[index];
+      if (queue == null || schema.measureKinds().get(index) == Measure.Kind.COUNT) {
+        inputs[index].loadCounts(queue, batch);
+      } else {
+        inputs[index].loadRows(queue, batch);
+      }
+    }
+    System.arraycopy(queueKeyIds, batch.firstRow, batchKeyIds, 0, batch.rowCount);
+    batch.segment.foldRows(batchKeyIds, inputs, batch.rowCount, prefetcher);
+  }
+
+  /** Returns the batch's keys. If they are members, their group IDs are unspecified. */
+  private RowSet loadProbes(QueuedBatch batch) {
+    return schema.hasMembers()
+        ? memberRows.loadRows(memberQueues, batch)
+        : groupRows.loadRows(groupQueues, batch);
+  }
+
+  private void resolveGroups(QueuedBatch batch, KeyDictionary dictionary) {
+    if (schema.hasMembers()) {
+      dictionary.resolveGroups(groupRows.loadRows(groupQueues, batch), memberRows.getGroupIds());
+    }
+  }
+
+  private static ColumnQueue[] selectQueues(
+      List<Integer> columns, IntFunction<ColumnQueue> queueByColumn) {
+    return columns.stream().map(queueByColumn::apply).toArray(ColumnQueue[]::new);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.ridethrough.core.state.operator;
+
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+
+/**
+ * A growable set of non-negative ints. Unlike {@code BitSet}, it exposes its words to hot loops.
+ */
+final class BitVector {
+  private long[] words = LongArrays.EMPTY_ARRAY;
+
+  /** Returns the set of all indexes below {@code bitCount}. */
+  static BitVector createFull(int bitCount) {
+    BitVector bits = new BitVector();
+    bits.setRange(0, bitCount);
+    return bits;
+  }
+
+  /** Returns the backing array, grown to hold at least {@code bitCount} bits. */
+  long[] getWords(int bitCount) {
+    if (bitCount > (long) Long.SIZE * words.length) {
+      words = Capacity.ensureLength(words, Math.ceilDiv(bitCount, Long.SIZE));
+    }
+    return words;
+  }
+
+  boolean isSet(int index) {
+    return index >>> 6 < words.length && (words[index >>> 6] & 1L << index) != 0;
+  }
+
+  void setBit(int index) {
+    getWords(index + 1)[index >>> 6] |= 1L << index;
+  }
+
+  /** Sets {@code indexes[0..count)}, which are below {@code bitCount}. */
+  void setBits(int[] indexes, int count, int bitCount) {
+    long[] target = getWords(bitCount);
+    for (int position = 0; position < count; position++) {
+      target[indexes[position] >>> 6] |= 1L << indexes[position];
+    }
+  }
+
+  void clearBit(int index) {
+    getWords(index + 1)[index >>> 6] &= ~(1L << index);
+  }
+
+  void setRange(int fromIndex, int toIndex) {
+    getWords(toIndex);
+    for (int index = fromIndex; index < toIndex; index = (index | 63) + 1) {
+      long endMask = toIndex > (index | 63) ? -1L : (1L << toIndex) - 1;
+      words[index >>> 6] |= -1L << index & endMask;
+    }
+  }
+
+  void addAll(BitVector other) {
+    if (words.length < other.words.length) {
+      words = Arrays.copyOf(words, other.words.length);
+    }
+    for (int index = 0; index < other.words.length; index++) {
+      words[index] |= other.words[index];
+    }
+  }
+
+  void removeAll(BitVector other) {
+    for (int index = 0; index < Math.min(words.length, other.words.length); index++) {
+      words[index] &= ~other.words[index];
+    }
+  }
+
+  int countBits() {
+    int count = 0;
+    for (long word : words) {
+      count += Long.bitCount(word);
+    }
+    return count;
+  }
+
+  /** Returns the set indexes in ascending order. */
+  int[] listIndexes() {
+    int[] indexes = new int[countBits()];
+    int count = 0;
+    for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+      for (long word = words[wordIndex]; word != 0; word &= word - 1) {
+        indexes[count++] = wordIndex << 6 | Long.numberOfTrailingZeros(word);
+      }
+    }
+    return indexes;
+  }
+
+  long getRetainedBytes() {
+    return (long) Long.BYTES * words.length;
+  }
+}

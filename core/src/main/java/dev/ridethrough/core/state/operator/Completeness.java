@@ -1,0 +1,51 @@
+package dev.ridethrough.core.state.operator;
+
+import dev.ridethrough.core.plan.Reduction;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How much a backup may round and omit. It affects the backup's size and whether the restored
+ * results fit their budget, and never whether their bounds hold.
+ *
+ * @param reductions the reductions that must stay answerable
+ * @param relativeError the budget that the backup may use up if {@code fanIn} partitions are
+ *     restored at once
+ * @param absoluteError likewise, in the declared unit of each measure's column
+ * @param coveredMillis the span of event time that the backup's rows cover
+ * @param windowMillis the size of the window in which they will be served
+ * @param omitsLightKeys whether to omit the values of members that cannot reach their ranking
+ */
+public record Completeness(
+    List<Reduction> reductions,
+    double relativeError,
+    double absoluteError,
+    int fanIn,
+    long coveredMillis,
+    long windowMillis,
+    boolean omitsLightKeys,
+    @Nullable ScaleHints hints) {
+  public static final Completeness EXACT = new Completeness(List.of(), 0, 0, 1, 1, 1, false, null);
+
+  boolean allowsError() {
+    return !reductions.isEmpty() && (relativeError > 0 || absoluteError > 0);
+  }
+
+  Optional<ScaleHints.Estimate> findEstimate(
+      Reduction reduction, int measureIndex, Snapshot snapshot, double localScale) {
+    return hints == null
+        ? Optional.empty()
+        : hints.findEstimate(reduction, measureIndex, snapshot, localScale, coveredMillis);
+  }
+
+  /** Returns the window's remaining time as a multiple of the covered time. */
+  double getRemainingRatio() {
+    return Math.max(0, windowMillis - coveredMillis) / Math.max(1.0, coveredMillis);
+  }
+
+  /** Returns {@code absoluteError} in the unscaled unit of a measure. */
+  double getUnscaledError(AggregationSchema schema, int measureIndex) {
+    return absoluteError * Math.pow(10, schema.measureTypes().get(measureIndex).scale());
+  }
+}

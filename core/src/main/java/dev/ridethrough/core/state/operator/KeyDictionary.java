@@ -1,0 +1,94 @@
+package dev.ridethrough.core.state.operator;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+
+/**
+ * Maps an aggregation's keys to dense IDs. Groups have their own table; a member key is a group ID
+ * and the member columns. Without member columns, a key's ID is its group's ID.
+ */
+final class KeyDictionary {
+  private final AggregationSchema schema;
+  private final KeyTable groups;
+  private final KeyTable members;
+
+  KeyDictionary(AggregationSchema schema) {
+    this.schema = schema;
+    groups = new KeyTable(schema.createGroupRows());
+    members = new KeyTable(schema.createMemberRows());
+  }
+
+  RowSet getGroupKeys() {
+    return groups.getKeys();
+  }
+
+  RowSet getMemberKeys() {
+    return members.getKeys();
+  }
+
+  int getGroupCount() {
+    return getGroupKeys().getRowCount();
+  }
+
+  int getKeyCount() {
+    return schema.hasMembers() ? getMemberKeys().getRowCount() : getGroupCount();
+  }
+
+  /** Returns the group ID of each key, in a new array. */
+  int[] listGroupIds(int[] keyIds) {
+    return schema.hasMembers()
+        ? IntMapping.selectValues(getMemberKeys().getGroupIds(), keyIds)
+        : keyIds.clone();
+  }
+
+  /** Stores the ID of each row's group in {@code groupIds}, inserting those that are absent. */
+  void resolveGroups(RowSet groupRows, int[] groupIds) {
+    groups.resolveKeys(groupRows, groupIds);
+  }
+
+  void prefetchIndex(Prefetcher prefetcher) {
+    groups.prefetchIndex(prefetcher);
+    members.prefetchIndex(prefetcher);
+  }
+
+  /** Writes keys in a form that refers to no ID of this dictionary. */
+  void writeKeys(ByteWriter writer, int[] keyIds) {
+    if (!schema.hasMembers()) {
+      getGroupKeys().selectRows(keyIds).writeRows(writer);
+      return;
+    }
+    RowSet memberRows = getMemberKeys().selectRows(keyIds);
+    IdNumbering numbering = new IdNumbering(getGroupCount(), keyIds.length);
+    numbering.resolveIds(memberRows.getGroupIds(), keyIds.length);
+    getGroupKeys().selectRows(numbering.listIds()).writeRows(writer);
+    memberRows.writeRows(writer);
+  }
+
+  /** Reads keys that are all new, and appends them without indexing them. */
+  void appendKeys(ByteReader reader) {
+    getKeyTable().getKeys().appendRows(readKeyRows(reader));
+  }
+
+  /** Reads keys and returns their IDs, inserting those that are absent. */
+  int[] resolveKeys(ByteReader reader) {
+    return getKeyTable().resolveKeys(readKeyRows(reader));
+  }
+
+  long getRetainedBytes() {
+    return groups.getRetainedBytes() + members.getRetainedBytes();
+  }
+
+  KeyTable getKeyTable() {
+    return schema.hasMembers() ? members : groups;
+  }
+
+  private RowSet readKeyRows(ByteReader reader) {
+    RowSet groupRows = schema.createGroupRows().readRows(reader, 0);
+    if (!schema.hasMembers()) {
+      return groupRows;
+    }
+    RowSet memberRows = schema.createMemberRows().readRows(reader, groupRows.getRowCount());
+    memberRows.translateGroupIds(groups.resolveKeys(groupRows));
+    return memberRows;
+  }
+}

@@ -1,0 +1,110 @@
+package dev.ridethrough.core.state.operator;
+
+import dev.ridethrough.core.block.ColumnQueue;
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A column of any type except VARCHAR. */
+final class LongVector extends ValueVector {
+  private long[] values = LongArrays.EMPTY_ARRAY;
+
+  long[] getValues() {
+    return values;
+  }
+
+  @Override
+  void loadRows(ColumnQueue queue, QueuedBatch batch) {
+    values = Capacity.ensureLength(values, batch.rowCount);
+    queue.readValues(batch.firstSlice, batch.endSlice, values);
+    loadNulls(queue, batch);
+    zeroNullRows(batch.rowCount);
+  }
+
+  /** Loads the input of a COUNT: 0 for a row that is NULL in {@code queue}, otherwise 1. */
+  void loadCounts(@Nullable ColumnQueue queue, QueuedBatch batch) {
+    values = Capacity.ensureLength(values, batch.rowCount);
+    Arrays.fill(values, 0, batch.rowCount, 1);
+    if (queue != null) {
+      loadNulls(queue, batch);
+      zeroNullRows(batch.rowCount);
+      clearNulls();
+    }
+  }
+
+  private void zeroNullRows(int count) {
+    for (int row = 0; hasNulls() && row < count; row++) {
+      if (isNull(row)) {
+        values[row] = 0;
+      }
+    }
+  }
+
+  @Override
+  void mixHashes(int firstRow, int count, int[] hashes) {
+    for (int index = 0; index < count; index++) {
+      hashes[index] = KeyTable.mixHash(hashes[index], values[firstRow + index]);
+    }
+  }
+
+  @Override
+  void rejectDifferentValues(ValueVector probes, int count, int[] ids) {
+    long[] probeValues = ((LongVector) probes).values;
+    long[] keys = values;
+    for (int row = 0; row < count; row++) {
+      int id = ids[row];
+      if (id >= 0 && id < keys.length && keys[id] != probeValues[row]) {
+        ids[row] = KeyTable.ABSENT;
+      }
+    }
+  }
+
+  @Override
+  void appendValue(ValueVector source, int sourceRow, int targetRow) {
+    if (targetRow >= values.length) {
+      values = Capacity.ensureLength(values, targetRow + 1);
+    }
+    values[targetRow] = ((LongVector) source).values[sourceRow];
+  }
+
+  @Override
+  void appendValues(ValueVector source, int[] sourceRows, int targetRow) {
+    values = Capacity.ensureLength(values, targetRow + sourceRows.length);
+    long[] sourceValues = ((LongVector) source).values;
+    for (int index = 0; index < sourceRows.length; index++) {
+      values[targetRow + index] = sourceValues[sourceRows[index]];
+    }
+  }
+
+  @Override
+  void prefetchValues(Prefetcher prefetcher, int count) {
+    prefetcher.loadArray(values, count);
+  }
+
+  @Override
+  int compareValues(int row, ValueVector other, int otherRow) {
+    return Long.compare(values[row], ((LongVector) other).values[otherRow]);
+  }
+
+  @Override
+  Object getStoredValue(int row) {
+    return values[row];
+  }
+
+  @Override
+  void writeValues(ByteWriter writer, int count) {
+    IntegerCodec.writeLongs(writer, values, count);
+  }
+
+  @Override
+  void readValues(ByteReader reader, int count) {
+    values = IntegerCodec.readLongs(reader, count);
+  }
+
+  @Override
+  long getValueBytes() {
+    return (long) Long.BYTES * values.length;
+  }
+}

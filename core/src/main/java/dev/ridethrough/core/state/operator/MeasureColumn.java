@@ -1,0 +1,196 @@
+package dev.ridethrough.core.state.operator;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.plan.Measure;
+import dev.ridethrough.core.result.Interval;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A lower and an upper bound of one measure for each slot. Every aggregate is monotonic, so the two
+ * bounds are accumulated independently. While the column is exact they are the same object.
+ */
+final class MeasureColumn {
+  private final Accumulator lower;
+  private Accumulator upper;
+
+  private MeasureColumn(Accumulator lower, Accumulator upper) {
+    this.lower = lower;
+    this.upper = upper;
+  }
+
+  static MeasureColumn[] createColumns(List<Measure.Kind> kinds, int slotCount) {
+    MeasureColumn[] columns = new MeasureColumn[kinds.size()];
+    for (int index = 0; index < columns.length; index++) {
+      Accumulator values = new Accumulator(kinds.get(index));
+      values.ensureCapacity(slotCount);
+      columns[index] = new MeasureColumn(values, values);
+    }
+    return columns;
+  }
+
+  static MeasureColumn[] createZeros(List<Measure.Kind> kinds, int slotCount) {
+    MeasureColumn[] columns = createColumns(kinds, slotCount);
+    for (MeasureColumn column : columns) {
+      column.lower.getNonNullSlots().setRange(0, slotCount);
+    }
+    return columns;
+  }
+
+  /** Returns columns whose slot {@code i} is a copy of {@code slots[i]}. */
+  static MeasureColumn[] selectSlots(MeasureColumn[] columns, int[] slots) {
+    return Arrays.stream(columns)
+        .map(column -> column.selectSlots(slots))
+        .toArray(MeasureColumn[]::new);
+  }
+
+  static void writeColumns(ByteWriter writer, MeasureColumn[] columns, int slotCount) {
+    for (MeasureColumn column : columns) {
+      column.lower.writeSlots(writer, slotCount);
+      writer.writeBoolean(column.isExact());
+      if (!column.isExact()) {
+        column.upper.writeSlots(writer, slotCount);
+      }
+    }
+  }
+
+  static MeasureColumn[] readColumns(ByteReader reader, List<Measure.Kind> kinds, int slotCount) {
+    MeasureColumn[] columns = new MeasureColumn[kinds.size()];
+    for (int index = 0; index < columns.length; index++) {
+      Accumulator lower = Accumulator.readSlots(reader, kinds.get(index), slotCount);
+      Accumulator upper =
+          reader.readBoolean() ? lower : Accumulator.readSlots(reader, kinds.get(index), slotCount);
+      for (int slot = 0; upper != lower && slot < slotCount; slot++) {
+        if (lower.isNull(slot) != upper.isNull(slot) || lower.compareSlots(slot, upper, slot) > 0) {
+          throw new FormatException(
+              "slot=%d of column=%d is not an interval".formatted(slot, index));
+        }
+      }
+      columns[index] = new MeasureColumn(lower, upper);
+    }
+    return columns;
+  }
+
+  boolean isExact() {
+    return upper == lower;
+  }
+
+  boolean hasCarries() {
+    return lower.hasCarries() || upper.hasCarries();
+  }
+
+  Accumulator getLower() {
+    return lower;
+  }
+
+  Accumulator getUpper() {
+    return upper;
+  }
+
+  /** Returns the bound by which a ranking in the given direction lists its members. */
+  Accumulator getPessimistic(boolean descending) {
+    return descending ? lower : upper;
+  }
+
+  Accumulator getOptimistic(boolean descending) {
+    return descending ? upper : lower;
+  }
+
+  @Nullable Interval getInterval(int slot) {
+    return lower.isNull(slot) ? null : new Interval(lower.getValue(slot), upper.getValue(slot));
+  }
+
+  void ensureCapacity(int slotCount) {
+    lower.ensureCapacity(slotCount);
+    upper.ensureCapacity(slotCount);
+  }
+
+  void clearSlots() {
+    lower.clearSlots();
+    upper = lower;
+  }
+
+  void addBounds(int slot, long lowerValue, long upperValue) {
+    if (lowerValue != upperValue) {
+      separateBounds();
+    }
+    lower.addValue(slot, lowerValue);
+    if (!isExact()) {
+      upper.addValue(slot, upperValue);
+    }
+  }
+
+  /** Shifts both bounds of slot {@code i} right by the shift of {@code sourceSlots[i]}'s group. */
+  void quantizeBounds(int[] sourceSlots, int[] groupOfSlot, int[] shifts) {
+    if (Arrays.stream(shifts).allMatch(shift -> shift == 0)) {
+      return;
+    }
+    for (Accumulator bound : isExact() ? List.of(lower) : List.of(lower, upper)) {
+      long[] values = bound.getLows();
+      for (int slot = 0; slot < sourceSlots.length; slot++) {
+        values[slot] >>= shifts[groupOfSlot[sourceSlots[slot]]];
+      }
+    }
+  }
+
+  /** Replaces quantized bounds with the widest bounds from which they could have come. */
+  void dequantizeBounds(int[] groupOfSlot, int[] shifts) {
+    if (Arrays.stream(shifts).allMatch(shift -> shift == 0)) {
+      return;
+    }
+    separateBounds();
+    long[] lowers = lower.getLows();
+    long[] uppers = upper.getLows();
+    for (int slot = 0; slot < groupOfSlot.length; slot++) {
+      int shift = lower.isNull(slot) ? 0 : shifts[groupOfSlot[slot]];
+      lowers[slot] <<= shift;
+      uppers[slot] = uppers[slot] << shift | (1L << shift) - 1;
+      if (lowers[slot] > uppers[slot] && shift > 0) {
+        throw new FormatException("slot=%d overflows with shift=%d".formatted(slot, shift));
+      }
+    }
+    lower.measureMagnitude();
+    upper.measureMagnitude();
+  }
+
+  void addRows(int[] slots, LongVector input, int rowCount) {
+    lower.addRows(slots, input, rowCount);
+    if (!isExact()) {
+      upper.addRows(slots, input, rowCount);
+    }
+  }
+
+  void addSlots(int[] targetSlots, MeasureColumn source, int[] sourceSlots) {
+    if (!isExact() || !source.isExact()) {
+      separateBounds();
+      upper.addSlots(targetSlots, source.upper, sourceSlots);
+    }
+    lower.addSlots(targetSlots, source.lower, sourceSlots);
+  }
+
+  void addAllSlots(MeasureColumn source, int slotCount) {
+    if (!isExact() || !source.isExact()) {
+      separateBounds();
+      upper.addAllSlots(source.upper, slotCount);
+    }
+    lower.addAllSlots(source.lower, slotCount);
+  }
+
+  long getRetainedBytes() {
+    return lower.getRetainedBytes() + (isExact() ? 0 : upper.getRetainedBytes());
+  }
+
+  private void separateBounds() {
+    if (isExact()) {
+      upper = lower.copySlots();
+    }
+  }
+
+  private MeasureColumn selectSlots(int[] slots) {
+    Accumulator selection = lower.selectSlots(slots);
+    return new MeasureColumn(selection, isExact() ? selection : upper.selectSlots(slots));
+  }
+}

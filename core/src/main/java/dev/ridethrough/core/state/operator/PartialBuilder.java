@@ -1,0 +1,157 @@
+package dev.ridethrough.core.state.operator;
+
+import dev.ridethrough.core.plan.Reduction;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Reduces one partition's snapshot to a {@link Partial}. */
+final class PartialBuilder {
+  private final Snapshot snapshot;
+  private final AggregationSchema schema;
+  private final MemberTable table;
+  private final double[] scales;
+
+  /** By group of the table, including the groups without members. */
+  private final MeasureColumn[] groupValues;
+
+  private PartialBuilder(Snapshot snapshot, Reduction reduction) {
+    this.snapshot = snapshot;
+    schema = snapshot.schema();
+    table = snapshot.table();
+    scales = new double[schema.getMeasureCount()];
+    groupValues =
+        MeasureColumn.createColumns(Partial.listGroupKinds(schema, reduction), table.groupCount());
+  }
+
+  static Partial buildPartial(Snapshot snapshot, Reduction reduction) {
+    PartialBuilder builder = new PartialBuilder(snapshot, reduction);
+    return switch (reduction) {
+      case Reduction.AllKeys _ -> builder.reduceAllKeys();
+      case Reduction.DistinctCount count -> builder.reduceDistinctCount(count);
+      case Reduction.TopMembers ranking -> builder.reduceTopMembers(ranking);
+    };
+  }
+
+  /** Adds the optimistic bound of each member that is not selected to its group's bound. */
+  static void addUnlistedBounds(
+      MemberTable table, Reduction.TopMembers ranking, int[] selectedSlots, Accumulator bounds) {
+    MeasureColumn measure = table.measures()[ranking.measureIndex()];
+    if (measure.isExact()) {
+      return;
+    }
+    Accumulator values = measure.getOptimistic(ranking.descending());
+    BitVector unlistedSlots = new BitVector();
+    unlistedSlots.addAll(values.getNonNullSlots());
+    for (int slot : selectedSlots) {
+      unlistedSlots.clearBit(slot);
+    }
+    int[] slots =
+        values.hasCarries()
+            ? unlistedSlots.listIndexes()
+            : table.listRunningMaxima(
+                unlistedSlots, values.getLows(), ranking.descending() ? 0 : -1);
+    bounds.addSlots(IntMapping.selectValues(table.groupOfSlot(), slots), values, slots);
+  }
+
+  /** Returns the sum of the magnitudes of a measure's lower bounds. */
+  static double sumMagnitudes(MemberTable table, int measureIndex) {
+    Accumulator values = table.measures()[measureIndex].getLower();
+    double sum = 0;
+    for (int slot = 0; slot < table.slotCount(); slot++) {
+      sum += Math.abs(values.estimateValue(slot));
+    }
+    return sum;
+  }
+
+  private Partial reduceAllKeys() {
+    // Without member columns, each slot is the group of the same number.
+    for (int index = 0; index < scales.length; index++) {
+      Accumulator values = table.measures()[index].getLower();
+      groupValues[index] = table.measures()[index];
+      scales[index] = sumMagnitudes(table, index);
+      for (int slot = 0; slot < table.slotCount(); slot++) {
+        if (values.estimateValue(slot) < 0) {
+          groupValues[scales.length + index].getLower().addSlot(slot, values, slot);
+        }
+      }
+    }
+    return assemblePartial(table.presentSlots().listIndexes(), new int[0], new MeasureColumn[0]);
+  }
+
+  private Partial reduceDistinctCount(Reduction.DistinctCount reduction) {
+    int[] counts = table.countNonNullMembers();
+    int[] slotCounts = table.memberKeys().getColumn(0).hasNulls() ? table.countSlots() : counts;
+    int[] groups = listGroups(group -> slotCounts[group] > 0);
+    for (int group : groups) {
+      Omission omission = snapshot.omissions()[group];
+      long omittedCount = omission == null ? 0 : omission.memberCount();
+      long minimumCount = omission == null ? 0 : omission.minimumMemberCount();
+      if (reduction.partitionLocal()) {
+        groupValues[Partial.UNLISTED_COUNT].addBounds(
+            group, Math.max(counts[group], minimumCount), counts[group] + omittedCount);
+      } else {
+        groupValues[Partial.UNLISTED_COUNT].addBounds(group, 0, omittedCount);
+        groupValues[Partial.MINIMUM_COUNT].addBounds(group, minimumCount, minimumCount);
+      }
+    }
+    int[] slots =
+        reduction.partitionLocal()
+            ? new int[0]
+            : Arrays.stream(table.presentSlots().listIndexes())
+                .filter(slot -> !table.isNullMember(slot))
+                .toArray();
+    return assemblePartial(groups, slots, new MeasureColumn[0]);
+  }
+
+  private Partial reduceTopMembers(Reduction.TopMembers ranking) {
+    TopSelection selection = new TopSelection(table, ranking);
+    int[] slots = selection.getSlots();
+    int[] groups = listGroups(group -> selection.getSize(group) > 0);
+    scales[ranking.measureIndex()] = RankingForecast.computeScale(selection.estimateFirstScores());
+    Accumulator bounds = groupValues[Partial.UNLISTED_BOUND].getLower();
+    Accumulator unbounded = groupValues[Partial.UNBOUNDED].getLower();
+    addUnlistedBounds(table, ranking, slots, bounds);
+    for (int group : groups) {
+      Omission omission = snapshot.omissions()[group];
+      if (omission != null) {
+        long[] omittedBounds =
+            ranking.descending() ? omission.upperBounds() : omission.lowerBounds();
+        bounds.addValue(group, omittedBounds[ranking.measureIndex()]);
+        if (omission.memberCount() > 0 && selection.getSize(group) < ranking.limit()) {
+          unbounded.addValue(group, 1);
+        }
+      }
+    }
+    for (int slot : slots) {
+      // The omitted rows may hold a value for a measure that is NULL in the listed ones.
+      int group = table.groupOfSlot()[slot];
+      if (snapshot.omissions()[group] != null
+          && Arrays.stream(table.measures()).anyMatch(measure -> measure.getLower().isNull(slot))) {
+        unbounded.addValue(group, 1);
+      }
+    }
+    return assemblePartial(groups, slots, MeasureColumn.selectSlots(table.measures(), slots));
+  }
+
+  private int[] listGroups(IntPredicate isPresent) {
+    return IntStream.range(0, table.groupCount()).filter(isPresent).toArray();
+  }
+
+  private Partial assemblePartial(int[] groups, int[] memberSlots, MeasureColumn[] memberValues) {
+    int[] groupRows = new int[table.groupCount()];
+    for (int row = 0; row < groups.length; row++) {
+      groupRows[groups[row]] = row;
+    }
+    RowSet members = table.memberKeys().selectRows(table.listKeyIds(memberSlots));
+    for (int row = 0; row < memberSlots.length; row++) {
+      members.getGroupIds()[row] = groupRows[table.groupOfSlot()[memberSlots[row]]];
+    }
+    return new Partial(
+        scales,
+        snapshot.selectGroupKeys(groups),
+        MeasureColumn.selectSlots(groupValues, groups),
+        members,
+        memberValues);
+  }
+}

@@ -1,0 +1,131 @@
+package dev.ridethrough.core.state.operator;
+
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.result.ReducedTable;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges the partials of one reduction over disjoint sets of partitions. The order of the partials
+ * does not change any value.
+ */
+public final class PartialMerger {
+  private final AggregationSchema schema;
+  private final Reduction reduction;
+  private final double[] scales;
+  private final KeyTable groups;
+  private final MeasureColumn[] groupValues;
+  private final KeyTable members;
+  private final MeasureColumn[] memberValues;
+
+  /** The result for the partials added so far, once it has been requested. */
+  private @Nullable Partial merged;
+
+  public PartialMerger(JobPlan plan, Reduction reduction) {
+    this.reduction = reduction;
+    schema = AggregationSchema.fromPlan(plan, reduction.aggregationIndex());
+    scales = new double[schema.getMeasureCount()];
+    groups = new KeyTable(schema.createGroupRows());
+    groupValues = MeasureColumn.createColumns(Partial.listGroupKinds(schema, reduction), 0);
+    members = new KeyTable(schema.createMemberRows());
+    memberValues = MeasureColumn.createColumns(Partial.listMemberKinds(schema, reduction), 0);
+  }
+
+  /** Throws FormatException, and changes nothing, if {@code bytes} is malformed. */
+  public void addPartial(byte[] bytes) {
+    Partial partial = Partial.decodePartial(schema, reduction, bytes);
+    merged = null;
+    Arrays.setAll(scales, index -> scales[index] + partial.scales()[index]);
+    int[] groupIds = groups.resolveKeys(partial.groups());
+    addValues(groupValues, groups.getKeys().getRowCount(), groupIds, partial.groupValues());
+    partial.members().translateGroupIds(groupIds);
+    RowSet memberKeys = members.getKeys();
+    if (reduction instanceof Reduction.TopMembers) {
+      // A ranked member lives in one partition, so it needs no lookup.
+      int firstRow = memberKeys.getRowCount();
+      memberKeys.appendRows(partial.members());
+      int[] rows = IntStream.range(firstRow, memberKeys.getRowCount()).toArray();
+      addValues(memberValues, memberKeys.getRowCount(), rows, partial.memberValues());
+    } else {
+      members.resolveKeys(partial.members());
+    }
+  }
+
+  /** Returns the merged partial, for the next merger. */
+  public byte[] encodePartial() {
+    return getMergedPartial().encodePartial();
+  }
+
+  /** Returns the merged table. The rows of a ranking are in order of group, then rank. */
+  public ReducedTable buildTable() {
+    return TableBuilder.buildTable(schema, reduction, getMergedPartial());
+  }
+
+  /**
+   * Returns the row count of the merged table. Until the next partial is added, other threads may
+   * then build the table.
+   */
+  public int countTableRows() {
+    Partial partial = getMergedPartial();
+    return (reduction instanceof Reduction.TopMembers ? partial.members() : partial.groups())
+        .getRowCount();
+  }
+
+  /** Returns the memory of the partials added so far. */
+  public long getRetainedBytes() {
+    return groups.getRetainedBytes()
+        + members.getRetainedBytes()
+        + Arrays.stream(groupValues).mapToLong(MeasureColumn::getRetainedBytes).sum()
+        + Arrays.stream(memberValues).mapToLong(MeasureColumn::getRetainedBytes).sum();
+  }
+
+  Reduction getReduction() {
+    return reduction;
+  }
+
+  Partial getMergedPartial() {
+    if (merged == null) {
+      merged =
+          reduction instanceof Reduction.TopMembers ranking
+              ? selectTopMembers(ranking)
+              : new Partial(scales, groups.getKeys(), groupValues, members.getKeys(), memberValues);
+    }
+    return merged;
+  }
+
+  private Partial selectTopMembers(Reduction.TopMembers ranking) {
+    RowSet memberKeys = members.getKeys();
+    int memberCount = memberKeys.getRowCount();
+    int groupCount = groups.getKeys().getRowCount();
+    MemberTable table =
+        new MemberTable(
+            BitVector.createFull(memberCount),
+            memberCount,
+            memberKeys.getGroupIds(),
+            groupCount,
+            memberValues,
+            memberKeys,
+            null);
+    int[] slots = new TopSelection(table, ranking).sortSlots();
+    // A member that is unlisted now stays unlisted after more partials, so its bound may be kept.
+    PartialBuilder.addUnlistedBounds(
+        table, ranking, slots, groupValues[Partial.UNLISTED_BOUND].getLower());
+    return new Partial(
+        scales,
+        groups.getKeys(),
+        groupValues,
+        memberKeys.selectRows(slots),
+        MeasureColumn.selectSlots(memberValues, slots));
+  }
+
+  private static void addValues(
+      MeasureColumn[] target, int slotCount, int[] targetSlots, MeasureColumn[] source) {
+    int[] sourceSlots = IntMapping.createIdentity(targetSlots.length);
+    for (int index = 0; index < target.length; index++) {
+      target[index].ensureCapacity(slotCount);
+      target[index].addSlots(targetSlots, source[index], sourceSlots);
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package dev.ridethrough.core.state.operator;
+
+import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.block.ColumnQueue;
+import dev.ridethrough.core.plan.Column;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Defers the rows of one state until there are about as many as it has keys. The fold then streams
+ * the dictionary and the segment into the cache once, instead of missing on each row. Rows wait in
+ * their packed form, and are unpacked in batches that fit the L1 cache. See journal/fold-kernel.md.
+ */
+final class RowBuffer {
+  private static final int BATCH_ROW_COUNT = 1024;
+  private static final int MIN_FOLD_ROW_COUNT = 16_384;
+  private static final int MAX_FOLD_ROW_COUNT = 262_144;
+  private static final int MAX_BYTES = 4 << 20;
+
+  /** Narrow rows wait until they and their key IDs take this much, which spreads a fold's cost. */
+  private static final int TARGET_BYTES_PER_KEY = 16;
+
+  private static final int STAGGER_STEP_COUNT = 16;
+
+  private final AggregationState state;
+  private final int partition;
+  private final ColumnQueue[] queues;
+  private final BatchAggregator aggregator;
+
+  /** The batches that have not been folded. The queues are cleared when there is none. */
+  private final List<QueuedBatch> batches = new ArrayList<>();
+
+  private int sliceCount;
+  private int rowCount;
+
+  RowBuffer(AggregationState state, List<Column> logColumns, int partition) {
+    this.state = state;
+    this.partition = partition;
+    Map<Integer, ColumnQueue> queueByColumn = new TreeMap<>();
+    aggregator =
+        new BatchAggregator(
+            state.getSchema(),
+            column ->
+                queueByColumn.computeIfAbsent(column, _ -> new ColumnQueue(logColumns, column)));
+    queues = queueByColumn.values().toArray(ColumnQueue[]::new);
+  }
+
+  /** Adds the partition's rows that pass the filter, and returns whether there is any. */
+  boolean addRows(Segment segment, Block block) {
+    AggregationSchema schema = state.getSchema();
+    int blockEndRow = block.getFirstRow(partition + 1);
+    int row = schema.findAcceptedRow(block, block.getFirstRow(partition), blockEndRow);
+    if (row == blockEndRow) {
+      return false;
+    }
+    // A new pane means that an older one will soon be sealed, whose fold would delay its result.
+    if (segment.isEmpty()) {
+      foldRows();
+    }
+    while (row < blockEndRow) {
+      int endRow = schema.findRejectedRow(block, row, Math.min(blockEndRow, row + BATCH_ROW_COUNT));
+      appendSlice(segment, block, row, endRow - row);
+      row = schema.findAcceptedRow(block, endRow, blockEndRow);
+    }
+    if (isFoldDue()) {
+      foldRows();
+    }
+    return true;
+  }
+
+  /** Folds all buffered rows into their segments. */
+  void foldRows() {
+    if (!batches.isEmpty()) {
+      aggregator.foldBatches(batches, state.getDictionary());
+      batches.clear();
+      clearQueues();
+    }
+  }
+
+  /** Folds the buffered rows of {@code segment} only. */
+  void foldRows(Segment segment) {
+    List<QueuedBatch> selected =
+        batches.stream().filter(batch -> batch.segment == segment).toList();
+    if (selected.size() == batches.size()) {
+      foldRows();
+    } else if (!selected.isEmpty()) {
+      aggregator.foldBatches(selected, state.getDictionary());
+      batches.removeIf(batch -> batch.segment == segment);
+    }
+  }
+
+  long getRetainedBytes() {
+    return Arrays.stream(queues).mapToLong(ColumnQueue::getRetainedBytes).sum()
+        + aggregator.getRetainedBytes();
+  }
+
+  private void appendSlice(Segment segment, Block block, int firstRow, int count) {
+    if (batches.isEmpty() || !canExtend(batches.getLast(), segment)) {
+      batches.add(new QueuedBatch(segment, sliceCount, rowCount));
+    }
+    for (ColumnQueue queue : queues) {
+      queue.appendSlice(block, firstRow, count);
+    }
+    QueuedBatch batch = batches.getLast();
+    batch.endSlice = ++sliceCount;
+    batch.rowCount += count;
+    rowCount += count;
+    segment.countBufferedRows(count);
+  }
+
+  private boolean canExtend(QueuedBatch batch, Segment segment) {
+    return batch.segment == segment
+        && batch.endSlice == sliceCount
+        && batch.rowCount < BATCH_ROW_COUNT;
+  }
+
+  private void clearQueues() {
+    for (ColumnQueue queue : queues) {
+      queue.clearSlices();
+    }
+    sliceCount = 0;
+    rowCount = 0;
+  }
+
+  private int countQueuedBytes() {
+    int byteCount = 0;
+    for (ColumnQueue queue : queues) {
+      byteCount += queue.getByteCount();
+    }
+    return byteCount;
+  }
+
+  private boolean isFoldDue() {
+    int keyCount = computeStaggeredKeyCount();
+    int byteCount = countQueuedBytes();
+    return byteCount >= MAX_BYTES
+        || (rowCount >= keyCount
+            && byteCount + Integer.BYTES * rowCount >= TARGET_BYTES_PER_KEY * keyCount);
+  }
+
+  /** Partitions fill at the same rate, so their thresholds differ to keep their folds apart. */
+  private int computeStaggeredKeyCount() {
+    int limit =
+        Math.clamp(state.getDictionary().getKeyCount(), MIN_FOLD_ROW_COUNT, MAX_FOLD_ROW_COUNT);
+    return limit - limit / 2 * (partition * 7 % STAGGER_STEP_COUNT) / STAGGER_STEP_COUNT;
+  }
+}

@@ -1,0 +1,228 @@
+package dev.ridethrough.core.state.operator;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.Reduction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What the root merger learned from one exact window of an aggregation, so that a partition can
+ * round to the scale of the merged result. Hints may come from a window of another size or at
+ * another input rate: each one carries the mean of a statistic that every partition also computes
+ * on its own rows, and the ratio of the two converts the hint.
+ */
+public final class ScaleHints {
+  private static final int VERSION = 1;
+
+  /** The number of significant bits of an encoded magnitude, which is rounded down. */
+  private static final int MAGNITUDE_BITS = 5;
+
+  /** A group's usable magnitude is its total less this multiple of what cancels within it. */
+  private static final double CANCELLATION_WEIGHT = 2;
+
+  /** Halfway between a magnitude made of noise (0.5) and one made of steady rates (1). */
+  private static final double TIME_EXPONENT = 0.75;
+
+  /**
+   * The hint for one measure of one reduction.
+   *
+   * @param scale the partitions' mean of {@link Partial#scales}
+   * @param firstScores by group, the highest score of a ranking; 0 for a sum
+   * @param magnitudes by group: a ranking's cut-off, or the magnitude of a sum; 0 if unusable
+   */
+  record Hint(
+      Reduction reduction,
+      int measureIndex,
+      double scale,
+      KeyTable groups,
+      double[] firstScores,
+      double[] magnitudes) {}
+
+  /**
+   * A hint converted to the covered time of a snapshot, by its groups; 0 for an unknown group.
+   * Magnitudes are low estimates.
+   */
+  record Estimate(double[] firstScores, double[] magnitudes) {}
+
+  private final long windowMillis;
+  private final List<Hint> hints;
+
+  private ScaleHints(long windowMillis, List<Hint> hints) {
+    this.windowMillis = windowMillis;
+    this.hints = hints;
+  }
+
+  /** Each merger must hold all partitions. Mergers of other aggregations are ignored. */
+  public static ScaleHints fromMergers(
+      JobPlan plan, int aggregationIndex, long windowMillis, List<PartialMerger> mergers) {
+    int partitionCount = plan.layout().partitionCount();
+    List<Hint> hints = new ArrayList<>();
+    for (PartialMerger merger : mergers) {
+      Reduction reduction = merger.getReduction();
+      if (reduction.aggregationIndex() != aggregationIndex) {
+        continue;
+      }
+      Partial partial = merger.getMergedPartial();
+      if (reduction instanceof Reduction.TopMembers ranking) {
+        hints.add(createRankingHint(ranking, partial, partitionCount));
+      } else if (reduction instanceof Reduction.AllKeys) {
+        for (int index = 0; index < partial.scales().length; index++) {
+          hints.add(createSumHint(reduction, index, partial, partitionCount));
+        }
+      }
+    }
+    return new ScaleHints(windowMillis, hints);
+  }
+
+  public static ScaleHints decodeHints(JobPlan plan, int aggregationIndex, byte[] bytes) {
+    AggregationSchema schema = AggregationSchema.fromPlan(plan, aggregationIndex);
+    ByteReader reader = new ByteReader(bytes);
+    reader.checkVersion("scale hints", VERSION);
+    return new ScaleHints(reader.readVarLong(), reader.readList(() -> readHint(reader, schema)));
+  }
+
+  public byte[] encodeHints() {
+    ByteWriter writer = new ByteWriter().writeByte(VERSION).writeVarLong(windowMillis);
+    return writer.writeList(hints, hint -> writeHint(writer, hint)).toByteArray();
+  }
+
+  /** {@code localScale} is the snapshot's own value of the statistic in {@link Partial#scales}. */
+  Optional<Estimate> findEstimate(
+      Reduction reduction,
+      int measureIndex,
+      Snapshot snapshot,
+      double localScale,
+      long coveredMillis) {
+    return hints.stream()
+        .filter(
+            hint ->
+                hint.reduction().equals(reduction)
+                    && hint.measureIndex() == measureIndex
+                    && hint.scale() > 0)
+        .findFirst()
+        .map(
+            hint -> {
+              double ratio = localScale / hint.scale();
+              double lowRatio = Math.min(ratio, computeTimeFactor(coveredMillis));
+              int[] rows =
+                  hint.groups()
+                      .findKeys(
+                          snapshot.dictionary().getGroupKeys().selectRows(snapshot.groupIds()));
+              return new Estimate(
+                  scaleRows(hint.firstScores(), rows, ratio),
+                  scaleRows(hint.magnitudes(), rows, lowRatio));
+            });
+  }
+
+  /** Noise inflates a short window's magnitudes, so they grow more slowly than the time. */
+  private double computeTimeFactor(long coveredMillis) {
+    double ratio = (double) coveredMillis / windowMillis;
+    return Math.min(ratio, Math.pow(ratio, TIME_EXPONENT));
+  }
+
+  private static double[] scaleRows(double[] values, int[] rows, double ratio) {
+    double[] scaled = new double[rows.length];
+    for (int index = 0; index < rows.length; index++) {
+      scaled[index] = rows[index] == KeyTable.ABSENT ? 0 : ratio * values[rows[index]];
+    }
+    return scaled;
+  }
+
+  private static Hint createRankingHint(
+      Reduction.TopMembers ranking, Partial partial, int partitionCount) {
+    Accumulator values =
+        partial.memberValues()[ranking.measureIndex()].getPessimistic(ranking.descending());
+    double[] cutOffs = new double[partial.groups().getRowCount()];
+    int[] memberCounts = new int[cutOffs.length];
+    double[] firstScores = new double[cutOffs.length];
+    for (int row = 0; row < partial.members().getRowCount(); row++) {
+      int group = partial.members().getGroupIds()[row];
+      double score = ranking.descending() ? values.estimateValue(row) : -values.estimateValue(row);
+      firstScores[group] = Math.max(firstScores[group], score);
+      if (++memberCounts[group] == ranking.limit()) {
+        cutOffs[group] = Math.max(0, score);
+      }
+    }
+    double scale = partial.scales()[ranking.measureIndex()] / partitionCount;
+    return new Hint(
+        ranking, ranking.measureIndex(), scale, copyGroups(partial), firstScores, cutOffs);
+  }
+
+  private static Hint createSumHint(
+      Reduction reduction, int measureIndex, Partial partial, int partitionCount) {
+    Accumulator totals = partial.groupValues()[measureIndex].getLower();
+    Accumulator negativeTotals =
+        partial.groupValues()[partial.scales().length + measureIndex].getLower();
+    double[] magnitudes = new double[partial.groups().getRowCount()];
+    for (int group = 0; group < magnitudes.length; group++) {
+      double total = totals.estimateValue(group);
+      double negativeTotal = negativeTotals.estimateValue(group);
+      double cancelled = Math.min(total - negativeTotal, -negativeTotal);
+      magnitudes[group] = Math.max(0, Math.abs(total) - CANCELLATION_WEIGHT * cancelled);
+    }
+    double scale = partial.scales()[measureIndex] / partitionCount;
+    return new Hint(
+        reduction,
+        measureIndex,
+        scale,
+        copyGroups(partial),
+        new double[magnitudes.length],
+        magnitudes);
+  }
+
+  private static KeyTable copyGroups(Partial partial) {
+    return new KeyTable(
+        partial.groups().selectRows(IntMapping.createIdentity(partial.groups().getRowCount())));
+  }
+
+  private static void writeHint(ByteWriter writer, Hint hint) {
+    writer
+        .writeVarLong(hint.measureIndex())
+        .writeBoolean(hint.reduction() instanceof Reduction.TopMembers);
+    if (hint.reduction() instanceof Reduction.TopMembers ranking) {
+      writer.writeBoolean(ranking.descending()).writeVarLong(ranking.limit());
+    }
+    writer.writeLong(Double.doubleToLongBits(hint.scale()));
+    hint.groups().getKeys().writeRows(writer);
+    for (double[] values : List.of(hint.firstScores(), hint.magnitudes())) {
+      long[] codes = Arrays.stream(values).mapToLong(ScaleHints::encodeMagnitude).toArray();
+      IntegerCodec.writeLongs(writer, codes, codes.length);
+    }
+  }
+
+  private static Hint readHint(ByteReader reader, AggregationSchema schema) {
+    int measureIndex = reader.readVarInt();
+    Reduction reduction =
+        reader.readBoolean()
+            ? new Reduction.TopMembers(
+                schema.aggregationIndex(), measureIndex, reader.readBoolean(), reader.readVarInt())
+            : new Reduction.AllKeys(schema.aggregationIndex());
+    double scale = Double.longBitsToDouble(reader.readLong());
+    RowSet groups = schema.createGroupRows().readRows(reader, 0);
+    double[] firstScores = readMagnitudes(reader, groups.getRowCount());
+    double[] magnitudes = readMagnitudes(reader, groups.getRowCount());
+    return new Hint(reduction, measureIndex, scale, new KeyTable(groups), firstScores, magnitudes);
+  }
+
+  private static double[] readMagnitudes(ByteReader reader, int count) {
+    return Arrays.stream(IntegerCodec.readLongs(reader, count))
+        .mapToDouble(ScaleHints::decodeMagnitude)
+        .toArray();
+  }
+
+  /** Returns the exponent and leading bits of {@code magnitude + 1}, which is 0 for 0. */
+  private static long encodeMagnitude(double magnitude) {
+    return Double.doubleToLongBits(magnitude + 1) - Double.doubleToLongBits(1)
+        >> Double.PRECISION - MAGNITUDE_BITS;
+  }
+
+  private static double decodeMagnitude(long code) {
+    return Double.longBitsToDouble(
+            (code << Double.PRECISION - MAGNITUDE_BITS) + Double.doubleToLongBits(1))
+        - 1;
+  }
+}

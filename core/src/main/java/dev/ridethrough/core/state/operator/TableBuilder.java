@@ -1,0 +1,87 @@
+package dev.ridethrough.core.state.operator;
+
+import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.result.Interval;
+import dev.ridethrough.core.result.ReducedTable;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Converts a fully merged {@link Partial} to a {@link ReducedTable}. */
+final class TableBuilder {
+  private final Partial partial;
+  private final List<ReducedTable.Row> rows = new ArrayList<>();
+  private final Map<List<@Nullable Object>, BigInteger> unlistedBounds = new LinkedHashMap<>();
+  private final Set<List<@Nullable Object>> unboundedGroups = new LinkedHashSet<>();
+
+  private TableBuilder(Partial partial) {
+    this.partial = partial;
+  }
+
+  static ReducedTable buildTable(AggregationSchema schema, Reduction reduction, Partial partial) {
+    TableBuilder builder = new TableBuilder(partial);
+    switch (reduction) {
+      case Reduction.AllKeys _ -> builder.addGroupRows(schema.getMeasureCount());
+      case Reduction.DistinctCount _ -> builder.addCountRows();
+      case Reduction.TopMembers _ -> builder.addMemberRows();
+    }
+    return new ReducedTable(builder.rows, builder.unlistedBounds, builder.unboundedGroups);
+  }
+
+  private void addGroupRows(int measureCount) {
+    MeasureColumn[] measures = Arrays.copyOf(partial.groupValues(), measureCount);
+    for (int group = 0; group < partial.groups().getRowCount(); group++) {
+      rows.add(
+          new ReducedTable.Row(partial.groups().listValues(group), listIntervals(measures, group)));
+    }
+  }
+
+  private void addCountRows() {
+    int[] listedCounts = new int[partial.groups().getRowCount()];
+    for (int row = 0; row < partial.members().getRowCount(); row++) {
+      listedCounts[partial.members().getGroupIds()[row]]++;
+    }
+    MeasureColumn unlistedCounts = partial.groupValues()[Partial.UNLISTED_COUNT];
+    Accumulator minimumCounts = partial.groupValues()[Partial.MINIMUM_COUNT].getLower();
+    for (int group = 0; group < listedCounts.length; group++) {
+      BigInteger listedCount = BigInteger.valueOf(listedCounts[group]);
+      BigInteger lowerBound = listedCount.add(unlistedCounts.getLower().getValue(group));
+      BigInteger upperBound = listedCount.add(unlistedCounts.getUpper().getValue(group));
+      List<@Nullable Interval> values = new ArrayList<>();
+      values.add(
+          new Interval(lowerBound.max(minimumCounts.getValue(group).min(upperBound)), upperBound));
+      rows.add(new ReducedTable.Row(partial.groups().listValues(group), values));
+    }
+  }
+
+  private void addMemberRows() {
+    for (int row = 0; row < partial.members().getRowCount(); row++) {
+      List<@Nullable Object> key =
+          partial.groups().listValues(partial.members().getGroupIds()[row]);
+      key.addAll(partial.members().listValues(row));
+      rows.add(new ReducedTable.Row(key, listIntervals(partial.memberValues(), row)));
+    }
+    Accumulator bounds = partial.groupValues()[Partial.UNLISTED_BOUND].getLower();
+    for (int group : bounds.getNonNullSlots().listIndexes()) {
+      unlistedBounds.put(partial.groups().listValues(group), bounds.getValue(group));
+    }
+    for (int group :
+        partial.groupValues()[Partial.UNBOUNDED].getLower().getNonNullSlots().listIndexes()) {
+      unboundedGroups.add(partial.groups().listValues(group));
+    }
+  }
+
+  private static List<@Nullable Interval> listIntervals(MeasureColumn[] measures, int slot) {
+    List<@Nullable Interval> intervals = new ArrayList<>(measures.length);
+    for (MeasureColumn measure : measures) {
+      intervals.add(measure.getInterval(slot));
+    }
+    return intervals;
+  }
+}

@@ -1,0 +1,221 @@
+package dev.ridethrough.core.state.partition;
+
+import dev.ridethrough.core.block.Seal;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.state.operator.AggregationState;
+import dev.ridethrough.core.state.operator.Segment;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.core.worker.merge.OperatorPlan;
+import dev.ridethrough.core.worker.merge.PartialBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that one worker holds of one partition. One live assembler reads the newest panes, and
+ * replay assemblers read older ones; both feed the same operators and share their key dictionaries.
+ */
+public final class PartitionState {
+  private static final long MIN_COMPACTION_PERIOD_MILLIS = 60_000;
+
+  private final JobPlan plan;
+  private final int partition;
+  private final Consumer<PartialBatch> output;
+  private final List<AggregationState> aggregations = new ArrayList<>();
+  private final List<WindowOperator> operators = new ArrayList<>();
+  private final List<PaneAssembler> assemblers = new ArrayList<>();
+  private final NavigableMap<Long, Long> closedAtBySealTime = new TreeMap<>();
+  private final InputRate inputRate = new InputRate();
+  private final long compactionPeriodMillis;
+  private final boolean keepsLastPane;
+  private PaneAssembler live;
+  private @Nullable Pane lastSealedPane;
+  private long compactedTimeMillis;
+  private long sealedLiveRowCount;
+  private int dictionaryVersion;
+
+  /** Creates an empty partition whose live assembler starts at {@code liveStartMillis}. */
+  public PartitionState(
+      JobPlan plan,
+      List<OperatorPlan> operatorPlans,
+      int partition,
+      long liveStartMillis,
+      Consumer<PartialBatch> output) {
+    this.plan = plan;
+    this.partition = partition;
+    this.output = output;
+    for (int index = 0; index < plan.aggregations().size(); index++) {
+      aggregations.add(new AggregationState(plan, index, partition));
+    }
+
+    for (OperatorPlan operator : operatorPlans) {
+      AggregationState aggregation = aggregations.get(operator.aggregationIndex());
+      operators.add(new WindowOperator(operator, aggregation, partition, plan.paneMillis()));
+    }
+    long longestWindowMillis = plan.getLongestWindowMillis();
+    compactionPeriodMillis =
+        Math.ceilDiv(MIN_COMPACTION_PERIOD_MILLIS, longestWindowMillis) * longestWindowMillis;
+    keepsLastPane =
+        operatorPlans.stream().anyMatch(operator -> !operator.errorBudget().allowsError());
+    compactedTimeMillis = liveStartMillis;
+    live = openAssembler(TimeRanges.of(liveStartMillis, Long.MAX_VALUE));
+  }
+
+  public int getPartition() {
+    return partition;
+  }
+
+  public List<AggregationState> listAggregations() {
+    return aggregations;
+  }
+
+  public List<WindowOperator> listOperators() {
+    return operators;
+  }
+
+  public PaneAssembler getLiveAssembler() {
+    return live;
+  }
+
+  public InputRate getInputRate() {
+    return inputRate;
+  }
+
+  public long countLiveRows() {
+    return sealedLiveRowCount + live.countOpenRows();
+  }
+
+  /** Returns a number that changes whenever key IDs are renumbered. */
+  public int getDictionaryVersion() {
+    return dictionaryVersion;
+  }
+
+  /** Returns the newest sealed live pane, which is kept only for exact incremental backups. */
+  public @Nullable Pane getLastSealedPane() {
+    return lastSealedPane;
+  }
+
+  /** Replaces the live assembler, which leaves the panes before {@code startMillis} to replay. */
+  public void restartLive(long startMillis) {
+    live.close();
+    live = openAssembler(TimeRanges.of(startMillis, Long.MAX_VALUE));
+  }
+
+  public PaneAssembler openAssembler(TimeRanges panes) {
+    PaneAssembler assembler = new PaneAssembler(this, panes);
+    assemblers.add(assembler);
+    return assembler;
+  }
+
+  /** Returns the replay backlog: the panes behind the live assembler that are still needed. */
+  public TimeRanges findUnreadPanes() {
+    return collectPanes(operator -> operator.findUnreadPanes(live.getSealedTimeMillis()));
+  }
+
+  /** Returns the part of the backlog without which a current window has no result at all. */
+  public TimeRanges findMissingPanes() {
+    return collectPanes(operator -> operator.findMissingPanes(live.getSealedTimeMillis()));
+  }
+
+  public void dropFinishedWindows(List<TimeRanges> finishedEndsByOperator) {
+    operators.forEach(op -> op.dropWindows(finishedEndsByOperator.get(op.getPlan().index())));
+  }
+
+  public long getRetainedBytes() {
+    long byteCount = 0;
+    for (int index = 0; index < aggregations.size(); index++) {
+      byteCount += aggregations.get(index).getRetainedBytes();
+      byteCount += streamSegments(index).mapToLong(Segment::getRetainedBytes).sum();
+    }
+    return byteCount;
+  }
+
+  Pane createPane(long startMillis) {
+    return new Pane(
+        startMillis,
+        aggregations.stream().map(AggregationState::createSegment).toList(),
+        0,
+        0,
+        false);
+  }
+
+  void removeAssembler(PaneAssembler assembler) {
+    assemblers.remove(assembler);
+  }
+
+  /** Takes ownership of {@code panes}, the panes with rows among the sealed {@code range}. */
+  void addSealedPanes(PaneAssembler source, Seal seal, TimeRanges range, List<Pane> panes) {
+    closedAtBySealTime.putIfAbsent(seal.timeMillis(), seal.closedAtMillis());
+    operators.forEach(operator -> operator.addPanes(range, panes));
+    if (source == live) {
+      panes.forEach(
+          p ->
+              inputRate.addSample((double) p.getRowCount() / plan.paneMillis(), plan.paneMillis()));
+      sealedLiveRowCount += panes.stream().mapToLong(Pane::getRowCount).sum();
+      replaceLastPane(null);
+      compactKeys(seal.timeMillis(), panes);
+    }
+    operators.forEach(operator -> operator.emitWindows(end -> findClosedAt(end, seal), output));
+    for (Pane pane : panes) {
+      if (source == live && keepsLastPane) {
+        replaceLastPane(pane);
+      } else {
+        pane.release();
+      }
+    }
+    long pendingEndMillis =
+        operators.stream().mapToLong(WindowOperator::getFirstPendingEnd).min().orElseThrow();
+    closedAtBySealTime.headMap(pendingEndMillis).clear();
+  }
+
+  private void replaceLastPane(@Nullable Pane pane) {
+    if (lastSealedPane != null) {
+      lastSealedPane.release();
+    }
+    lastSealedPane = pane;
+  }
+
+  private long findClosedAt(long endMillis, Seal latestSeal) {
+    Map.Entry<Long, Long> entry = closedAtBySealTime.ceilingEntry(endMillis);
+    return entry == null ? latestSeal.closedAtMillis() : entry.getValue();
+  }
+
+  /** Runs when the longest window is full and not yet released, so that its keys count as alive. */
+  private void compactKeys(long sealedTimeMillis, List<Pane> sealedPanes) {
+    if (sealedTimeMillis / compactionPeriodMillis == compactedTimeMillis / compactionPeriodMillis) {
+      return;
+    }
+    compactedTimeMillis = sealedTimeMillis;
+    for (int index = 0; index < aggregations.size(); index++) {
+      List<Segment> segments = new ArrayList<>(streamSegments(index).toList());
+      for (Pane pane : sealedPanes) {
+        segments.add(pane.getSegment(index));
+      }
+      if (aggregations.get(index).compactKeys(segments)) {
+        dictionaryVersion++;
+      }
+    }
+  }
+
+  private Stream<Segment> streamSegments(int aggregationIndex) {
+    Stream<Pane> panes =
+        Stream.concat(
+            assemblers.stream().flatMap(assembler -> assembler.listOpenPanes().stream()),
+            Stream.ofNullable(lastSealedPane));
+    return Stream.concat(
+        panes.map(pane -> pane.getSegment(aggregationIndex)),
+        operators.stream()
+            .filter(operator -> operator.getPlan().aggregationIndex() == aggregationIndex)
+            .flatMap(WindowOperator::streamSegments));
+  }
+
+  private TimeRanges collectPanes(Function<WindowOperator, TimeRanges> selector) {
+    return operators.stream().map(selector).reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
+  }
+}

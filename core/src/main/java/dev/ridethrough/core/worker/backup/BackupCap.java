@@ -1,0 +1,142 @@
+package dev.ridethrough.core.worker.backup;
+
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.time.TokenBucket;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+
+/**
+ * Limits one worker's backup traffic and CPU time for one job. The traffic cap follows the lower
+ * quartile of the last ten minutes of input, so a surge does not lift it.
+ */
+final class BackupCap {
+  private static final double INPUT_FRACTION = 0.075;
+  private static final double MIN_JOB_BYTES_PER_SECOND = 2e6;
+
+  /** Lets a new standby receive a dictionary of 64-bit keys in 45 s, however low the input is. */
+  private static final double MIN_BYTES_PER_KEY_SECOND = 0.2;
+
+  private static final double BYTE_BURST_SECONDS = 2;
+
+  /** The share of its time that a saturated worker may spend. */
+  private static final double CPU_FRACTION = 0.01;
+
+  /** The further share of an idle worker, which falls steeply with its load. */
+  private static final double IDLE_CPU_FRACTION = 0.4;
+
+  private static final double CPU_BURST_SECONDS = 10;
+
+  /** Raises the cap of a job that cannot trade precision or replay for fewer backup bytes. */
+  private static final double CONSTRAINED_FACTOR = 4;
+
+  /** The share of the burst that a task with a risk of 1 must leave. */
+  private static final double DUE_RESERVED_FRACTION = 0.7;
+
+  private static final double MAX_RESERVED_FRACTION = 0.9;
+  private static final double UNRESERVED_RISK = 2;
+
+  private static final long SAMPLE_MILLIS = 5_000;
+  private static final int MAX_SAMPLE_COUNT = 120;
+  private static final int MIN_LATE_SAMPLE_COUNT = 24;
+
+  private final Clock clock;
+  private final double factor;
+  private final TokenBucket bytes;
+  private final TokenBucket cpuSeconds;
+  private final Deque<Double> samples = new ArrayDeque<>();
+
+  /** With fewer samples of its own, a worker keeps to the lowest cap. */
+  private int minSampleCount;
+
+  private double baselineBytesPerSecond;
+  private double jobKeyCount;
+  private long sampleStartMillis;
+  private long sampleStartBytes;
+
+  /** {@code joinedLate} says that the job was running before this worker, perhaps in a surge. */
+  BackupCap(Clock clock, boolean constrained, boolean joinedLate) {
+    minSampleCount = joinedLate ? MIN_LATE_SAMPLE_COUNT : 0;
+    this.clock = clock;
+    factor = constrained ? CONSTRAINED_FACTOR : 1;
+    bytes = new TokenBucket(clock, getJobBytesPerSecond(), BYTE_BURST_SECONDS);
+    cpuSeconds = new TokenBucket(clock, factor * CPU_FRACTION, CPU_BURST_SECONDS);
+    sampleStartMillis = clock.getMonotonicMillis();
+  }
+
+  double getJobBytesPerSecond() {
+    double minBytesPerSecond =
+        Math.max(MIN_JOB_BYTES_PER_SECOND, MIN_BYTES_PER_KEY_SECOND * jobKeyCount);
+    return factor * Math.max(minBytesPerSecond, INPUT_FRACTION * baselineBytesPerSecond);
+  }
+
+  BackupEntry.InputBaseline getBaseline() {
+    return new BackupEntry.InputBaseline((long) baselineBytesPerSecond, countTrustedSamples());
+  }
+
+  private int countTrustedSamples() {
+    return samples.size() < minSampleCount ? 0 : samples.size();
+  }
+
+  /**
+   * Adopts a far longer history, so that a worker that starts in a surge does not think it usual.
+   */
+  void adoptBaseline(BackupEntry.InputBaseline other) {
+    if (other.sampleCount() > 2 * countTrustedSamples() + 1) {
+      minSampleCount = 0;
+      baselineBytesPerSecond = other.bytesPerSecond();
+      samples.clear();
+      samples.addAll(Collections.nCopies(other.sampleCount(), baselineBytesPerSecond));
+    }
+  }
+
+  /**
+   * Takes new measurements.
+   *
+   * @param inputBytes the log bytes of this worker's partitions that it has read so far
+   * @param keyCount the keys in those partitions
+   * @param jobShare this worker's fraction of the job's partitions
+   * @param utilization the fraction of time in which the worker is busy
+   */
+  void updateCap(long inputBytes, long keyCount, double jobShare, double utilization) {
+    jobKeyCount = jobShare > 0 ? keyCount / jobShare : 0;
+    cpuSeconds.setRate(
+        factor * CPU_FRACTION + IDLE_CPU_FRACTION * StrictMath.pow(1 - utilization, 4));
+    long elapsedMillis = clock.getMonotonicMillis() - sampleStartMillis;
+    if (elapsedMillis >= SAMPLE_MILLIS) {
+      if (inputBytes > sampleStartBytes && jobShare > 0) {
+        addSample(1e3 * (inputBytes - sampleStartBytes) / elapsedMillis / jobShare);
+      }
+      sampleStartMillis += elapsedMillis;
+      sampleStartBytes = inputBytes;
+    }
+    bytes.setRate(getJobBytesPerSecond() * jobShare);
+  }
+
+  /**
+   * The lower a task's risk, the more of the burst it must leave. Backups that are barely due then
+   * cannot use up the tokens that the last ones before a window's end need.
+   */
+  boolean admitsTask(BackupTask task) {
+    double reservedFraction =
+        Math.clamp(
+            DUE_RESERVED_FRACTION * (UNRESERVED_RISK - task.risk()), 0, MAX_RESERVED_FRACTION);
+    return bytes.exceedsFraction(reservedFraction) && cpuSeconds.exceedsFraction(reservedFraction);
+  }
+
+  void recordCost(long byteCount, long nanos) {
+    bytes.takeTokens(byteCount);
+    cpuSeconds.takeTokens(nanos / 1e9);
+  }
+
+  private void addSample(double jobInputBytesPerSecond) {
+    samples.addLast(jobInputBytesPerSecond);
+    if (samples.size() > MAX_SAMPLE_COUNT) {
+      samples.removeFirst();
+    }
+    if (countTrustedSamples() > 0) {
+      baselineBytesPerSecond =
+          samples.stream().sorted().skip(samples.size() / 4).findFirst().orElseThrow();
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package dev.ridethrough.core.worker.backup;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.time.TimeRanges;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One update of a standby's copy of a partition. */
+@SuppressWarnings("ArrayRecordComponent")
+sealed interface BackupEntry {
+  /** The next keys of an aggregation's dictionary. */
+  record Keys(int aggregationIndex, byte[] keys) implements BackupEntry {}
+
+  /**
+   * The sealed {@code panes} of an open window.
+   *
+   * @param incremental whether it adds to the window's earlier entries, or replaces them
+   */
+  record Window(
+      int operatorIndex,
+      long endMillis,
+      TimeRanges panes,
+      boolean incremental,
+      int lossCount,
+      byte[] segment)
+      implements BackupEntry {}
+
+  /** The open panes, with every block before {@code nextOffset}. */
+  record Checkpoint(long sealedTimeMillis, long nextOffset, List<OpenPane> panes)
+      implements BackupEntry {}
+
+  /** Says that all backups that were due for the panes before {@code sealedTimeMillis} are sent. */
+  record Position(long sealedTimeMillis, double rowsPerMilli) implements BackupEntry {}
+
+  /**
+   * The job's usual log traffic as the sender has measured it, for a standby that started later.
+   */
+  record InputBaseline(long bytesPerSecond, int sampleCount) implements BackupEntry {}
+
+  /**
+   * One pane of a checkpoint.
+   *
+   * @param knownIdCount how many block IDs of the previous checkpoint precede {@code blockIds}
+   */
+  record OpenPane(
+      long startMillis,
+      long rowCount,
+      int lossCount,
+      boolean omitsLightKeys,
+      int knownIdCount,
+      List<Long> blockIds,
+      Map<Long, Long> admittedLimits,
+      List<byte[]> segments) {}
+
+  static BackupEntry readFrom(ByteReader reader) {
+    int kind = reader.readByte();
+    return switch (kind) {
+      case 0 -> new Keys(reader.readVarInt(), reader.readBytes());
+      case 1 ->
+          new Window(
+              reader.readVarInt(),
+              reader.readVarLong(),
+              TimeRanges.readFrom(reader),
+              reader.readBoolean(),
+              reader.readVarInt(),
+              reader.readBytes());
+      case 2 ->
+          new Checkpoint(
+              reader.readVarLong(), reader.readVarLong(), reader.readList(() -> readPane(reader)));
+      case 3 -> new Position(reader.readVarLong(), Double.longBitsToDouble(reader.readLong()));
+      case 4 -> new InputBaseline(reader.readVarLong(), reader.readVarInt());
+      default -> throw new FormatException("backup entry has unknown kind=" + kind);
+    };
+  }
+
+  default void writeTo(ByteWriter writer) {
+    switch (this) {
+      case Keys keys ->
+          writer.writeByte(0).writeVarLong(keys.aggregationIndex()).writeBytes(keys.keys());
+      case Window window -> {
+        writer.writeByte(1).writeVarLong(window.operatorIndex()).writeVarLong(window.endMillis());
+        window.panes().writeTo(writer);
+        writer.writeBoolean(window.incremental()).writeVarLong(window.lossCount());
+        writer.writeBytes(window.segment());
+      }
+      case Checkpoint checkpoint ->
+          writer
+              .writeByte(2)
+              .writeVarLong(checkpoint.sealedTimeMillis())
+              .writeVarLong(checkpoint.nextOffset())
+              .writeList(checkpoint.panes(), pane -> writePane(writer, pane));
+      case InputBaseline baseline ->
+          writer
+              .writeByte(4)
+              .writeVarLong(baseline.bytesPerSecond())
+              .writeVarLong(baseline.sampleCount());
+      case Position position ->
+          writer
+              .writeByte(3)
+              .writeVarLong(position.sealedTimeMillis())
+              .writeLong(Double.doubleToLongBits(position.rowsPerMilli()));
+    }
+  }
+
+  private static OpenPane readPane(ByteReader reader) {
+    return new OpenPane(
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarInt(),
+        reader.readBoolean(),
+        reader.readVarInt(),
+        new LongArrayList(reader.readList(reader::readLong)),
+        readLimits(reader),
+        reader.readList(reader::readBytes));
+  }
+
+  private static Map<Long, Long> readLimits(ByteReader reader) {
+    Map<Long, Long> limits = new TreeMap<>();
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      limits.put(reader.readLong(), reader.readLong());
+    }
+    return limits;
+  }
+
+  private static void writePane(ByteWriter writer, OpenPane pane) {
+    writer.writeVarLong(pane.startMillis()).writeVarLong(pane.rowCount());
+    writer.writeVarLong(pane.lossCount()).writeBoolean(pane.omitsLightKeys());
+    writer.writeVarLong(pane.knownIdCount());
+    writer.writeList(pane.blockIds(), writer::writeLong);
+    writer.writeList(
+        pane.admittedLimits().entrySet(),
+        limit -> writer.writeLong(limit.getKey()).writeLong(limit.getValue()));
+    writer.writeList(pane.segments(), writer::writeBytes);
+  }
+}

@@ -1,0 +1,40 @@
+package dev.ridethrough.core.worker.backup;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * A message on the backup channel: entries from a primary, or a standby's request to start again
+ * because it lacks a message of the session.
+ */
+public record BackupMessage(
+    UUID jobId,
+    int partition,
+    BackupSession session,
+    boolean resetRequest,
+    long sequence,
+    List<BackupEntry> entries) {
+  private static final int VERSION = 1;
+
+  public static BackupMessage decodeMessage(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    reader.checkVersion("backup message", VERSION);
+    return new BackupMessage(
+        reader.readUuid(),
+        reader.readVarInt(),
+        new BackupSession(reader.readSignedVarLong(), reader.readVarInt()),
+        reader.readBoolean(),
+        reader.readVarLong(),
+        reader.readList(() -> BackupEntry.readFrom(reader)));
+  }
+
+  byte[] encodeMessage() {
+    ByteWriter writer =
+        new ByteWriter().writeByte(VERSION).writeUuid(jobId).writeVarLong(partition);
+    writer.writeSignedVarLong(session.epoch()).writeVarLong(session.number());
+    writer.writeBoolean(resetRequest).writeVarLong(sequence);
+    return writer.writeList(entries, entry -> entry.writeTo(writer)).toByteArray();
+  }
+}

@@ -1,0 +1,231 @@
+package dev.ridethrough.core.worker.backup;
+
+import dev.ridethrough.core.control.Assignment;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.node.Transport;
+import dev.ridethrough.core.state.operator.AggregationState;
+import dev.ridethrough.core.state.operator.Completeness;
+import dev.ridethrough.core.state.operator.Segment;
+import dev.ridethrough.core.state.partition.BlockDeduplicator;
+import dev.ridethrough.core.state.partition.Pane;
+import dev.ridethrough.core.state.partition.PaneAssembler;
+import dev.ridethrough.core.state.partition.PartitionState;
+import dev.ridethrough.core.state.partition.WindowContent;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.core.worker.merge.OperatorPlan;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Function;
+
+/** Sends one partition's backups to one standby, and tracks what that standby holds. */
+final class BackupStream {
+  static final int KEYS_PER_MESSAGE = 16_384;
+  private static final int MAX_INCREMENT_COUNT = 8;
+
+  private record WindowKey(int operatorIndex, long endMillis) {}
+
+  private record HeldWindow(TimeRanges panes, boolean exact, int incrementCount) {}
+
+  /** An open pane's backup of each aggregation. */
+  record EncodedPane(List<byte[]> segments, boolean omitsLightKeys) {}
+
+  private final NodeEnvironment environment;
+  private final UUID jobId;
+  private final long paneMillis;
+  private final PartitionState state;
+  private final NodeIdentity standby;
+  private final BackupSession session;
+  private final int dictionaryVersion;
+  private final int[] heldKeyCounts;
+  private final Map<WindowKey, HeldWindow> heldWindows = new HashMap<>();
+  private final List<BackupEntry> pendingEntries = new ArrayList<>();
+  private Map<Pane, Integer> heldIdCounts = Map.of();
+  private final BitSet lossyCheckpointAggregations = new BitSet();
+  private long checkpointSealedTimeMillis;
+  private long checkpointRowCount;
+  private long nextSequence;
+
+  BackupStream(
+      NodeEnvironment environment,
+      JobState job,
+      PartitionState state,
+      NodeIdentity standby,
+      BackupSession session) {
+    this.environment = environment;
+    this.state = state;
+    this.standby = standby;
+    this.session = session;
+    jobId = job.getId();
+    paneMillis = job.getPlan().paneMillis();
+    dictionaryVersion = state.getDictionaryVersion();
+    heldKeyCounts = new int[state.listAggregations().size()];
+  }
+
+  BackupSession getSession() {
+    return session;
+  }
+
+  /** Returns whether the stream can go on under {@code assignment}. */
+  boolean isValidFor(Assignment assignment) {
+    return session.epoch() == assignment.epoch()
+        && standby.equals(assignment.standby())
+        && hasCurrentDictionary();
+  }
+
+  boolean hasCurrentDictionary() {
+    return dictionaryVersion == state.getDictionaryVersion();
+  }
+
+  int countUnheldKeys(int aggregationIndex) {
+    return state.listAggregations().get(aggregationIndex).getFoldedKeyCount()
+        - heldKeyCounts[aggregationIndex];
+  }
+
+  /** Returns the length of the panes of {@code window} that the standby lacks. */
+  long getUnbackedMillis(OperatorPlan operator, WindowContent window) {
+    HeldWindow held = heldWindows.get(new WindowKey(operator.index(), window.endMillis()));
+    return window
+        .panes()
+        .subtractRanges(held == null ? TimeRanges.EMPTY : held.panes())
+        .sumLengths();
+  }
+
+  long getBackedMillis(OperatorPlan operator, long endMillis) {
+    HeldWindow held = heldWindows.get(new WindowKey(operator.index(), endMillis));
+    return held == null ? 0 : held.panes().sumLengths();
+  }
+
+  boolean holdsApproximation(OperatorPlan operator, long endMillis) {
+    HeldWindow held = heldWindows.get(new WindowKey(operator.index(), endMillis));
+    return (held != null && !held.exact())
+        || (holdsCheckpoint() && lossyCheckpointAggregations.get(operator.aggregationIndex()));
+  }
+
+  /** Returns the rows of the open panes that no usable checkpoint holds. */
+  long countUnbackedRows() {
+    return Math.max(
+        0, state.getLiveAssembler().countOpenRows() - (holdsCheckpoint() ? checkpointRowCount : 0));
+  }
+
+  /** Adds the next keys that the standby lacks, and returns their size. */
+  int addKeys(int aggregationIndex) {
+    if (countUnheldKeys(aggregationIndex) == 0) {
+      return 0;
+    }
+    int fromId = heldKeyCounts[aggregationIndex];
+    int toId = fromId + Math.min(KEYS_PER_MESSAGE, countUnheldKeys(aggregationIndex));
+    byte[] keys = state.listAggregations().get(aggregationIndex).encodeKeys(fromId, toId);
+    pendingEntries.add(new BackupEntry.Keys(aggregationIndex, keys));
+    heldKeyCounts[aggregationIndex] = toId;
+    return keys.length;
+  }
+
+  /** Adds {@code window}, or its last pane if an exact copy lacks only that; returns the size. */
+  int addWindow(OperatorPlan operator, WindowContent window, Completeness completeness) {
+    WindowKey key = new WindowKey(operator.index(), window.endMillis());
+    HeldWindow held = heldWindows.get(key);
+    Pane pane = state.getLastSealedPane();
+    TimeRanges panes = window.panes();
+    List<Segment> segments = window.segments();
+    int incrementCount = 0;
+    if (held != null
+        && held.exact()
+        && held.incrementCount() < MAX_INCREMENT_COUNT
+        && pane != null) {
+      TimeRanges lastPane =
+          TimeRanges.of(pane.getStartMillis(), pane.getStartMillis() + paneMillis);
+      if (completeness.equals(Completeness.EXACT)
+          && lastPane.equals(panes.subtractRanges(held.panes()))) {
+        panes = lastPane;
+        segments = List.of(pane.getSegment(operator.aggregationIndex()));
+        incrementCount = held.incrementCount() + 1;
+      }
+    }
+    byte[] segment = encodeSegments(operator.aggregationIndex(), segments, completeness);
+    pendingEntries.add(
+        new BackupEntry.Window(
+            operator.index(),
+            window.endMillis(),
+            panes,
+            incrementCount > 0,
+            window.lossCount() + 1,
+            segment));
+    long sealedTimeMillis = state.getLiveAssembler().getSealedTimeMillis();
+    heldWindows.keySet().removeIf(old -> old.endMillis() <= sealedTimeMillis);
+    heldWindows.put(
+        key,
+        new HeldWindow(window.panes(), AggregationState.isExactBackup(segment), incrementCount));
+    return segment.length;
+  }
+
+  /** Adds the open panes. */
+  void addCheckpoint(Function<Pane, EncodedPane> encoder) {
+    lossyCheckpointAggregations.clear();
+    PaneAssembler live = state.getLiveAssembler();
+    List<BackupEntry.OpenPane> panes = new ArrayList<>();
+    Map<Pane, Integer> idCounts = new HashMap<>();
+    for (Pane pane : live.listOpenPanes()) {
+      EncodedPane encoded = encoder.apply(pane);
+      for (int index = 0; index < heldKeyCounts.length; index++) {
+        if (!AggregationState.isExactBackup(encoded.segments().get(index))) {
+          lossyCheckpointAggregations.set(index);
+        }
+      }
+      BlockDeduplicator deduplicator = pane.getDeduplicator();
+      int knownIdCount = heldIdCounts.getOrDefault(pane, 0);
+      panes.add(
+          new BackupEntry.OpenPane(
+              pane.getStartMillis(),
+              pane.getRowCount(),
+              pane.getLossCount() + 1,
+              pane.omitsLightKeys() || encoded.omitsLightKeys(),
+              knownIdCount,
+              deduplicator.listIds(knownIdCount),
+              deduplicator.getAdmittedLimits(),
+              encoded.segments()));
+      idCounts.put(pane, deduplicator.getIdCount());
+    }
+    heldIdCounts = idCounts;
+    checkpointSealedTimeMillis = live.getSealedTimeMillis();
+    checkpointRowCount = live.countOpenRows();
+    pendingEntries.add(
+        new BackupEntry.Checkpoint(checkpointSealedTimeMillis, live.getNextOffset(), panes));
+  }
+
+  void addEntry(BackupEntry entry) {
+    pendingEntries.add(entry);
+  }
+
+  void addPosition(long backedTimeMillis) {
+    pendingEntries.add(
+        new BackupEntry.Position(backedTimeMillis, state.getInputRate().getRowsPerMilli()));
+  }
+
+  /** Sends the added entries as one message, before the partition changes, and returns its size. */
+  int sendEntries() {
+    byte[] bytes =
+        new BackupMessage(
+                jobId, state.getPartition(), session, false, nextSequence++, pendingEntries)
+            .encodeMessage();
+    pendingEntries.clear();
+    environment.transport().sendMessage(standby.address(), Transport.Channel.BACKUP, bytes);
+    return bytes.length;
+  }
+
+  byte[] encodeSegments(int aggregationIndex, List<Segment> segments, Completeness completeness) {
+    return state
+        .listAggregations()
+        .get(aggregationIndex)
+        .encodeBackup(segments, heldKeyCounts[aggregationIndex], completeness);
+  }
+
+  private boolean holdsCheckpoint() {
+    return checkpointSealedTimeMillis == state.getLiveAssembler().getSealedTimeMillis();
+  }
+}

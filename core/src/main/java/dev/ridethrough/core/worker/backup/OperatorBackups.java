@@ -1,0 +1,192 @@
+package dev.ridethrough.core.worker.backup;
+
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.RecoveryPlan;
+import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
+import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.state.operator.Completeness;
+import dev.ridethrough.core.state.partition.InputRate;
+import dev.ridethrough.core.state.partition.PartitionState;
+import dev.ridethrough.core.state.partition.WindowContent;
+import dev.ridethrough.core.state.partition.WindowOperator;
+import dev.ridethrough.core.status.OperatorStatus;
+import dev.ridethrough.core.worker.merge.MergeService;
+import dev.ridethrough.core.worker.merge.OperatorPlan;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One operator instance's controller, its latest load, and what its backups have cost. */
+final class OperatorBackups {
+  private final Clock clock;
+  private final WindowOperator operator;
+  private final PartitionState state;
+  private final BackupController controller;
+  private final MergeService mergeService;
+  private BackupController.Load load;
+  private long backupCount;
+  private long backupBytes;
+  private long backupNanos;
+
+  OperatorBackups(
+      Clock clock,
+      WindowOperator operator,
+      PartitionState state,
+      BackupController controller,
+      MergeService mergeService,
+      RecoveryConditions conditions) {
+    this.clock = clock;
+    this.operator = operator;
+    this.state = state;
+    this.controller = controller;
+    this.mergeService = mergeService;
+    load = new BackupController.Load(0, 1, 0, conditions);
+  }
+
+  OperatorPlan getPlan() {
+    return operator.getPlan();
+  }
+
+  /** Takes new measurements. {@code openRowsPerMilli} is the rate so far in the open pane. */
+  void updateLoad(RecoveryConditions conditions, double openRowsPerMilli) {
+    InputRate rate = state.getInputRate();
+    double sealedRate = rate.getRowsPerMilli();
+    double openTrend = sealedRate > 0 ? Math.min(2, openRowsPerMilli / sealedRate) : 1;
+    load =
+        new BackupController.Load(
+            Math.max(sealedRate, openRowsPerMilli),
+            Math.max(rate.getTrend(), openTrend),
+            state.listAggregations().get(getPlan().aggregationIndex()).getFoldedKeyCount(),
+            conditions);
+  }
+
+  List<WindowContent> listOpenWindows() {
+    return operator.listOpenWindows(getSealedTimeMillis());
+  }
+
+  double computeWindowRisk(BackupStream stream, WindowContent window) {
+    long unbackedMillis = stream.getUnbackedMillis(getPlan(), window);
+    return controller.computeWindowRisk(
+        load, unbackedMillis, window.endMillis() - getSealedTimeMillis());
+  }
+
+  double computeCheckpointRisk(BackupStream stream, long eventTimeMillis) {
+    return controller.computeCheckpointRisk(
+        load, stream.countUnbackedRows(), getNextEnd() - eventTimeMillis);
+  }
+
+  boolean expectsCheckpoints() {
+    return controller.expectsCheckpoints(load);
+  }
+
+  boolean expectsBackups() {
+    return controller.expectsBackups(load);
+  }
+
+  /** Returns whether every open window would be on time without a checkpoint of the open pane. */
+  boolean canReplayOpenPane(BackupStream stream) {
+    long sealedTimeMillis = getSealedTimeMillis();
+    return controller.canReplayOpenPane(load, 0, getNextEnd() - sealedTimeMillis)
+        && listOpenWindows().stream()
+            .allMatch(
+                window ->
+                    controller.canReplayOpenPane(
+                        load,
+                        stream.getUnbackedMillis(getPlan(), window),
+                        window.endMillis() - sealedTimeMillis));
+  }
+
+  /** Returns the span of event time in which {@code rowCount} rows arrive, a low estimate. */
+  long estimateSpanMillis(long rowCount) {
+    return (long) (rowCount / load.rowsPerMilli());
+  }
+
+  Completeness chooseCompleteness(long coveredMillis, int lossCount, boolean allowsOmission) {
+    return controller.chooseCompleteness(
+        load,
+        Math.max(1, coveredMillis),
+        lossCount,
+        allowsOmission,
+        mergeService.findHints(getPlan()));
+  }
+
+  /** Runs {@code encoder}, which returns a size, and charges its cost to this operator. */
+  void measureBackup(IntSupplier encoder) {
+    long startNanos = clock.getNanos();
+    backupBytes += encoder.getAsInt();
+    backupNanos += clock.getNanos() - startNanos;
+    backupCount++;
+  }
+
+  OperatorStatus describeStatus(JobPlan plan, @Nullable BackupStream stream, long eventTimeMillis) {
+    long windowMillis = getPlan().window().sizeMillis();
+    long endMillis = getNextEnd();
+    long sealedMillis = windowMillis - (endMillis - getSealedTimeMillis());
+    long backedMillis = stream == null ? 0 : stream.getBackedMillis(getPlan(), endMillis);
+    long unbackedMillis = Math.max(0, sealedMillis - backedMillis);
+    long unbackedRows =
+        stream == null ? state.getLiveAssembler().countOpenRows() : stream.countUnbackedRows();
+    OperatorStatus.Policy policy = describePolicy(plan.recovery(), sealedMillis, unbackedMillis);
+    boolean lossy = stream != null && stream.holdsApproximation(getPlan(), endMillis);
+    List<String> queryNames =
+        getPlan().queryIndexes().stream().map(i -> plan.queries().get(i).name()).toList();
+    return new OperatorStatus(
+        String.join("+", queryNames) + "#" + getPlan().aggregationIndex(),
+        queryNames,
+        policy,
+        new OperatorStatus.Inputs(
+            load.rowsPerMilli() * 1e3 * load.conditions().eventSpeed(),
+            controller.getRateRatio(load),
+            load.keyCount(),
+            load.conditions().mergeLevels(),
+            load.conditions().fanIn(),
+            getPlan().errorBudget().relative().doubleValue(),
+            Math.clamp(1 - (double) (endMillis - eventTimeMillis) / windowMillis, 0, 1),
+            load.conditions().replayRowsPerSecond()),
+        new OperatorStatus.Cost(backupCount, backupBytes, backupNanos / 1e9),
+        new OperatorStatus.Risk(
+            controller.estimateDelayMillis(
+                load, unbackedMillis, unbackedRows, endMillis - eventTimeMillis),
+            lossy ? policy.relativeError() : 0));
+  }
+
+  private OperatorStatus.Policy describePolicy(
+      RecoveryPlan recovery, long sealedMillis, long unbackedMillis) {
+    BackupMode mode = recovery.backupMode();
+    Completeness completeness =
+        mode == BackupMode.FULL || mode == BackupMode.NONE
+            ? Completeness.EXACT
+            : chooseCompleteness(sealedMillis, 0, mode == BackupMode.ADAPTIVE);
+    boolean ranks =
+        getPlan().reductions().stream().anyMatch(Reduction.TopMembers.class::isInstance);
+    String kept =
+        completeness.equals(Completeness.EXACT)
+            ? "exact"
+            : completeness.omitsLightKeys() && ranks ? "heavy_keys" : "rounded";
+    if (mode == BackupMode.NONE) {
+      return new OperatorStatus.Policy("never", null, kept, 0);
+    }
+    if (mode != BackupMode.ADAPTIVE) {
+      return new OperatorStatus.Policy(
+          "fixed", recovery.backupIntervalMillis(), kept, completeness.relativeError());
+    }
+    OptionalLong intervalMillis =
+        controller.planIntervalMillis(load, unbackedMillis, getNextEnd() - getSealedTimeMillis());
+    boolean planned = intervalMillis.isPresent() || controller.expectsCheckpoints(load);
+    return new OperatorStatus.Policy(
+        controller.backsUpEveryPane(load) ? "every_pane" : planned ? "near_window_end" : "never",
+        intervalMillis.isPresent() ? intervalMillis.getAsLong() : null,
+        kept,
+        completeness.relativeError());
+  }
+
+  private long getNextEnd() {
+    return getPlan().window().getFirstEnd(getSealedTimeMillis());
+  }
+
+  private long getSealedTimeMillis() {
+    return state.getLiveAssembler().getSealedTimeMillis();
+  }
+}

@@ -1,0 +1,298 @@
+package dev.ridethrough.core.worker.backup;
+
+import dev.ridethrough.core.control.Assignment;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
+import dev.ridethrough.core.state.operator.AggregationState;
+import dev.ridethrough.core.state.operator.Completeness;
+import dev.ridethrough.core.state.partition.PaneAssembler;
+import dev.ridethrough.core.state.partition.PartitionState;
+import dev.ridethrough.core.state.partition.WindowContent;
+import dev.ridethrough.core.state.partition.WindowOperator;
+import dev.ridethrough.core.status.OperatorStatus;
+import dev.ridethrough.core.worker.merge.MergeService;
+import dev.ridethrough.core.worker.merge.WindowEnds;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the backup mode and the controllers' decisions for one partition into backup tasks. */
+final class PartitionBackups {
+  private static final long POSITION_INTERVAL_MILLIS = 2_000;
+  private static final int MAX_CHECKPOINT_PANES = 8;
+
+  /** A backup waits for the key dictionary while the standby lacks more keys than this. */
+  private static final int MAX_UNHELD_KEYS = 1_024;
+
+  /** A result waits for every partition, so one's keys precede the others' repeated backups. */
+  private static final double NEEDED_KEYS_RISK = Double.MAX_VALUE;
+
+  /** How long the checkpoint of a sealed pane is kept while that pane's results are pending. */
+  private static final long CHECKPOINT_GRACE_MILLIS = 1_000;
+
+  private final NodeEnvironment environment;
+  private final JobPlan plan;
+  private final BackupMode mode;
+  private final PartitionState state;
+  private final List<OperatorBackups> operators = new ArrayList<>();
+  private final OpenPaneEncoder paneEncoder;
+  private @Nullable BackupStream stream;
+  private int sessionCount;
+  private long sealedTimeMillis;
+  private long sealedAtMillis;
+  private long backedTimeMillis;
+  private long eventTimeMillis;
+  private long nextPositionMillis = Long.MIN_VALUE;
+  private long nextFixedBackupMillis;
+  private long rowCountAtFixedBackup;
+  private double divergenceLimitRows;
+
+  PartitionBackups(
+      NodeEnvironment environment,
+      JobPlan plan,
+      PartitionState state,
+      MergeService mergeService,
+      RecoveryConditions conditions) {
+    this.environment = environment;
+    this.plan = plan;
+    this.state = state;
+    mode = plan.recovery().backupMode();
+    // The jitter spreads the partitions' backups over neighboring panes.
+    double safetyFactor = 2 + environment.random().nextDouble();
+    for (WindowOperator operator : state.listOperators()) {
+      BackupController controller =
+          new BackupController(
+              operator.getPlan(), plan.paneMillis(), plan.recovery().ignoredInputs(), safetyFactor);
+      operators.add(
+          new OperatorBackups(
+              environment.clock(), operator, state, controller, mergeService, conditions));
+    }
+    paneEncoder = new OpenPaneEncoder(plan, state, operators);
+    backedTimeMillis = state.getLiveAssembler().getSealedTimeMillis();
+    sealedAtMillis = environment.clock().getMonotonicMillis();
+    nextFixedBackupMillis =
+        sealedAtMillis + environment.random().nextLong(plan.recovery().backupIntervalMillis() + 1);
+  }
+
+  void handleResetRequest(BackupSession session) {
+    if (stream != null && stream.getSession().equals(session)) {
+      stream = null;
+    }
+  }
+
+  /** Returns the tasks that are due. They stay valid until the partition's next seal. */
+  List<BackupTask> planTasks(JobState job, RecoveryConditions conditions) {
+    updateLoads(job, conditions);
+    Assignment assignment = job.getAssignment(state.getPartition());
+    if (stream == null || !stream.isValidFor(assignment)) {
+      stream = openStream(job);
+    }
+    if (stream == null) {
+      return List.of();
+    }
+    List<BackupTask> tasks =
+        switch (mode) {
+          case ADAPTIVE -> planAdaptiveTasks(job, stream);
+          case NONE -> List.of();
+          case FULL, FIXED_INTERVAL, FIXED_DIVERGENCE ->
+              isFixedBackupDue()
+                  ? List.of(new BackupTask(1, () -> sendFixedBackup(job)))
+                  : List.of();
+        };
+    // Where replay is limited, a standby does better to read the panes of a pending backup live.
+    boolean holdsPosition =
+        conditions.isReplayLimited() && tasks.stream().anyMatch(task -> task.risk() >= 1);
+    if (!holdsPosition && backedTimeMillis != sealedTimeMillis) {
+      backedTimeMillis = sealedTimeMillis;
+      nextPositionMillis = Long.MIN_VALUE;
+    }
+    return tasks;
+  }
+
+  /** Tells the standby the live position after a seal, and regularly so that it notices a loss. */
+  int sendPosition(BackupEntry.InputBaseline baseline) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (stream == null
+        || mode == BackupMode.NONE
+        || nowMillis < nextPositionMillis
+        || !isCurrent(stream)) {
+      return 0;
+    }
+    nextPositionMillis = nowMillis + POSITION_INTERVAL_MILLIS;
+    stream.addPosition(backedTimeMillis);
+    stream.addEntry(baseline);
+    return stream.sendEntries();
+  }
+
+  long countKeys() {
+    return state.listAggregations().stream().mapToLong(AggregationState::getFoldedKeyCount).sum();
+  }
+
+  List<OperatorStatus> describeOperators() {
+    return operators.stream()
+        .map(operator -> operator.describeStatus(plan, stream, eventTimeMillis))
+        .toList();
+  }
+
+  private void updateLoads(JobState job, RecoveryConditions conditions) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    PaneAssembler live = state.getLiveAssembler();
+    if (sealedTimeMillis != live.getSealedTimeMillis()) {
+      sealedTimeMillis = live.getSealedTimeMillis();
+      sealedAtMillis = nowMillis;
+    }
+    eventTimeMillis =
+        job.isLive()
+            ? environment.clock().getEpochMillis()
+            : sealedTimeMillis + (long) ((nowMillis - sealedAtMillis) * conditions.eventSpeed());
+    double openRowsPerMilli =
+        (double) live.countOpenRows() / Math.max(2_000, eventTimeMillis - sealedTimeMillis);
+    operators.forEach(
+        operator -> operator.updateLoad(conditions, job.isLive() ? openRowsPerMilli : 0));
+  }
+
+  private @Nullable BackupStream openStream(JobState job) {
+    Assignment assignment = job.getAssignment(state.getPartition());
+    if (assignment.standby() == null || !environment.identity().equals(assignment.primary())) {
+      return null;
+    }
+    BackupSession session = new BackupSession(assignment.epoch(), sessionCount++);
+    return new BackupStream(environment, job, state, assignment.standby(), session);
+  }
+
+  private List<BackupTask> planAdaptiveTasks(JobState job, BackupStream target) {
+    List<BackupTask> tasks = new ArrayList<>();
+    double checkpointRisk = 0;
+    if (canCheckpoint() && target.countUnbackedRows() > 0 && !awaitsResults(job)) {
+      for (OperatorBackups operator : operators) {
+        checkpointRisk =
+            Math.max(checkpointRisk, operator.computeCheckpointRisk(target, eventTimeMillis));
+      }
+    }
+    boolean keysComplete = true;
+    for (OperatorBackups operator : operators) {
+      int aggregationIndex = operator.getPlan().aggregationIndex();
+      int unheldCount = target.countUnheldKeys(aggregationIndex);
+      keysComplete &= unheldCount <= MAX_UNHELD_KEYS;
+      boolean needsKeys = checkpointRisk >= 1 || operator.expectsCheckpoints();
+      for (WindowContent window : operator.listOpenWindows()) {
+        double risk = operator.computeWindowRisk(target, window);
+        needsKeys |= risk >= 1;
+        if (risk >= 1 && unheldCount <= MAX_UNHELD_KEYS) {
+          tasks.add(
+              createTask(risk, target, () -> addWindow(target, operator, window.endMillis())));
+        }
+      }
+      if (unheldCount > MAX_UNHELD_KEYS / 4 && (needsKeys || operator.expectsBackups())) {
+        BackupTask task =
+            createTask(needsKeys ? NEEDED_KEYS_RISK : 0, target, () -> addKeys(target, operator));
+        tasks.addAll(
+            Collections.nCopies(Math.ceilDiv(unheldCount, BackupStream.KEYS_PER_MESSAGE), task));
+      }
+    }
+    if (checkpointRisk >= 1 && keysComplete) {
+      tasks.add(createTask(checkpointRisk, target, () -> addCheckpoint(target)));
+    }
+    return tasks;
+  }
+
+  private BackupTask createTask(double risk, BackupStream target, Runnable encoder) {
+    return new BackupTask(
+        risk,
+        () -> {
+          if (!isCurrent(target)) {
+            return 0;
+          }
+          encoder.run();
+          return target.sendEntries();
+        });
+  }
+
+  private boolean isCurrent(BackupStream target) {
+    return target == stream
+        && target.hasCurrentDictionary()
+        && sealedTimeMillis == state.getLiveAssembler().getSealedTimeMillis();
+  }
+
+  private boolean isFixedBackupDue() {
+    if (mode != BackupMode.FIXED_DIVERGENCE) {
+      return environment.clock().getMonotonicMillis() >= nextFixedBackupMillis;
+    }
+    // The limit is fixed once, at the rows of one interval when the first whole pane is measured.
+    if (divergenceLimitRows == 0 && state.getInputRate().getSampleCount() >= 2) {
+      divergenceLimitRows =
+          state.getInputRate().getRowsPerMilli() * plan.recovery().backupIntervalMillis();
+    }
+    return divergenceLimitRows > 0
+        && state.countLiveRows() - rowCountAtFixedBackup >= divergenceLimitRows;
+  }
+
+  /** Sends all operators in one message. A full backup starts a session, so it has every key. */
+  private int sendFixedBackup(JobState job) {
+    nextFixedBackupMillis =
+        environment.clock().getMonotonicMillis() + plan.recovery().backupIntervalMillis();
+    rowCountAtFixedBackup = state.countLiveRows();
+    if (mode == BackupMode.FULL || stream == null || !stream.hasCurrentDictionary()) {
+      stream = openStream(job);
+    }
+    if (stream == null) {
+      return 0;
+    }
+    addAllState(stream);
+    return stream.sendEntries();
+  }
+
+  private void addAllState(BackupStream target) {
+    for (OperatorBackups operator : operators) {
+      while (target.countUnheldKeys(operator.getPlan().aggregationIndex()) > 0) {
+        addKeys(target, operator);
+      }
+      operator.listOpenWindows().forEach(window -> addWindow(target, operator, window.endMillis()));
+    }
+    addCheckpoint(target);
+    target.addPosition(state.getLiveAssembler().getSealedTimeMillis());
+  }
+
+  private static void addKeys(BackupStream target, OperatorBackups operator) {
+    operator.measureBackup(() -> target.addKeys(operator.getPlan().aggregationIndex()));
+  }
+
+  private void addWindow(BackupStream target, OperatorBackups operator, long endMillis) {
+    for (WindowContent window : operator.listOpenWindows()) {
+      if (window.endMillis() == endMillis
+          && target.getUnbackedMillis(operator.getPlan(), window) > 0) {
+        Completeness completeness =
+            mode == BackupMode.FULL
+                ? Completeness.EXACT
+                : operator.chooseCompleteness(
+                    window.panes().sumLengths(), window.lossCount(), mode == BackupMode.ADAPTIVE);
+        operator.measureBackup(() -> target.addWindow(operator.getPlan(), window, completeness));
+      }
+    }
+  }
+
+  private void addCheckpoint(BackupStream target) {
+    if (canCheckpoint()) {
+      target.addCheckpoint(pane -> paneEncoder.encodePane(target, pane, eventTimeMillis));
+    }
+  }
+
+  private boolean canCheckpoint() {
+    PaneAssembler live = state.getLiveAssembler();
+    int paneCount = live.listOpenPanes().size();
+    return live.holdsAllUnsealedRows() && paneCount > 0 && paneCount <= MAX_CHECKPOINT_PANES;
+  }
+
+  private boolean awaitsResults(JobState job) {
+    return environment.clock().getMonotonicMillis() - sealedAtMillis < CHECKPOINT_GRACE_MILLIS
+        && operators.stream()
+            .map(OperatorBackups::getPlan)
+            .anyMatch(
+                op ->
+                    WindowEnds.findFirstAbsentEnd(op.window(), op.getFinishedEnds(job))
+                        <= sealedTimeMillis);
+  }
+}

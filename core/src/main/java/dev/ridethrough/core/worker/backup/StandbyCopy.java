@@ -1,0 +1,141 @@
+package dev.ridethrough.core.worker.backup;
+
+import dev.ridethrough.core.state.operator.AggregationState;
+import dev.ridethrough.core.state.operator.Segment;
+import dev.ridethrough.core.state.partition.Pane;
+import dev.ridethrough.core.state.partition.PaneAssembler;
+import dev.ridethrough.core.state.partition.PartitionState;
+import dev.ridethrough.core.state.partition.WindowOperator;
+import dev.ridethrough.core.time.TimeRanges;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A standby's copy of one partition. It stays encoded until a takeover, so it costs no CPU. */
+public final class StandbyCopy {
+  private final BackupSession session;
+  private final List<BackupEntry.Keys> keys = new ArrayList<>();
+  private final List<BackupEntry.Window> windows = new ArrayList<>();
+  private final Map<Long, List<Long>> blockIdsByPane = new TreeMap<>();
+  private BackupEntry.@Nullable Checkpoint checkpoint;
+  private BackupEntry.@Nullable Position position;
+  private long nextSequence;
+
+  StandbyCopy(BackupSession session) {
+    this.session = session;
+  }
+
+  /** Returns the event time from which the primary's panes have to be read again at once. */
+  public OptionalLong getSealedTimeMillis() {
+    return position == null ? OptionalLong.empty() : OptionalLong.of(position.sealedTimeMillis());
+  }
+
+  /** Loads this copy into a new, empty partition. */
+  public void restoreInto(PartitionState state) {
+    List<AggregationState> aggregations = state.listAggregations();
+    keys.forEach(entry -> aggregations.get(entry.aggregationIndex()).appendKeys(entry.keys()));
+    for (BackupEntry.Window window : windows) {
+      WindowOperator operator = state.listOperators().get(window.operatorIndex());
+      Segment segment =
+          aggregations.get(operator.getPlan().aggregationIndex()).decodeBackup(window.segment());
+      operator.restoreWindow(window.endMillis(), window.panes(), segment, window.lossCount());
+      segment.release();
+    }
+    PaneAssembler live = state.getLiveAssembler();
+    if (checkpoint != null && checkpoint.sealedTimeMillis() == live.getSealedTimeMillis()) {
+      List<Pane> panes =
+          checkpoint.panes().stream().map(pane -> decodePane(aggregations, pane)).toList();
+      live.restoreCheckpoint(checkpoint.nextOffset(), panes);
+    }
+    if (position != null) {
+      state.getInputRate().addSample(position.rowsPerMilli(), 0);
+    }
+  }
+
+  BackupSession getSession() {
+    return session;
+  }
+
+  long getNextSequence() {
+    return nextSequence;
+  }
+
+  /** Applies the message whose sequence is {@link #getNextSequence}. */
+  void applyEntries(List<BackupEntry> entries) {
+    nextSequence++;
+    for (BackupEntry entry : entries) {
+      switch (entry) {
+        case BackupEntry.Keys added -> keys.add(added);
+        case BackupEntry.Window window -> addWindow(window);
+        case BackupEntry.Checkpoint newer -> replaceCheckpoint(newer);
+        case BackupEntry.InputBaseline _ -> {}
+        case BackupEntry.Position newer -> position = newer;
+      }
+    }
+  }
+
+  void dropFinishedWindows(List<TimeRanges> finishedEndsByOperator) {
+    windows.removeIf(
+        window ->
+            finishedEndsByOperator.get(window.operatorIndex()).containsTime(window.endMillis()));
+  }
+
+  long getRetainedBytes() {
+    Stream<byte[]> paneSegments =
+        Stream.ofNullable(checkpoint)
+            .flatMap(c -> c.panes().stream())
+            .flatMap(p -> p.segments().stream());
+    return paneSegments.mapToLong(segment -> segment.length).sum()
+        + keys.stream().mapToLong(entry -> entry.keys().length).sum()
+        + windows.stream().mapToLong(entry -> entry.segment().length).sum();
+  }
+
+  private void addWindow(BackupEntry.Window window) {
+    if (!window.incremental()) {
+      windows.removeIf(
+          old ->
+              old.operatorIndex() == window.operatorIndex()
+                  && old.endMillis() == window.endMillis());
+    }
+    windows.add(window);
+  }
+
+  private void replaceCheckpoint(BackupEntry.Checkpoint newer) {
+    Map<Long, List<Long>> previousIds = new TreeMap<>(blockIdsByPane);
+    blockIdsByPane.clear();
+    for (BackupEntry.OpenPane pane : newer.panes()) {
+      List<Long> blockIds =
+          pane.knownIdCount() == 0
+              ? new LongArrayList()
+              : Objects.requireNonNull(previousIds.get(pane.startMillis()));
+      blockIds.addAll(pane.blockIds());
+      blockIdsByPane.put(pane.startMillis(), blockIds);
+    }
+    checkpoint = newer;
+  }
+
+  private Pane decodePane(List<AggregationState> aggregations, BackupEntry.OpenPane entry) {
+    List<Segment> segments = new ArrayList<>();
+    for (int index = 0; index < aggregations.size(); index++) {
+      segments.add(aggregations.get(index).decodeBackup(entry.segments().get(index)));
+    }
+    Pane pane =
+        new Pane(
+            entry.startMillis(),
+            segments,
+            entry.rowCount(),
+            entry.lossCount(),
+            entry.omitsLightKeys());
+    pane.getDeduplicator()
+        .restoreState(
+            Objects.requireNonNull(blockIdsByPane.get(entry.startMillis())),
+            entry.admittedLimits());
+    return pane;
+  }
+}

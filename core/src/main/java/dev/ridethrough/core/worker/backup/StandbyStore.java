@@ -1,0 +1,72 @@
+package dev.ridethrough.core.worker.backup;
+
+import dev.ridethrough.core.control.Assignment;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.node.Transport;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The copies that one worker holds for other workers' partitions of one job. */
+public final class StandbyStore {
+  private final NodeEnvironment environment;
+  private final Map<Integer, StandbyCopy> copies = new TreeMap<>();
+
+  public StandbyStore(NodeEnvironment environment) {
+    this.environment = environment;
+  }
+
+  /** Applies a primary's message, or asks for a new session if an earlier message is missing. */
+  public void handleEntries(String senderAddress, BackupMessage message) {
+    StandbyCopy copy = copies.get(message.partition());
+    int order = copy == null ? 1 : message.session().compareTo(copy.getSession());
+    if (order > 0 && message.sequence() == 0) {
+      copy = new StandbyCopy(message.session());
+      copies.put(message.partition(), copy);
+      order = 0;
+    }
+    if (copy != null && order == 0 && message.sequence() == copy.getNextSequence()) {
+      copy.applyEntries(message.entries());
+    } else if (copy == null
+        || order > 0
+        || (order == 0 && message.sequence() > copy.getNextSequence())) {
+      BackupMessage request =
+          new BackupMessage(
+              message.jobId(), message.partition(), message.session(), true, 0, List.of());
+      environment
+          .transport()
+          .sendMessage(senderAddress, Transport.Channel.BACKUP, request.encodeMessage());
+    }
+  }
+
+  /** Removes and returns the copy of {@code partition}. */
+  public @Nullable StandbyCopy takeCopy(int partition) {
+    return copies.remove(partition);
+  }
+
+  public boolean holdsCopy(int partition) {
+    return copies.containsKey(partition);
+  }
+
+  /** Drops finished windows, and the copies of partitions that this worker has no role in. */
+  public void handleJobChange(JobState job, List<TimeRanges> finishedEndsByOperator) {
+    NodeIdentity identity = environment.identity();
+    copies
+        .keySet()
+        .removeIf(
+            partition -> {
+              Assignment assignment = job.getAssignment(partition);
+              return !identity.equals(assignment.standby())
+                  && !identity.equals(assignment.primary());
+            });
+    copies.values().forEach(copy -> copy.dropFinishedWindows(finishedEndsByOperator));
+  }
+
+  public long getRetainedBytes() {
+    return copies.values().stream().mapToLong(StandbyCopy::getRetainedBytes).sum();
+  }
+}

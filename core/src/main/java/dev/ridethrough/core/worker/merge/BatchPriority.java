@@ -1,0 +1,34 @@
+package dev.ridethrough.core.worker.merge;
+
+import dev.ridethrough.core.control.JobState;
+
+/**
+ * The flow control class of a batch, which senders and mergers both derive from the control topic.
+ * See {@code journal/merge-flow-control.md}.
+ */
+enum BatchPriority {
+  /**
+   * It answers its operator's oldest unfinished window. No limit applies, so that window always
+   * finishes, and its memory is then released throughout the tree.
+   */
+  OLDEST,
+
+  /** It answers a window of a live job that is, or recently was, its operator's newest. */
+  CURRENT,
+
+  BACKLOG;
+
+  private static final long CURRENT_PERIOD_MILLIS = 12_000;
+
+  static BatchPriority classifyBatch(PartialBatch batch, JobState job, FinishedWindows finished) {
+    OperatorPlan operator = finished.operators().get(batch.operatorIndex());
+    if (batch.ends().containsTime(finished.findFirstUnfinishedEnd(operator))) {
+      return OLDEST;
+    }
+    long nextEndMillis =
+        batch.ends().ranges().getLast().endMillis() + operator.window().slideMillis();
+    return job.isLive() && nextEndMillis > job.getClosedTimeMillis() - CURRENT_PERIOD_MILLIS
+        ? CURRENT
+        : BACKLOG;
+  }
+}

@@ -1,0 +1,114 @@
+package dev.ridethrough.core.worker.merge;
+
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.MergeTree;
+import dev.ridethrough.core.control.MergerId;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.node.Transport;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.RecoveryPlan;
+import dev.ridethrough.core.state.operator.PartialMerger;
+import dev.ridethrough.core.state.operator.ScaleHints;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Sends what the root learns about each operator's scale down the merge tree to the partitions. */
+final class HintChannel {
+  private static final long INTERVAL_MILLIS = 9_000;
+
+  private final NodeEnvironment environment;
+  private final JobPlan plan;
+  private final MergeTree tree;
+  private final List<OperatorPlan> operators;
+  private final Map<Integer, ScaleHints> receivedHints = new HashMap<>();
+  private final long[] nextSendMillis;
+  private long sentBytes;
+
+  HintChannel(
+      NodeEnvironment environment, JobPlan plan, MergeTree tree, List<OperatorPlan> operators) {
+    this.environment = environment;
+    this.plan = plan;
+    this.tree = tree;
+    this.operators = operators;
+    nextSendMillis = new long[operators.size()];
+    Arrays.fill(nextSendMillis, Long.MIN_VALUE);
+  }
+
+  @Nullable ScaleHints findHints(OperatorPlan operator) {
+    return receivedHints.get(findSource(operator).index());
+  }
+
+  /** Returns the bytes sent since the previous call. */
+  long takeSentBytes() {
+    long byteCount = sentBytes;
+    sentBytes = 0;
+    return byteCount;
+  }
+
+  /** At the root, derives hints from the newest window of an exact batch, if any are due. */
+  void publishHints(JobState job, OperatorPlan operator, MergedBatch batch) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (!batch.exact()
+        || batch.windows().isEmpty()
+        || nowMillis < nextSendMillis[operator.index()]
+        || !hasConsumer(operator)) {
+      return;
+    }
+    nextSendMillis[operator.index()] = nowMillis + INTERVAL_MILLIS;
+    List<PartialMerger> reductions = batch.windows().lastEntry().getValue().reductions();
+    ScaleHints hints =
+        ScaleHints.fromMergers(
+            plan, operator.aggregationIndex(), operator.window().sizeMillis(), reductions);
+    handleHints(
+        job,
+        new MergeMessage.Hints(job.getId(), tree.getRoot(), operator.index(), hints.encodeHints()));
+  }
+
+  void handleHints(JobState job, MergeMessage.Hints message) {
+    MergerId merger = message.target();
+    if (merger == null) {
+      int aggregationIndex = operators.get(message.operatorIndex()).aggregationIndex();
+      receivedHints.put(
+          message.operatorIndex(), ScaleHints.decodeHints(plan, aggregationIndex, message.hints()));
+      return;
+    }
+    Set<String> partitionAddresses = new HashSet<>();
+    for (int offset = 0; offset < tree.getInputCount(merger); offset++) {
+      int input = tree.getFirstInput(merger) + offset;
+      MergerId child = merger.level() == 0 ? null : new MergerId(merger.level() - 1, input);
+      NodeIdentity worker =
+          (child == null ? job.getAssignment(input) : job.getMergerAssignment(child)).primary();
+      if (worker != null && (child != null || partitionAddresses.add(worker.address()))) {
+        byte[] bytes =
+            new MergeMessage.Hints(job.getId(), child, message.operatorIndex(), message.hints())
+                .encodeMessage();
+        sentBytes += bytes.length;
+        environment.transport().sendMessage(worker.address(), Transport.Channel.MERGE, bytes);
+      }
+    }
+  }
+
+  private boolean hasConsumer(OperatorPlan source) {
+    RecoveryPlan.BackupMode mode = plan.recovery().backupMode();
+    return mode != RecoveryPlan.BackupMode.NONE
+        && mode != RecoveryPlan.BackupMode.FULL
+        && operators.stream()
+            .anyMatch(
+                other -> other.errorBudget().allowsError() && findSource(other).equals(source));
+  }
+
+  /** Returns the operator with the shortest window that computes what {@code operator} does. */
+  private OperatorPlan findSource(OperatorPlan operator) {
+    return operators.stream()
+        .filter(other -> other.reductions().containsAll(operator.reductions()))
+        .min(Comparator.comparingLong(other -> other.window().sizeMillis()))
+        .orElseThrow();
+  }
+}

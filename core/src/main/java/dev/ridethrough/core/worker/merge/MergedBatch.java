@@ -1,0 +1,28 @@
+package dev.ridethrough.core.worker.merge;
+
+import dev.ridethrough.core.state.operator.PartialMerger;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.List;
+import java.util.NavigableMap;
+
+/**
+ * Windows of one operator that every input of a merger has answered.
+ *
+ * @param windows the windows in {@code ends} that have rows, by their end
+ */
+record MergedBatch(TimeRanges ends, boolean exact, NavigableMap<Long, Window> windows) {
+  private static final long REDUCTION_OVERHEAD_BYTES = 1_024;
+
+  /** A merger for each of the operator's reductions. */
+  record Window(long closedAtMillis, List<PartialMerger> reductions, long byteCount) {
+    Window(long closedAtMillis, List<PartialMerger> reductions) {
+      this(closedAtMillis, reductions, countBytes(reductions));
+    }
+  }
+
+  static long countBytes(List<PartialMerger> reductions) {
+    return reductions.stream()
+        .mapToLong(reduction -> REDUCTION_OVERHEAD_BYTES + reduction.getRetainedBytes())
+        .sum();
+  }
+}

@@ -1,0 +1,253 @@
+package dev.ridethrough.core.worker.merge;
+
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.state.operator.PartialMerger;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges one operator's partials at one node of the merge tree. Each input counts once per window:
+ * its first exact partial is added at once and is final, and an approximate partial is held apart
+ * until the exact one replaces it.
+ */
+final class OperatorMerger {
+  /** Limits how often partial repairs of one window cause a new approximate result. */
+  private static final long APPROXIMATION_INTERVAL_MILLIS = 2_000;
+
+  private final class PendingWindow {
+    /** The merge of the exact partials, or null while {@link #compactedPartials} holds them. */
+    @Nullable List<PartialMerger> exactReductions = createMergers();
+
+    final List<List<byte[]>> compactedPartials = new ArrayList<>();
+    final Map<Integer, WindowPartial> approximatePartials = new TreeMap<>();
+    long closedAtMillis = Long.MAX_VALUE;
+    long nextApproximationMillis = Long.MIN_VALUE;
+    long byteCount;
+    long expandedByteCount;
+
+    void addExactPartial(List<byte[]> partial) {
+      if (exactReductions != null) {
+        addReductions(exactReductions, partial);
+        return;
+      }
+      compactedPartials.add(partial);
+      if (countCompactedBytes() > expandedByteCount) {
+        expandReductions();
+      }
+    }
+
+    /** Encodes the merge, which then takes a small fraction of its hash tables' memory. */
+    void compactReductions() {
+      if (exactReductions != null) {
+        expandedByteCount = MergedBatch.countBytes(exactReductions);
+        compactedPartials.add(encodeReductions(exactReductions));
+        exactReductions = null;
+        updateByteCount();
+      }
+    }
+
+    List<PartialMerger> expandReductions() {
+      List<PartialMerger> reductions = exactReductions == null ? createMergers() : exactReductions;
+      compactedPartials.forEach(partial -> addReductions(reductions, partial));
+      compactedPartials.clear();
+      exactReductions = reductions;
+      return reductions;
+    }
+
+    long countCompactedBytes() {
+      return compactedPartials.stream()
+          .flatMap(List::stream)
+          .mapToLong(bytes -> bytes.length)
+          .sum();
+    }
+
+    void updateByteCount() {
+      retainedBytes -= byteCount;
+      byteCount =
+          (exactReductions == null
+                  ? countCompactedBytes()
+                  : MergedBatch.countBytes(exactReductions))
+              + approximatePartials.values().stream().mapToLong(WindowPartial::countBytes).sum();
+      retainedBytes += byteCount;
+    }
+  }
+
+  private final JobPlan plan;
+  private final OperatorPlan operator;
+  private final int firstInput;
+  private final TimeRanges[] exactEndsByInput;
+  private final NavigableMap<Long, PendingWindow> windows = new TreeMap<>();
+  private final Set<Long> changedApproximateEnds = new TreeSet<>();
+  private TimeRanges completedEnds = TimeRanges.EMPTY;
+  private boolean hasNewExactInput;
+  private long retainedBytes;
+
+  OperatorMerger(JobPlan plan, OperatorPlan operator, int firstInput, int inputCount) {
+    this.plan = plan;
+    this.operator = operator;
+    this.firstInput = firstInput;
+    exactEndsByInput = new TimeRanges[inputCount];
+    Arrays.fill(exactEndsByInput, TimeRanges.EMPTY);
+  }
+
+  /** Returns the memory of the windows that some input has not answered exactly. */
+  long getRetainedBytes() {
+    return retainedBytes;
+  }
+
+  /** Returns the ends of the windows to which {@code batch} would add rows. */
+  List<Long> listGrowingEnds(PartialBatch batch) {
+    TimeRanges newEnds = findNewEnds(batch);
+    return batch.partials().stream()
+        .map(WindowPartial::endMillis)
+        .filter(newEnds::containsTime)
+        .toList();
+  }
+
+  boolean isPending(long endMillis) {
+    return windows.containsKey(endMillis);
+  }
+
+  void addBatch(PartialBatch batch) {
+    int input = batch.inputIndex() - firstInput;
+    TimeRanges newEnds = findNewEnds(batch);
+    for (WindowPartial partial : batch.partials()) {
+      if (!newEnds.containsTime(partial.endMillis())) {
+        continue;
+      }
+      PendingWindow window = windows.computeIfAbsent(partial.endMillis(), _ -> new PendingWindow());
+      window.closedAtMillis = Math.min(window.closedAtMillis, partial.closedAtMillis());
+      if (batch.exact()) {
+        window.addExactPartial(partial.reductions());
+      } else {
+        window.approximatePartials.put(input, partial);
+      }
+    }
+    if (batch.exact()) {
+      exactEndsByInput[input] = exactEndsByInput[input].addRanges(batch.ends());
+      hasNewExactInput = true;
+    }
+    WindowEnds.selectWindows(windows, newEnds)
+        .forEach(
+            (endMillis, window) -> {
+              if (batch.exact()) {
+                window.approximatePartials.remove(input);
+              }
+              if (!window.approximatePartials.isEmpty()) {
+                changedApproximateEnds.add(endMillis);
+              }
+              window.updateByteCount();
+            });
+  }
+
+  /** Shrinks the pending windows that end before {@code endMillis}. */
+  void compactWindows(long endMillis) {
+    windows.headMap(endMillis).values().forEach(PendingWindow::compactReductions);
+  }
+
+  void dropFinishedWindows(TimeRanges finishedEnds) {
+    completedEnds = completedEnds.addRanges(finishedEnds);
+    removeWindows(finishedEnds);
+  }
+
+  /** Passes each window that has become answerable, or better, to {@code output}. */
+  void emitBatches(long nowMillis, Consumer<MergedBatch> output) {
+    if (hasNewExactInput) {
+      hasNewExactInput = false;
+      emitExactWindows(output);
+    }
+    changedApproximateEnds.removeIf(endMillis -> emitApproximation(endMillis, nowMillis, output));
+  }
+
+  private TimeRanges findNewEnds(PartialBatch batch) {
+    TimeRanges answeredEnds = exactEndsByInput[batch.inputIndex() - firstInput];
+    return batch.ends().subtractRanges(answeredEnds).subtractRanges(completedEnds);
+  }
+
+  private NavigableMap<Long, PendingWindow> removeWindows(TimeRanges ends) {
+    NavigableMap<Long, PendingWindow> removed = WindowEnds.removeWindows(windows, ends);
+    removed.values().forEach(window -> retainedBytes -= window.byteCount);
+    return removed;
+  }
+
+  private void emitExactWindows(Consumer<MergedBatch> output) {
+    TimeRanges ends = exactEndsByInput[0].subtractRanges(completedEnds);
+    for (int input = 1; input < exactEndsByInput.length && ends.hasAny(); input++) {
+      ends = ends.intersectRanges(exactEndsByInput[input]);
+    }
+    if (!ends.hasAny()) {
+      return;
+    }
+    // One step expands at most one window, which bounds its memory and its duration.
+    for (Map.Entry<Long, PendingWindow> entry :
+        WindowEnds.selectWindows(windows, ends).entrySet()) {
+      if (entry.getValue().exactReductions == null) {
+        ends = ends.intersectRanges(TimeRanges.of(0, entry.getKey() + 1));
+        hasNewExactInput = true;
+        break;
+      }
+    }
+    completedEnds = completedEnds.addRanges(ends);
+    NavigableMap<Long, MergedBatch.Window> merged = new TreeMap<>();
+    removeWindows(ends)
+        .forEach(
+            (endMillis, window) ->
+                merged.put(
+                    endMillis,
+                    new MergedBatch.Window(window.closedAtMillis, window.expandReductions())));
+    output.accept(new MergedBatch(ends, true, merged));
+  }
+
+  /** Returns false if the window has to be tried again later although no input changes. */
+  private boolean emitApproximation(long endMillis, long nowMillis, Consumer<MergedBatch> output) {
+    PendingWindow window = windows.get(endMillis);
+    if (window == null || window.approximatePartials.isEmpty()) {
+      return true;
+    }
+    for (int input = 0; input < exactEndsByInput.length; input++) {
+      if (!exactEndsByInput[input].containsTime(endMillis)
+          && !window.approximatePartials.containsKey(input)) {
+        return true;
+      }
+    }
+    if (nowMillis < window.nextApproximationMillis) {
+      return false;
+    }
+    window.nextApproximationMillis = nowMillis + APPROXIMATION_INTERVAL_MILLIS;
+    List<PartialMerger> reductions = createMergers();
+    addReductions(reductions, encodeReductions(window.expandReductions()));
+    window.updateByteCount();
+    window.approximatePartials.values().forEach(p -> addReductions(reductions, p.reductions()));
+    NavigableMap<Long, MergedBatch.Window> merged = new TreeMap<>();
+    merged.put(endMillis, new MergedBatch.Window(window.closedAtMillis, reductions));
+    output.accept(
+        new MergedBatch(
+            WindowEnds.createEnds(operator.window(), endMillis, endMillis), false, merged));
+    return true;
+  }
+
+  private List<PartialMerger> createMergers() {
+    return operator.reductions().stream()
+        .map(reduction -> new PartialMerger(plan, reduction))
+        .toList();
+  }
+
+  private static List<byte[]> encodeReductions(List<PartialMerger> mergers) {
+    return mergers.stream().map(PartialMerger::encodePartial).toList();
+  }
+
+  private static void addReductions(List<PartialMerger> mergers, List<byte[]> partials) {
+    for (int index = 0; index < mergers.size(); index++) {
+      mergers.get(index).addPartial(partials.get(index));
+    }
+  }
+}

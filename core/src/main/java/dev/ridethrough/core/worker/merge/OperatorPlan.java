@@ -1,0 +1,84 @@
+package dev.ridethrough.core.worker.merge;
+
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.plan.ErrorBudget;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * One aggregation over one window specification: the unit that has its own backup policy and its
+ * own stream of partials. Several queries may read one operator, and a query may read several.
+ *
+ * @param errorBudget the strictest budget of its queries
+ */
+public record OperatorPlan(
+    int index,
+    int aggregationIndex,
+    WindowSpec window,
+    List<Reduction> reductions,
+    List<Integer> queryIndexes,
+    ErrorBudget errorBudget) {
+  private record Key(int aggregationIndex, WindowSpec window) {}
+
+  public static List<OperatorPlan> listOperators(JobPlan plan) {
+    Map<Key, Set<Integer>> queriesByKey = new LinkedHashMap<>();
+    for (int queryIndex = 0; queryIndex < plan.queries().size(); queryIndex++) {
+      QueryPlan query = plan.queries().get(queryIndex);
+      for (Reduction reduction : query.reductions()) {
+        Key key = new Key(reduction.aggregationIndex(), query.window());
+        queriesByKey.computeIfAbsent(key, _ -> new TreeSet<>()).add(queryIndex);
+      }
+    }
+    List<OperatorPlan> operators = new ArrayList<>();
+    queriesByKey.forEach(
+        (key, queryIndexes) ->
+            operators.add(createOperator(plan, operators.size(), key, queryIndexes)));
+    return operators;
+  }
+
+  private static OperatorPlan createOperator(
+      JobPlan plan, int index, Key key, Set<Integer> queryIndexes) {
+    List<QueryPlan> queries = queryIndexes.stream().map(plan.queries()::get).toList();
+    List<Reduction> reductions =
+        queries.stream()
+            .flatMap(query -> query.reductions().stream())
+            .filter(reduction -> reduction.aggregationIndex() == key.aggregationIndex())
+            .distinct()
+            .toList();
+    ErrorBudget budget =
+        queries.stream()
+            .map(QueryPlan::errorBudget)
+            .filter(ErrorBudget::allowsError)
+            .reduce(
+                (left, right) ->
+                    new ErrorBudget(
+                        left.relative().min(right.relative()),
+                        left.absolute().min(right.absolute())))
+            .orElse(ErrorBudget.ZERO);
+    boolean allAllowError = queries.stream().allMatch(query -> query.errorBudget().allowsError());
+    return new OperatorPlan(
+        index,
+        key.aggregationIndex(),
+        key.window(),
+        reductions,
+        List.copyOf(queryIndexes),
+        allAllowError ? budget : ErrorBudget.ZERO);
+  }
+
+  /** Returns the window ends that have a durable exact result in all of this operator's queries. */
+  public TimeRanges getFinishedEnds(JobState job) {
+    return queryIndexes.stream()
+        .map(job::getFinishedEnds)
+        .reduce(TimeRanges::intersectRanges)
+        .orElseThrow();
+  }
+}

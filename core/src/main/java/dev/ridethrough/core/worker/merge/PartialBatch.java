@@ -1,0 +1,50 @@
+package dev.ridethrough.core.worker.merge;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.List;
+
+/**
+ * What one input of a merger says about some windows of one operator.
+ *
+ * @param inputIndex a partition, or the index of a merger one level down
+ * @param ends the windows that this batch answers; one without a partial has no rows
+ * @param exact whether every partial is exact
+ */
+public record PartialBatch(
+    int operatorIndex,
+    int inputIndex,
+    TimeRanges ends,
+    boolean exact,
+    List<WindowPartial> partials) {
+  static PartialBatch readFrom(ByteReader reader) {
+    return new PartialBatch(
+        reader.readVarInt(),
+        reader.readVarInt(),
+        TimeRanges.readFrom(reader),
+        reader.readBoolean(),
+        reader.readList(
+            () ->
+                new WindowPartial(
+                    reader.readVarLong(),
+                    reader.readVarLong(),
+                    reader.readList(reader::readBytes))));
+  }
+
+  void writeTo(ByteWriter writer) {
+    ends.writeTo(writer.writeVarLong(operatorIndex).writeVarLong(inputIndex));
+    writer.writeBoolean(exact);
+    writer.writeList(
+        partials,
+        partial ->
+            writer
+                .writeVarLong(partial.endMillis())
+                .writeVarLong(partial.closedAtMillis())
+                .writeList(partial.reductions(), writer::writeBytes));
+  }
+
+  int countBytes() {
+    return partials.stream().mapToInt(WindowPartial::countBytes).sum();
+  }
+}

@@ -1,0 +1,187 @@
+package dev.ridethrough.core.worker.merge;
+
+import dev.ridethrough.core.control.Assignment;
+import dev.ridethrough.core.control.ControlClient;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.MergeTree;
+import dev.ridethrough.core.control.MergerId;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.worker.merge.MergeRelay.Route;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * Delivers batches to mergers, and keeps each until its windows are finished. A merger has no
+ * backup: when its assignment changes, its inputs send everything again from here.
+ */
+final class PartialOutbox {
+  private static final long FIRST_RETRY_MILLIS = 1_000;
+  private static final long MAX_RETRY_MILLIS = 4_000;
+  private static final long SCAN_INTERVAL_MILLIS = 100;
+  private static final long MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
+
+  /** The batches in flight from all of a merger's inputs fit in the heap size divided by this. */
+  private static final int UNACKNOWLEDGED_HEAP_DIVISOR = 32;
+
+  private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+  private static final class Entry {
+    final MergerId target;
+    final PartialBatch batch;
+    final int byteCount;
+    OptionalLong sentEpoch = OptionalLong.empty();
+    boolean acknowledged;
+
+    /** The attempts in {@link #sentEpoch} since the merger's last answer. */
+    int unansweredCount;
+
+    /** The wait after the latest refusal, or 0 if there was none since a window finished. */
+    long refusalDelayMillis;
+
+    boolean refused;
+    long retryAtMillis;
+    long retryIntervalMillis = FIRST_RETRY_MILLIS;
+
+    Entry(MergerId target, PartialBatch batch) {
+      this.target = target;
+      this.batch = batch;
+      byteCount = batch.countBytes() + ENTRY_OVERHEAD_BYTES;
+    }
+  }
+
+  /** Each lane has its own limit of unacknowledged bytes, so that a backlog delays no other. */
+  private record Lane(MergerId target, BatchPriority priority) {}
+
+  private final NodeEnvironment environment;
+  private final ControlClient controlClient;
+  private final Map<Long, Entry> entries = new LinkedHashMap<>();
+  private long nextSequence;
+  private long retainedBytes;
+  private long mergedBytes;
+  private long nextScanMillis = Long.MIN_VALUE;
+
+  PartialOutbox(NodeEnvironment environment, ControlClient controlClient) {
+    this.environment = environment;
+    this.controlClient = controlClient;
+    // A random origin keeps a late acknowledgement for an earlier process from matching an entry.
+    nextSequence = environment.random().nextLong();
+  }
+
+  long getRetainedBytes() {
+    return retainedBytes;
+  }
+
+  /** Returns the part of the retained bytes that this worker's mergers have added. */
+  long getMergedBytes() {
+    return mergedBytes;
+  }
+
+  void addBatch(MergerId target, PartialBatch batch) {
+    Entry entry = new Entry(target, batch);
+    entries.put(nextSequence++, entry);
+    countEntry(entry, 1);
+    nextScanMillis = Long.MIN_VALUE;
+  }
+
+  void handleAcknowledgement(MergeMessage.Acknowledgement acknowledgement) {
+    Entry entry = entries.get(acknowledgement.sequence());
+    if (entry != null && entry.sentEpoch.equals(OptionalLong.of(acknowledgement.epoch()))) {
+      entry.acknowledged |= acknowledgement.accepted();
+      entry.unansweredCount = 0;
+      entry.retryIntervalMillis = FIRST_RETRY_MILLIS / 2;
+      entry.refused = !entry.acknowledged;
+      entry.refusalDelayMillis =
+          Math.clamp(2 * entry.refusalDelayMillis, SCAN_INTERVAL_MILLIS, MAX_RETRY_MILLIS);
+      entry.retryAtMillis = environment.clock().getMonotonicMillis() + entry.refusalDelayMillis;
+      nextScanMillis = Long.MIN_VALUE;
+    }
+  }
+
+  /**
+   * Drops finished batches, and schedules those whose merger has changed. A finished window frees
+   * the mergers' memory, so refused batches are then due too.
+   */
+  void handleJobChange(FinishedWindows finished, boolean hasNewlyFinishedWindows) {
+    for (Iterator<Entry> iterator = entries.values().iterator(); iterator.hasNext(); ) {
+      Entry entry = iterator.next();
+      if (finished.getEnds(entry.batch.operatorIndex()).containsAll(entry.batch.ends())) {
+        iterator.remove();
+        countEntry(entry, -1);
+      } else if (hasNewlyFinishedWindows && entry.refused) {
+        entry.refusalDelayMillis = 0;
+        entry.retryAtMillis = entry.unansweredCount == 0 ? Long.MIN_VALUE : entry.retryAtMillis;
+      }
+    }
+    nextScanMillis = Long.MIN_VALUE;
+  }
+
+  /** Sends the batches that are new, overdue, or unknown to their current merger. */
+  int sendDueBatches(JobState job, FinishedWindows finished, boolean holdsBacklog) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (nowMillis < nextScanMillis) {
+      return 0;
+    }
+    nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
+    int sentCount = 0;
+    long laneLimitBytes = getLaneLimitBytes(job);
+    Map<Lane, Long> unacknowledgedBytes = new HashMap<>();
+    for (Map.Entry<Long, Entry> item : entries.entrySet()) {
+      Entry entry = item.getValue();
+      Assignment assignment = job.getMergerAssignment(entry.target);
+      boolean sentToCurrent = entry.sentEpoch.equals(OptionalLong.of(assignment.epoch()));
+      if (assignment.primary() == null || (sentToCurrent && entry.acknowledged)) {
+        continue;
+      }
+      Lane lane = new Lane(entry.target, BatchPriority.classifyBatch(entry.batch, job, finished));
+      // A refused batch fills its lane, because the merger would refuse the later ones too.
+      long laneBytes = entry.byteCount + (entry.refused ? laneLimitBytes : 0);
+      long precedingBytes = unacknowledgedBytes.merge(lane, laneBytes, Long::sum) - laneBytes;
+      boolean isLaneFull = lane.priority != BatchPriority.OLDEST && precedingBytes > laneLimitBytes;
+      boolean isHeld = holdsBacklog && lane.priority == BatchPriority.BACKLOG;
+      if (isLaneFull || isHeld || (sentToCurrent && nowMillis < entry.retryAtMillis)) {
+        continue;
+      }
+      entry.sentEpoch = OptionalLong.of(assignment.epoch());
+      entry.acknowledged = false;
+      entry.retryIntervalMillis =
+          sentToCurrent
+              ? Math.min(MAX_RETRY_MILLIS, 2 * entry.retryIntervalMillis)
+              : FIRST_RETRY_MILLIS;
+      entry.retryAtMillis = nowMillis + entry.retryIntervalMillis;
+      MergeMessage delivery =
+          new MergeMessage.Delivery(
+              job.getId(), item.getKey(), assignment.epoch(), entry.target, entry.batch);
+      entry.unansweredCount = sentToCurrent ? entry.unansweredCount : 0;
+      Route route = chooseRoute(assignment.primary(), entry.unansweredCount++);
+      MergeRelay.sendMessage(environment, route, delivery);
+      sentCount++;
+    }
+    return sentCount;
+  }
+
+  /** Of every three attempts, the first is direct and the others go through a relay. */
+  private Route chooseRoute(NodeIdentity merger, int unansweredCount) {
+    NodeIdentity sender = environment.identity();
+    NodeIdentity relay =
+        unansweredCount % 3 == 0 || merger.equals(sender)
+            ? null
+            : controlClient.getState().drawRelay(environment.random(), sender, merger);
+    return new Route(merger.address(), relay == null ? null : relay.address());
+  }
+
+  private long getLaneLimitBytes(JobState job) {
+    long sharedBytes = environment.tasks().getHeapBytes() / UNACKNOWLEDGED_HEAP_DIVISOR;
+    MergeTree tree = job.getMergeTree();
+    return Math.min(
+        MAX_UNACKNOWLEDGED_BYTES, sharedBytes / tree.getInputCount(tree.getLeafMerger(0)));
+  }
+
+  private void countEntry(Entry entry, int sign) {
+    retainedBytes += sign * entry.byteCount;
+    mergedBytes += entry.target.level() == 0 ? 0 : sign * entry.byteCount;
+  }
+}

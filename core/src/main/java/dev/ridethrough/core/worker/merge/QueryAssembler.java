@@ -1,0 +1,266 @@
+package dev.ridethrough.core.worker.merge;
+
+import dev.ridethrough.core.node.TaskRunner;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.result.ReducedTable;
+import dev.ridethrough.core.result.ResultBuilder;
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.state.operator.PartialMerger;
+import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** At the root, joins the merged operators of one query into candidate results. */
+final class QueryAssembler {
+  private static final ReducedTable EMPTY_TABLE = new ReducedTable(List.of(), Map.of(), Set.of());
+
+  /** An estimate of the objects that hold one row, and each of its values, during a build. */
+  private static final long ROW_BYTES = 400;
+
+  private static final long VALUE_BYTES = 200;
+
+  /** What one of the query's operators has delivered and the query has not yet used up. */
+  private static final class Input {
+    final OperatorPlan operator;
+    final NavigableMap<Long, MergedBatch.Window> windows = new TreeMap<>();
+    TimeRanges exactEnds = TimeRanges.EMPTY;
+    long retainedBytes;
+
+    Input(OperatorPlan operator) {
+      this.operator = operator;
+    }
+
+    void putWindow(long endMillis, MergedBatch.Window window) {
+      MergedBatch.Window replaced = windows.put(endMillis, window);
+      retainedBytes += window.byteCount() - (replaced == null ? 0 : replaced.byteCount());
+    }
+
+    void removeWindows(TimeRanges ends) {
+      WindowEnds.removeWindows(windows, ends)
+          .values()
+          .forEach(window -> retainedBytes -= window.byteCount());
+    }
+  }
+
+  private final int queryIndex;
+  private final TaskRunner tasks;
+  private final QueryPlan query;
+  private final ResultBuilder builder;
+  private final Map<Integer, Input> inputsByAggregation = new TreeMap<>();
+  private final Set<Long> changedApproximateEnds = new TreeSet<>();
+  private final Set<Long> usableEnds = new TreeSet<>();
+  private TimeRanges assembledEnds = TimeRanges.EMPTY;
+  private boolean hasNewExactInput;
+
+  /**
+   * A window's result before it is built.
+   *
+   * @param resultBuilder may run on any thread, and returns null if there is nothing to publish
+   * @param finishedEnds the windows that are finished once the result is durable
+   */
+  record Candidate(
+      int rowCount, Supplier<@Nullable WindowResult> resultBuilder, TimeRanges finishedEnds) {}
+
+  /** The mergers of a window's reductions; null stands for one without rows. */
+  private record WindowInput(
+      long endMillis, long closedAtMillis, List<@Nullable PartialMerger> mergers) {
+    int countRows() {
+      return mergers.stream()
+          .mapToInt(merger -> merger == null ? 0 : merger.countTableRows())
+          .max()
+          .orElse(0);
+    }
+  }
+
+  QueryAssembler(JobPlan plan, int queryIndex, List<OperatorPlan> operators, TaskRunner tasks) {
+    this.queryIndex = queryIndex;
+    this.tasks = tasks;
+    query = plan.queries().get(queryIndex);
+    builder = new ResultBuilder(plan, queryIndex);
+    for (OperatorPlan operator : operators) {
+      if (operator.queryIndexes().contains(queryIndex)) {
+        inputsByAggregation.put(operator.aggregationIndex(), new Input(operator));
+      }
+    }
+  }
+
+  void addBatch(OperatorPlan operator, MergedBatch batch) {
+    Input input = getInput(operator.aggregationIndex());
+    TimeRanges newEnds = batch.ends().subtractRanges(assembledEnds);
+    if (batch.exact()) {
+      input.removeWindows(newEnds);
+      input.exactEnds = input.exactEnds.addRanges(batch.ends());
+      hasNewExactInput = true;
+    }
+    WindowEnds.selectWindows(batch.windows(), newEnds).forEach(input::putWindow);
+    if (query.errorBudget().allowsError()) {
+      for (Input other : inputsByAggregation.values()) {
+        TimeRanges inexactEnds = newEnds.subtractRanges(other.exactEnds);
+        changedApproximateEnds.addAll(
+            WindowEnds.selectWindows(other.windows, inexactEnds).keySet());
+      }
+    }
+  }
+
+  /** Returns the memory of the merged windows that have no exact candidate yet. */
+  long getRetainedBytes() {
+    return inputsByAggregation.values().stream().mapToLong(input -> input.retainedBytes).sum();
+  }
+
+  /** Forgets windows that need no further candidate. */
+  void dropWindows(TimeRanges ends) {
+    assembledEnds = assembledEnds.addRanges(ends);
+    inputsByAggregation.values().forEach(input -> input.removeWindows(ends));
+    changedApproximateEnds.removeIf(ends::containsTime);
+    usableEnds.removeIf(ends::containsTime);
+  }
+
+  /** Ends the approximations of a window once every group has been served. */
+  void markUsable(long endMillis) {
+    if (!assembledEnds.containsTime(endMillis)) {
+      usableEnds.add(endMillis);
+    }
+  }
+
+  /** Returns the next candidate, or null if there is none. */
+  @Nullable Candidate pollCandidate() {
+    Candidate candidate = hasNewExactInput ? pollExactCandidate() : null;
+    hasNewExactInput = candidate != null;
+    for (Iterator<Long> ends = changedApproximateEnds.iterator();
+        candidate == null && ends.hasNext(); ) {
+      long endMillis = ends.next();
+      ends.remove();
+      candidate = createApproximateCandidate(endMillis);
+    }
+    return candidate;
+  }
+
+  /** Takes the oldest complete window that has rows, with the empty windows before it. */
+  private @Nullable Candidate pollExactCandidate() {
+    TimeRanges ends =
+        inputsByAggregation.values().stream()
+            .map(input -> input.exactEnds)
+            .reduce(TimeRanges::intersectRanges)
+            .orElseThrow()
+            .subtractRanges(assembledEnds);
+    if (!ends.hasAny()) {
+      return null;
+    }
+    TimeRange range = ends.ranges().getFirst();
+    long endMillis = range.endMillis() - 1;
+    boolean hasRows = false;
+    for (Input input : inputsByAggregation.values()) {
+      Long firstEndMillis = input.windows.ceilingKey(range.startMillis());
+      if (firstEndMillis != null && firstEndMillis <= endMillis) {
+        endMillis = firstEndMillis;
+        hasRows = true;
+      }
+    }
+    WindowInput window = hasRows ? collectWindow(endMillis) : null;
+    TimeRanges finishedEnds = TimeRanges.of(range.startMillis(), endMillis + 1);
+    dropWindows(finishedEnds);
+    if (window == null) {
+      return new Candidate(0, () -> null, finishedEnds);
+    }
+    if (!fitsHeap(window)) {
+      // The window stays unfinished, so its input is kept for a root with a larger heap.
+      WindowResult result = createOversizedResult(window);
+      return new Candidate(
+          0, () -> result, finishedEnds.subtractRanges(TimeRanges.of(endMillis, endMillis + 1)));
+    }
+    return new Candidate(
+        window.countRows(), () -> buildResult(window, ResultStatus.EXACT), finishedEnds);
+  }
+
+  private @Nullable Candidate createApproximateCandidate(long endMillis) {
+    boolean answered =
+        inputsByAggregation.values().stream()
+            .allMatch(
+                in -> in.exactEnds.containsTime(endMillis) || in.windows.containsKey(endMillis));
+    if (!answered || usableEnds.contains(endMillis)) {
+      return null;
+    }
+    WindowInput window = collectWindow(endMillis);
+    return fitsHeap(window)
+        ? new Candidate(
+            window.countRows(),
+            () -> buildResult(window, ResultStatus.APPROXIMATE),
+            TimeRanges.EMPTY)
+        : null;
+  }
+
+  private WindowInput collectWindow(long endMillis) {
+    long closedAtMillis = Long.MAX_VALUE;
+    List<@Nullable PartialMerger> mergers = new ArrayList<>();
+    for (Reduction reduction : query.reductions()) {
+      Input input = getInput(reduction.aggregationIndex());
+      MergedBatch.Window window = input.windows.get(endMillis);
+      if (window == null) {
+        mergers.add(null);
+      } else {
+        closedAtMillis = Math.min(closedAtMillis, window.closedAtMillis());
+        mergers.add(window.reductions().get(input.operator.reductions().indexOf(reduction)));
+      }
+    }
+    return new WindowInput(endMillis, closedAtMillis, mergers);
+  }
+
+  /** Returns null if the result has no groups, or an approximation serves none. */
+  private @Nullable WindowResult buildResult(WindowInput window, ResultStatus expectedStatus) {
+    List<ReducedTable> tables =
+        window.mergers.stream()
+            .map(merger -> merger == null ? EMPTY_TABLE : merger.buildTable())
+            .toList();
+    boolean exact = expectedStatus == ResultStatus.EXACT;
+    WindowResult result =
+        builder.buildResult(window.endMillis, window.closedAtMillis, exact, tables);
+    return result.groups().isEmpty() || (!exact && result.status() != expectedStatus)
+        ? null
+        : result;
+  }
+
+  /** A root that ran out of memory would move to the next worker, and end that one too. */
+  private boolean fitsHeap(WindowInput window) {
+    return computeRequiredHeapBytes(window) <= tasks.getHeapBytes();
+  }
+
+  /** Leaves a quarter of the heap to everything else. */
+  private long computeRequiredHeapBytes(WindowInput window) {
+    int columnCount = query.output().keyColumns().size() + query.output().rowColumns().size();
+    return window.countRows() * (ROW_BYTES + VALUE_BYTES * columnCount) * 4 / 3;
+  }
+
+  private WindowResult createOversizedResult(WindowInput window) {
+    String reason =
+        ("the window has %d rows, which need a worker heap of %d MiB, and the worker has %d MiB;"
+                + " the exact result follows once the workers have restarted with a larger -Xmx")
+            .formatted(
+                window.countRows(),
+                Math.ceilDiv(computeRequiredHeapBytes(window), 1 << 20),
+                tasks.getHeapBytes() >> 20);
+    return new WindowResult(
+        queryIndex,
+        window.endMillis,
+        window.closedAtMillis,
+        ResultStatus.UNAVAILABLE,
+        reason,
+        List.of());
+  }
+
+  private Input getInput(int aggregationIndex) {
+    return Objects.requireNonNull(inputsByAggregation.get(aggregationIndex));
+  }
+}

@@ -1,0 +1,183 @@
+package dev.ridethrough.core.worker.merge;
+
+import dev.ridethrough.core.control.ControlClient;
+import dev.ridethrough.core.control.ControlRecord;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.gateway.serving.ResultRecordCodec;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.UUID;
+
+/**
+ * The root's output. It appends candidates to the results topic, then progress to that topic, then
+ * progress to the control topic, each only after the one before is durable. So whoever sees a
+ * window as finished can rely on its exact result being in the log.
+ */
+final class ResultPublisher {
+  private static final int MAX_PENDING_APPENDS = 32;
+  private static final long PROGRESS_INTERVAL_MILLIS = 250;
+
+  /** Lets the queries of one close share a progress record. */
+  private static final long PROGRESS_LINGER_MILLIS = 60;
+
+  /** A larger result is built off the event loop, where it would delay heartbeats. */
+  private static final int MAX_INLINE_ROW_COUNT = 20_000;
+
+  /** {@code usableEndMillis} names the window if every group is served. */
+  private record EncodedCandidate(List<byte[]> fragments, OptionalLong usableEndMillis) {}
+
+  private final NodeEnvironment environment;
+  private final BitSet buildingQueries = new BitSet();
+  private final ControlClient controlClient;
+  private final UUID jobId;
+  private final ResultRecordCodec codec;
+  private final List<QueryAssembler> assemblers = new ArrayList<>();
+  private final List<TimeRanges> durableEnds = new ArrayList<>();
+  private final ResultAppender appender;
+  private int nextQueryIndex;
+  private boolean progressChanged;
+  private boolean progressInFlight;
+  private long progressAtMillis = Long.MIN_VALUE;
+
+  ResultPublisher(
+      NodeEnvironment environment,
+      ControlClient controlClient,
+      JobState job,
+      List<OperatorPlan> operators) {
+    this.environment = environment;
+    this.controlClient = controlClient;
+    jobId = job.getId();
+    appender = new ResultAppender(environment, controlClient, jobId);
+    codec = new ResultRecordCodec(job.getPlan());
+    for (int queryIndex = 0; queryIndex < job.getPlan().queries().size(); queryIndex++) {
+      assemblers.add(new QueryAssembler(job.getPlan(), queryIndex, operators, environment.tasks()));
+      durableEnds.add(TimeRanges.EMPTY);
+    }
+  }
+
+  void addBatch(OperatorPlan operator, MergedBatch batch) {
+    operator.queryIndexes().forEach(index -> assemblers.get(index).addBatch(operator, batch));
+  }
+
+  void handleAppendResponse(String relayAddress, MergeMessage.AppendResponse response) {
+    appender.handleResponse(relayAddress, response);
+  }
+
+  long getRetainedBytes() {
+    return assemblers.stream().mapToLong(QueryAssembler::getRetainedBytes).sum();
+  }
+
+  void dropFinishedWindows(JobState job) {
+    for (int queryIndex = 0; queryIndex < assemblers.size(); queryIndex++) {
+      TimeRanges finishedEnds = job.getFinishedEnds(queryIndex);
+      assemblers.get(queryIndex).dropWindows(finishedEnds);
+      durableEnds.set(queryIndex, durableEnds.get(queryIndex).addRanges(finishedEnds));
+    }
+  }
+
+  /** Publishes at most one candidate. */
+  int doWork() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    appender.retryAppends(nowMillis);
+    if (progressChanged && !progressInFlight && nowMillis >= progressAtMillis) {
+      publishProgress(nowMillis);
+    }
+    for (int count = assemblers.size();
+        count > 0 && appender.getPendingCount() < MAX_PENDING_APPENDS;
+        count--) {
+      int queryIndex = nextQueryIndex;
+      nextQueryIndex = (nextQueryIndex + 1) % assemblers.size();
+      QueryAssembler.Candidate candidate =
+          buildingQueries.get(queryIndex) ? null : assemblers.get(queryIndex).pollCandidate();
+      if (candidate != null) {
+        publishCandidate(queryIndex, candidate);
+        return 1;
+      }
+    }
+    return 0;
+  }
+
+  private void publishCandidate(int queryIndex, QueryAssembler.Candidate candidate) {
+    long candidateId = environment.random().nextLong();
+    TimeRanges finishedEnds = candidate.finishedEnds();
+    if (candidate.rowCount() <= MAX_INLINE_ROW_COUNT) {
+      appendCandidate(queryIndex, encodeCandidate(candidate, candidateId), finishedEnds);
+      return;
+    }
+    buildingQueries.set(queryIndex);
+    environment
+        .tasks()
+        .runTask(
+            () -> encodeCandidate(candidate, candidateId),
+            encoded -> {
+              buildingQueries.clear(queryIndex);
+              appendCandidate(queryIndex, encoded, finishedEnds);
+            });
+  }
+
+  private EncodedCandidate encodeCandidate(QueryAssembler.Candidate candidate, long candidateId) {
+    WindowResult result = candidate.resultBuilder().get();
+    if (result == null) {
+      return new EncodedCandidate(List.of(), OptionalLong.empty());
+    }
+    boolean isUsable =
+        result.groups().stream().noneMatch(group -> group.status() == ResultStatus.UNAVAILABLE);
+    return new EncodedCandidate(
+        codec.encodeCandidate(result, candidateId),
+        isUsable ? OptionalLong.of(result.windowEndMillis()) : OptionalLong.empty());
+  }
+
+  private void appendCandidate(int queryIndex, EncodedCandidate encoded, TimeRanges finishedEnds) {
+    encoded.usableEndMillis.ifPresent(assemblers.get(queryIndex)::markUsable);
+    List<byte[]> fragments = encoded.fragments;
+    if (fragments.isEmpty()) {
+      addDurableEnds(queryIndex, finishedEnds);
+      return;
+    }
+    int[] remainingCount = {fragments.size()};
+    for (byte[] fragment : fragments) {
+      appender.appendUntilDurable(
+          fragment,
+          () -> {
+            if (--remainingCount[0] == 0) {
+              addDurableEnds(queryIndex, finishedEnds);
+            }
+          });
+    }
+  }
+
+  private void addDurableEnds(int queryIndex, TimeRanges ends) {
+    durableEnds.set(queryIndex, durableEnds.get(queryIndex).addRanges(ends));
+    if (ends.hasAny() && !progressChanged) {
+      progressChanged = true;
+      long nowMillis = environment.clock().getMonotonicMillis();
+      progressAtMillis = Math.max(progressAtMillis, nowMillis + PROGRESS_LINGER_MILLIS);
+    }
+  }
+
+  private void publishProgress(long nowMillis) {
+    progressChanged = false;
+    progressInFlight = true;
+    progressAtMillis = nowMillis + PROGRESS_INTERVAL_MILLIS;
+    List<TimeRanges> finishedEnds = List.copyOf(durableEnds);
+    Callback<Long> controlCallback =
+        Callback.of(
+            _ -> progressInFlight = false,
+            _ -> {
+              progressInFlight = false;
+              progressChanged = true;
+            });
+    appender.appendUntilDurable(
+        codec.encodeProgress(finishedEnds),
+        () ->
+            controlClient.appendRecord(
+                new ControlRecord.JobProgress(jobId, finishedEnds), controlCallback));
+  }
+}

@@ -1,0 +1,73 @@
+package dev.ridethrough.core.worker.merge;
+
+import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Converts between sets of panes and sets of windows. In a set of windows, the window that ends at
+ * {@code e} is the range {@code (e - slide, e]}, so that consecutive windows form one range however
+ * many of them are empty.
+ */
+public final class WindowEnds {
+  private WindowEnds() {}
+
+  /** Returns the set of windows that end from {@code firstEndMillis} to {@code lastEndMillis}. */
+  public static TimeRanges createEnds(WindowSpec window, long firstEndMillis, long lastEndMillis) {
+    return TimeRanges.of(firstEndMillis - window.slideMillis() + 1, lastEndMillis + 1);
+  }
+
+  /** Returns the panes of the window that ends at {@code endMillis}. */
+  public static TimeRanges getPanes(WindowSpec window, long endMillis) {
+    return TimeRanges.of(Math.max(0, endMillis - window.sizeMillis()), endMillis);
+  }
+
+  /** Returns the panes of all windows in {@code ends}. */
+  public static TimeRanges getPanes(WindowSpec window, TimeRanges ends) {
+    TimeRanges panes = TimeRanges.EMPTY;
+    for (TimeRange range : ends.ranges()) {
+      long startMillis = window.getFirstEnd(range.startMillis() - 1) - window.sizeMillis();
+      panes = panes.addRanges(TimeRanges.of(Math.max(0, startMillis), range.endMillis() - 1));
+    }
+    return panes;
+  }
+
+  /** Returns the windows all of whose panes are in {@code panes}. */
+  public static TimeRanges findCoveredEnds(WindowSpec window, TimeRanges panes) {
+    TimeRanges ends = TimeRanges.EMPTY;
+    for (TimeRange range : panes.ranges()) {
+      long firstEndMillis =
+          range.startMillis() == 0
+              ? window.slideMillis()
+              : window.getFirstEnd(range.startMillis() + window.sizeMillis() - 1);
+      long lastEndMillis = window.getFirstEnd(range.endMillis()) - window.slideMillis();
+      ends = ends.addRanges(createEnds(window, firstEndMillis, lastEndMillis));
+    }
+    return ends;
+  }
+
+  /** Returns the end of the oldest window that is not in {@code ends}. */
+  public static long findFirstAbsentEnd(WindowSpec window, TimeRanges ends) {
+    return window.getFirstEnd(ends.findFirstAbsent(1) - 1);
+  }
+
+  /** Returns the entries of {@code windows}, keyed by window end, that are in {@code ends}. */
+  public static <T> NavigableMap<Long, T> selectWindows(
+      NavigableMap<Long, T> windows, TimeRanges ends) {
+    NavigableMap<Long, T> selected = new TreeMap<>();
+    for (TimeRange range : ends.ranges()) {
+      selected.putAll(windows.subMap(range.startMillis(), range.endMillis()));
+    }
+    return selected;
+  }
+
+  /** Removes from {@code windows}, and returns, the entries that are in {@code ends}. */
+  public static <T> NavigableMap<Long, T> removeWindows(
+      NavigableMap<Long, T> windows, TimeRanges ends) {
+    NavigableMap<Long, T> removed = selectWindows(windows, ends);
+    removed.keySet().forEach(windows::remove);
+    return removed;
+  }
+}

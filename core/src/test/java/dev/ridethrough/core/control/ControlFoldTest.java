@@ -1,0 +1,124 @@
+package dev.ridethrough.core.control;
+
+import static dev.ridethrough.core.control.ControlTopic.listAssignments;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.control.ControlRecord.JobSubmitted;
+import dev.ridethrough.core.control.ControlRecord.NodeSuspected;
+import dev.ridethrough.core.control.ControlRecord.SnapshotChunk;
+import dev.ridethrough.core.node.NodeIdentity;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class ControlFoldTest {
+  @Test
+  void ignoresLateCopiesOfDeletedAndRefusedSubmissions() {
+    ControlTopic topic = new ControlTopic();
+    JobSubmitted winner = topic.createSubmission("job", 4, 1);
+    topic.appendRecord(winner);
+    JobSubmitted loser = topic.createSubmission("job", 4, 1);
+    topic.appendRecord(loser);
+    assertThat(topic.state.findJob("job").getId()).isEqualTo(winner.jobId());
+
+    topic.appendRecord(new ControlRecord.JobDeleted(winner.jobId()));
+    topic.appendRecord(loser);
+    topic.appendRecord(winner);
+
+    assertThat(topic.state.listJobs()).isEmpty();
+  }
+
+  @Test
+  void ignoresLateJoinAndReportsOfEarlierIncarnation() {
+    ControlTopic topic = new ControlTopic();
+    List<NodeIdentity> workers = topic.joinWorkers(3, 3);
+    long observedOffset = topic.records.size();
+    NodeIdentity restarted = topic.joinWorker(0, 3);
+
+    topic.appendRecord(new ControlRecord.NodeJoined(workers.get(0), observedOffset));
+    topic.appendRecord(new NodeSuspected("worker-0", workers.get(1), observedOffset, false));
+    topic.appendRecord(new NodeSuspected("worker-0", workers.get(2), observedOffset, false));
+
+    assertThat(topic.state.isMember(restarted)).isTrue();
+  }
+
+  @Test
+  void mergesFailuresIntoOneRecoveryUntilAllPartitionsAreReady() {
+    ControlTopic topic = new ControlTopic();
+    List<NodeIdentity> workers = topic.joinWorkers(6, 3);
+    JobState job = topic.submitJob("job", 12, 2);
+    long startMillis = topic.timeMillis;
+    topic.failWorker(workers.get(0), workers.get(1));
+    topic.timeMillis += 100;
+    topic.failWorker(workers.get(3), workers.get(1));
+    assertThat(job.listRecoveries().getLast().pendingPartitions()).hasSize(4);
+
+    topic.timeMillis += 900;
+    topic.reportReady(job);
+
+    assertThat(job.listRecoveries())
+        .containsExactly(
+            new Recovery(
+                startMillis, startMillis + 1_000, List.of("worker-0", "worker-3"), List.of()));
+  }
+
+  @Property(tries = 100, seed = "1")
+  void reachesSameValidStateFromSnapshotAsFromWholeTopic(@ForAll long seed) {
+    Random random = new Random(seed);
+    ControlTopic topic = new ControlTopic();
+    int rackCount = 1 + random.nextInt(4);
+    appendRandomRecords(topic, random, rackCount, 40);
+    int baseOffset = topic.records.size();
+    byte[] content = topic.state.createSnapshot().encodeSnapshot();
+    appendRandomRecords(topic, random, rackCount, 5);
+    byte[] tail = Arrays.copyOfRange(content, 50, content.length);
+    topic.appendRecord(new SnapshotChunk(7, baseOffset, 1, 2, tail));
+    topic.appendRecord(new SnapshotChunk(7, baseOffset, 1, 2, tail));
+    topic.appendRecord(new SnapshotChunk(7, baseOffset, 0, 2, Arrays.copyOf(content, 50)));
+    appendRandomRecords(topic, random, rackCount, 40);
+    topic.runUntilBalanced();
+
+    ControlFold lateFold = new ControlFold();
+    topic.records.subList(0, random.nextInt(baseOffset)).forEach(lateFold::addRecord);
+    topic.records.subList(baseOffset, topic.records.size()).forEach(lateFold::addRecord);
+
+    assertThat(lateFold.getState().createSnapshot()).isEqualTo(topic.state.createSnapshot());
+  }
+
+  private static void appendRandomRecords(
+      ControlTopic topic, Random random, int rackCount, int count) {
+    for (int index = 0; index < count; index++) {
+      List<NodeState> nodes = topic.state.listNodes();
+      switch (nodes.isEmpty() ? 0 : random.nextInt(10)) {
+        case 0, 1, 2 -> topic.joinWorker(random.nextInt(8), rackCount);
+        case 3 -> topic.failWorker(drawNode(nodes, random), drawNode(nodes, random));
+        case 4 -> topic.appendRecord(new ControlRecord.NodeDraining(drawNode(nodes, random)));
+        case 5 -> topic.submitJob("job-" + random.nextInt(2), 4 + random.nextInt(40), 4);
+        case 6 -> topic.state.listJobs().forEach(topic::reportReady);
+        case 7 -> appendCopy(topic, random.nextInt(topic.records.size()));
+        default -> topic.appendTick();
+      }
+      topic.state.listJobs().forEach(job -> assertValidAssignments(topic.state, job));
+    }
+  }
+
+  private static void appendCopy(ControlTopic topic, int offset) {
+    topic.appendRecord(ControlRecord.decodeRecord(topic.records.get(offset).value()));
+  }
+
+  private static NodeIdentity drawNode(List<NodeState> nodes, Random random) {
+    return nodes.get(random.nextInt(nodes.size())).identity();
+  }
+
+  private static void assertValidAssignments(ClusterState state, JobState job) {
+    for (Assignment assignment : listAssignments(job)) {
+      assertThat(Arrays.asList(assignment.primary(), assignment.standby(), assignment.successor()))
+          .allMatch(worker -> worker == null || state.isMember(worker));
+      assertThat(Arrays.asList(assignment.standby(), assignment.successor()))
+          .allMatch(worker -> worker == null || !worker.equals(assignment.primary()));
+    }
+  }
+}

@@ -1,0 +1,244 @@
+package dev.ridethrough.core.gateway.serving;
+
+import static dev.ridethrough.core.result.ResultStatus.APPROXIMATE;
+import static dev.ridethrough.core.result.ResultStatus.EXACT;
+import static dev.ridethrough.core.result.ResultStatus.UNAVAILABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.plan.ErrorBudget;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.OutputPlan;
+import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.result.WindowResult.Bounds;
+import dev.ridethrough.core.result.WindowResult.Group;
+import dev.ridethrough.core.result.WindowResult.Row;
+import dev.ridethrough.core.time.TimeRanges;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ResultFoldTest {
+  private static final long RETENTION_MILLIS = 60_000;
+  private static final long END_MILLIS = 10_000;
+  private static final QueryPlan QUERY =
+      new QueryPlan(
+          "totals",
+          new WindowSpec(10_000, 10_000),
+          ErrorBudget.ZERO,
+          List.of(),
+          new OutputPlan(List.of(), List.of()));
+  private static final JobPlan PLAN =
+      new JobPlan(
+          "job",
+          null,
+          List.of(),
+          null,
+          10_000,
+          List.of(),
+          List.of(QUERY),
+          null,
+          RETENTION_MILLIS,
+          null);
+
+  private final ResultRecordCodec codec = new ResultRecordCodec(PLAN);
+  private final Random random = new Random(1);
+  private final List<byte[]> log = new ArrayList<>();
+  private ResultFold fold = new ResultFold(PLAN);
+  private long appendTimeMillis = 1_000_000;
+
+  @Test
+  void preservesEveryValueType() {
+    BigDecimal huge = new BigDecimal("-170141183460469231731687303715884105728.125");
+    Row row =
+        new Row(
+            Arrays.asList(huge, null, true, Instant.ofEpochMilli(5), "Zoë \"\n"),
+            Arrays.asList(new Bounds(huge, BigDecimal.ONE), null, null, null, null));
+    List<Group> groups =
+        List.of(
+            new Group(Arrays.asList((Object) null), UNAVAILABLE, List.of()),
+            new Group(List.of(BigDecimal.valueOf(Long.MIN_VALUE)), APPROXIMATE, List.of(row)));
+    WindowResult result = new WindowResult(0, END_MILLIS, 10_500, APPROXIMATE, null, groups);
+
+    appendCandidate(result);
+
+    assertThat(readWindow()).isEqualTo(result);
+  }
+
+  @Test
+  void keepsTheFirstExactCandidate() {
+    appendCandidate(createResult(UNAVAILABLE));
+    appendCandidate(createResult(APPROXIMATE, APPROXIMATE));
+    appendCandidate(createResult(EXACT, EXACT));
+    appendCandidate(createResult(EXACT, EXACT, EXACT));
+    appendCandidate(createResult(APPROXIMATE, APPROXIMATE));
+    appendCandidate(createResult(UNAVAILABLE));
+
+    assertThat(getVersion().version()).isEqualTo(2);
+    assertThat(readWindow()).isEqualTo(createResult(EXACT, EXACT));
+  }
+
+  @Test
+  void dropsCandidateThatImprovesNoGroupOrWorsensOne() {
+    appendCandidate(createResult(APPROXIMATE, APPROXIMATE, UNAVAILABLE, UNAVAILABLE));
+    appendCandidate(createResult(APPROXIMATE, APPROXIMATE, UNAVAILABLE, UNAVAILABLE));
+    appendCandidate(createResult(APPROXIMATE, UNAVAILABLE, APPROXIMATE, APPROXIMATE));
+    appendCandidate(createResult(UNAVAILABLE));
+    assertThat(getVersion().version()).isZero();
+
+    appendCandidate(createResult(APPROXIMATE, APPROXIMATE, APPROXIMATE, UNAVAILABLE));
+    assertThat(getVersion().version()).isEqualTo(4);
+  }
+
+  @Test
+  void comparesGroupsByKeyWhenCandidatesListThemInDifferentOrders() {
+    appendCandidate(createResult(APPROXIMATE, APPROXIMATE, UNAVAILABLE, UNAVAILABLE));
+    List<Group> worseGroups =
+        createResult(APPROXIMATE, UNAVAILABLE, APPROXIMATE, APPROXIMATE).groups();
+
+    appendCandidate(new WindowResult(0, END_MILLIS, 0, APPROXIMATE, null, worseGroups.reversed()));
+
+    assertThat(getVersion().version()).isZero();
+  }
+
+  @Test
+  void turnsUnavailableWindowIntoEmptyExactOneWhenItFinishes() {
+    appendCandidate(createResult(UNAVAILABLE));
+    appendRecord(codec.encodeProgress(List.of(TimeRanges.of(0, END_MILLIS + 1))));
+    appendCandidate(createResult(EXACT, EXACT));
+
+    assertThat(getVersion().version()).isEqualTo(1);
+    assertThat(readWindow()).isEqualTo(createResult(EXACT));
+  }
+
+  @Test
+  void assemblesReorderedAndRepeatedFragmentsAcrossSnapshots() {
+    ResultStatus[] statuses = new ResultStatus[200_000];
+    Arrays.fill(statuses, APPROXIMATE);
+    WindowResult result = createResult(APPROXIMATE, statuses);
+    List<byte[]> fragments = new ArrayList<>(codec.encodeCandidate(result, 7));
+    assertThat(fragments)
+        .hasSizeGreaterThan(2)
+        .allMatch(bytes -> bytes.length <= Log.MAX_RECORD_BYTES);
+    Collections.shuffle(fragments, random);
+    fragments.add(1, fragments.getFirst());
+
+    for (byte[] fragment : fragments) {
+      assertThat(fold.getQuery(0).hasVersion(END_MILLIS)).isFalse();
+      appendRecord(fragment);
+      fold = ResultFold.decodeSnapshot(PLAN, fold.captureSnapshot().get());
+    }
+
+    assertThat(readWindow().equals(result)).isTrue();
+    assertThat(fold.findFirstRequiredOffset()).isEqualTo(1);
+  }
+
+  @Test
+  void rejectsCandidatesOfAnExpiredWindow() {
+    appendCandidate(createResult(EXACT, EXACT));
+    appendTimeMillis += RETENTION_MILLIS + 1;
+    appendRecord(codec.encodeBarrier(appendTimeMillis));
+    fold = ResultFold.decodeSnapshot(PLAN, fold.captureSnapshot().get());
+
+    appendCandidate(createResult(APPROXIMATE, APPROXIMATE));
+
+    assertThat(fold.getQuery(0).getWindowCount()).isZero();
+    assertThat(fold.findFirstRequiredOffset()).isEqualTo(3);
+  }
+
+  @Test
+  void expiresNothingWhenOneClockIsAhead() {
+    appendCandidate(createResult(EXACT, EXACT));
+    long trueTimeMillis = appendTimeMillis;
+
+    appendRecord(codec.encodeBarrier(trueTimeMillis + 100 * RETENTION_MILLIS));
+    appendTimeMillis += 100 * RETENTION_MILLIS;
+    appendRecord(codec.encodeBarrier(trueTimeMillis));
+
+    assertThat(fold.getQuery(0).getWindowCount()).isOne();
+  }
+
+  @Test
+  void retainsInexactWindowBeyondTheRetention() {
+    appendCandidate(createResult(APPROXIMATE, APPROXIMATE));
+    appendTimeMillis += 2 * RETENTION_MILLIS;
+    appendRecord(codec.encodeBarrier(appendTimeMillis));
+
+    assertThat(getVersion().status()).isEqualTo(APPROXIMATE);
+  }
+
+  @Test
+  void encodesACapturedSnapshotAfterTheFoldHasAdvanced() {
+    appendCandidate(createResult(APPROXIMATE, APPROXIMATE));
+    byte[] expected = fold.captureSnapshot().get();
+    var encoder = fold.captureSnapshot();
+    appendCandidate(createResult(EXACT, EXACT));
+    assertThat(encoder.get()).isEqualTo(expected);
+  }
+
+  @Test
+  void expiresTheOldestResultForGoodBeyondTheWindowLimit() {
+    var payload = new ResultRecord.Fragment(0, 1, new byte[1]);
+    for (int index = 0; index <= ResultFold.MAX_WINDOW_COUNT; index++) {
+      fold.applyRecord(
+          appendTimeMillis,
+          new ResultRecord.Candidate(
+              0, END_MILLIS * (index + 1), 1, 0, EXACT, new byte[0], payload));
+    }
+    appendCandidate(createResult(APPROXIMATE, APPROXIMATE));
+    assertThat(fold.countWindows()).isEqualTo(ResultFold.MAX_WINDOW_COUNT);
+    assertThat(getVersion()).isNull();
+  }
+
+  @Test
+  void rejectsEveryTruncatedRecord() {
+    byte[] record = codec.encodeCandidate(createResult(APPROXIMATE, APPROXIMATE), 1).getFirst();
+    for (int length = 0; length < record.length; length++) {
+      byte[] prefix = Arrays.copyOf(record, length);
+      assertThatThrownBy(() -> codec.decodeRecord(prefix)).isInstanceOf(FormatException.class);
+    }
+  }
+
+  private static WindowResult createResult(ResultStatus status, ResultStatus... groupStatuses) {
+    List<Row> rows = List.of(new Row(List.of(BigDecimal.TEN), List.of()));
+    List<Group> groups =
+        IntStream.range(0, groupStatuses.length)
+            .mapToObj(
+                index -> new Group(List.of(BigDecimal.valueOf(index)), groupStatuses[index], rows))
+            .toList();
+    return new WindowResult(
+        0, END_MILLIS, 10_500, status, status == UNAVAILABLE ? "no worker" : null, groups);
+  }
+
+  private void appendCandidate(WindowResult result) {
+    codec.encodeCandidate(result, random.nextLong()).forEach(this::appendRecord);
+  }
+
+  private void appendRecord(byte[] record) {
+    log.add(record);
+    fold.applyRecord(appendTimeMillis, codec.decodeRecord(record));
+  }
+
+  private ResultVersion getVersion() {
+    return fold.getQuery(0).selectWindows(0, Long.MAX_VALUE).get(END_MILLIS);
+  }
+
+  private WindowResult readWindow() {
+    List<byte[]> records =
+        getVersion().fragmentOffsets().stream().map(offset -> log.get(offset.intValue())).toList();
+    return new ServedResult(new QueryHandle(new UUID(0, 0), PLAN, 0), getVersion(), records)
+        .decodeResult();
+  }
+}

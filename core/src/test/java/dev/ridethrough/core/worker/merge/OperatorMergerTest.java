@@ -1,0 +1,107 @@
+package dev.ridethrough.core.worker.merge;
+
+import static dev.ridethrough.core.state.operator.OperatorFixtures.ALL_KEYS;
+import static dev.ridethrough.core.state.operator.OperatorFixtures.GROUP_SUMS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.plan.ErrorBudget;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.result.Interval;
+import dev.ridethrough.core.state.operator.AggregationState;
+import dev.ridethrough.core.state.operator.OperatorFixtures;
+import dev.ridethrough.core.state.operator.Segment;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class OperatorMergerTest {
+  private static final int INPUT_COUNT = 200;
+  private static final int GROUP_COUNT = 1_000;
+  private static final WindowSpec WINDOW = new WindowSpec(1_000, 1_000);
+
+  private final JobPlan plan = OperatorFixtures.createPlan(GROUP_SUMS, 1);
+  private final OperatorMerger merger =
+      new OperatorMerger(
+          plan,
+          new OperatorPlan(0, 0, WINDOW, List.of(ALL_KEYS), List.of(0), ErrorBudget.ZERO),
+          0,
+          INPUT_COUNT);
+  private final byte[] partial = encodePartialOfOnes();
+
+  @Test
+  void compactsWindowsThatWaitForOneInputAndEmitsOnePerStep() {
+    for (int input = 1; input < INPUT_COUNT; input++) {
+      addPartial(input, 1_000);
+      addPartial(input, 2_000);
+    }
+    long expandedBytes = merger.getRetainedBytes();
+
+    merger.compactWindows(Long.MAX_VALUE);
+    assertThat(merger.getRetainedBytes()).isLessThan(expandedBytes / 4);
+    addPartial(0, 1_000);
+    addPartial(0, 2_000);
+
+    assertEmitsOnly(1_000);
+    assertEmitsOnly(2_000);
+    assertThat(merger.getRetainedBytes()).isZero();
+  }
+
+  @Test
+  void expandsWindowWhoseEncodedPartialsOutgrowTheirMerge() {
+    addPartial(0, 1_000);
+    long expandedBytes = merger.getRetainedBytes();
+    merger.compactWindows(Long.MAX_VALUE);
+
+    IntStream.range(1, INPUT_COUNT).forEach(input -> addPartial(input, 1_000));
+
+    assertThat((long) INPUT_COUNT * partial.length).isGreaterThan(expandedBytes);
+    assertThat(merger.getRetainedBytes()).isEqualTo(expandedBytes);
+    assertEmitsOnly(1_000);
+  }
+
+  private void assertEmitsOnly(long endMillis) {
+    List<MergedBatch> batches = new ArrayList<>();
+    merger.emitBatches(0, batches::add);
+
+    assertThat(batches).hasSize(1);
+    assertThat(batches.getFirst().ends())
+        .isEqualTo(WindowEnds.createEnds(WINDOW, endMillis, endMillis));
+    BigInteger expectedSum = BigInteger.valueOf(INPUT_COUNT);
+    assertThat(
+            batches
+                .getFirst()
+                .windows()
+                .firstEntry()
+                .getValue()
+                .reductions()
+                .getFirst()
+                .buildTable()
+                .rows())
+        .hasSize(GROUP_COUNT)
+        .allSatisfy(
+            row ->
+                assertThat(row.values()).containsExactly(new Interval(expectedSum, expectedSum)));
+  }
+
+  private void addPartial(int input, long endMillis) {
+    List<WindowPartial> partials = List.of(new WindowPartial(endMillis, 0, List.of(partial)));
+    merger.addBatch(
+        new PartialBatch(
+            0, input, WindowEnds.createEnds(WINDOW, endMillis, endMillis), true, partials));
+  }
+
+  private byte[] encodePartialOfOnes() {
+    List<List<Object>> rows =
+        LongStream.range(0, GROUP_COUNT)
+            .mapToObj(group -> OperatorFixtures.createRow(group, group, 1))
+            .toList();
+    AggregationState state = new AggregationState(plan, 0, 0);
+    Segment segment =
+        OperatorFixtures.createSegment(state, OperatorFixtures.encodeBlocks(plan, rows));
+    return state.encodePartial(ALL_KEYS, List.of(segment));
+  }
+}
