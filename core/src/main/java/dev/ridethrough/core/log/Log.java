@@ -46,6 +46,18 @@ public interface Log {
   LogCursor openCursor(LogPartition partition, long offset, ReadClass readClass);
 
   /**
+   * Opens a cursor on an input partition. It may skip, repeat or reorder records, and their offsets
+   * are only hints, so the reader must verify what it receives.
+   *
+   * @param attempt 0 for the fastest source; successive values from 1 on rotate through all
+   *     replicas
+   */
+  default LogCursor openInputCursor(
+      LogPartition partition, InputPosition start, ReadClass readClass, int attempt) {
+    return openCursor(partition, start.offset(), readClass);
+  }
+
+  /**
    * Reports an offset at or before the first record whose timestamp is at least {@code
    * timestampMillis}: that record's offset if the broker finds it, and otherwise the log's start.
    */
