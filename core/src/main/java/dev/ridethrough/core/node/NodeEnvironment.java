@@ -10,4 +10,5 @@ public record NodeEnvironment(
     RandomGenerator random,
     Log log,
     Transport transport,
-    TaskRunner tasks) {}
+    TaskRunner tasks,
+    MemoryPool memory) {}

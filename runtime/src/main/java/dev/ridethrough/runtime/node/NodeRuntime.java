@@ -2,6 +2,7 @@ package dev.ridethrough.runtime.node;
 
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.runtime.config.NodeConfig;
@@ -46,7 +47,8 @@ public final class NodeRuntime implements AutoCloseable {
             new SplittableRandom(seeds.nextLong()),
             log,
             transport,
-            new BackgroundTaskRunner(eventLoop));
+            new BackgroundTaskRunner(eventLoop),
+            new MemoryPool(MemoryPool.computeCapacityBytes(Runtime.getRuntime().maxMemory())));
   }
 
   /** Returns the environment, for one thread: the caller's until the agent starts. */

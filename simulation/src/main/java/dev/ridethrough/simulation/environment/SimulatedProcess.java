@@ -1,6 +1,7 @@
 package dev.ridethrough.simulation.environment;
 
 import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.TaskRunner;
@@ -27,6 +28,7 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
   private final SimulatedLog log;
   private final Map<Channel, Handler> handlers = new EnumMap<>(Channel.class);
   private final Queue<Runnable> inbox = new ArrayDeque<>();
+  private final MemoryPool memory = new MemoryPool(MemoryPool.computeCapacityBytes(Long.MAX_VALUE));
   private final A agent;
   private boolean alive = true;
   private boolean stepScheduled;
@@ -42,7 +44,8 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
     log = new SimulatedLog(scheduler, cluster.getBroker(), this);
     agent =
         agentFactory.apply(
-            new NodeEnvironment(identity, clock, scheduler.getRandom().split(), log, this, this));
+            new NodeEnvironment(
+                identity, clock, scheduler.getRandom().split(), log, this, this, memory));
     scheduler.scheduleMicros(
         scheduler.getRandom().nextLong(IDLE_INTERVAL_MICROS), this::runIdleStep);
   }
@@ -96,8 +99,14 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
     }
   }
 
+  public MemoryPool getMemoryPool() {
+    return memory;
+  }
+
+  /** Sets the heap size, and the capacity of the memory pool that follows from it. */
   public void setHeapBytes(long byteCount) {
     heapBytes = byteCount;
+    memory.setCapacityBytes(MemoryPool.computeCapacityBytes(byteCount));
   }
 
   @Override
