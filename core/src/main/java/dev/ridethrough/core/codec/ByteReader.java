@@ -42,6 +42,16 @@ public final class ByteReader {
     }
   }
 
+  /** Reads a format version byte and checks that it is from 1 to {@code latestVersion}. */
+  public int readVersion(String formatName, int latestVersion) {
+    int version = readByte();
+    if (version < 1 || version > latestVersion) {
+      throw new FormatException(
+          "%s has version=%d, expected 1 to %d".formatted(formatName, version, latestVersion));
+    }
+    return version;
+  }
+
   /** Returns the next byte as an unsigned value. */
   public int readByte() {
     return buffer[skipBytes(1)] & 0xFF;

@@ -16,8 +16,9 @@ public final class JsonCodec {
     return new ByteWriter().writeByte(version).writeRawBytes(json, 0, json.length).toByteArray();
   }
 
-  public static <T> T decodeValue(int expectedVersion, byte[] bytes, Class<T> type) {
-    new ByteReader(bytes).checkVersion(type.getSimpleName(), expectedVersion);
+  /** Also reads the versions before {@code latestVersion}, whose missing fields become null. */
+  public static <T> T decodeValue(int latestVersion, byte[] bytes, Class<T> type) {
+    new ByteReader(bytes).readVersion(type.getSimpleName(), latestVersion);
     try {
       return MAPPER.readValue(bytes, 1, bytes.length - 1, type);
     } catch (JacksonException cause) {

@@ -17,7 +17,7 @@ import dev.ridethrough.core.time.TimeRanges;
 
 /** The stored form of a ledger record: a version, a tag, then the fields in declaration order. */
 final class LedgerCodec {
-  private static final int VERSION = 1;
+  static final int VERSION = 2;
   private static final int ENTRY_TAG = 1;
   private static final int SNAPSHOT_TAG = 2;
   private static final int COMMIT_TAG = 1;
@@ -50,19 +50,20 @@ final class LedgerCodec {
 
   static LedgerRecord decodeRecord(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
-    reader.checkVersion("ledger record", VERSION);
+    int version = reader.readVersion("ledger record", VERSION);
     int tag = reader.readByte();
     return switch (tag) {
       case ENTRY_TAG ->
           new Entry(
+              version,
               reader.readLong(),
               reader.readVarLong(),
               reader.readSignedVarLong(),
               reader.readBoolean(),
               reader.readVarLong(),
-              reader.readList(() -> readCommand(reader)));
+              reader.readList(() -> readCommand(reader, version)));
       case SNAPSHOT_TAG ->
-          new Snapshot(reader.readVarLong(), reader.readVarLong(), reader.readBytes());
+          new Snapshot(version, reader.readVarLong(), reader.readVarLong(), reader.readBytes());
       default -> throw new FormatException("ledger record has unknown tag=" + tag);
     };
   }
@@ -94,7 +95,7 @@ final class LedgerCodec {
     }
   }
 
-  private static LedgerCommand readCommand(ByteReader reader) {
+  private static LedgerCommand readCommand(ByteReader reader, int version) {
     int tag = reader.readByte();
     return switch (tag) {
       case COMMIT_TAG ->

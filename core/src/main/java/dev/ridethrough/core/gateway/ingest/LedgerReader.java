@@ -96,7 +96,8 @@ final class LedgerReader {
     }
     snapshotActiveMillis = activeMillis;
     byte[] bytes =
-        LedgerCodec.encodeRecord(new Snapshot(nextOffset, activeMillis, state.encodeState()));
+        LedgerCodec.encodeRecord(
+            new Snapshot(LedgerCodec.VERSION, nextOffset, activeMillis, state.encodeState()));
     if (bytes.length > Log.MAX_RECORD_BYTES) {
       LOGGER.warn("job={} skips a ledger snapshot of {} bytes", plan.name(), bytes.length);
       return;
@@ -116,7 +117,7 @@ final class LedgerReader {
     unfoldedRecords.add(record);
     if (LedgerCodec.decodeRecord(record.value()) instanceof Snapshot snapshot
         && snapshot.nextOffset() >= unfoldedRecords.getFirst().offset()) {
-      state = LedgerState.decodeState(plan, snapshot.state());
+      state = LedgerState.decodeState(plan, snapshot.version(), snapshot.state());
       for (LogRecord unfolded : unfoldedRecords) {
         if (unfolded.offset() >= snapshot.nextOffset()) {
           foldRecord(unfolded, listener);

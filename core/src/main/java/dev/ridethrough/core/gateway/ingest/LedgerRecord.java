@@ -8,6 +8,7 @@ sealed interface LedgerRecord {
    * One group commit of a gateway. Every entry, with or without commands, also proposes to close
    * the windows that the holds and the clocks allow.
    *
+   * @param version the format version in which the entry is stored
    * @param writerId the gateway's incarnation
    * @param sequence increases with each entry of the writer; the fold ignores repeated entries
    * @param writerClockMillis the gateway's wall clock
@@ -15,6 +16,7 @@ sealed interface LedgerRecord {
    * @param drainedMillis the gateway commits no row before this time in a later entry
    */
   record Entry(
+      int version,
       long writerId,
       long sequence,
       long writerClockMillis,
@@ -29,5 +31,6 @@ sealed interface LedgerRecord {
    * @param activeMillis the state's active time
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Snapshot(long nextOffset, long activeMillis, byte[] state) implements LedgerRecord {}
+  record Snapshot(int version, long nextOffset, long activeMillis, byte[] state)
+      implements LedgerRecord {}
 }

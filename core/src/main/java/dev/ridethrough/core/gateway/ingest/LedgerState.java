@@ -43,7 +43,7 @@ final class LedgerState {
     watermark = new JobWatermark(plan, time, producers);
   }
 
-  static LedgerState decodeState(JobPlan plan, byte[] bytes) {
+  static LedgerState decodeState(JobPlan plan, int version, byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     LedgerState state = new LedgerState(plan);
     state.time.readFrom(reader);

@@ -149,6 +149,7 @@ final class LedgerWriter {
     }
     LedgerRecord.Entry entry =
         new LedgerRecord.Entry(
+            LedgerCodec.VERSION,
             getWriterId(),
             nextSequence++,
             environment.clock().getEpochMillis(),

@@ -22,6 +22,7 @@ class LedgerFormatTest {
 
   private static final LedgerRecord.Entry ENTRY =
       new LedgerRecord.Entry(
+          1,
           -5,
           3,
           TIME_MILLIS,
@@ -45,8 +46,7 @@ class LedgerFormatTest {
                       1, 2, "t", null, List.of(new SourceCheckpoint.OffsetRange(3, 4))))));
 
   @Test
-  void writesAndReadsTheEntrySample() {
-    assertThat(HexFormat.of().formatHex(LedgerCodec.encodeRecord(ENTRY))).isEqualTo(ENTRY_SAMPLE);
+  void readsTheEntrySample() {
     assertThat(LedgerCodec.decodeRecord(HexFormat.of().parseHex(ENTRY_SAMPLE))).isEqualTo(ENTRY);
   }
 
