@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param holdingProducer the producer or source topic that limits the watermark, if any does
  * @param sourceError why the Kafka source cannot be read, if it cannot
  * @param sinkError why the Kafka sink cannot be written, if it cannot
+ * @param kafkaSource null for a job without a Kafka source
  */
 public record IngestStatus(
     Mode mode,
@@ -20,6 +21,7 @@ public record IngestStatus(
     @Nullable String holdingProducer,
     @Nullable String sourceError,
     @Nullable String sinkError,
+    @Nullable SourceStatus kafkaSource,
     List<Producer> producers) {
   /** Whether windows close by event time alone, or by the clock. */
   public enum Mode {
@@ -47,6 +49,7 @@ public record IngestStatus(
         watermark.findHolderName(clockMillis),
         state.findEndpointError(EndpointRole.SOURCE),
         state.findEndpointError(EndpointRole.SINK),
+        watermark.findSourceStatus(clockMillis),
         state.getProducers().listProducers().stream()
             .map(producer -> describeProducer(producer, state.getClosingMillis()))
             .toList());

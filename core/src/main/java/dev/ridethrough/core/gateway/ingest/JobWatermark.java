@@ -124,6 +124,13 @@ final class JobWatermark {
         : Objects.requireNonNull(plan.source().kafka()).formatProducerId();
   }
 
+  /** Returns null for a job without a Kafka source. */
+  @Nullable SourceStatus findSourceStatus(long clockMillis) {
+    return plan.source().kafka() == null
+        ? null
+        : new SourceStatus(null, null, null, null, null, source.lastGap());
+  }
+
   /** The Kafka source never times out, because its messages remain readable. */
   private long getHoldMillis() {
     long sourceMillis = plan.source().kafka() == null ? Long.MAX_VALUE : source.watermarkMillis();
