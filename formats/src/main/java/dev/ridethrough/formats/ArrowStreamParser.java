@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.flatbuffers.Table;
 import dev.ridethrough.core.block.RowBatch;
-import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.formats.ArrowBatchCursor.ArrowArray;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -35,18 +34,19 @@ final class ArrowStreamParser {
   private final Map<Integer, ArrowColumn> columnsByField = new HashMap<>();
   private long decodedBytes;
 
-  private ArrowStreamParser(SourcePlan source, int bodyLength) {
+  private ArrowStreamParser(InputSchema schema, int bodyLength) {
     builder =
-        new BatchBuilder(source, bodyLength / (ESTIMATED_VALUE_BYTES * source.columns().size()));
+        new BatchBuilder(
+            schema, bodyLength / (ESTIMATED_VALUE_BYTES * schema.source().columns().size()));
   }
 
-  static RowBatch parseStream(byte[] body, SourcePlan source) {
+  static RowBatch parseStream(byte[] body, InputSchema schema) {
     if (new String(body, 0, Math.min(body.length, FILE_MAGIC.length()), US_ASCII)
         .equals(FILE_MAGIC)) {
       throw new MalformedBatchException(
           "the body is in the Arrow file (Feather) format; write the IPC stream format");
     }
-    ArrowStreamParser parser = new ArrowStreamParser(source, body.length);
+    ArrowStreamParser parser = new ArrowStreamParser(schema, body.length);
     try {
       parser.readMessages(ByteBuffer.wrap(body));
     } catch (IndexOutOfBoundsException

@@ -21,7 +21,9 @@ final class BatchBuilder {
       "the record is invalid; only the first %d invalid records of a request have a detailed cause"
           .formatted(MAX_DETAILED_REJECTIONS);
 
+  private final InputSchema schema;
   private final SourcePlan source;
+  private final AbsentColumns absentColumns;
   private final ColumnVector[] vectors;
   private final ValueParser[] parsers;
   private final int maxRowCount;
@@ -30,8 +32,10 @@ final class BatchBuilder {
   private final List<String> messages = new ArrayList<>();
   private int rowCount;
 
-  BatchBuilder(SourcePlan source, int expectedRowCount) {
-    this.source = source;
+  BatchBuilder(InputSchema schema, int expectedRowCount) {
+    this.schema = schema;
+    source = schema.source();
+    absentColumns = new AbsentColumns(schema);
     List<Column> columns = source.columns();
     maxRowCount = Math.min(MAX_ROW_COUNT, MAX_VALUE_COUNT / columns.size());
     vectors = new ColumnVector[columns.size()];
@@ -89,12 +93,19 @@ final class BatchBuilder {
 
   /** Finishes the current row, with NULL in the columns that have no value. */
   void finishSparseRow() {
-    for (ColumnVector vector : vectors) {
-      if (vector.getRowCount() == rowCount) {
-        vector.appendNull();
+    for (int column = 0; column < vectors.length; column++) {
+      if (!hasValue(column)) {
+        vectors[column].appendNull();
+        absentColumns.countAbsentColumn(column);
       }
     }
+    absentColumns.countRecord();
     addRows(1);
+  }
+
+  /** Records the undeclared keys of the current row, which lacks a column. */
+  void addUndeclaredKeys(List<String> keys) {
+    absentColumns.addUndeclaredKeys(rowCount, keys);
   }
 
   /** Removes the values of the current row. */
@@ -107,7 +118,11 @@ final class BatchBuilder {
   /** Finishes the current row as invalid. */
   void finishInvalidRow(String message) {
     rejectRow(rowCount, message);
-    finishSparseRow();
+    clearRow();
+    for (ColumnVector vector : vectors) {
+      vector.appendNull();
+    }
+    addRows(1);
   }
 
   void rejectRow(int row, String message) {
@@ -125,7 +140,12 @@ final class BatchBuilder {
     }
     rejectedRows.stream().forEach(row -> batch.rejectRow(row, SUMMARY_MESSAGE));
     batch.rejectUnroutableRows(source);
-    CompactDates.rejectIfAllDates(batch, source);
+    for (int column = 0; column < parsers.length; column++) {
+      if (parsers[column].getTimestamps().hasUnusualNumber()) {
+        NumericDates.rejectIfAllDates(batch, column, schema);
+      }
+    }
+    absentColumns.checkBatch(batch);
     return batch;
   }
 }

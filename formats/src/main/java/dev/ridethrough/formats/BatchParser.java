@@ -2,7 +2,6 @@ package dev.ridethrough.formats;
 
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.SourcePlan;
 import java.util.List;
 import tools.jackson.core.JacksonException;
 
@@ -24,21 +23,21 @@ public final class BatchParser {
     InputFormat format =
         InputFormat.findFormat(contentType)
             .orElseThrow(() -> new MalformedBatchException("unsupported type " + contentType));
-    return parseBatch(format, body, plan.source());
+    return parseBatch(format, body, InputSchema.fromPlan(plan));
   }
 
-  public static RowBatch parseBatch(InputFormat format, byte[] body, SourcePlan source) {
+  public static RowBatch parseBatch(InputFormat format, byte[] body, InputSchema schema) {
     return format == InputFormat.ARROW
-        ? ArrowStreamParser.parseStream(body, source)
-        : parseText(format, body, source).batch();
+        ? ArrowStreamParser.parseStream(body, schema)
+        : parseText(format, body, schema).batch();
   }
 
   /** Parses a text format, and also returns where each record is in {@code body}. */
-  public static ParsedText parseText(InputFormat format, byte[] body, SourcePlan source) {
+  public static ParsedText parseText(InputFormat format, byte[] body, InputSchema schema) {
     return switch (format) {
-      case CSV -> new CsvParser(body, source).parseRecords();
-      case NDJSON -> new JsonBatchParser(body, source).parseLines();
-      case JSON -> new JsonBatchParser(body, source).parseArray();
+      case CSV -> new CsvParser(body, schema).parseRecords();
+      case NDJSON -> new JsonBatchParser(body, schema).parseLines();
+      case JSON -> new JsonBatchParser(body, schema).parseArray();
       case ARROW -> throw new IllegalArgumentException("format=ARROW is not text");
     };
   }
@@ -52,7 +51,7 @@ public final class BatchParser {
 
   /** Parses one JSON object from each message. Row {@code i} is message {@code i}. */
   public static RowBatch parseJsonMessages(List<byte[]> messages, JobPlan plan) {
-    BatchBuilder builder = new BatchBuilder(plan.source(), messages.size());
+    BatchBuilder builder = new BatchBuilder(InputSchema.fromPlan(plan), messages.size());
     JsonRecordParser parser = new JsonRecordParser(builder, true);
     for (byte[] message : messages) {
       parser.parseRecord(message, Utf8.skipByteOrderMark(message), message.length);

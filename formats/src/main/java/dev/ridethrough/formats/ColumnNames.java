@@ -5,11 +5,16 @@ import dev.ridethrough.core.plan.SourcePlan;
 import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Matches the field names of the input to source columns, ignoring letter case and padding. */
 final class ColumnNames {
@@ -19,15 +24,22 @@ final class ColumnNames {
   private static final int SIMILAR_PREFIX_LENGTH = 4;
   private static final int MAX_LISTED_FIELDS = 20;
   private static final int MAX_CACHED_NAMES = 1024;
+  private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}]+");
+  private static final Pattern CAMEL_CASE_BOUNDARY = Pattern.compile("(?<=\\p{Ll})(?=\\p{Lu})");
 
   private final List<String> names;
   private final Map<String, Integer> indexes = new HashMap<>();
   private final Map<String, Integer> cachedIndexes = new HashMap<>();
+  private final Set<String> parentPaths = new HashSet<>();
 
   ColumnNames(SourcePlan source) {
     names = source.columns().stream().map(Column::name).toList();
     for (int index = 0; index < names.size(); index++) {
-      indexes.put(normalizeName(names.get(index)), index);
+      String name = normalizeName(names.get(index));
+      indexes.put(name, index);
+      for (int dot = name.indexOf('.'); dot >= 0; dot = name.indexOf('.', dot + 1)) {
+        parentPaths.add(name.substring(0, dot));
+      }
     }
   }
 
@@ -80,7 +92,37 @@ final class ColumnNames {
 
   /** Returns whether an undeclared field may be a misspelling of {@code column}. */
   boolean resemblesColumn(String fieldName, int column) {
-    return extractPrefix(fieldName).equals(extractPrefix(names.get(column)));
+    String name = names.get(column);
+    int parentLength = name.lastIndexOf('.') + 1;
+    // Fields of one nested object share its path, which is no sign of a misspelling.
+    int start = name.regionMatches(true, 0, fieldName, 0, parentLength) ? parentLength : 0;
+    return extractPrefix(fieldName.substring(start)).equals(extractPrefix(name.substring(start)));
+  }
+
+  /**
+   * Returns whether a column's name continues {@code path}, as {@code m.kw} continues {@code m}.
+   */
+  boolean isParentPath(String path) {
+    return !parentPaths.isEmpty() && parentPaths.contains(normalizeName(path));
+  }
+
+  /** Returns whether one name has every word of the other, as energy_kwh has those of kWh. */
+  static boolean isWordSubset(String firstName, String secondName) {
+    return containsWords(firstName, secondName) || containsWords(secondName, firstName);
+  }
+
+  private static boolean containsWords(String name, String part) {
+    List<String> words =
+        Stream.concat(
+                splitWords(name),
+                CAMEL_CASE_BOUNDARY.splitAsStream(name).flatMap(ColumnNames::splitWords))
+            .toList();
+    List<String> partWords = splitWords(part).toList();
+    return !partWords.isEmpty() && words.containsAll(partWords);
+  }
+
+  private static Stream<String> splitWords(String name) {
+    return WORD.matcher(normalizeName(name)).results().map(MatchResult::group);
   }
 
   private static String extractPrefix(String name) {

@@ -30,11 +30,11 @@ final class CsvParser {
   /** The first error of the current record. */
   private @Nullable String error;
 
-  CsvParser(byte[] body, SourcePlan source) {
+  CsvParser(byte[] body, InputSchema schema) {
     this.body = body;
-    this.source = source;
+    source = schema.source();
     int expectedRowCount = body.length / (ESTIMATED_FIELD_BYTES * source.columns().size());
-    builder = new BatchBuilder(source, expectedRowCount);
+    builder = new BatchBuilder(schema, expectedRowCount);
     recordStarts = new IntArrayList(expectedRowCount);
     recordEnds = new IntArrayList(expectedRowCount);
     fields = new CsvFieldScanner(body, (byte) source.textFormat().separator());

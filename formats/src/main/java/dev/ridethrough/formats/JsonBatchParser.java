@@ -1,6 +1,5 @@
 package dev.ridethrough.formats;
 
-import dev.ridethrough.core.plan.SourcePlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import tools.jackson.core.JacksonException;
 
@@ -13,10 +12,10 @@ final class JsonBatchParser {
   private final IntArrayList recordStarts;
   private final IntArrayList recordEnds;
 
-  JsonBatchParser(byte[] body, SourcePlan source) {
+  JsonBatchParser(byte[] body, InputSchema schema) {
     this.body = body;
-    int expectedRowCount = body.length / (ESTIMATED_FIELD_BYTES * source.columns().size());
-    builder = new BatchBuilder(source, expectedRowCount);
+    int expectedRowCount = body.length / (ESTIMATED_FIELD_BYTES * schema.source().columns().size());
+    builder = new BatchBuilder(schema, expectedRowCount);
     recordStarts = new IntArrayList(expectedRowCount);
     recordEnds = new IntArrayList(expectedRowCount);
   }

@@ -3,7 +3,9 @@ package dev.ridethrough.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -24,6 +26,9 @@ final class JsonRecordParser {
   private final ColumnNames names;
   private final FlatJsonScanner scanner;
   private final List<String> undeclaredKeys = new ArrayList<>();
+
+  /** The columns whose name is a nested key of the current record, and the key around each. */
+  private final Map<Integer, String> misplacedColumns = new HashMap<>();
 
   /** The first error of the current record. */
   private @Nullable String error;
@@ -94,7 +99,7 @@ final class JsonRecordParser {
     try (JsonParser parser =
         FACTORY.createParser(ObjectReadContext.empty(), bytes, start, limit - start)) {
       if (parser.nextToken() == JsonToken.START_OBJECT) {
-        readFields(parser);
+        readRecord(parser);
       } else {
         error = ARRAY_ERROR;
         parser.skipChildren();
@@ -118,14 +123,36 @@ final class JsonRecordParser {
     return end;
   }
 
-  private void readFields(JsonParser parser) {
+  private void readRecord(JsonParser parser) {
     undeclaredKeys.clear();
+    misplacedColumns.clear();
+    readFields(parser, "");
+    boolean lacksColumn = false;
+    for (int column = 0; error == null && column < builder.getColumnCount(); column++) {
+      if (!builder.hasValue(column)) {
+        lacksColumn = true;
+        error = findMissingKeyError(column);
+      }
+    }
+    if (lacksColumn && error == null) {
+      builder.addUndeclaredKeys(undeclaredKeys);
+    }
+  }
+
+  /** Reads the rest of an object. {@code pathPrefix} is empty, or its path and a dot. */
+  private void readFields(JsonParser parser, String pathPrefix) {
     for (String key = parser.nextName(); key != null; key = parser.nextName()) {
-      int column = names.findColumn(key);
+      String path = pathPrefix.isEmpty() ? key : pathPrefix + key;
+      int column = names.findColumn(path);
+      if (column == ColumnNames.UNDECLARED) {
+        if (!pathPrefix.isEmpty()) {
+          checkNestedKey(key, pathPrefix.substring(0, pathPrefix.length() - 1));
+        }
+        readUndeclaredField(parser, path);
+        continue;
+      }
       parser.nextToken();
-      if (column == ColumnNames.UNDECLARED && undeclaredKeys.size() < MAX_COMPARED_KEYS) {
-        undeclaredKeys.add(key);
-      } else if (column != ColumnNames.UNDECLARED && error == null) {
+      if (error == null) {
         try {
           appendValue(parser, column);
         } catch (InvalidRecordException cause) {
@@ -134,10 +161,35 @@ final class JsonRecordParser {
       }
       parser.skipChildren();
     }
-    for (int column = 0; error == null && column < builder.getColumnCount(); column++) {
-      if (!builder.hasValue(column)) {
-        checkMisspelling(column);
+  }
+
+  private void readUndeclaredField(JsonParser parser, String path) {
+    JsonToken token = parser.nextToken();
+    if (names.isParentPath(path)) {
+      if (token == JsonToken.START_OBJECT) {
+        readFields(parser, path + ".");
+        return;
       }
+      if (token == JsonToken.VALUE_NULL) {
+        return;
+      }
+    }
+    if (undeclaredKeys.size() < MAX_COMPARED_KEYS) {
+      undeclaredKeys.add(path);
+    }
+    for (int depth = token.isStructStart() ? 1 : 0; depth > 0; ) {
+      JsonToken nested = parser.nextToken();
+      depth += nested.isStructStart() ? 1 : nested.isStructEnd() ? -1 : 0;
+      if (nested == JsonToken.PROPERTY_NAME) {
+        checkNestedKey(parser.currentName(), path);
+      }
+    }
+  }
+
+  private void checkNestedKey(String key, String enclosingPath) {
+    int column = names.findColumn(key);
+    if (column != ColumnNames.UNDECLARED) {
+      misplacedColumns.putIfAbsent(column, enclosingPath);
     }
   }
 
@@ -170,14 +222,21 @@ final class JsonRecordParser {
     return false;
   }
 
-  private void checkMisspelling(int column) {
+  /** Returns an error if the record seems to have the value of {@code column} under another key. */
+  private @Nullable String findMissingKeyError(int column) {
+    String enclosingPath = misplacedColumns.get(column);
+    if (enclosingPath != null) {
+      return ("the record has the key %s only inside %s; move it to the top level, name the column"
+              + " by its path (parent.%1$s), or add \"%1$s\": null")
+          .formatted(getName(column), Utf8.quoteText(enclosingPath));
+    }
     for (String key : undeclaredKeys) {
       if (names.resemblesColumn(key, column)) {
-        error =
-            "the record is missing the key %s but has %s; rename that key, or add \"%1$s\": null"
-                .formatted(getName(column), Utf8.quoteText(key));
+        return "the record is missing the key %s but has %s; rename that key, or add \"%1$s\": null"
+            .formatted(getName(column), Utf8.quoteText(key));
       }
     }
+    return null;
   }
 
   private String getName(int column) {

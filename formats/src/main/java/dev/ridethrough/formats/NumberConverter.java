@@ -21,6 +21,24 @@ final class NumberConverter {
   /** From this on, spreadsheets save integers as a rounded mantissa and an exponent. */
   private static final BigDecimal MIN_ABBREVIATED_INTEGER = BigDecimal.valueOf(100_000_000_000L);
 
+  /** The significant digits that survive a few operations on doubles, as in 20512.377000000004. */
+  private static final int RELIABLE_DOUBLE_DIGITS = 14;
+
+  /** A residue starts at least this many digits after the column's scale. */
+  private static final int RESIDUE_GAP_DIGITS = 2;
+
+  /** An inexact double nearly always prints with at least this many significant digits. */
+  private static final int MIN_PRINTED_DOUBLE_DIGITS = 13;
+
+  /** A difference keeps the error of its operands: 20512.377 - 20512.254 = 0.12299999999959255. */
+  private static final BigDecimal MAX_CANCELLATION_ERROR = new BigDecimal("1e-8");
+
+  /** The error of a result near 0 that is printed with few digits, such as 5.55e-17. */
+  private static final BigDecimal MAX_ZERO_ERROR = new BigDecimal("1e-14");
+
+  /** A value with more fractional digits is a quotient or a float, which no scale would hold. */
+  private static final int MAX_SUGGESTED_SCALE = 12;
+
   private final String typeName;
   private final int scale;
   private final long minimum;
@@ -113,9 +131,7 @@ final class NumberConverter {
   long convertDecimal(BigDecimal value) throws InvalidRecordException {
     BigDecimal rounded = value.setScale(scale, RoundingMode.HALF_EVEN);
     if (rounded.compareTo(value) != 0 && !isFloatingPointResidue(value, rounded)) {
-      throw new InvalidRecordException(
-          "has more fractional digits than %s holds; round it, or declare DECIMAL(p,%d)"
-              .formatted(typeName, value.stripTrailingZeros().scale()));
+      throw new InvalidRecordException(describeExcessDigits(value.stripTrailingZeros()));
     }
     if (rounded.unscaledValue().bitLength() >= Long.SIZE
         || !fitsValue(rounded.unscaledValue().longValue(), scale)) {
@@ -129,13 +145,23 @@ final class NumberConverter {
     return rounded.unscaledValue().longValue();
   }
 
-  /**
-   * Recognizes a printed double such as 0.30000000000000004: the difference is beyond both the 14th
-   * significant digit and 6 digits past the column's scale.
-   */
+  private String describeExcessDigits(BigDecimal value) {
+    return "has more fractional digits than %s holds; round it to scale %d"
+            .formatted(typeName, scale)
+        + (value.scale() <= MAX_SUGGESTED_SCALE
+            ? ", or declare DECIMAL(p,%d)".formatted(value.scale())
+            : "");
+  }
+
+  /** Recognizes a printed double that differs from {@code rounded} only by its rounding error. */
   private boolean isFloatingPointResidue(BigDecimal value, BigDecimal rounded) {
     BigDecimal difference = value.subtract(rounded).abs();
-    return difference.compareTo(rounded.abs().movePointLeft(14)) <= 0
-        && difference.compareTo(BigDecimal.valueOf(1, scale + 6)) < 0;
+    BigDecimal absoluteLimit =
+        value.stripTrailingZeros().precision() >= MIN_PRINTED_DOUBLE_DIGITS
+            ? MAX_CANCELLATION_ERROR
+            : MAX_ZERO_ERROR;
+    return difference.compareTo(BigDecimal.valueOf(1, scale + RESIDUE_GAP_DIGITS)) <= 0
+        && (difference.compareTo(rounded.abs().movePointLeft(RELIABLE_DOUBLE_DIGITS)) <= 0
+            || difference.compareTo(absoluteLimit) < 0);
   }
 }

@@ -19,6 +19,8 @@ import java.time.temporal.TemporalQueries;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts timestamps to epoch milliseconds, rounding down, as a {@link TextFormat} declares. */
@@ -36,6 +38,13 @@ final class TimestampParser {
 
   private static final long MAX_AMBIGUOUS_NUMBER = 99_999_999_999L;
 
+  /** The years 2001 to 2286. No common way to write a date as a number has 13 digits. */
+  private static final ValueRange USUAL_MILLIS =
+      new ValueRange(1_000_000_000_000L, 9_999_999_999_999L);
+
+  /** Matches a pattern that ends with a quoted literal for UTC. */
+  private static final Pattern UTC_LITERAL = Pattern.compile(".*' ?(Z|UTC|GMT)'");
+
   private static final DateTimeFormatter ISO_FORMATTER =
       new DateTimeFormatterBuilder()
           .parseCaseInsensitive()
@@ -50,7 +59,10 @@ final class TimestampParser {
   private final @Nullable String declaredFormat;
   private final @Nullable DateTimeFormatter patternFormatter;
   private final @Nullable ZoneId zone;
+  private final List<ZoneNames> zoneFields;
+  private final boolean hasUtcLiteral;
   private final long millisPerUnit;
+  private boolean hasUnusualNumber;
 
   TimestampParser(TextFormat format) {
     declaredFormat = format.timestampFormat();
@@ -65,13 +77,18 @@ final class TimestampParser {
                 .parseDefaulting(ChronoField.ERA, 1)
                 .toFormatter(Locale.ENGLISH)
                 .withResolverStyle(ResolverStyle.STRICT);
+    zoneFields = declaredFormat == null ? List.of() : ZoneNames.listFields(declaredFormat);
+    hasUtcLiteral = declaredFormat != null && UTC_LITERAL.matcher(declaredFormat).matches();
+  }
+
+  /** Returns whether a number that may be a date was read as milliseconds by default. */
+  boolean hasUnusualNumber() {
+    return hasUnusualNumber;
   }
 
   /** Returns a range of numbers that are valid epoch milliseconds as they are. */
   ValueRange getVerbatimRange() {
-    return patternFormatter == null && millisPerUnit == 1
-        ? new ValueRange(MAX_AMBIGUOUS_NUMBER + 1, MAX_MILLIS)
-        : ValueRange.EMPTY;
+    return patternFormatter == null && millisPerUnit == 1 ? USUAL_MILLIS : ValueRange.EMPTY;
   }
 
   /** Returns whether {@link #scaleEpochNumber} may be applied to {@code number}. */
@@ -79,10 +96,12 @@ final class TimestampParser {
     return patternFormatter == null
         && number >= 0
         && (millisPerUnit == 1 ? number <= MAX_MILLIS : number <= MAX_MILLIS / 1000)
-        && !isAmbiguous(number);
+        && !isAmbiguous(number)
+        && !contradictsZone(number);
   }
 
   long scaleEpochNumber(long number) {
+    recordNumber(number);
     return number * millisPerUnit;
   }
 
@@ -91,7 +110,7 @@ final class TimestampParser {
       return convertEpochNumber(new BigDecimal(text));
     }
     try {
-      return resolveFields(parseFields(text));
+      return resolveFields(text, parseFields(text));
     } catch (DateTimeException | ArithmeticException _) {
       throw new InvalidRecordException(
           patternFormatter != null
@@ -124,8 +143,17 @@ final class TimestampParser {
 
   private boolean isAmbiguous(long number) {
     return declaredFormat == null
-        && number >= MIN_AMBIGUOUS_NUMBER
-        && number <= MAX_AMBIGUOUS_NUMBER;
+        && Math.abs(number) >= MIN_AMBIGUOUS_NUMBER
+        && Math.abs(number) <= MAX_AMBIGUOUS_NUMBER;
+  }
+
+  /** A job that declares only a zone expects calendar times, not milliseconds counted from 0. */
+  private boolean contradictsZone(long number) {
+    return declaredFormat == null && zone != null && Math.abs(number) < MIN_AMBIGUOUS_NUMBER;
+  }
+
+  private void recordNumber(long number) {
+    hasUnusualNumber |= declaredFormat == null && !USUAL_MILLIS.containsValue(number);
   }
 
   private long convertEpochNumber(BigDecimal number) throws InvalidRecordException {
@@ -147,8 +175,16 @@ final class TimestampParser {
         && number.longValue() < MIN_AMBIGUOUS_NUMBER
         && number.stripTrailingZeros().scale() > 0) {
       throw new InvalidRecordException(
-          "looks like a spreadsheet date serial number; write the time in ISO 8601");
+          "looks like a spreadsheet date serial number; write the time in ISO 8601, or set"
+              + " source.timestamp_format to epoch_millis");
     }
+    if (contradictsZone(number.longValue())) {
+      throw new InvalidRecordException(
+          "looks like a date or a spreadsheet serial number, since as epoch milliseconds it is"
+              + " within 2 days of 1970-01-01; write the time in ISO 8601, or set"
+              + " source.timestamp_format to a pattern such as yyyyMMdd, or to epoch_millis");
+    }
+    recordNumber(number.longValue());
     NumberConverter.checkFloatingInteger(number);
     return checkRange(millis.setScale(0, RoundingMode.FLOOR).longValueExact());
   }
@@ -160,7 +196,7 @@ final class TimestampParser {
     return ISO_FORMATTER.parse(text.endsWith("UTC") ? text.replace("UTC", "Z") : text);
   }
 
-  private long resolveFields(TemporalAccessor fields) throws InvalidRecordException {
+  private long resolveFields(String text, TemporalAccessor fields) throws InvalidRecordException {
     LocalTime time = fields.query(TemporalQueries.localTime());
     if (time == null
         && Arrays.stream(ChronoField.values())
@@ -171,16 +207,28 @@ final class TimestampParser {
     }
     LocalDateTime localTime =
         LocalDate.from(fields).atTime(time == null ? LocalTime.MIDNIGHT : time);
-    ZoneId parsedZone =
-        fields.isSupported(ChronoField.OFFSET_SECONDS)
-            ? ZoneOffset.from(fields)
-            : fields.query(TemporalQueries.zone());
-    ZoneId effectiveZone = parsedZone != null ? parsedZone : zone;
-    if (effectiveZone == null) {
+    return convertLocalTime(localTime, resolveZone(text, fields, localTime));
+  }
+
+  private ZoneId resolveZone(String text, TemporalAccessor fields, LocalDateTime localTime)
+      throws InvalidRecordException {
+    if (fields.isSupported(ChronoField.OFFSET_SECONDS)) {
+      return ZoneOffset.from(fields);
+    }
+    ZoneId parsedZone = fields.query(TemporalQueries.zoneId());
+    if (parsedZone != null) {
+      Optional<String> name =
+          zoneFields.stream().flatMap(field -> field.findName(text).stream()).findFirst();
+      return ZoneNames.resolveName(name.orElse(parsedZone.getId()), localTime, parsedZone, zone);
+    }
+    if (hasUtcLiteral) {
+      return ZoneOffset.UTC;
+    }
+    if (zone == null) {
       throw new InvalidRecordException(
           "has no UTC offset; add one such as Z or +01:00, or set source.time_zone");
     }
-    return convertLocalTime(localTime, effectiveZone);
+    return zone;
   }
 
   private static long convertLocalTime(LocalDateTime time, ZoneId zone)

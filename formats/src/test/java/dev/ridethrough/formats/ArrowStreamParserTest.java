@@ -1,8 +1,8 @@
 package dev.ridethrough.formats;
 
-import static dev.ridethrough.formats.TestSources.SOURCE;
+import static dev.ridethrough.formats.TestSources.SCHEMA;
 import static dev.ridethrough.formats.TestSources.TIME_MILLIS;
-import static dev.ridethrough.formats.TestSources.createSource;
+import static dev.ridethrough.formats.TestSources.createSchema;
 import static dev.ridethrough.formats.TestSources.listRejectedIndexes;
 import static dev.ridethrough.formats.TestSources.listValidRows;
 import static dev.ridethrough.formats.TestSources.readArrowFixture;
@@ -66,7 +66,7 @@ class ArrowStreamParserTest {
         BatchParser.parseBatch(
             InputFormat.ARROW,
             readArrowFixture("other-types"),
-            createSource(new TextFormat(',', null, "+01:00")));
+            createSchema(new TextFormat(',', null, "+01:00")));
     assertThat(batch.getEventTimeMillis(0)).isEqualTo(TIME_MILLIS - 3_600_000);
   }
 
@@ -120,6 +120,6 @@ class ArrowStreamParserTest {
   }
 
   private static RowBatch parseStream(byte[] body) {
-    return BatchParser.parseBatch(InputFormat.ARROW, body, SOURCE);
+    return BatchParser.parseBatch(InputFormat.ARROW, body, SCHEMA);
   }
 }

@@ -1,9 +1,9 @@
 package dev.ridethrough.formats;
 
 import static dev.ridethrough.formats.TestSources.HEADER;
-import static dev.ridethrough.formats.TestSources.SOURCE;
+import static dev.ridethrough.formats.TestSources.SCHEMA;
 import static dev.ridethrough.formats.TestSources.TIME_MILLIS;
-import static dev.ridethrough.formats.TestSources.createSource;
+import static dev.ridethrough.formats.TestSources.createSchema;
 import static dev.ridethrough.formats.TestSources.listRejectedIndexes;
 import static dev.ridethrough.formats.TestSources.listValidRows;
 import static dev.ridethrough.formats.TestSources.parseBody;
@@ -62,7 +62,7 @@ class CsvParserTest {
     byte[] body = (HEADER + "1,20240229,,,,").getBytes(UTF_8);
     RowBatch batch =
         BatchParser.parseBatch(
-            InputFormat.CSV, body, createSource(new TextFormat(',', format, "UTC")));
+            InputFormat.CSV, body, createSchema(new TextFormat(',', format, "UTC")));
     assertThat(listValidRows(batch).getFirst().get(1)).isEqualTo(expectedMillis);
   }
 
@@ -71,7 +71,7 @@ class CsvParserTest {
     byte[] body = (HEADER + "1,5,,\"\", ,").replace(',', '\t').getBytes(UTF_8);
     RowBatch batch =
         BatchParser.parseBatch(
-            InputFormat.CSV, body, createSource(new TextFormat('\t', null, null)));
+            InputFormat.CSV, body, createSchema(new TextFormat('\t', null, null)));
     assertThat(listValidRows(batch)).containsExactly(Arrays.asList(1L, 5L, null, null, null, null));
   }
 
@@ -118,7 +118,7 @@ class CsvParserTest {
   @Test
   void rejectsValueThatIsNotUtf8() {
     byte[] body = (HEADER + "1,5,2,0.5,Zoë,true").getBytes(ISO_8859_1);
-    RowBatch batch = BatchParser.parseBatch(InputFormat.CSV, body, SOURCE);
+    RowBatch batch = BatchParser.parseBatch(InputFormat.CSV, body, SCHEMA);
     assertThat(batch.listRejections().getFirst().message()).contains("not valid UTF-8");
   }
 

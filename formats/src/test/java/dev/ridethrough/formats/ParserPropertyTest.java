@@ -1,7 +1,7 @@
 package dev.ridethrough.formats;
 
 import static dev.ridethrough.formats.TestSources.HEADER;
-import static dev.ridethrough.formats.TestSources.SOURCE;
+import static dev.ridethrough.formats.TestSources.SCHEMA;
 import static dev.ridethrough.formats.TestSources.TIME_MILLIS;
 import static dev.ridethrough.formats.TestSources.listValidRows;
 import static dev.ridethrough.formats.TestSources.parseBody;
@@ -56,7 +56,7 @@ class ParserPropertyTest {
             ? readArrowFixture(ARROW_FIXTURES.get(random.nextInt(ARROW_FIXTURES.size())))
             : writeRows(format, generateRows(random)).getBytes(UTF_8);
     try {
-      RowBatch batch = BatchParser.parseBatch(format, mutateBytes(body, random), SOURCE);
+      RowBatch batch = BatchParser.parseBatch(format, mutateBytes(body, random), SCHEMA);
       assertThat(listValidRows(batch)).hasSize(batch.getRowCount() - batch.getRejectedCount());
       batch
           .listRejections()
@@ -81,7 +81,7 @@ class ParserPropertyTest {
 
   private static List<List<Object>> parseLatin1(String body) {
     return listValidRows(
-        BatchParser.parseBatch(InputFormat.NDJSON, body.getBytes(ISO_8859_1), SOURCE));
+        BatchParser.parseBatch(InputFormat.NDJSON, body.getBytes(ISO_8859_1), SCHEMA));
   }
 
   private static byte[] mutateBytes(byte[] original, Random random) {

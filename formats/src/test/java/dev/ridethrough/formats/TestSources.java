@@ -19,11 +19,11 @@ import java.util.stream.IntStream;
 final class TestSources {
   static final long TIME_MILLIS = 1_800_000_000_000L;
   static final String HEADER = "id,ts,count,price,name,flag\n";
-  static final SourcePlan SOURCE = createSource(TextFormat.DEFAULT);
+  static final InputSchema SCHEMA = createSchema(TextFormat.DEFAULT);
 
   private TestSources() {}
 
-  static SourcePlan createSource(TextFormat format) {
+  static InputSchema createSchema(TextFormat format) {
     List<Column> columns =
         List.of(
             new Column("id", ColumnType.of(Kind.BIGINT)),
@@ -32,11 +32,12 @@ final class TestSources {
             new Column("price", new ColumnType(Kind.DECIMAL, 10, 2)),
             new Column("name", ColumnType.of(Kind.VARCHAR)),
             new Column("flag", ColumnType.of(Kind.BOOLEAN)));
-    return new SourcePlan("events", columns, 0, 1, 0, 10_000, 1 << 30, format, null);
+    SourcePlan source = new SourcePlan("events", columns, 0, 1, 0, 10_000, 1 << 30, format, null);
+    return new InputSchema(source, 10_000, List.of());
   }
 
   static RowBatch parseBody(InputFormat format, String body) {
-    return BatchParser.parseBatch(format, body.getBytes(UTF_8), SOURCE);
+    return BatchParser.parseBatch(format, body.getBytes(UTF_8), SCHEMA);
   }
 
   /** Returns the stored values of the rows that are not rejected. */

@@ -9,6 +9,7 @@ import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.ColumnType.Kind;
 import dev.ridethrough.core.plan.TextFormat;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -16,6 +17,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.LongRange;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -63,10 +65,13 @@ class ValueParserTest {
           INT     | 2147483648           | outside the range of INT
           DECIMAL | 1.005                | DECIMAL(p,3)
           DECIMAL | 1.2500001            | more fractional digits
+          DECIMAL | 1.0000000001         | DECIMAL(p,10)
+          DECIMAL | 1e-12                | DECIMAL(p,12)
           DECIMAL | 100000000            | outside the range of DECIMAL(10,2)
           DECIMAL | NaN                  | not a valid DECIMAL
           BOOLEAN | 2                    | true or false
           TIMESTAMP | 1800000000           | epoch_seconds
+          TIMESTAMP | -1000000000          | epoch_seconds
           TIMESTAMP | 1800000000.5         | epoch_seconds
           TIMESTAMP | 1800000000000000     | microseconds
           TIMESTAMP | 1.8E+12              | lost digits
@@ -112,11 +117,80 @@ class ValueParserTest {
           epoch_seconds    | 1800000000000    | epoch_millis
           dd/MM/yyyy HH:mm | 01/15/2027 09:00 | dd/MM/yyyy HH:mm
           dd/MM/yyyy hh:mm | 15/01/2027 09:00 | incomplete time of day
+          yyyy-MM-dd HH:mm z | 2027-07-15 12:00 BST | ambiguous zone name BST
+          yyyy-MM-dd HH:mm z | 2027-07-15 12:00 IST | ambiguous zone name IST
+          yyyy-MM-dd HH:mm z | 2027-01-15 12:00 CST | ambiguous zone name CST
+          yyyy-MM-dd HH:mm zzzz | 2027-07-15 12:00 Eastern Standard Time | ambiguous zone name
           """)
   void rejectsTimeThatDeclaredFormatCannotResolve(String pattern, String text, String message) {
     TextFormat format = new TextFormat(',', pattern, "Europe/Amsterdam");
     assertThatThrownBy(() -> parseValue(Kind.TIMESTAMP, format, text))
         .hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          HH:mm z     |                 | 01-15 12:00 AEST          | 01-15T02:00
+          HH:mm z     | Europe/London   | 07-15 12:00 est           | 07-15T17:00
+          HH:mm z     | America/Denver  | 07-15 12:00 MST           | 07-15T19:00
+          HH:mm z     | Europe/London   | 07-15 12:00 BST           | 07-15T11:00
+          HH:mm z     | Europe/London   | 07-15 12:00 GMT           | 07-15T12:00
+          HH:mm z     | Asia/Kolkata    | 07-15 12:00 IST           | 07-15T06:30
+          HH:mm z     | Asia/Shanghai   | 07-15 12:00 CST           | 07-15T04:00
+          HH:mm z     | America/Chicago | 11-07 01:30 CDT           | 11-07T06:30
+          HH:mm z     | America/Chicago | 11-07 01:30 CST           | 11-07T07:30
+          z HH:mm     |                 | 10-31 CEST 02:30          | 10-31T00:30
+          HH:mm VV    |                 | 07-15 12:00 CET           | 07-15T11:00
+          HH:mm z     |                 | 07-15 12:00 Europe/Berlin | 07-15T10:00
+          HH:mm z     |                 | 07-15 12:00 GMT+02:00     | 07-15T10:00
+          HH:mm[ z]   | UTC             | 07-15 12:00 EST           | 07-15T17:00
+          HH:mm[ z]   | UTC             | 07-15 12:00               | 07-15T12:00
+          HH:mm zzzz  |                 | 11-07 01:30 Eastern Standard Time | 11-07T06:30
+          HH:mm'Z'    | Europe/London   | 07-15 12:00Z              | 07-15T12:00
+          """)
+  void readsZoneNameAsItsOffset(String pattern, String zone, String text, String expectedUtcTime)
+      throws Exception {
+    TextFormat format = new TextFormat(',', "yyyy-MM-dd " + pattern, zone);
+    assertThat(Instant.ofEpochMilli(parseValue(Kind.TIMESTAMP, format, "2027-" + text)))
+        .isEqualTo("2027-" + expectedUtcTime + ":00Z");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "98765.43199999999, 98765432000",
+    "-2.78e-17, 0",
+    "87654321.123456001, 87654321123456"
+  })
+  void readsPrintedDoubleAtScale6(String text, long expected) throws Exception {
+    assertThat(NumberConverter.forType(new ColumnType(Kind.DECIMAL, 18, 6)).parseNumber(text))
+        .isEqualTo(expected);
+  }
+
+  @Property(seed = "3", tries = 5000)
+  void readsPrintedSumAndDifferenceOfDoubles(
+      @ForAll @LongRange(max = 999_999_999) long firstWh,
+      @ForAll @LongRange(max = 99_999) long differenceWh,
+      @ForAll @IntRange(min = 3, max = 6) int scale)
+      throws Exception {
+    NumberConverter numbers = NumberConverter.forType(new ColumnType(Kind.DECIMAL, 18, scale));
+    double firstKwh = firstWh / 1e3;
+    double secondKwh = (firstWh + differenceWh) / 1e3;
+    assertThat(
+            BigDecimal.valueOf(numbers.parseNumber(Double.toString(secondKwh - firstKwh)), scale))
+        .isEqualByComparingTo(BigDecimal.valueOf(differenceWh, 3));
+    assertThat(
+            BigDecimal.valueOf(numbers.parseNumber(Double.toString(secondKwh + firstKwh)), scale))
+        .isEqualByComparingTo(BigDecimal.valueOf(2 * firstWh + differenceWh, 3));
+  }
+
+  @Test
+  void suggestsOnlyRoundingForPrintedQuotient() {
+    assertThatThrownBy(() -> parseValue(Kind.DECIMAL, TextFormat.DEFAULT, "0.0003333333333333333"))
+        .hasMessageEndingWith("round it to scale 2");
   }
 
   @Property(seed = "1", tries = 5000)

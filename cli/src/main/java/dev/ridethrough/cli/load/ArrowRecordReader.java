@@ -4,10 +4,10 @@ import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
-import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.formats.ArrowStreamSplitter;
 import dev.ridethrough.formats.BatchParser;
 import dev.ridethrough.formats.InputFormat;
+import dev.ridethrough.formats.InputSchema;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Converts an Arrow stream to one JSON line for each record, so that it can be sorted. */
-record ArrowRecordReader(SourcePlan source, int fileIndex, RecordSink sink) {
+record ArrowRecordReader(
+    InputSchema schema, int fileIndex, NullColumns nullColumns, RecordSink sink) {
   private static final int PART_BYTES = 4 << 20;
   private static final JsonMapper MAPPER = new JsonMapper();
 
@@ -27,10 +28,13 @@ record ArrowRecordReader(SourcePlan source, int fileIndex, RecordSink sink) {
     ArrowStreamSplitter splitter = new ArrowStreamSplitter(input, PART_BYTES);
     long recordNumber = 1;
     while (splitter.hasNextPart()) {
-      RowBatch batch = BatchParser.parseBatch(InputFormat.ARROW, splitter.readPart(), source);
+      RowBatch batch = BatchParser.parseBatch(InputFormat.ARROW, splitter.readPart(), schema);
       Iterator<Rejection> rejections = batch.listRejections().iterator();
       for (int row = 0; row < batch.getRowCount(); row++) {
         boolean rejected = batch.isRejected(row);
+        if (!rejected) {
+          nullColumns.addRow(batch, row);
+        }
         byte[] text = rejected ? new byte[0] : encodeRow(batch, row);
         sink.acceptRecord(
             new FileRecord(batch.getEventTimeMillis(row), fileIndex, recordNumber++, text),
@@ -42,7 +46,7 @@ record ArrowRecordReader(SourcePlan source, int fileIndex, RecordSink sink) {
   private byte[] encodeRow(RowBatch batch, int row) {
     Map<String, @Nullable Object> record = new LinkedHashMap<>();
     for (int index = 0; index < batch.getColumnCount(); index++) {
-      Column column = source.columns().get(index);
+      Column column = schema.source().columns().get(index);
       Object value = batch.getColumn(index).getValue(row);
       record.put(
           column.name(),

@@ -6,6 +6,7 @@ import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.formats.BatchParser;
 import dev.ridethrough.formats.InputFormat;
+import dev.ridethrough.formats.InputSchema;
 import dev.ridethrough.formats.MalformedBatchException;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.io.Closeable;
@@ -40,6 +41,8 @@ public final class PreparedInput implements Closeable {
   record Batch(byte[] body, RecordList records) {}
 
   private final JobPlan plan;
+  private final InputSchema schema;
+  private final NullColumns nullColumns;
   private final RecordSorter sorter;
   private final HashStream128 contentHash = Hashing.xxh3_128().hashStream();
   private final RejectionSummary invalidSummary = RejectionSummary.createEmpty();
@@ -50,6 +53,8 @@ public final class PreparedInput implements Closeable {
 
   public PreparedInput(JobPlan plan, Path temporaryDirectory) {
     this.plan = plan;
+    schema = InputSchema.fromPlan(plan);
+    nullColumns = new NullColumns(plan.source());
     sorter = new RecordSorter(temporaryDirectory, SORT_MEMORY_BYTES);
   }
 
@@ -75,6 +80,11 @@ public final class PreparedInput implements Closeable {
   /** Returns the count and the range of the valid records' event times. */
   public LongSummaryStatistics getEventTimes() {
     return eventTimes;
+  }
+
+  /** Returns the columns that are NULL in every valid record; none if no record is valid. */
+  public List<String> listNullColumns() {
+    return eventTimes.getCount() == 0 ? List.of() : nullColumns.listNames();
   }
 
   public RejectionSummary getInvalidSummary() {
@@ -128,13 +138,13 @@ public final class PreparedInput implements Closeable {
 
   private void readFile(InputStream input, InputFormat fileFormat, int fileIndex)
       throws IOException {
-    TextRecordReader reader = new TextRecordReader(plan.source(), fileIndex, this::addRecord);
+    TextRecordReader reader = new TextRecordReader(schema, fileIndex, nullColumns, this::addRecord);
     format = fileFormat == InputFormat.CSV ? InputFormat.CSV : InputFormat.NDJSON;
     switch (fileFormat) {
       case CSV, NDJSON -> reader.readLines(input, fileFormat);
       case JSON -> reader.readJson(input);
       case ARROW ->
-          new ArrowRecordReader(plan.source(), fileIndex, this::addRecord).readStream(input);
+          new ArrowRecordReader(schema, fileIndex, nullColumns, this::addRecord).readStream(input);
     }
     if (header.length == 0) {
       header = reader.getHeader();
@@ -164,7 +174,7 @@ public final class PreparedInput implements Closeable {
     RecordList copies = new RecordList();
     copies.addAll(records);
     byte[] body = copies.encodeBody(header);
-    RowBatch batch = BatchParser.parseBatch(format, body, plan.source());
+    RowBatch batch = BatchParser.parseBatch(format, body, schema);
     if (batch.getRowCount() == records.size() && batch.getRejectedCount() == records.size()) {
       return List.of(body);
     }

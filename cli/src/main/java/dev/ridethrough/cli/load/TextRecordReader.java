@@ -2,9 +2,9 @@ package dev.ridethrough.cli.load;
 
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
-import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.formats.BatchParser;
 import dev.ridethrough.formats.InputFormat;
+import dev.ridethrough.formats.InputSchema;
 import dev.ridethrough.formats.MalformedBatchException;
 import dev.ridethrough.formats.ParsedText;
 import java.io.ByteArrayOutputStream;
@@ -31,7 +31,8 @@ final class TextRecordReader {
 
   private static final JsonMapper MAPPER = new JsonMapper();
 
-  private final SourcePlan source;
+  private final InputSchema schema;
+  private final NullColumns nullColumns;
   private final int fileIndex;
   private final RecordSink sink;
   private byte[] header = new byte[0];
@@ -41,8 +42,9 @@ final class TextRecordReader {
 
   private int countedPosition;
 
-  TextRecordReader(SourcePlan source, int fileIndex, RecordSink sink) {
-    this.source = source;
+  TextRecordReader(InputSchema schema, int fileIndex, NullColumns nullColumns, RecordSink sink) {
+    this.schema = schema;
+    this.nullColumns = nullColumns;
     this.fileIndex = fileIndex;
     this.sink = sink;
   }
@@ -101,7 +103,7 @@ final class TextRecordReader {
 
   /** Passes on the records that are certainly whole, and returns the index of the first other. */
   private int readChunk(byte[] chunk, InputFormat format, boolean isLast) {
-    ParsedText parsed = BatchParser.parseText(format, chunk, source);
+    ParsedText parsed = BatchParser.parseText(format, chunk, schema);
     if (header.length == 0 && format == InputFormat.CSV && parsed.headerEnd() > 0) {
       header = Arrays.copyOf(chunk, parsed.headerEnd() + 1);
       header[parsed.headerEnd()] = '\n';
@@ -155,7 +157,7 @@ final class TextRecordReader {
   private void flushJsonRecords(ByteArrayOutputStream chunk, List<Long> lines) {
     byte[] bytes = chunk.toByteArray();
     emitRecords(
-        BatchParser.parseText(InputFormat.NDJSON, bytes, source), bytes, lines.size(), lines::get);
+        BatchParser.parseText(InputFormat.NDJSON, bytes, schema), bytes, lines.size(), lines::get);
     chunk.reset();
     lines.clear();
   }
@@ -163,7 +165,7 @@ final class TextRecordReader {
   /** Spreadsheets save an empty row as separators alone. */
   private boolean isEmptyRow(byte[] bytes, int start, int end) {
     return IntStream.range(start, end)
-        .allMatch(index -> bytes[index] == source.textFormat().separator());
+        .allMatch(index -> bytes[index] == schema.source().textFormat().separator());
   }
 
   private void emitRecords(ParsedText parsed, byte[] bytes, int rowCount, IntToLongFunction lines) {
@@ -173,6 +175,9 @@ final class TextRecordReader {
       int start = parsed.recordStarts().getInt(row);
       int end = parsed.recordEnds().getInt(row);
       String error = batch.isRejected(row) ? rejections.next().message() : null;
+      if (error == null) {
+        nullColumns.addRow(batch, row);
+      }
       if (error == null || !isEmptyRow(bytes, start, end)) {
         long timeMillis = batch.getEventTimeMillis(row);
         sink.acceptRecord(

@@ -13,6 +13,7 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.TextFormat;
 import dev.ridethrough.formats.BatchParser;
+import dev.ridethrough.formats.InputSchema;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import java.io.IOException;
@@ -182,7 +183,10 @@ class PreparedInputTest {
         Files.newInputStream(
             Path.of("../formats/src/test/resources/arrow/invalid-values.arrows"))) {
       new ArrowRecordReader(
-              source, 0, (record, _) -> records.add(new String(record.bytes(), UTF_8)))
+              new InputSchema(source, 10_000, List.of()),
+              0,
+              new NullColumns(source),
+              (record, _) -> records.add(new String(record.bytes(), UTF_8)))
           .readStream(input);
     }
     assertThat(records)

@@ -24,6 +24,7 @@ public final class RowBatch {
   private final ColumnVector eventTimes;
   private final @Nullable IntFunction<String> originalText;
   private final BitSet rejectedRows = new BitSet();
+  private final List<String> warnings = new ArrayList<>();
   private String[] messages = new String[0];
 
   /**
@@ -155,6 +156,15 @@ public final class RowBatch {
     return rejectedRows.stream()
         .mapToObj(row -> new Rejection(row, Rejection.Reason.INVALID, messages[row]))
         .toList();
+  }
+
+  /** Adds a message about input that is valid, but probably not what its sender intended. */
+  public void addWarning(String message) {
+    warnings.add(message);
+  }
+
+  public List<String> listWarnings() {
+    return List.copyOf(warnings);
   }
 
   /** Returns a row as it was sent, or its values if the input was not text; truncated if long. */
