@@ -196,6 +196,11 @@ public final class IngestService implements Agent {
     return findJob(jobId).filter(JobIngest::isCaughtUp).map(JobIngest::getSourceProgress);
   }
 
+  /** Returns nothing until this gateway has caught up with the job's ledger. */
+  public Optional<RejectionTable> findRejections(UUID jobId) {
+    return findJob(jobId).filter(JobIngest::isCaughtUp).map(job -> job.getState().getRejections());
+  }
+
   public Optional<IngestStatus> findStatus(UUID jobId) {
     return findJob(jobId).map(JobIngest::getStatus);
   }

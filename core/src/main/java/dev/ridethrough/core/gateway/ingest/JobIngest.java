@@ -40,6 +40,7 @@ final class JobIngest implements LedgerReader.Listener {
   private final BatchAnswerer answerer;
   private final CapacityGuard capacity;
   private final RejectedLog rejectedLog;
+  private final RejectionReporter rejectionReporter;
   private final String jobName;
   private final Set<EndpointRole> unappliedErrors = EnumSet.noneOf(EndpointRole.class);
   private long workTimeMillis;
@@ -59,6 +60,7 @@ final class JobIngest implements LedgerReader.Listener {
     answerer = new BatchAnswerer(reader, conditions, sealer);
     capacity = new CapacityGuard(environment, job.getId(), job.getPlan());
     rejectedLog = new RejectedLog(environment, conditions, job.getId());
+    rejectionReporter = new RejectionReporter(environment.clock(), reader, this::submitCommand);
     workTimeMillis = environment.clock().getMonotonicMillis();
     slowCheckTimeMillis = workTimeMillis;
   }
@@ -126,8 +128,9 @@ final class JobIngest implements LedgerReader.Listener {
     if (producerId != null
         && producers.getActiveCount() >= ProducerTable.MAX_PRODUCER_COUNT
         && producers.findProducer(producerId) == null) {
-      return "the job has %d active producers, which is the limit"
-          .formatted(ProducerTable.MAX_PRODUCER_COUNT);
+      return rejectionReporter.reportRefusal(
+          "the job has %d active producers, which is the limit"
+              .formatted(ProducerTable.MAX_PRODUCER_COUNT));
     }
     if (producer != null) {
       announceSequence(producer);
@@ -137,11 +140,12 @@ final class JobIngest implements LedgerReader.Listener {
     if (refusal != null && producerId != null) {
       renewProducer(producerId);
     }
-    return refusal;
+    return rejectionReporter.reportRefusal(refusal);
   }
 
   @Nullable String findSourceRefusal(KafkaEndpoint source) {
-    return capacity.findRefusal(getState(), source.formatProducerId(), estimateClockMillis());
+    return rejectionReporter.reportRefusal(
+        capacity.findRefusal(getState(), source.formatProducerId(), estimateClockMillis()));
   }
 
   void renewProducer(String producerId) {
@@ -154,7 +158,9 @@ final class JobIngest implements LedgerReader.Listener {
 
   void commitBatch(PreparedBatch batch, Callback<AcceptedRange> requestCallback) {
     Admission admission = batch.admission();
-    Callback<AcceptedRange> callback = renewOnFailure(admission.request(), requestCallback);
+    Callback<AcceptedRange> callback =
+        rejectionReporter.countBeforeAnswer(
+            batch, renewOnFailure(admission.request(), requestCallback));
     conditions.awaitCondition(
         "the appends of earlier batches, or the close of the late records' windows",
         () -> isStorable(batch),

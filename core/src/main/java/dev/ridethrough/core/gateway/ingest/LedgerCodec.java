@@ -5,10 +5,12 @@ import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.AnnounceSequence;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.Commit;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.CountRejections;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.DeleteProducer;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.ForceClose;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.RemoveWriter;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.RenewProducer;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.ReportRefusal;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.SetEndpointError;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.UpdateSource;
 import dev.ridethrough.core.gateway.ingest.LedgerRecord.Entry;
@@ -28,6 +30,8 @@ final class LedgerCodec {
   private static final int REMOVE_WRITER_TAG = 6;
   private static final int SET_ENDPOINT_ERROR_TAG = 7;
   private static final int ANNOUNCE_SEQUENCE_TAG = 8;
+  private static final int COUNT_REJECTIONS_TAG = 9;
+  private static final int REPORT_REFUSAL_TAG = 10;
 
   private LedgerCodec() {}
 
@@ -68,6 +72,12 @@ final class LedgerCodec {
     };
   }
 
+  static int measureCommandBytes(LedgerCommand command) {
+    ByteWriter writer = new ByteWriter();
+    writeCommand(writer, command);
+    return writer.getLength();
+  }
+
   private static void writeCommand(ByteWriter writer, LedgerCommand command) {
     switch (command) {
       case Commit commit -> {
@@ -81,6 +91,15 @@ final class LedgerCodec {
       case RenewProducer(String id) -> writer.writeByte(RENEW_PRODUCER_TAG).writeString(id);
       case AnnounceSequence(String id, long sequence) ->
           writer.writeByte(ANNOUNCE_SEQUENCE_TAG).writeString(id).writeVarLong(sequence);
+      case CountRejections count ->
+          count
+              .rejections()
+              .writeTo(
+                  writer
+                      .writeByte(COUNT_REJECTIONS_TAG)
+                      .writeOptional(count.batchId(), writer::writeLong));
+      case ReportRefusal(String message) ->
+          writer.writeByte(REPORT_REFUSAL_TAG).writeString(message);
       case DeleteProducer(String id) -> writer.writeByte(DELETE_PRODUCER_TAG).writeString(id);
       case ForceClose(long timeMillis) ->
           writer.writeByte(FORCE_CLOSE_TAG).writeSignedVarLong(timeMillis);
@@ -108,6 +127,10 @@ final class LedgerCodec {
               reader.readBoolean());
       case RENEW_PRODUCER_TAG -> new RenewProducer(reader.readString());
       case ANNOUNCE_SEQUENCE_TAG -> new AnnounceSequence(reader.readString(), reader.readVarLong());
+      case COUNT_REJECTIONS_TAG ->
+          new CountRejections(
+              reader.readOptional(reader::readLong), BatchRejections.readFrom(reader));
+      case REPORT_REFUSAL_TAG -> new ReportRefusal(reader.readString());
       case DELETE_PRODUCER_TAG -> new DeleteProducer(reader.readString());
       case FORCE_CLOSE_TAG -> new ForceClose(reader.readSignedVarLong());
       case REMOVE_WRITER_TAG -> new RemoveWriter(reader.readLong());

@@ -33,6 +33,13 @@ sealed interface LedgerCommand {
     }
   }
 
+  /** Counts the rejections of a batch's answer. {@code batchId} is as in {@link Commit}. */
+  record CountRejections(@Nullable Long batchId, BatchRejections rejections)
+      implements LedgerCommand {}
+
+  /** Records that a limit of the job made a gateway refuse a request or pause the Kafka source. */
+  record ReportRefusal(String message) implements LedgerCommand {}
+
   /** Restarts the timeout of a producer whose request ingest refused, failed or delayed. */
   record RenewProducer(String producerId) implements LedgerCommand {}
 

@@ -5,10 +5,12 @@ import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.AnnounceSequence;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.Commit;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.CountRejections;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.DeleteProducer;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.ForceClose;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.RemoveWriter;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.RenewProducer;
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.ReportRefusal;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.SetEndpointError;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.UpdateSource;
 import dev.ridethrough.core.plan.JobPlan;
@@ -31,6 +33,7 @@ final class LedgerState {
   private final LedgerTime time = new LedgerTime();
   private final BatchTable batches = new BatchTable();
   private final WriterTable writers = new WriterTable(time);
+  private final RejectionTable rejections = new RejectionTable(time);
   private final ProducerTable producers;
   private final JobWatermark watermark;
   private ClosedInput closedInput = ClosedInput.INITIAL;
@@ -48,6 +51,9 @@ final class LedgerState {
     LedgerState state = new LedgerState(plan);
     state.time.readFrom(reader);
     state.writers.readFrom(reader);
+    if (version >= 2) {
+      state.rejections.readFrom(reader);
+    }
     state.producers.readFrom(reader);
     state.watermark.readFrom(reader);
     state.closedInput = ClosedInput.readFrom(reader);
@@ -61,6 +67,7 @@ final class LedgerState {
     ByteWriter writer = new ByteWriter();
     time.writeTo(writer);
     writers.writeTo(writer);
+    rejections.writeTo(writer);
     producers.writeTo(writer);
     watermark.writeTo(writer);
     closedInput.writeTo(writer);
@@ -84,6 +91,7 @@ final class LedgerState {
     long previousClosingMillis = closingMillis;
     entry.commands().forEach(command -> applyCommand(command, clockMillis));
     batches.removeExpired(time.getActiveMillis());
+    rejections.removeExpired();
     producers.checkTimeouts();
     producers.updateHolder(closingMillis);
     watermark.updateMode(clockMillis);
@@ -140,6 +148,10 @@ final class LedgerState {
     return batches;
   }
 
+  RejectionTable getRejections() {
+    return rejections;
+  }
+
   WriterTable getWriters() {
     return writers;
   }
@@ -167,6 +179,8 @@ final class LedgerState {
           producer.getRun().announceSequence(sequence);
         }
       }
+      case CountRejections count -> rejections.addBatch(count.batchId(), count.rejections());
+      case ReportRefusal(String message) -> rejections.recordRefusal(message);
       case DeleteProducer(String id) -> producers.deleteProducer(id);
       case ForceClose(long timeMillis) -> {
         long forcedMillis = Math.clamp(timeMillis, 0, Math.max(0, clockMillis));

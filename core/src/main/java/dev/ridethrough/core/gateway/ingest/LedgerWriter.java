@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
  * the gateway has folded it; the fold ignores the copies.
  */
 final class LedgerWriter {
-  /** A commit takes at most about 450 bytes, so an entry fits in one log record. */
   private static final int MAX_COMMANDS_PER_ENTRY = 2_000;
+
+  /** The rest of a log record is enough for the renewals and the entry's own fields. */
+  private static final int MAX_SUBMISSION_BYTES_PER_ENTRY = Log.MAX_RECORD_BYTES / 4 * 3;
 
   private static final long RETRY_DELAY_MILLIS = 100;
 
@@ -141,8 +143,7 @@ final class LedgerWriter {
     List<LedgerCommand> commands = new ArrayList<>();
     renewedProducerIds.forEach(id -> commands.add(new LedgerCommand.RenewProducer(id)));
     renewedProducerIds.clear();
-    List<Submission> submissions =
-        queue.stream().limit(MAX_COMMANDS_PER_ENTRY - commands.size()).toList();
+    List<Submission> submissions = selectSubmissions(MAX_COMMANDS_PER_ENTRY - commands.size());
     for (Submission submission : submissions) {
       queue.remove(submission);
       commands.add(submission.command);
@@ -187,6 +188,21 @@ final class LedgerWriter {
   void abandonEntry() {
     unfoldedEntry = null;
     foldedSequence = 0;
+  }
+
+  /** Returns the longest prefix of the queue that fits in one entry. */
+  private List<Submission> selectSubmissions(int maxCount) {
+    List<Submission> submissions = new ArrayList<>();
+    int byteCount = 0;
+    for (Submission submission : queue) {
+      byteCount += LedgerCodec.measureCommandBytes(submission.command);
+      if (submissions.size() == maxCount
+          || (byteCount > MAX_SUBMISSION_BYTES_PER_ENTRY && !submissions.isEmpty())) {
+        break;
+      }
+      submissions.add(submission);
+    }
+    return submissions;
   }
 
   private void appendEntry(SentEntry entry) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * happen on any thread.
  *
  * @param reply the answer if the ledger acknowledges the admitted range
+ * @param rejections the counts for {@code reply}; null if it rejects nothing
  * @param rows kept only if some are late or future, since another attempt can change which
  */
 public record PreparedBatch(
@@ -23,6 +24,7 @@ public record PreparedBatch(
     List<byte[]> rejectedRecords,
     @Nullable EventTimeSummary summary,
     IngestReply reply,
+    @Nullable BatchRejections rejections,
     @Nullable RowBatch rows) {
   /** With more ranges, a commit names only the span of its panes. */
   private static final int MAX_PANE_RANGE_COUNT = 16;
@@ -48,7 +50,14 @@ public record PreparedBatch(
         EventTimeSummary.fromRows(
             rows, 0, rows.getRowCount(), range.untilMillis(), request.contentHash());
     RowBatch keptRows = admission.extent().isWithin(range) ? null : rows;
-    return new PreparedBatch(admission, blocks, rejectedRecords, summary, reply, keptRows);
+    return new PreparedBatch(
+        admission,
+        blocks,
+        rejectedRecords,
+        summary,
+        reply,
+        BatchRejections.fromReply(admission.plan(), reply, rows),
+        keptRows);
   }
 
   /** Returns the answer for the range that the ledger acknowledged. */
@@ -56,6 +65,15 @@ public record PreparedBatch(
     return rows == null || acceptedRange.equals(admission.range())
         ? reply
         : IngestReply.fromRange(rows, admission.extent(), acceptedRange);
+  }
+
+  /**
+   * Returns the counts for the answer with {@code acceptedRange}, or null if it rejects nothing.
+   */
+  @Nullable BatchRejections countRejections(AcceptedRange acceptedRange) {
+    return acceptedRange.equals(admission.range())
+        ? rejections
+        : BatchRejections.fromReply(admission.plan(), buildReply(acceptedRange), rows);
   }
 
   /** Returns the size of the log records. */
@@ -70,7 +88,7 @@ public record PreparedBatch(
       return this;
     }
     List<EncodedBlock> missingBlocks = answer.equals(admission.range()) ? List.of() : blocks;
-    return new PreparedBatch(admission, missingBlocks, List.of(), summary, reply, rows);
+    return new PreparedBatch(admission, missingBlocks, List.of(), summary, reply, rejections, rows);
   }
 
   TimeRanges computeStoredPanes() {

@@ -1,0 +1,44 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.block.Rejection;
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.JobPlan;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The counts of the records that one batch's answer rejects.
+ *
+ * @param recordCounts indexed by the ordinal of {@link Rejection.Reason}
+ */
+public record BatchRejections(List<Long> recordCounts, LatePanes latePanes) {
+  /** Returns null if {@code reply} rejects nothing. {@code rows} is required if a row is late. */
+  static @Nullable BatchRejections fromReply(
+      JobPlan plan, IngestReply reply, @Nullable RowBatch rows) {
+    if (reply.rejections().isEmpty()) {
+      return null;
+    }
+    long[] recordCounts = new long[Rejection.Reason.values().length];
+    LatePanes latePanes = new LatePanes();
+    for (Rejection rejection : reply.rejections()) {
+      recordCounts[rejection.reason().ordinal()]++;
+      if (rejection.reason() == Rejection.Reason.LATE) {
+        long timeMillis = Objects.requireNonNull(rows).getEventTimeMillis(rejection.index());
+        latePanes.addRecords(plan.getPaneStart(timeMillis), 1);
+      }
+    }
+    return new BatchRejections(Arrays.stream(recordCounts).boxed().toList(), latePanes);
+  }
+
+  static BatchRejections readFrom(ByteReader reader) {
+    return new BatchRejections(reader.readList(reader::readVarLong), LatePanes.readFrom(reader));
+  }
+
+  void writeTo(ByteWriter writer) {
+    latePanes.writeTo(writer.writeList(recordCounts, writer::writeVarLong));
+  }
+}

@@ -1,0 +1,60 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Clock;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Submits one gateway's rejections and refusals to the ledger's {@link RejectionTable}. */
+final class RejectionReporter {
+  private static final long REFUSAL_REPORT_INTERVAL_MILLIS = 5_000;
+
+  /** Runs {@code continuation} once the ledger has applied {@code command}. */
+  interface CommandSubmitter {
+    void submitCommand(
+        LedgerCommand command, LongConsumer continuation, Consumer<Exception> failureHandler);
+  }
+
+  private final Clock clock;
+  private final LedgerReader reader;
+  private final CommandSubmitter submitter;
+  private long nextRefusalReportMillis = Long.MIN_VALUE;
+
+  RejectionReporter(Clock clock, LedgerReader reader, CommandSubmitter submitter) {
+    this.clock = clock;
+    this.reader = reader;
+    this.submitter = submitter;
+  }
+
+  /**
+   * Returns a callback that passes the answer to {@code batch} on to {@code callback} once the
+   * ledger counts its rejections. So every definite answer is counted, even if the gateway fails.
+   */
+  Callback<AcceptedRange> countBeforeAnswer(PreparedBatch batch, Callback<AcceptedRange> callback) {
+    return Callback.of(range -> countRejections(batch, range, callback), callback::handleFailure);
+  }
+
+  /** Reports {@code refusal} unless it is null or follows another report closely. Returns it. */
+  @Nullable String reportRefusal(@Nullable String refusal) {
+    if (refusal != null && clock.getMonotonicMillis() >= nextRefusalReportMillis) {
+      nextRefusalReportMillis = clock.getMonotonicMillis() + REFUSAL_REPORT_INTERVAL_MILLIS;
+      submitter.submitCommand(new LedgerCommand.ReportRefusal(refusal), _ -> {}, _ -> {});
+    }
+    return refusal;
+  }
+
+  private void countRejections(
+      PreparedBatch batch, AcceptedRange range, Callback<AcceptedRange> callback) {
+    Long batchId = batch.admission().request().batchId();
+    BatchRejections rejections = batch.countRejections(range);
+    if (rejections == null || reader.getState().getRejections().isCounted(batchId)) {
+      callback.handleSuccess(range);
+    } else {
+      submitter.submitCommand(
+          new LedgerCommand.CountRejections(batchId, rejections),
+          _ -> callback.handleSuccess(range),
+          callback::handleFailure);
+    }
+  }
+}
