@@ -130,7 +130,10 @@ final class JobRunner {
         job.isLive() ? findPauseTimeMillis(heapBytes / LIVE_PARTIAL_HEAP_DIVISOR) : pauseTimeMillis;
     int workCount = host.startPartitions(job, finished);
     long dueTimeMillis = Math.min(livePauseTimeMillis, findDueTimeMillis());
-    workCount += measureFold(true, () -> live.readRecords(dueTimeMillis));
+    workCount +=
+        host.emitPendingWindows(true, livePauseTimeMillis)
+            ? 1
+            : measureFold(true, () -> live.readRecords(dueTimeMillis));
     workCount += mergeService.doWork(replayPaused);
     if (workCount == 0 && dueTimeMillis < livePauseTimeMillis) {
       workCount = measureFold(true, () -> live.readRecords(livePauseTimeMillis));
@@ -202,6 +205,9 @@ final class JobRunner {
                 environment.clock(), live.isCatchingUp(), host::findMissingPanes);
     if (replayPaused) {
       return 0;
+    }
+    if (host.emitPendingWindows(false, pauseTimeMillis)) {
+      return 1;
     }
     if (!host.isStartingPartitions()) {
       replay.planScans(host.listAssignedPartitions(), pauseTimeMillis, allowsUrgentScans);

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.slf4j.Logger;
@@ -41,13 +42,14 @@ final class PartitionHost {
   private final BackupScheduler backups;
   private final LiveReader live;
   private final ReplayScheduler replay;
-  private final Map<Integer, PartitionState> partitions = new TreeMap<>();
+  private final SortedMap<Integer, PartitionState> partitions = new TreeMap<>();
   private final Set<Integer> successorPartitions = new TreeSet<>();
   private final Set<Integer> lostPartitions = new TreeSet<>();
   private final Map<Integer, Long> laggingSinceMillis = new HashMap<>();
   private final TreeSet<Integer> partitionsToRestore = new TreeSet<>();
   private final List<PartitionState> partitionsToStart = new ArrayList<>();
   private long placementVersion;
+  private int nextEmittingPartition;
 
   PartitionHost(
       NodeEnvironment environment,
@@ -147,6 +149,23 @@ final class PartitionHost {
     partitionsToStart.clear();
     replay.requestPlanning();
     return 1;
+  }
+
+  /** Runs one step of emission, in round-robin order, because a window needs every partition. */
+  boolean emitPendingWindows(boolean isLive, long maxEndMillis) {
+    return emitPendingWindows(partitions.tailMap(nextEmittingPartition), isLive, maxEndMillis)
+        || emitPendingWindows(partitions.headMap(nextEmittingPartition), isLive, maxEndMillis);
+  }
+
+  private boolean emitPendingWindows(
+      Map<Integer, PartitionState> candidates, boolean isLive, long maxEndMillis) {
+    for (PartitionState state : candidates.values()) {
+      if (state.emitPendingWindows(isLive, maxEndMillis)) {
+        nextEmittingPartition = state.getPartition() + 1;
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isStartingPartitions() {

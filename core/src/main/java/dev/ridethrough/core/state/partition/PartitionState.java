@@ -2,15 +2,17 @@ package dev.ridethrough.core.state.partition;
 
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.operator.Segment;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
 import dev.ridethrough.core.worker.merge.PartialBatch;
+import dev.ridethrough.core.worker.merge.WindowEnds;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,6 +38,12 @@ public final class PartitionState {
   private final boolean keepsLastPane;
   private PaneAssembler live;
   private @Nullable Pane lastSealedPane;
+  private long liveStartMillis;
+  private long latestSealMillis;
+
+  /** False only if no operator has a due window. */
+  private boolean hasPendingWindows;
+
   private long compactedTimeMillis;
   private long sealedLiveRowCount;
   private int dictionaryVersion;
@@ -64,6 +72,7 @@ public final class PartitionState {
     keepsLastPane =
         operatorPlans.stream().anyMatch(operator -> !operator.errorBudget().allowsError());
     compactedTimeMillis = liveStartMillis;
+    this.liveStartMillis = liveStartMillis;
     live = openAssembler(TimeRanges.of(liveStartMillis, Long.MAX_VALUE));
   }
 
@@ -104,6 +113,7 @@ public final class PartitionState {
   /** Replaces the live assembler, which leaves the panes before {@code startMillis} to replay. */
   public void restartLive(long startMillis) {
     live.close();
+    liveStartMillis = startMillis;
     live = openAssembler(TimeRanges.of(startMillis, Long.MAX_VALUE));
   }
 
@@ -121,6 +131,27 @@ public final class PartitionState {
   /** Returns the part of the backlog without which a current window has no result at all. */
   public TimeRanges findMissingPanes() {
     return collectPanes(operator -> operator.findMissingPanes(live.getSealedTimeMillis()));
+  }
+
+  /**
+   * Continues, for one short step, to emit the windows that a seal completed beyond its first
+   * batch. Returns whether it did work; the caller should read no input of that class until it has
+   * none.
+   *
+   * @param isLive whether to emit the windows that end in live input, or the earlier ones
+   * @param maxEndMillis no batch starts with a later window
+   */
+  public boolean emitPendingWindows(boolean isLive, long maxEndMillis) {
+    if (!hasPendingWindows) {
+      return false;
+    }
+    for (WindowOperator operator : operators) {
+      if (emitWindows(operator, isLive, maxEndMillis)) {
+        updatePendingWindows();
+        return true;
+      }
+    }
+    return false;
   }
 
   public void dropFinishedWindows(List<TimeRanges> finishedEndsByOperator) {
@@ -152,6 +183,7 @@ public final class PartitionState {
   /** Takes ownership of {@code panes}, the panes with rows among the sealed {@code range}. */
   void addSealedPanes(PaneAssembler source, Seal seal, TimeRanges range, List<Pane> panes) {
     closedAtBySealTime.putIfAbsent(seal.timeMillis(), seal.closedAtMillis());
+    latestSealMillis = Math.max(latestSealMillis, seal.timeMillis());
     operators.forEach(operator -> operator.addPanes(range, panes));
     if (source == live) {
       panes.forEach(
@@ -161,7 +193,12 @@ public final class PartitionState {
       replaceLastPane(null);
       compactKeys(seal.timeMillis(), panes);
     }
-    operators.forEach(operator -> operator.emitWindows(end -> findClosedAt(end, seal), output));
+    for (WindowOperator operator : operators) {
+      emitWindows(operator, true, Long.MAX_VALUE);
+      if (source != live) {
+        emitWindows(operator, false, Long.MAX_VALUE);
+      }
+    }
     for (Pane pane : panes) {
       if (source == live && keepsLastPane) {
         replaceLastPane(pane);
@@ -169,6 +206,21 @@ public final class PartitionState {
         pane.release();
       }
     }
+    updatePendingWindows();
+  }
+
+  /** A window that backups complete waits for a seal, which carries its closing time. */
+  private boolean emitWindows(WindowOperator operator, boolean isLive, long maxEndMillis) {
+    WindowSpec window = operator.getPlan().window();
+    TimeRanges sealedEnds = WindowEnds.findCoveredEnds(window, TimeRanges.of(0, latestSealMillis));
+    TimeRanges replayEnds = WindowEnds.findCoveredEnds(window, TimeRanges.of(0, liveStartMillis));
+    TimeRanges ends =
+        isLive ? sealedEnds.subtractRanges(replayEnds) : sealedEnds.intersectRanges(replayEnds);
+    return operator.emitWindows(ends, maxEndMillis, this::findClosedAt, output);
+  }
+
+  private void updatePendingWindows() {
+    hasPendingWindows = operators.stream().anyMatch(operator -> operator.findDueEnds().hasAny());
     long pendingEndMillis =
         operators.stream().mapToLong(WindowOperator::getFirstPendingEnd).min().orElseThrow();
     closedAtBySealTime.headMap(pendingEndMillis).clear();
@@ -181,9 +233,8 @@ public final class PartitionState {
     lastSealedPane = pane;
   }
 
-  private long findClosedAt(long endMillis, Seal latestSeal) {
-    Map.Entry<Long, Long> entry = closedAtBySealTime.ceilingEntry(endMillis);
-    return entry == null ? latestSeal.closedAtMillis() : entry.getValue();
+  private long findClosedAt(long endMillis) {
+    return Objects.requireNonNull(closedAtBySealTime.ceilingEntry(endMillis)).getValue();
   }
 
   /** Runs when the longest window is full and not yet released, so that its keys count as alive. */

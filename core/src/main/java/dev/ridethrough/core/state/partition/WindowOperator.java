@@ -1,7 +1,9 @@
 package dev.ridethrough.core.state.partition;
 
+import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.operator.Segment;
+import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
 import dev.ridethrough.core.worker.merge.PartialBatch;
@@ -9,33 +11,36 @@ import dev.ridethrough.core.worker.merge.WindowEnds;
 import dev.ridethrough.core.worker.merge.WindowPartial;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * One operator in one partition. It rolls sealed panes up into windows, and emits a window's
- * partial once every pane of the window has been read or restored. A pane that is neither is
- * unknown, never zero.
+ * One operator in one partition. It adds each sealed pane to one {@link Slice}, which all windows
+ * over that pane share, and emits a window's partial once every pane of the window has been read or
+ * restored. A pane that is neither is unknown, never zero.
  */
 public final class WindowOperator {
   private final OperatorPlan plan;
+  private final WindowSpec window;
   private final AggregationState aggregation;
   private final int partition;
   private final long paneMillis;
-  private final NavigableMap<Long, WindowState> windows = new TreeMap<>();
+  private final SliceTree tree;
 
-  /** The windows that hold something from a backup. */
-  private final NavigableMap<Long, WindowState> restoredWindows = new TreeMap<>();
-
-  /** Partials of one-pane windows, which need no window state, until the next emission. */
+  /** Partials of exact one-pane windows, which need no slice, until their emission. */
   private final NavigableMap<Long, List<byte[]>> readyPartials = new TreeMap<>();
 
-  private TimeRanges readPanes = TimeRanges.EMPTY;
+  /** The panes that were read, or restored from an exact backup. */
+  private TimeRanges exactPanes = TimeRanges.EMPTY;
+
+  /** The exact panes, and those that were restored from a lossy backup. */
+  private TimeRanges knownPanes = TimeRanges.EMPTY;
+
   private TimeRanges approximatedEnds = TimeRanges.EMPTY;
 
   /** The windows that are finished, or whose exact partial has been emitted. */
@@ -46,44 +51,59 @@ public final class WindowOperator {
     this.aggregation = aggregation;
     this.partition = partition;
     this.paneMillis = paneMillis;
+    window = plan.window();
+    tree = new SliceTree(plan, aggregation);
   }
 
   public OperatorPlan getPlan() {
     return plan;
   }
 
-  /** Adds a backup of {@code panes}, none of which has been read, to a window. */
-  public void restoreWindow(long endMillis, TimeRanges panes, Segment segment, int lossCount) {
-    if (!doneEnds.containsTime(endMillis)) {
-      WindowState window = openWindow(endMillis);
-      window.addRestored(panes, segment, lossCount);
-      restoredWindows.put(endMillis, window);
+  /** Adds the backup of a {@link SliceContent}, unless its slice has some of {@code panes}. */
+  public void restoreSlice(long lastEndMillis, TimeRanges panes, Segment segment, int lossCount) {
+    long startMillis = lastEndMillis - window.sizeMillis();
+    TimeRanges slicePanes = panes.subtractRanges(TimeRanges.of(0, startMillis));
+    if (!isNeeded(startMillis)
+        || (tree.getSlices().containsKey(startMillis)
+            && knownPanes.intersectRanges(slicePanes).hasAny())) {
+      return;
     }
+    tree.openSlice(startMillis).addRestored(slicePanes, segment, lossCount);
+    knownPanes = knownPanes.addRanges(panes);
+    exactPanes = exactPanes.addRanges(segment.isExact() ? panes : panes.subtractRanges(slicePanes));
   }
 
-  /** Returns the windows with rows that end after {@code timeMillis}. */
-  public List<WindowContent> listOpenWindows(long timeMillis) {
-    List<WindowContent> contents = new ArrayList<>();
-    windows
-        .tailMap(timeMillis, false)
-        .forEach(
-            (endMillis, window) -> {
-              TimeRanges panes =
-                  getPanes(endMillis)
-                      .intersectRanges(readPanes)
-                      .addRanges(window.getRestoredPanes());
-              contents.add(
-                  new WindowContent(
-                      endMillis, panes, window.listValueSegments(), window.getLossCount()));
-            });
-    return contents;
+  /** Returns the panes that backups can cover for the windows that end after {@code timeMillis}. */
+  public TimeRanges findBackupPanes(long timeMillis) {
+    NavigableMap<Long, Slice> slices = tree.getSlices();
+    return slices.isEmpty()
+        ? TimeRanges.EMPTY
+        : findNeededPanes(window.getFirstEnd(timeMillis), window.getFirstEnd(slices.lastKey()))
+            .intersectRanges(knownPanes);
+  }
+
+  /**
+   * Returns the slices, newest first, whose backups cover {@link #findBackupPanes} less {@code
+   * heldPanes}. The stream and its segments are valid until this operator is next modified.
+   */
+  public Stream<SliceContent> streamUnheldSlices(long timeMillis, TimeRanges heldPanes) {
+    TimeRanges backupPanes = findBackupPanes(timeMillis);
+    return backupPanes.subtractRanges(heldPanes).ranges().reversed().stream()
+        .flatMap(range -> selectCoveringSlices(range).reversed().keySet().stream())
+        .distinct()
+        .map(startMillis -> describeSlice(startMillis, backupPanes));
+  }
+
+  /** Returns a slice of {@link #streamUnheldSlices} as it is now, unless it has been released. */
+  public Optional<SliceContent> findSlice(long timeMillis, long lastEndMillis) {
+    return Optional.of(lastEndMillis - window.sizeMillis())
+        .filter(tree.getSlices()::containsKey)
+        .map(startMillis -> describeSlice(startMillis, findBackupPanes(timeMillis)));
   }
 
   /** Returns the panes before {@code timeMillis} that exact partials still depend on. */
   TimeRanges findUnreadPanes(long timeMillis) {
-    TimeRanges ends =
-        WindowEnds.createEnds(plan.window(), plan.window().slideMillis(), getLastEnd(timeMillis));
-    return findLackingPanes(ends, timeMillis, WindowState::getExactlyRestoredPanes);
+    return findNeededPanes(window.slideMillis(), timeMillis).subtractRanges(exactPanes);
   }
 
   /**
@@ -91,140 +111,179 @@ public final class WindowOperator {
    * have no partial at all.
    */
   TimeRanges findMissingPanes(long timeMillis) {
-    long firstEndMillis = plan.window().getFirstEnd(Math.max(0, timeMillis - 1));
-    TimeRanges ends = WindowEnds.createEnds(plan.window(), firstEndMillis, getLastEnd(timeMillis));
-    return findLackingPanes(ends, timeMillis, WindowState::getRestoredPanes);
+    long firstEndMillis = window.getFirstEnd(Math.max(0, timeMillis - 1));
+    return findNeededPanes(firstEndMillis, timeMillis).subtractRanges(knownPanes);
   }
 
   /** Adds the sealed panes {@code range}, of which {@code panes} are those with rows. */
   void addPanes(TimeRanges range, List<Pane> panes) {
-    TimeRanges newPanes = range.subtractRanges(readPanes);
+    TimeRanges newPanes = range.subtractRanges(exactPanes);
     for (Pane pane : panes) {
       long startMillis = pane.getStartMillis();
       Segment segment = pane.getSegment(plan.aggregationIndex());
       if (!newPanes.containsTime(startMillis)) {
         continue;
       }
-      if (!segment.isExact()) {
-        newPanes = newPanes.subtractRanges(TimeRanges.of(startMillis, startMillis + paneMillis));
-      } else if (segment.isEmpty()) {
+      if (segment.isExact()) {
+        addExactPane(startMillis, segment);
         continue;
       }
-      for (long endMillis = plan.window().getFirstEnd(startMillis);
-          endMillis <= plan.window().getLastEnd(startMillis);
-          endMillis += plan.window().slideMillis()) {
-        addToWindow(endMillis, pane, segment);
+      TimeRanges lossyPane = TimeRanges.of(startMillis, startMillis + paneMillis);
+      newPanes = newPanes.subtractRanges(lossyPane);
+      // A longer window may rank the omitted keys, so it leaves the pane missing until replay.
+      if (!pane.omitsLightKeys() || window.sizeMillis() == paneMillis) {
+        restoreSlice(window.getLastEnd(startMillis), lossyPane, segment, pane.getLossCount());
       }
     }
-    readPanes = readPanes.addRanges(newPanes);
-    restoredWindows.values().forEach(window -> window.applyRepairs(readPanes));
+    exactPanes = exactPanes.addRanges(newPanes);
+    for (TimeRange repaired : newPanes.intersectRanges(knownPanes).ranges()) {
+      List.copyOf(selectCoveringSlices(repaired).keySet())
+          .forEach(startMillis -> tree.openSlice(startMillis).applyRepairs(exactPanes));
+    }
+    knownPanes = knownPanes.addRanges(newPanes);
   }
 
-  /** Emits every window that has become complete. */
-  void emitWindows(LongUnaryOperator closedAtByEnd, Consumer<PartialBatch> output) {
-    TimeRanges exactEnds = WindowEnds.findCoveredEnds(plan.window(), readPanes);
-    for (Map.Entry<Long, WindowState> entry : restoredWindows.entrySet()) {
-      long endMillis = entry.getKey();
-      WindowState window = entry.getValue();
-      if (!readPanes.addRanges(window.getRestoredPanes()).containsAll(getPanes(endMillis))) {
-        continue;
-      }
-      TimeRanges ends = WindowEnds.createEnds(plan.window(), endMillis, endMillis);
-      if (window.isExact()) {
-        exactEnds = exactEnds.addRanges(ends);
-      } else if (!approximatedEnds.containsTime(endMillis)) {
-        approximatedEnds = approximatedEnds.addRanges(ends);
-        WindowPartial partial =
-            new WindowPartial(
-                endMillis,
-                closedAtByEnd.applyAsLong(endMillis),
-                encodePartials(window.listValueSegments()));
-        output.accept(new PartialBatch(plan.index(), partition, ends, false, List.of(partial)));
-      }
+  /**
+   * Does one {@link StepBudget} of work on the complete windows among {@code ends}, oldest first,
+   * and emits at most one batch. Returns false if none of them up to {@code maxEndMillis} is due.
+   */
+  boolean emitWindows(
+      TimeRanges ends,
+      long maxEndMillis,
+      LongUnaryOperator closedAtByEnd,
+      Consumer<PartialBatch> output) {
+    TimeRanges dueEnds = findDueEnds().intersectRanges(ends);
+    if (!dueEnds.hasAny() || getFirstEnd(dueEnds) > maxEndMillis) {
+      return false;
     }
-    exactEnds = exactEnds.subtractRanges(doneEnds);
-    if (!exactEnds.hasAny()) {
-      return;
+    TimeRanges exactEnds = WindowEnds.findCoveredEnds(window, exactPanes);
+    boolean exact = exactEnds.containsTime(getFirstEnd(dueEnds));
+    dueEnds = exact ? dueEnds.intersectRanges(exactEnds) : dueEnds.subtractRanges(exactEnds);
+    PartialBatch batch = buildBatch(dueEnds.ranges().getFirst(), exact, closedAtByEnd);
+    if (batch.ends().hasAny()) {
+      if (exact) {
+        dropWindows(batch.ends());
+      } else {
+        approximatedEnds = approximatedEnds.addRanges(batch.ends());
+      }
+      output.accept(batch);
     }
-    WindowEnds.selectWindows(windows, exactEnds)
-        .forEach(
-            (end, window) -> readyPartials.put(end, encodePartials(window.listValueSegments())));
-    List<WindowPartial> partials = new ArrayList<>();
-    readyPartials.forEach(
-        (end, reductions) ->
-            partials.add(new WindowPartial(end, closedAtByEnd.applyAsLong(end), reductions)));
-    readyPartials.clear();
-    dropWindows(exactEnds);
-    output.accept(new PartialBatch(plan.index(), partition, exactEnds, true, partials));
+    return true;
   }
 
-  /** Releases windows that need no further partial. */
+  /** Returns the complete windows whose best partial has not been emitted. */
+  TimeRanges findDueEnds() {
+    return WindowEnds.findCoveredEnds(window, knownPanes)
+        .subtractRanges(approximatedEnds)
+        .addRanges(WindowEnds.findCoveredEnds(window, exactPanes))
+        .subtractRanges(doneEnds);
+  }
+
+  /** Marks windows as needing no further partial, and releases the slices that only they need. */
   void dropWindows(TimeRanges ends) {
     doneEnds = doneEnds.addRanges(ends);
     approximatedEnds = approximatedEnds.subtractRanges(ends);
-    WindowEnds.removeWindows(restoredWindows, ends);
-    WindowEnds.removeWindows(windows, ends).values().forEach(WindowState::release);
+    WindowEnds.removeWindows(readyPartials, ends);
+    if (!tree.getSlices().isEmpty()) {
+      long endMillis = window.getFirstEnd(tree.getSlices().lastKey());
+      TimeRanges.of(0, endMillis)
+          .subtractRanges(findNeededPanes(window.slideMillis(), endMillis))
+          .ranges()
+          .forEach(tree::removeSlices);
+    }
   }
 
   /** Returns the end of the oldest window whose exact partial is still owed. */
   long getFirstPendingEnd() {
-    return WindowEnds.findFirstAbsentEnd(plan.window(), doneEnds);
+    return WindowEnds.findFirstAbsentEnd(window, doneEnds);
   }
 
   Stream<Segment> streamSegments() {
-    return windows.values().stream().flatMap(window -> window.listAllSegments().stream());
+    return tree.streamSegments();
   }
 
-  private void addToWindow(long endMillis, Pane pane, Segment segment) {
-    long startMillis = pane.getStartMillis();
-    if (doneEnds.containsTime(endMillis)) {
+  private void addExactPane(long paneStartMillis, Segment segment) {
+    long startMillis = getSliceStart(paneStartMillis);
+    if (segment.isEmpty() || !isNeeded(startMillis)) {
       return;
     }
-    if (!segment.isExact()) {
-      // A longer window may rank the omitted keys, so it leaves the pane missing until replay.
-      if (!pane.omitsLightKeys() || plan.window().sizeMillis() == paneMillis) {
-        TimeRanges panes = TimeRanges.of(startMillis, startMillis + paneMillis);
-        restoreWindow(endMillis, panes, segment, pane.getLossCount());
-      }
-    } else if (plan.window().sizeMillis() == paneMillis && !windows.containsKey(endMillis)) {
-      readyPartials.put(endMillis, encodePartials(List.of(segment)));
+    if (window.sizeMillis() == paneMillis && !tree.getSlices().containsKey(startMillis)) {
+      readyPartials.put(
+          startMillis + paneMillis,
+          aggregation.encodePartials(plan.reductions(), List.of(segment)));
     } else {
-      openWindow(endMillis).addExactPane(startMillis, segment);
+      tree.openSlice(startMillis).addExactPane(paneStartMillis, segment);
     }
   }
 
-  private TimeRanges findLackingPanes(
-      TimeRanges ends, long timeMillis, Function<WindowState, TimeRanges> restoredPanes) {
-    TimeRanges unrestoredEnds = ends.subtractRanges(doneEnds);
-    TimeRanges panes = TimeRanges.EMPTY;
-    for (Map.Entry<Long, WindowState> entry :
-        WindowEnds.selectWindows(restoredWindows, unrestoredEnds).entrySet()) {
-      long endMillis = entry.getKey();
-      unrestoredEnds =
-          unrestoredEnds.subtractRanges(WindowEnds.createEnds(plan.window(), endMillis, endMillis));
-      panes =
-          panes.addRanges(
-              getPanes(endMillis).subtractRanges(restoredPanes.apply(entry.getValue())));
+  /** Returns a batch for a prefix of {@code ends}, which is empty if the budget went into sums. */
+  private PartialBatch buildBatch(TimeRange ends, boolean exact, LongUnaryOperator closedAtByEnd) {
+    StepBudget budget = new StepBudget();
+    List<WindowPartial> partials = new ArrayList<>();
+    long endMillis = findEndWithRows(window.getFirstEnd(ends.startMillis() - 1));
+    while (endMillis < ends.endMillis() && !budget.isExhausted()) {
+      Optional<List<byte[]>> reductions =
+          readyPartials.containsKey(endMillis)
+              ? Optional.of(readyPartials.get(endMillis))
+              : tree.encodePartials(endMillis, budget);
+      if (reductions.isEmpty()) {
+        break;
+      }
+      budget.chargeWindow(reductions.get());
+      partials.add(
+          new WindowPartial(endMillis, closedAtByEnd.applyAsLong(endMillis), reductions.get()));
+      endMillis = findEndWithRows(endMillis + window.slideMillis());
     }
-    return panes
-        .addRanges(WindowEnds.getPanes(plan.window(), unrestoredEnds))
-        .intersectRanges(TimeRanges.of(0, timeMillis))
-        .subtractRanges(readPanes);
+    long limitMillis = Math.min(ends.endMillis(), endMillis - window.slideMillis() + 1);
+    return new PartialBatch(
+        plan.index(), partition, TimeRanges.of(ends.startMillis(), limitMillis), exact, partials);
   }
 
-  private WindowState openWindow(long endMillis) {
-    return windows.computeIfAbsent(endMillis, _ -> new WindowState(aggregation));
+  /** Returns the first window with rows from {@code endMillis} on, or Long.MAX_VALUE. */
+  private long findEndWithRows(long endMillis) {
+    Long startMillis = tree.getSlices().ceilingKey(endMillis - window.sizeMillis());
+    return Math.min(
+        startMillis == null ? Long.MAX_VALUE : Math.max(endMillis, window.getFirstEnd(startMillis)),
+        Objects.requireNonNullElse(readyPartials.ceilingKey(endMillis), Long.MAX_VALUE));
   }
 
-  private TimeRanges getPanes(long endMillis) {
-    return WindowEnds.getPanes(plan.window(), endMillis);
+  /** Returns the panes before {@code timeMillis} of owed windows from {@code firstEndMillis} on. */
+  private TimeRanges findNeededPanes(long firstEndMillis, long timeMillis) {
+    TimeRanges ends = WindowEnds.createEnds(window, firstEndMillis, window.getLastEnd(timeMillis));
+    return WindowEnds.getPanes(window, ends.subtractRanges(doneEnds))
+        .intersectRanges(TimeRanges.of(0, timeMillis));
   }
 
-  private long getLastEnd(long timeMillis) {
-    return plan.window().getLastEnd(timeMillis);
+  private boolean isNeeded(long timeMillis) {
+    return doneEnds.findFirstAbsent(window.getFirstEnd(timeMillis))
+        <= window.getLastEnd(timeMillis);
   }
 
-  private List<byte[]> encodePartials(List<Segment> segments) {
-    return aggregation.encodePartials(plan.reductions(), segments);
+  /** A slice covers its own panes, and those since the previous slice, which have no rows. */
+  private NavigableMap<Long, Slice> selectCoveringSlices(TimeRange panes) {
+    NavigableMap<Long, Slice> slices =
+        tree.getSlices().tailMap(getSliceStart(panes.startMillis()), true);
+    Long lastStartMillis = slices.ceilingKey(getSliceStart(panes.endMillis() - 1));
+    return lastStartMillis == null ? slices : slices.headMap(lastStartMillis, true);
+  }
+
+  private SliceContent describeSlice(long startMillis, TimeRanges backupPanes) {
+    Slice slice = Objects.requireNonNull(tree.getSlices().get(startMillis));
+    Long previousMillis = tree.getSlices().lowerKey(startMillis);
+    long gapStartMillis = previousMillis == null ? 0 : window.getFirstEnd(previousMillis);
+    TimeRanges panes =
+        knownPanes
+            .intersectRanges(TimeRanges.of(startMillis, window.getFirstEnd(startMillis)))
+            .addRanges(backupPanes.intersectRanges(TimeRanges.of(gapStartMillis, startMillis)));
+    return new SliceContent(
+        window.getLastEnd(startMillis), panes, slice.listValueSegments(), slice.getLossCount());
+  }
+
+  private long getFirstEnd(TimeRanges ends) {
+    return window.getFirstEnd(ends.ranges().getFirst().startMillis() - 1);
+  }
+
+  private long getSliceStart(long timeMillis) {
+    return window.getFirstEnd(timeMillis) - window.slideMillis();
   }
 }

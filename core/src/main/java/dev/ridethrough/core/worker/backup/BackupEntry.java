@@ -16,9 +16,10 @@ sealed interface BackupEntry {
   record Keys(int aggregationIndex, byte[] keys) implements BackupEntry {}
 
   /**
-   * The sealed {@code panes} of an open window.
+   * The sealed {@code panes} of a slice.
    *
-   * @param incremental whether it adds to the window's earlier entries, or replaces them
+   * @param endMillis the end of the last window that contains the slice
+   * @param incremental whether it adds to the slice's earlier entries, or replaces them
    */
   record Window(
       int operatorIndex,

@@ -16,7 +16,7 @@ public record BackupMessage(
     boolean resetRequest,
     long sequence,
     List<BackupEntry> entries) {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   public static BackupMessage decodeMessage(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);

@@ -12,9 +12,10 @@ import dev.ridethrough.core.state.partition.BlockDeduplicator;
 import dev.ridethrough.core.state.partition.Pane;
 import dev.ridethrough.core.state.partition.PaneAssembler;
 import dev.ridethrough.core.state.partition.PartitionState;
-import dev.ridethrough.core.state.partition.WindowContent;
+import dev.ridethrough.core.state.partition.SliceContent;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
+import dev.ridethrough.core.worker.merge.WindowEnds;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -28,9 +29,9 @@ final class BackupStream {
   static final int KEYS_PER_MESSAGE = 16_384;
   private static final int MAX_INCREMENT_COUNT = 8;
 
-  private record WindowKey(int operatorIndex, long endMillis) {}
+  private record SliceKey(int operatorIndex, long lastEndMillis) {}
 
-  private record HeldWindow(TimeRanges panes, boolean exact, int incrementCount) {}
+  private record HeldSlice(TimeRanges panes, boolean exact, int incrementCount) {}
 
   /** An open pane's backup of each aggregation. */
   record EncodedPane(List<byte[]> segments, boolean omitsLightKeys) {}
@@ -43,7 +44,8 @@ final class BackupStream {
   private final BackupSession session;
   private final int dictionaryVersion;
   private final int[] heldKeyCounts;
-  private final Map<WindowKey, HeldWindow> heldWindows = new HashMap<>();
+  private final Map<SliceKey, HeldSlice> heldSlices = new HashMap<>();
+  private final Map<Integer, TimeRanges> heldPanesByOperator = new HashMap<>();
   private final List<BackupEntry> pendingEntries = new ArrayList<>();
   private Map<Pane, Integer> heldIdCounts = Map.of();
   private final BitSet lossyCheckpointAggregations = new BitSet();
@@ -87,22 +89,18 @@ final class BackupStream {
         - heldKeyCounts[aggregationIndex];
   }
 
-  /** Returns the length of the panes of {@code window} that the standby lacks. */
-  long getUnbackedMillis(OperatorPlan operator, WindowContent window) {
-    HeldWindow held = heldWindows.get(new WindowKey(operator.index(), window.endMillis()));
-    return window
-        .panes()
-        .subtractRanges(held == null ? TimeRanges.EMPTY : held.panes())
-        .sumLengths();
+  /** Returns the panes of open windows that the standby holds for {@code operator}. */
+  TimeRanges getHeldPanes(OperatorPlan operator) {
+    return heldPanesByOperator.getOrDefault(operator.index(), TimeRanges.EMPTY);
   }
 
   long getBackedMillis(OperatorPlan operator, long endMillis) {
-    HeldWindow held = heldWindows.get(new WindowKey(operator.index(), endMillis));
-    return held == null ? 0 : held.panes().sumLengths();
+    TimeRanges panes = WindowEnds.getPanes(operator.window(), endMillis);
+    return getHeldPanes(operator).intersectRanges(panes).sumLengths();
   }
 
   boolean holdsApproximation(OperatorPlan operator, long endMillis) {
-    HeldWindow held = heldWindows.get(new WindowKey(operator.index(), endMillis));
+    HeldSlice held = heldSlices.get(new SliceKey(operator.index(), endMillis));
     return (held != null && !held.exact())
         || (holdsCheckpoint() && lossyCheckpointAggregations.get(operator.aggregationIndex()));
   }
@@ -126,13 +124,13 @@ final class BackupStream {
     return keys.length;
   }
 
-  /** Adds {@code window}, or its last pane if an exact copy lacks only that; returns the size. */
-  int addWindow(OperatorPlan operator, WindowContent window, Completeness completeness) {
-    WindowKey key = new WindowKey(operator.index(), window.endMillis());
-    HeldWindow held = heldWindows.get(key);
+  /** Adds {@code slice}, or its last pane if an exact copy lacks only that; returns the size. */
+  int addSlice(OperatorPlan operator, SliceContent slice, Completeness completeness) {
+    SliceKey key = new SliceKey(operator.index(), slice.lastEndMillis());
+    HeldSlice held = heldSlices.get(key);
     Pane pane = state.getLastSealedPane();
-    TimeRanges panes = window.panes();
-    List<Segment> segments = window.segments();
+    TimeRanges panes = slice.panes();
+    List<Segment> segments = slice.segments();
     int incrementCount = 0;
     if (held != null
         && held.exact()
@@ -151,16 +149,19 @@ final class BackupStream {
     pendingEntries.add(
         new BackupEntry.Window(
             operator.index(),
-            window.endMillis(),
+            slice.lastEndMillis(),
             panes,
             incrementCount > 0,
-            window.lossCount() + 1,
+            slice.lossCount() + 1,
             segment));
     long sealedTimeMillis = state.getLiveAssembler().getSealedTimeMillis();
-    heldWindows.keySet().removeIf(old -> old.endMillis() <= sealedTimeMillis);
-    heldWindows.put(
-        key,
-        new HeldWindow(window.panes(), AggregationState.isExactBackup(segment), incrementCount));
+    heldSlices.keySet().removeIf(old -> old.lastEndMillis() <= sealedTimeMillis);
+    heldSlices.put(
+        key, new HeldSlice(slice.panes(), AggregationState.isExactBackup(segment), incrementCount));
+    TimeRanges expiredPanes = TimeRanges.of(0, sealedTimeMillis - operator.window().sizeMillis());
+    heldPanesByOperator.put(
+        operator.index(),
+        getHeldPanes(operator).addRanges(slice.panes()).subtractRanges(expiredPanes));
     return segment.length;
   }
 

@@ -5,17 +5,20 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
 import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.state.operator.Completeness;
 import dev.ridethrough.core.state.partition.InputRate;
 import dev.ridethrough.core.state.partition.PartitionState;
-import dev.ridethrough.core.state.partition.WindowContent;
+import dev.ridethrough.core.state.partition.SliceContent;
 import dev.ridethrough.core.state.partition.WindowOperator;
 import dev.ridethrough.core.status.OperatorStatus;
 import dev.ridethrough.core.worker.merge.MergeService;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One operator instance's controller, its latest load, and what its backups have cost. */
@@ -62,14 +65,21 @@ final class OperatorBackups {
             conditions);
   }
 
-  List<WindowContent> listOpenWindows() {
-    return operator.listOpenWindows(getSealedTimeMillis());
+  /** Returns the slices of open windows of which the standby lacks a pane, newest first. */
+  Stream<SliceContent> streamUnheldSlices(BackupStream stream) {
+    return operator.streamUnheldSlices(getSealedTimeMillis(), stream.getHeldPanes(getPlan()));
   }
 
-  double computeWindowRisk(BackupStream stream, WindowContent window) {
-    long unbackedMillis = stream.getUnbackedMillis(getPlan(), window);
+  Optional<SliceContent> findUnheldSlice(BackupStream stream, long lastEndMillis) {
+    return operator
+        .findSlice(getSealedTimeMillis(), lastEndMillis)
+        .filter(slice -> !stream.getHeldPanes(getPlan()).containsAll(slice.panes()));
+  }
+
+  /** Returns the risk of the next window to end, which has the most panes and the least time. */
+  double computeWindowRisk(BackupStream stream) {
     return controller.computeWindowRisk(
-        load, unbackedMillis, window.endMillis() - getSealedTimeMillis());
+        load, getUnbackedMillis(stream), getNextEnd() - getSealedTimeMillis());
   }
 
   double computeCheckpointRisk(BackupStream stream, long eventTimeMillis) {
@@ -87,15 +97,8 @@ final class OperatorBackups {
 
   /** Returns whether every open window would be on time without a checkpoint of the open pane. */
   boolean canReplayOpenPane(BackupStream stream) {
-    long sealedTimeMillis = getSealedTimeMillis();
-    return controller.canReplayOpenPane(load, 0, getNextEnd() - sealedTimeMillis)
-        && listOpenWindows().stream()
-            .allMatch(
-                window ->
-                    controller.canReplayOpenPane(
-                        load,
-                        stream.getUnbackedMillis(getPlan(), window),
-                        window.endMillis() - sealedTimeMillis));
+    return controller.canReplayOpenPane(
+        load, getUnbackedMillis(stream), getNextEnd() - getSealedTimeMillis());
   }
 
   /** Returns the span of event time in which {@code rowCount} rows arrive, a low estimate. */
@@ -110,6 +113,16 @@ final class OperatorBackups {
         lossCount,
         allowsOmission,
         mergeService.findHints(getPlan()));
+  }
+
+  /** The slices of a hopping window are exact, because their errors would add up. */
+  Completeness chooseSliceCompleteness(BackupMode mode, long coveredMillis, int lossCount) {
+    WindowSpec window = getPlan().window();
+    return mode == BackupMode.FULL
+            || mode == BackupMode.NONE
+            || window.slideMillis() < window.sizeMillis()
+        ? Completeness.EXACT
+        : chooseCompleteness(coveredMillis, lossCount, mode == BackupMode.ADAPTIVE);
   }
 
   /** Runs {@code encoder}, which returns a size, and charges its cost to this operator. */
@@ -155,10 +168,7 @@ final class OperatorBackups {
   private OperatorStatus.Policy describePolicy(
       RecoveryPlan recovery, long sealedMillis, long unbackedMillis) {
     BackupMode mode = recovery.backupMode();
-    Completeness completeness =
-        mode == BackupMode.FULL || mode == BackupMode.NONE
-            ? Completeness.EXACT
-            : chooseCompleteness(sealedMillis, 0, mode == BackupMode.ADAPTIVE);
+    Completeness completeness = chooseSliceCompleteness(mode, sealedMillis, 0);
     boolean ranks =
         getPlan().reductions().stream().anyMatch(Reduction.TopMembers.class::isInstance);
     String kept =
@@ -180,6 +190,13 @@ final class OperatorBackups {
         intervalMillis.isPresent() ? intervalMillis.getAsLong() : null,
         kept,
         completeness.relativeError());
+  }
+
+  private long getUnbackedMillis(BackupStream stream) {
+    return operator
+        .findBackupPanes(getSealedTimeMillis())
+        .subtractRanges(stream.getHeldPanes(getPlan()))
+        .sumLengths();
   }
 
   private long getNextEnd() {

@@ -9,7 +9,7 @@ import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.operator.Completeness;
 import dev.ridethrough.core.state.partition.PaneAssembler;
 import dev.ridethrough.core.state.partition.PartitionState;
-import dev.ridethrough.core.state.partition.WindowContent;
+import dev.ridethrough.core.state.partition.SliceContent;
 import dev.ridethrough.core.state.partition.WindowOperator;
 import dev.ridethrough.core.status.OperatorStatus;
 import dev.ridethrough.core.worker.merge.MergeService;
@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class PartitionBackups {
   private static final long POSITION_INTERVAL_MILLIS = 2_000;
   private static final int MAX_CHECKPOINT_PANES = 8;
+
+  /** Bounds one planning of an operator, whose new standby may lack thousands of slices. */
+  private static final int MAX_PLANNED_SLICES = 64;
 
   /** A backup waits for the key dictionary while the standby lacks more keys than this. */
   private static final int MAX_UNHELD_KEYS = 1_024;
@@ -177,14 +180,15 @@ final class PartitionBackups {
       int aggregationIndex = operator.getPlan().aggregationIndex();
       int unheldCount = target.countUnheldKeys(aggregationIndex);
       keysComplete &= unheldCount <= MAX_UNHELD_KEYS;
-      boolean needsKeys = checkpointRisk >= 1 || operator.expectsCheckpoints();
-      for (WindowContent window : operator.listOpenWindows()) {
-        double risk = operator.computeWindowRisk(target, window);
-        needsKeys |= risk >= 1;
-        if (risk >= 1 && unheldCount <= MAX_UNHELD_KEYS) {
-          tasks.add(
-              createTask(risk, target, () -> addWindow(target, operator, window.endMillis())));
-        }
+      double risk = operator.computeWindowRisk(target);
+      boolean needsKeys = risk >= 1 || checkpointRisk >= 1 || operator.expectsCheckpoints();
+      if (risk >= 1 && unheldCount <= MAX_UNHELD_KEYS) {
+        operator
+            .streamUnheldSlices(target)
+            .limit(MAX_PLANNED_SLICES)
+            .map(SliceContent::lastEndMillis)
+            .map(end -> createTask(risk, target, () -> addSliceIfUnheld(target, operator, end)))
+            .forEachOrdered(tasks::add);
       }
       if (unheldCount > MAX_UNHELD_KEYS / 4 && (needsKeys || operator.expectsBackups())) {
         BackupTask task =
@@ -250,7 +254,7 @@ final class PartitionBackups {
       while (target.countUnheldKeys(operator.getPlan().aggregationIndex()) > 0) {
         addKeys(target, operator);
       }
-      operator.listOpenWindows().forEach(window -> addWindow(target, operator, window.endMillis()));
+      operator.streamUnheldSlices(target).forEach(slice -> addSlice(target, operator, slice));
     }
     addCheckpoint(target);
     target.addPosition(state.getLiveAssembler().getSealedTimeMillis());
@@ -260,18 +264,17 @@ final class PartitionBackups {
     operator.measureBackup(() -> target.addKeys(operator.getPlan().aggregationIndex()));
   }
 
-  private void addWindow(BackupStream target, OperatorBackups operator, long endMillis) {
-    for (WindowContent window : operator.listOpenWindows()) {
-      if (window.endMillis() == endMillis
-          && target.getUnbackedMillis(operator.getPlan(), window) > 0) {
-        Completeness completeness =
-            mode == BackupMode.FULL
-                ? Completeness.EXACT
-                : operator.chooseCompleteness(
-                    window.panes().sumLengths(), window.lossCount(), mode == BackupMode.ADAPTIVE);
-        operator.measureBackup(() -> target.addWindow(operator.getPlan(), window, completeness));
-      }
-    }
+  /** Replay may have changed or released the slice since the task was planned. */
+  private void addSliceIfUnheld(BackupStream target, OperatorBackups operator, long lastEndMillis) {
+    operator
+        .findUnheldSlice(target, lastEndMillis)
+        .ifPresent(slice -> addSlice(target, operator, slice));
+  }
+
+  private void addSlice(BackupStream target, OperatorBackups operator, SliceContent slice) {
+    Completeness completeness =
+        operator.chooseSliceCompleteness(mode, slice.panes().sumLengths(), slice.lossCount());
+    operator.measureBackup(() -> target.addSlice(operator.getPlan(), slice, completeness));
   }
 
   private void addCheckpoint(BackupStream target) {

@@ -44,7 +44,7 @@ public final class StandbyCopy {
       WindowOperator operator = state.listOperators().get(window.operatorIndex());
       Segment segment =
           aggregations.get(operator.getPlan().aggregationIndex()).decodeBackup(window.segment());
-      operator.restoreWindow(window.endMillis(), window.panes(), segment, window.lossCount());
+      operator.restoreSlice(window.endMillis(), window.panes(), segment, window.lossCount());
       segment.release();
     }
     PaneAssembler live = state.getLiveAssembler();

@@ -23,17 +23,17 @@ public final class OperatorFixtures {
   static final int KEY = 0;
   static final int NUMBER_GROUP = 1;
   static final int TEXT_GROUP = 2;
-  static final int TIME = 3;
+  public static final int TIME = 3;
   static final int VALUE = 4;
   static final int FLAG = 5;
 
   static final Measure SUM = new Measure(Measure.Kind.SUM, VALUE);
   public static final AggregationPlan GROUP_SUMS =
       new AggregationPlan(null, List.of(NUMBER_GROUP), List.of(), List.of(SUM));
-  static final AggregationPlan MEMBER_SUMS =
+  public static final AggregationPlan MEMBER_SUMS =
       new AggregationPlan(null, List.of(NUMBER_GROUP), List.of(KEY), List.of(SUM));
   public static final Reduction ALL_KEYS = new Reduction.AllKeys(0);
-  static final Reduction LOCAL_COUNT = new Reduction.DistinctCount(0, true);
+  public static final Reduction LOCAL_COUNT = new Reduction.DistinctCount(0, true);
 
   private OperatorFixtures() {}
 

@@ -17,17 +17,17 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** Computes an aggregation from boxed rows, and checks a {@link ReducedTable} against it. */
-final class ReferenceModel {
+public final class ReferenceModel {
   private final AggregationPlan aggregation;
 
   /** By group key, then member key: the measures, null for NULL. */
   private final Map<List<Object>, Map<List<Object>, BigInteger[]>> groups = new LinkedHashMap<>();
 
-  ReferenceModel(AggregationPlan aggregation) {
+  public ReferenceModel(AggregationPlan aggregation) {
     this.aggregation = aggregation;
   }
 
-  void addRow(List<Object> row) {
+  public void addRow(List<Object> row) {
     Integer filter = aggregation.filterColumnIndex();
     if (filter != null && !Long.valueOf(1).equals(row.get(filter))) {
       return;
@@ -58,7 +58,7 @@ final class ReferenceModel {
     }
   }
 
-  void checkTable(Reduction reduction, ReducedTable table, boolean exact) {
+  public void checkTable(Reduction reduction, ReducedTable table, boolean exact) {
     int groupColumnCount = aggregation.groupColumnIndexes().size();
     Map<List<Object>, List<ReducedTable.Row>> rowsByGroup =
         table.rows().stream()

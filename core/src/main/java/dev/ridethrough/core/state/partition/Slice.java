@@ -9,32 +9,28 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * One window of one operator in one partition: an exact segment, and approximate parts that came
- * from backups. Each part covers its own panes. Replay fills a part's repair segment, which
- * replaces the part once it has all those panes and no others.
+ * The panes of one slide, for one operator in one partition. A tumbling window is one slice, and a
+ * hopping window is a run of them. It has an exact segment, and approximate parts that came from
+ * backups. Each part covers its own panes. Replay fills a part's repair segment, which replaces the
+ * part once it has all those panes and no others.
  */
-final class WindowState {
+final class Slice {
   private record ApproximatePart(
       TimeRanges panes, Segment summary, int lossCount, Segment repair) {}
 
   private final AggregationState aggregation;
   private final Segment exact;
   private final List<ApproximatePart> parts = new ArrayList<>();
-  private TimeRanges exactlyRestoredPanes = TimeRanges.EMPTY;
 
-  WindowState(AggregationState aggregation) {
+  Slice(AggregationState aggregation) {
     this.aggregation = aggregation;
     exact = aggregation.createSegment();
   }
 
-  /** Adds a segment that covers {@code panes} whole, unless the window already has them. */
+  /** Adds a segment that covers {@code panes} whole, none of whose rows the slice has. */
   void addRestored(TimeRanges panes, Segment segment, int lossCount) {
-    if (getRestoredPanes().intersectRanges(panes).hasAny()) {
-      return;
-    }
     if (segment.isExact()) {
       exact.addSegment(segment);
-      exactlyRestoredPanes = exactlyRestoredPanes.addRanges(panes);
     } else {
       Segment summary = aggregation.createSegment();
       summary.addSegment(segment);
@@ -42,11 +38,8 @@ final class WindowState {
     }
   }
 
-  /** Adds an exact pane that has been read from the log for the first time. */
+  /** Adds an exact pane that the slice does not yet have exactly. */
   void addExactPane(long paneStartMillis, Segment segment) {
-    if (exactlyRestoredPanes.containsTime(paneStartMillis)) {
-      return;
-    }
     parts.stream()
         .filter(part -> part.panes().containsTime(paneStartMillis))
         .map(ApproximatePart::repair)
@@ -55,11 +48,11 @@ final class WindowState {
         .addSegment(segment);
   }
 
-  /** Replaces each approximate part all of whose panes are in {@code readPanes}. */
-  void applyRepairs(TimeRanges readPanes) {
+  /** Replaces each approximate part all of whose panes are in {@code exactPanes}. */
+  void applyRepairs(TimeRanges exactPanes) {
     for (Iterator<ApproximatePart> iterator = parts.iterator(); iterator.hasNext(); ) {
       ApproximatePart part = iterator.next();
-      if (readPanes.containsAll(part.panes())) {
+      if (exactPanes.containsAll(part.panes())) {
         exact.addSegment(part.repair());
         part.repair().release();
         part.summary().release();
@@ -68,32 +61,22 @@ final class WindowState {
     }
   }
 
-  boolean isExact() {
-    return parts.isEmpty();
-  }
-
   int getLossCount() {
     return parts.stream().mapToInt(ApproximatePart::lossCount).max().orElse(0);
   }
 
-  TimeRanges getExactlyRestoredPanes() {
-    return exactlyRestoredPanes;
-  }
-
-  TimeRanges getRestoredPanes() {
-    return parts.stream()
-        .map(ApproximatePart::panes)
-        .reduce(exactlyRestoredPanes, TimeRanges::addRanges);
-  }
-
-  /** Returns the disjoint segments whose sum is the window's value so far. */
+  /** Returns the disjoint segments whose sum is the slice's value so far. */
   List<Segment> listValueSegments() {
+    if (parts.isEmpty()) {
+      return List.of(exact);
+    }
     return Stream.concat(Stream.of(exact), parts.stream().map(ApproximatePart::summary)).toList();
   }
 
   List<Segment> listAllSegments() {
-    return Stream.concat(listValueSegments().stream(), parts.stream().map(ApproximatePart::repair))
-        .toList();
+    List<Segment> segments = new ArrayList<>(listValueSegments());
+    parts.forEach(part -> segments.add(part.repair()));
+    return segments;
   }
 
   void release() {

@@ -1,0 +1,166 @@
+package dev.ridethrough.core.state.partition;
+
+import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.state.operator.AggregationState;
+import dev.ridethrough.core.state.operator.Segment;
+import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.core.worker.merge.OperatorPlan;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One operator's slices with rows, and cached sums of aligned runs of 8, 64, 512... slices. A
+ * window of n slices is the sum of O(log n) segments. Each level of sums holds a key at most as
+ * often as the slices do. Tumbling windows have no sums.
+ */
+final class SliceTree {
+  private static final int FAN_OUT = 8;
+
+  /** The partials of the slices that start from {@code firstMillis} to {@code lastMillis}. */
+  private record CachedPartials(long firstMillis, long lastMillis, List<byte[]> partials) {}
+
+  private final OperatorPlan plan;
+  private final AggregationState aggregation;
+  private final long slideMillis;
+  private final long topSpanMillis;
+  private final NavigableMap<Long, Slice> slicesByStart = new TreeMap<>();
+  private final Map<TimeRange, Segment> sums = new LinkedHashMap<>();
+
+  /** Consecutive windows with the same slices have the same partials. */
+  private @Nullable CachedPartials cachedPartials;
+
+  SliceTree(OperatorPlan plan, AggregationState aggregation) {
+    this.plan = plan;
+    this.aggregation = aggregation;
+    WindowSpec window = plan.window();
+    slideMillis = window.slideMillis();
+    long spanMillis = slideMillis;
+    // A sum that spans more than half a window is read by too few windows to repay its cost.
+    while (spanMillis * FAN_OUT <= window.sizeMillis() / 2) {
+      spanMillis *= FAN_OUT;
+    }
+    topSpanMillis = spanMillis;
+  }
+
+  /** Returns the slices by start, for reading only. */
+  NavigableMap<Long, Slice> getSlices() {
+    return Collections.unmodifiableNavigableMap(slicesByStart);
+  }
+
+  /** Returns a new or existing slice for modification, and discards what was derived from it. */
+  Slice openSlice(long startMillis) {
+    invalidateCaches(startMillis);
+    return slicesByStart.computeIfAbsent(startMillis, _ -> new Slice(aggregation));
+  }
+
+  /** Releases the slices that start in {@code range}. */
+  void removeSlices(TimeRange range) {
+    Map<Long, Slice> removed = slicesByStart.subMap(range.startMillis(), range.endMillis());
+    removed.keySet().forEach(this::invalidateCaches);
+    removed.values().forEach(Slice::release);
+    removed.clear();
+  }
+
+  /**
+   * Returns the partials of the window that ends at {@code endMillis}, which must have a slice.
+   * Returns nothing if {@code budget} is exhausted while sums are built; the next call reuses them.
+   */
+  Optional<List<byte[]>> encodePartials(long endMillis, StepBudget budget) {
+    TimeRange window = new TimeRange(endMillis - plan.window().sizeMillis(), endMillis);
+    SortedMap<Long, Slice> slices = slicesByStart.subMap(window.startMillis(), endMillis);
+    if (cachedPartials == null
+        || cachedPartials.firstMillis() != slices.firstKey()
+        || cachedPartials.lastMillis() != slices.lastKey()) {
+      List<Segment> segments = new ArrayList<>();
+      if (!collectSegments(window, topSpanMillis, budget, segments)) {
+        return Optional.empty();
+      }
+      budget.chargeSegments(segments);
+      List<byte[]> partials = aggregation.encodePartials(plan.reductions(), segments);
+      cachedPartials = new CachedPartials(slices.firstKey(), slices.lastKey(), partials);
+    }
+    return Optional.of(cachedPartials.partials());
+  }
+
+  Stream<Segment> streamSegments() {
+    return Stream.concat(
+        slicesByStart.values().stream().flatMap(slice -> slice.listAllSegments().stream()),
+        sums.values().stream());
+  }
+
+  /**
+   * Adds disjoint segments that cover {@code range} to {@code output}, from nodes of at most {@code
+   * spanMillis}. Returns false if {@code budget} did not suffice.
+   */
+  private boolean collectSegments(
+      TimeRange range, long spanMillis, StepBudget budget, List<Segment> output) {
+    Map.Entry<Long, Slice> slice = slicesByStart.ceilingEntry(range.startMillis());
+    while (slice != null && slice.getKey() < range.endMillis()) {
+      TimeRange node = getNode(slice.getKey(), spanMillis);
+      TimeRange overlap =
+          new TimeRange(
+              Math.max(node.startMillis(), range.startMillis()),
+              Math.min(node.endMillis(), range.endMillis()));
+      if (spanMillis == slideMillis) {
+        output.addAll(slice.getValue().listValueSegments());
+      } else if (overlap.equals(node)
+          ? !collectSum(node, budget, output)
+          : !collectSegments(overlap, spanMillis / FAN_OUT, budget, output)) {
+        return false;
+      }
+      slice = slicesByStart.ceilingEntry(node.endMillis());
+    }
+    return true;
+  }
+
+  private boolean collectSum(TimeRange node, StepBudget budget, List<Segment> output) {
+    Segment sum = sums.get(node);
+    if (sum == null) {
+      List<Segment> children = new ArrayList<>();
+      long childSpanMillis = (node.endMillis() - node.startMillis()) / FAN_OUT;
+      if (!collectSegments(node, childSpanMillis, budget, children)) {
+        return false;
+      }
+      if (children.size() == 1) {
+        sum = children.getFirst();
+      } else if (budget.isExhausted()) {
+        return false;
+      } else {
+        sum = aggregation.createSegment();
+        children.forEach(sum::addSegment);
+        budget.chargeSegments(children);
+        sums.put(node, sum);
+      }
+    }
+    output.add(sum);
+    return true;
+  }
+
+  private void invalidateCaches(long startMillis) {
+    if (cachedPartials != null
+        && cachedPartials.firstMillis() <= startMillis
+        && startMillis <= cachedPartials.lastMillis()) {
+      cachedPartials = null;
+    }
+    for (long spanMillis = topSpanMillis; spanMillis > slideMillis; spanMillis /= FAN_OUT) {
+      Segment sum = sums.remove(getNode(startMillis, spanMillis));
+      if (sum != null) {
+        sum.release();
+      }
+    }
+  }
+
+  private static TimeRange getNode(long timeMillis, long spanMillis) {
+    long startMillis = Math.floorDiv(timeMillis, spanMillis) * spanMillis;
+    return new TimeRange(startMillis, startMillis + spanMillis);
+  }
+}
