@@ -1,8 +1,6 @@
 package dev.ridethrough.core.control;
 
 import dev.ridethrough.core.log.Log;
-import dev.ridethrough.core.log.LogCursor;
-import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Agent;
@@ -13,40 +11,37 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One node's access to the control topic: it creates, folds, snapshots and trims the topic. */
+/** One node's access to the control topic: it creates, follows, snapshots and trims the topic. */
 public final class ControlClient implements Agent {
   private static final Logger LOGGER = LoggerFactory.getLogger(ControlClient.class);
-  private static final int MAX_RECORDS_PER_STEP = 256;
   private static final long RETRY_DELAY_MILLIS = 250;
-  private static final long FOLD_TIMEOUT_MILLIS = 5_000;
+  private static final long APPLY_TIMEOUT_MILLIS = 5_000;
 
-  /** A durable record that the fold has not reached. */
+  /** A durable record that the reader has not reached. */
   private record Waiter(long offset, long deadlineMillis, Callback<Long> callback) {}
 
   private final NodeEnvironment environment;
-  private final ControlFold fold = new ControlFold();
-  private final SnapshotWriter snapshotWriter;
+  private final ControlReader reader;
   private final PriorityQueue<Waiter> waiters =
       new PriorityQueue<>(Comparator.comparingLong(Waiter::offset));
   private final RetryingCall startup;
   private List<Callback<Long>> nextBarrierCallbacks = new ArrayList<>();
   private boolean barrierInFlight;
-  private @Nullable LogCursor cursor;
+  private boolean topicExists;
   private boolean ready;
 
   public ControlClient(NodeEnvironment environment) {
     this.environment = environment;
-    snapshotWriter = new SnapshotWriter(environment, fold);
+    reader = new ControlReader(environment);
     startup = new RetryingCall(environment.clock(), RETRY_DELAY_MILLIS);
   }
 
-  /** Returns the fold's state. It is always the same object, which {@link #doWork} updates. */
+  /** Returns the cluster state. It is always the same object, which {@link #doWork} updates. */
   public ClusterState getState() {
-    return fold.getState();
+    return reader.getState();
   }
 
   /** Returns whether the state includes every record that was durable when this node started. */
@@ -55,19 +50,23 @@ public final class ControlClient implements Agent {
   }
 
   /**
-   * Appends {@code record}, and reports its offset once this node's fold has applied it. After a
-   * failure the record may still appear.
+   * Appends {@code record}, and reports its offset once this node has applied it. After a failure
+   * the record may still appear.
    */
   public void appendRecord(ControlRecord record, Callback<Long> callback) {
-    appendToTopic(
-        environment,
-        record,
-        Callback.of(
-            offset -> {
-              long nowMillis = environment.clock().getMonotonicMillis();
-              waiters.add(new Waiter(offset, nowMillis + FOLD_TIMEOUT_MILLIS, callback));
-            },
-            callback::handleFailure));
+    environment
+        .log()
+        .appendRecord(
+            Topics.CONTROL,
+            Math.max(0, environment.clock().getEpochMillis()),
+            record.encodeRecord(),
+            Log.AppendMode.IMMEDIATE,
+            Callback.of(
+                offset -> {
+                  long nowMillis = environment.clock().getMonotonicMillis();
+                  waiters.add(new Waiter(offset, nowMillis + APPLY_TIMEOUT_MILLIS, callback));
+                },
+                callback::handleFailure));
   }
 
   /**
@@ -83,63 +82,38 @@ public final class ControlClient implements Agent {
     if (!ready && startup.isDue()) {
       continueStartup();
     }
-    int workCount = foldRecords() + completeWaiters() + appendBarrier();
+    int workCount = (topicExists ? reader.applyRecords() : 0) + completeWaiters() + appendBarrier();
     if (ready && workCount > 0) {
-      snapshotWriter.writeSnapshotIfDue();
+      reader.writeSnapshotIfDue();
     }
     return workCount;
   }
 
   long getNextOffset() {
-    return fold.getNextOffset();
-  }
-
-  static void appendToTopic(
-      NodeEnvironment environment, ControlRecord record, Callback<Long> callback) {
-    environment
-        .log()
-        .appendRecord(
-            Topics.CONTROL,
-            Math.max(0, environment.clock().getEpochMillis()),
-            record.encodeRecord(),
-            Log.AppendMode.IMMEDIATE,
-            callback);
+    return reader.getNextOffset();
   }
 
   private void continueStartup() {
-    if (cursor != null) {
+    if (topicExists) {
       awaitBarrier(startup.startAttempt(_ -> ready = true));
       return;
     }
-    Log log = environment.log();
-    Callback<Integer> callback =
-        startup.startAttempt(
-            _ -> cursor = log.openCursor(Topics.CONTROL, 0, Log.ReadClass.CONTROL));
-    log.createTopics(List.of(new TopicSpec(Topics.CONTROL.topic(), 1, true)), callback);
-  }
-
-  private int foldRecords() {
-    int recordCount = 0;
-    while (cursor != null && recordCount < MAX_RECORDS_PER_STEP) {
-      LogRecord record = cursor.pollRecord();
-      if (record == null) {
-        break;
-      }
-      fold.addRecord(record);
-      recordCount++;
-    }
-    return recordCount;
+    environment
+        .log()
+        .createTopics(
+            List.of(new TopicSpec(Topics.CONTROL.topic(), 1, true)),
+            startup.startAttempt(_ -> topicExists = true));
   }
 
   private int completeWaiters() {
     int completedCount = 0;
     for (Waiter waiter = waiters.peek(); waiter != null; waiter = waiters.peek()) {
-      if (waiter.offset() < fold.getNextOffset()) {
+      if (waiter.offset() < reader.getNextOffset()) {
         waiters.remove().callback().handleSuccess(waiter.offset());
       } else if (environment.clock().getMonotonicMillis() >= waiter.deadlineMillis()) {
         String message =
-            "control fold at offset=%d did not reach offset=%d within %d ms"
-                .formatted(fold.getNextOffset(), waiter.offset(), FOLD_TIMEOUT_MILLIS);
+            "control reader at offset=%d did not reach offset=%d within %d ms"
+                .formatted(reader.getNextOffset(), waiter.offset(), APPLY_TIMEOUT_MILLIS);
         LOGGER.warn(message);
         waiters.remove().callback().handleFailure(new TimeoutException(message));
       } else {

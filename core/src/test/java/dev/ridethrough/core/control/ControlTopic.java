@@ -15,11 +15,10 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
-/** A control topic in memory, with a fold that has read all of it. */
+/** A control topic in memory, and the state after all its records. */
 final class ControlTopic {
   final List<LogRecord> records = new ArrayList<>();
-  final ControlFold fold = new ControlFold();
-  final ClusterState state = fold.getState();
+  final ClusterState state = new ClusterState();
   long timeMillis = 1_000_000;
 
   ControlTopic() {
@@ -28,7 +27,12 @@ final class ControlTopic {
 
   void appendRecord(ControlRecord record) {
     records.add(new LogRecord(records.size(), timeMillis, record.encodeRecord()));
-    fold.addRecord(records.getLast());
+    applyRecord(state, records.getLast());
+  }
+
+  static void applyRecord(ClusterState state, LogRecord record) {
+    state.applyRecord(
+        ControlRecord.decodeRecord(record.value()), record.offset(), record.timestampMillis());
   }
 
   NodeIdentity joinWorker(int index, int rackCount) {

@@ -1,46 +1,40 @@
 package dev.ridethrough.core.gateway.serving;
 
-import dev.ridethrough.core.log.Log;
-import dev.ridethrough.core.log.LogCursor;
+import dev.ridethrough.core.follower.LogFollower;
+import dev.ridethrough.core.follower.LogFollower.RestorePoint;
+import dev.ridethrough.core.follower.SnapshotFragment;
+import dev.ridethrough.core.follower.StateMachine;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Keeps the fold of one results topic current. It searches for a snapshot at the start, and again
- * whenever its next record has been trimmed; in between it follows the log.
- */
-final class ResultReader {
+/** Applies one results topic to a {@link ResultFold}. */
+final class ResultReader implements StateMachine<ResultFold> {
   private static final int MAX_RECORDS_PER_CYCLE = 256;
-  private static final long SEARCH_INTERVAL_MILLIS = 200;
 
-  private final NodeEnvironment environment;
   private final LogPartition partition;
   private final JobPlan plan;
   private final FragmentStore fragmentStore;
   private final ResultRecordCodec codec;
-  private final SnapshotWriter snapshotWriter;
+  private final SnapshotSchedule snapshotSchedule;
+  private final LogFollower<ResultFold> follower;
   private ResultFold fold;
-  private @Nullable SnapshotSearch search;
-  private @Nullable LogCursor cursor;
-  private long nextSearchMillis = Long.MIN_VALUE;
-  private boolean decodingSnapshot;
 
   ResultReader(
       NodeEnvironment environment,
       LogPartition partition,
       JobPlan plan,
       FragmentStore fragmentStore) {
-    this.environment = environment;
     this.partition = partition;
     this.plan = plan;
     this.fragmentStore = fragmentStore;
     this.codec = new ResultRecordCodec(plan);
-    this.snapshotWriter =
-        new SnapshotWriter(environment, partition, codec, plan.resultRetentionMillis());
+    this.snapshotSchedule = new SnapshotSchedule(environment, plan.resultRetentionMillis());
     this.fold = new ResultFold(plan);
+    this.follower = new LogFollower<>(environment, partition, RestorePoint.NEWEST_SNAPSHOT, this);
   }
 
   /** The instance changes when a snapshot is restored, but its offset never decreases. */
@@ -49,76 +43,53 @@ final class ResultReader {
   }
 
   int doWork() {
-    if (cursor != null) {
-      return followLog(cursor);
-    }
-    if (search != null) {
-      return decodingSnapshot ? 0 : continueSearch(search);
-    }
-    long nowMillis = environment.clock().getMonotonicMillis();
-    if (nowMillis < nextSearchMillis) {
-      return 0;
-    }
-    nextSearchMillis = nowMillis + SEARCH_INTERVAL_MILLIS;
-    search = new SnapshotSearch(environment.log(), partition, codec, fold.getNextOffset());
-    return 1;
+    return follower.applyRecords(MAX_RECORDS_PER_CYCLE);
   }
 
   void close() {
-    if (cursor != null) {
-      cursor.close();
-      cursor = null;
+    follower.close();
+  }
+
+  @Override
+  public void applyRecord(LogRecord logRecord) {
+    ResultRecord record = codec.decodeRecord(logRecord.value());
+    if (record instanceof ResultRecord.Candidate) {
+      fragmentStore.cacheRecord(partition, logRecord);
     }
-    if (search != null) {
-      search.close();
-      search = null;
+    fold.applyRecord(logRecord.timestampMillis(), record);
+    snapshotSchedule.observeRecord(record, logRecord.byteCount());
+    if (snapshotSchedule.isDue() && !follower.isWritingSnapshot()) {
+      snapshotSchedule.restartInterval();
+      follower.writeSnapshot(fold.findFirstRequiredOffset());
     }
   }
 
-  private int continueSearch(SnapshotSearch activeSearch) {
-    int recordCount = 0;
-    while (recordCount < MAX_RECORDS_PER_CYCLE && activeSearch.readRecord()) {
-      recordCount++;
-    }
-    if (!activeSearch.isDone()) {
-      return recordCount;
-    }
-    byte[] snapshot = activeSearch.takeSnapshot();
-    if (snapshot != null) {
-      decodingSnapshot = true;
-      environment
-          .tasks()
-          .runTask(
-              () -> ResultFold.decodeSnapshot(plan, snapshot),
-              decodedFold -> {
-                fold = decodedFold;
-                decodingSnapshot = false;
-              });
-      return 1;
-    }
-    search = null;
-    cursor = environment.log().openCursor(partition, fold.getNextOffset(), Log.ReadClass.CONTROL);
-    return 1;
+  @Override
+  public Supplier<byte[]> captureSnapshot() {
+    return fold.captureSnapshot();
   }
 
-  private int followLog(LogCursor activeCursor) {
-    for (int recordCount = 0; recordCount < MAX_RECORDS_PER_CYCLE; recordCount++) {
-      LogRecord logRecord = activeCursor.pollRecord();
-      if (logRecord == null) {
-        return recordCount;
-      }
-      if (logRecord.offset() != fold.getNextOffset()) {
-        close();
-        return recordCount;
-      }
-      ResultRecord record = codec.decodeRecord(logRecord.value());
-      if (record instanceof ResultRecord.Candidate) {
-        fragmentStore.cacheRecord(partition, logRecord);
-      }
-      fold.applyRecord(logRecord.timestampMillis(), record);
-      snapshotWriter.observeRecord(record, logRecord.byteCount());
-      snapshotWriter.writeSnapshotIfDue(fold);
-    }
-    return MAX_RECORDS_PER_CYCLE;
+  @Override
+  public ResultFold decodeSnapshot(byte[] bytes) {
+    return ResultFold.decodeSnapshot(plan, bytes);
+  }
+
+  @Override
+  public void restoreSnapshot(ResultFold snapshot) {
+    fold = snapshot;
+  }
+
+  @Override
+  public byte[] encodeFragment(SnapshotFragment fragment) {
+    return codec.encodeSnapshotFragment(fragment);
+  }
+
+  @Override
+  public @Nullable SnapshotFragment decodeFragment(LogRecord record) {
+    // Snapshots of one offset are equal, so fragments of different writers can be combined.
+    return codec.decodeRecord(record.value())
+            instanceof ResultRecord.Snapshot(long baseOffset, ResultRecord.Fragment part)
+        ? new SnapshotFragment(baseOffset, 0, part.index(), part.count(), part.bytes())
+        : null;
   }
 }

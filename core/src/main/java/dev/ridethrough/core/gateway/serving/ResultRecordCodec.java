@@ -3,6 +3,7 @@ package dev.ridethrough.core.gateway.serving;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.follower.SnapshotFragment;
 import dev.ridethrough.core.gateway.serving.ResultRecord.Fragment;
 import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.plan.JobPlan;
@@ -54,7 +55,8 @@ public final class ResultRecordCodec {
               .writeSignedVarLong(result.closedAtMillis())
               .writeByte(ResultPayloadCodec.encodeStatus(result.status()))
               .writeBytes(sliceBytes(groupStatuses, index, fragmentCount));
-      records.add(finishFragment(writer, payload, index, fragmentCount));
+      records.add(
+          finishFragment(writer, sliceBytes(payload, index, fragmentCount), index, fragmentCount));
     }
     return records;
   }
@@ -75,14 +77,9 @@ public final class ResultRecordCodec {
     return writer.toByteArray();
   }
 
-  List<byte[]> encodeSnapshot(long nextOffset, byte[] state) {
-    int fragmentCount = Math.ceilDiv(state.length, MAX_FRAGMENT_BYTES);
-    List<byte[]> records = new ArrayList<>();
-    for (int index = 0; index < fragmentCount; index++) {
-      ByteWriter writer = startRecord(SNAPSHOT).writeVarLong(nextOffset);
-      records.add(finishFragment(writer, state, index, fragmentCount));
-    }
-    return records;
+  byte[] encodeSnapshotFragment(SnapshotFragment fragment) {
+    ByteWriter writer = startRecord(SNAPSHOT).writeVarLong(fragment.baseOffset());
+    return finishFragment(writer, fragment.bytes(), fragment.index(), fragment.count());
   }
 
   byte[] encodeBarrier(long writerTimeMillis) {
@@ -140,11 +137,7 @@ public final class ResultRecordCodec {
   }
 
   private static byte[] finishFragment(ByteWriter writer, byte[] bytes, int index, int count) {
-    return writer
-        .writeVarLong(index)
-        .writeVarLong(count)
-        .writeBytes(sliceBytes(bytes, index, count))
-        .toByteArray();
+    return writer.writeVarLong(index).writeVarLong(count).writeBytes(bytes).toByteArray();
   }
 
   private static byte[] sliceBytes(byte[] bytes, int index, int count) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.control.ControlRecord.JobSubmitted;
 import dev.ridethrough.core.control.ControlRecord.NodeSuspected;
-import dev.ridethrough.core.control.ControlRecord.SnapshotChunk;
 import dev.ridethrough.core.node.NodeIdentity;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +13,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
-class ControlFoldTest {
+class ClusterStateTest {
   @Test
   void ignoresLateCopiesOfDeletedAndRefusedSubmissions() {
     ControlTopic topic = new ControlTopic();
@@ -73,19 +72,21 @@ class ControlFoldTest {
     appendRandomRecords(topic, random, rackCount, 40);
     int baseOffset = topic.records.size();
     byte[] content = topic.state.createSnapshot().encodeSnapshot();
-    appendRandomRecords(topic, random, rackCount, 5);
-    byte[] tail = Arrays.copyOfRange(content, 50, content.length);
-    topic.appendRecord(new SnapshotChunk(7, baseOffset, 1, 2, tail));
-    topic.appendRecord(new SnapshotChunk(7, baseOffset, 1, 2, tail));
-    topic.appendRecord(new SnapshotChunk(7, baseOffset, 0, 2, Arrays.copyOf(content, 50)));
-    appendRandomRecords(topic, random, rackCount, 40);
+    appendRandomRecords(topic, random, rackCount, 45);
     topic.runUntilBalanced();
 
-    ControlFold lateFold = new ControlFold();
-    topic.records.subList(0, random.nextInt(baseOffset)).forEach(lateFold::addRecord);
-    topic.records.subList(baseOffset, topic.records.size()).forEach(lateFold::addRecord);
+    ClusterState restored = new ClusterState();
+    topic
+        .records
+        .subList(0, random.nextInt(baseOffset))
+        .forEach(record -> ControlTopic.applyRecord(restored, record));
+    restored.restoreSnapshot(ClusterSnapshot.decodeSnapshot(content));
+    topic
+        .records
+        .subList(baseOffset, topic.records.size())
+        .forEach(record -> ControlTopic.applyRecord(restored, record));
 
-    assertThat(lateFold.getState().createSnapshot()).isEqualTo(topic.state.createSnapshot());
+    assertThat(restored.createSnapshot()).isEqualTo(topic.state.createSnapshot());
   }
 
   private static void appendRandomRecords(
