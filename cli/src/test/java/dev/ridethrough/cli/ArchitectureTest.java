@@ -3,6 +3,7 @@ package dev.ridethrough.cli;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -10,6 +11,8 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.Architectures;
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.node.Callback;
 import java.io.File;
 import java.io.RandomAccessFile;
 import java.util.Timer;
@@ -48,6 +51,16 @@ class ArchitectureTest {
     architecture.whereLayer("formats").mayOnlyAccessLayers("core");
     architecture.whereLayer("runtime").mayOnlyAccessLayers("core", "sql", "formats");
     architecture.check(CLASSES);
+  }
+
+  @Test
+  void corePackagesHaveNoCycles() {
+    slices()
+        .matching("dev.ridethrough.core.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(Log.class, Callback.class)
+        .check(CLASSES);
   }
 
   @Test
