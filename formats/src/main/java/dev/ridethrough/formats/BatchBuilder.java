@@ -142,7 +142,7 @@ final class BatchBuilder {
     batch.rejectUnroutableRows(source);
     for (int column = 0; column < parsers.length; column++) {
       if (parsers[column].getTimestamps().hasUnusualNumber()) {
-        NumericDates.rejectIfAllDates(batch, column, schema);
+        NumericDates.checkColumn(batch, column, schema);
       }
     }
     absentColumns.checkBatch(batch);

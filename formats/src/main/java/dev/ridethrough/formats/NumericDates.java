@@ -55,27 +55,30 @@ final class NumericDates {
 
   private NumericDates() {}
 
-  /** Rejects each row that has a value in {@code column}, if all of those values are dates. */
-  static void rejectIfAllDates(RowBatch batch, int column, InputSchema schema) {
+  /** If every value of {@code column} is a date, rejects their rows or adds a warning. */
+  static void checkColumn(RowBatch batch, int column, InputSchema schema) {
     ColumnVector vector = batch.getColumn(column);
     int[] rows =
         IntStream.range(0, batch.getRowCount())
             .filter(row -> !batch.isRejected(row) && !vector.isNull(row))
             .toArray();
     long[] numbers = Arrays.stream(rows).mapToLong(vector::getLong).toArray();
-    Optional<String> problem =
-        rows.length == 0 ? Optional.empty() : findProblem(numbers, schema.paneMillis());
-    if (problem.isPresent()) {
-      String message =
-          "%s is a number such as %s in every record of the batch, which %s"
-              .formatted(schema.getColumnName(column), numbers[0], problem.get());
+    Optional<String> problem = rows.length == 0 ? Optional.empty() : findProblem(numbers);
+    if (problem.isEmpty()) {
+      return;
+    }
+    String message =
+        "%s is a number such as %s in every record of the batch, which %s"
+            .formatted(schema.getColumnName(column), numbers[0], problem.get());
+    if (SERIAL_RANGE.containsValue(numbers[0]) && schema.paneMillis() < MIN_SERIAL_PANE_MILLIS) {
+      batch.addWarning(message);
+    } else {
       Arrays.stream(rows).forEach(row -> batch.rejectRow(row, message));
     }
   }
 
-  private static Optional<String> findProblem(long[] numbers, long paneMillis) {
-    if (paneMillis >= MIN_SERIAL_PANE_MILLIS
-        && Arrays.stream(numbers).allMatch(SERIAL_RANGE::containsValue)
+  private static Optional<String> findProblem(long[] numbers) {
+    if (Arrays.stream(numbers).allMatch(SERIAL_RANGE::containsValue)
         && Arrays.stream(numbers).anyMatch(number -> number % ROUND_MILLIS != 0)) {
       return Optional.of(
           "looks like a spreadsheet date serial number; write the time in ISO 8601, or set"

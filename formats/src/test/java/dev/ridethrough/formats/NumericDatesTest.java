@@ -9,6 +9,7 @@ import dev.ridethrough.core.plan.TextFormat;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,7 +43,6 @@ class NumericDatesTest {
           PT1H  |              |     | 45000 46500              | 45000
           PT1H  |              |     | 59999                    | 59999
           PT1H  |              |     | 46001 5                  | 46001
-          PT5M  |              |     | 46001 46002              | 46001
           PT1H  | epoch_millis | UTC | 46001 46002              | 46001
           PT1H  | epoch_millis |     | 202701061800             | 202701061800
           PT1H  |              |     | 631152000000             | 631152000000
@@ -53,7 +53,15 @@ class NumericDatesTest {
       Duration pane, String format, String zone, String times, long expectedFirstMillis) {
     RowBatch batch = parseTimes(pane, new TextFormat(',', format, zone), times);
     assertThat(batch.listRejections()).isEmpty();
+    assertThat(batch.listWarnings()).isEmpty();
     assertThat(batch.getEventTimeMillis(0)).isEqualTo(expectedFirstMillis);
+  }
+
+  @Test
+  void acceptsPossibleSerialsWithWarningIfPaneIsShort() {
+    RowBatch batch = parseTimes(Duration.ofMinutes(5), TextFormat.DEFAULT, "46001 46002");
+    assertThat(batch.listRejections()).isEmpty();
+    assertThat(batch.listWarnings()).singleElement().asString().contains("timestamp_format");
   }
 
   private static RowBatch parseTimes(Duration pane, TextFormat format, String times) {

@@ -104,11 +104,9 @@ public final class IngestCommand implements Callable<Integer> {
     JobPlan plan = JobCommand.planJob("job=" + job, jobFile.text());
     try (PreparedInput input = new PreparedInput(plan, temporaryDirectory)) {
       input.readFiles(files);
-      for (String column : input.listNullColumns()) {
-        output.println(
-            TextTable.escapeText(
-                "Warning: the column " + column + " is NULL or absent in every record."));
-      }
+      input
+          .listWarnings()
+          .forEach(warning -> System.err.println(TextTable.escapeText("Warning: " + warning)));
       if (dryRun) {
         output.printf(Locale.ROOT, "%,d records are valid.%n", input.getEventTimes().getCount());
         return printRejections(input.getInvalidSummary(), files);

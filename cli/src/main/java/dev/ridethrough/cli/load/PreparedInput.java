@@ -13,6 +13,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -82,9 +83,22 @@ public final class PreparedInput implements Closeable {
     return eventTimes;
   }
 
-  /** Returns the columns that are NULL in every valid record; none if no record is valid. */
-  public List<String> listNullColumns() {
-    return eventTimes.getCount() == 0 ? List.of() : nullColumns.listNames();
+  /** Describes what is valid in the input as a whole, but probably not intended. */
+  public List<String> listWarnings() {
+    if (eventTimes.getCount() == 0) {
+      return List.of();
+    }
+    List<String> warnings = new ArrayList<>();
+    for (String name : nullColumns.listNames()) {
+      warnings.add("the column " + name + " is NULL or absent in every record");
+    }
+    if (plan.source().textFormat().timestampFormat() == null
+        && eventTimes.getMax() < Duration.ofDays(1).toMillis()) {
+      warnings.add(
+          "every event time is on 1970-01-01; without source.timestamp_format, a number is epoch"
+              + " milliseconds");
+    }
+    return warnings;
   }
 
   public RejectionSummary getInvalidSummary() {

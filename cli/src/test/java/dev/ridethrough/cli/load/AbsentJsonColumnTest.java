@@ -48,7 +48,7 @@ class AbsentJsonColumnTest {
       assertThat(input.getEventTimes().getCount()).isZero();
       assertThat(input.getInvalidSummary().examples().getFirst().message())
           .contains(expectedMessage);
-      assertThat(input.listNullColumns()).isEmpty();
+      assertThat(input.listWarnings()).isEmpty();
     }
   }
 
@@ -88,16 +88,16 @@ class AbsentJsonColumnTest {
   }
 
   @Test
-  void listsColumnOnlyIfNullInWholeFile() throws IOException {
+  void warnsOfColumnOnlyIfNullInWholeFile() throws IOException {
     JobPlan plan = planJob("load_kw", "SUM(load_kw)");
     try (PreparedInput input = readFile(plan, List.of("{\"id\":1,\"ts\":5}"))) {
-      assertThat(input.listNullColumns()).containsExactly("load_kw");
+      assertThat(input.listWarnings()).singleElement().asString().contains("load_kw");
     }
     List<String> records =
         List.of("{\"id\":1,\"ts\":5,\"kw\":1}\n".repeat(200), "{\"id\":1,\"ts\":5,\"load_kw\":1}");
     try (PreparedInput input = readFile(plan, records)) {
       assertThat(input.getEventTimes().getCount()).isEqualTo(201);
-      assertThat(input.listNullColumns()).isEmpty();
+      assertThat(input.listWarnings()).isEmpty();
     }
   }
 
@@ -132,6 +132,7 @@ class AbsentJsonColumnTest {
           columns: {id: BIGINT, ts: TIMESTAMP, %s: BIGINT}
           partition_key: id
           event_time: ts
+          timestamp_format: epoch_millis
         queries:
           totals:
             sql: >

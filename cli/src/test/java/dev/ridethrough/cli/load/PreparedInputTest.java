@@ -154,6 +154,13 @@ class PreparedInputTest {
   }
 
   @Test
+  void warnsIfEveryEventTimeIsOnFirstDayOf1970() throws Exception {
+    try (PreparedInput input = readFiles(writeFile("a.csv", "id,ts,note\n1,46000,a\n"))) {
+      assertThat(input.listWarnings()).singleElement().asString().contains("timestamp_format");
+    }
+  }
+
+  @Test
   void skipsEmptySpreadsheetRows() throws Exception {
     try (PreparedInput input = readFiles(writeFile("a.csv", "id,ts,note\n,,\n1,5,a\n,5,a\n"))) {
       assertThat(input.getInvalidSummary().examples())
