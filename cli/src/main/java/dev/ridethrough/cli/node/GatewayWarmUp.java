@@ -18,7 +18,7 @@ import dev.ridethrough.generator.RateProfile;
 import dev.ridethrough.generator.ReadingBatch;
 import dev.ridethrough.generator.ReadingSource;
 import dev.ridethrough.generator.Workload;
-import dev.ridethrough.runtime.http.RenderedResult;
+import dev.ridethrough.runtime.http.RenderedSegment;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import java.io.IOException;
@@ -28,6 +28,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Plans a job, encodes synthetic requests and renders a result, so that this code is loaded and
@@ -90,12 +91,14 @@ final class GatewayWarmUp {
             .toList();
     WindowResult result =
         new WindowResult(0, TIME_MILLIS, TIME_MILLIS, ResultStatus.EXACT, null, groups);
+    List<byte[]> records = new ResultRecordCodec(plan).encodeCandidate(result, 0);
+    List<Long> offsets = LongStream.range(0, records.size()).boxed().toList();
     ServedResult served =
         new ServedResult(
             new QueryHandle(new UUID(0, 0), plan, 0),
             new ResultVersion(
-                TIME_MILLIS, 0, ResultStatus.EXACT, TIME_MILLIS, TIME_MILLIS, List.of(), 0),
-            new ResultRecordCodec(plan).encodeCandidate(result, 0));
-    return new RenderedResult(served).splitParts(Integer.MAX_VALUE).getFirst();
+                TIME_MILLIS, 0, ResultStatus.EXACT, TIME_MILLIS, TIME_MILLIS, offsets, 0),
+            records);
+    return RenderedSegment.renderSegment(served, records::get, null).json();
   }
 }

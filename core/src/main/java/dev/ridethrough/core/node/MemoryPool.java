@@ -59,6 +59,11 @@ public final class MemoryPool {
     return reservedBytes;
   }
 
+  /** Returns the capacity that owners other than {@code owner} have not reserved. */
+  public synchronized long getAvailableBytes(String owner) {
+    return capacityBytes - (reservedBytes - reservedBytesByOwner.getOrDefault(owner, 0L));
+  }
+
   /** Returns a copy that omits owners with no reserved bytes. */
   public synchronized SortedMap<String, Long> getReservedBytesByOwner() {
     return new TreeMap<>(reservedBytesByOwner);
@@ -85,7 +90,7 @@ public final class MemoryPool {
     public long getLimitBytes() {
       synchronized (MemoryPool.this) {
         long ownerBytes = reservedBytesByOwner.getOrDefault(owner, 0L);
-        long ownerLimitBytes = (long) ((capacityBytes - (reservedBytes - ownerBytes)) * ownerShare);
+        long ownerLimitBytes = (long) (getAvailableBytes(owner) * ownerShare);
         return Math.max(0, ownerLimitBytes - (ownerBytes - sizeBytes));
       }
     }

@@ -60,7 +60,8 @@ public final class GatewayServer {
   private void addRoutes(HttpRouting.Builder routing) {
     IngestRoutes ingestRoutes =
         new IngestRoutes(runtime, endpointSettings, gateway.getIngestService());
-    ResultRoutes resultRoutes = new ResultRoutes(caller, gateway);
+    ResultRoutes resultRoutes =
+        new ResultRoutes(caller, gateway, runtime.getEnvironment().memory());
     PrometheusRegistry.defaultRegistry.register(
         new GatewayMetrics(
             caller, gateway, ingestRoutes.getCounters(), resultRoutes::getSubscriberCount));

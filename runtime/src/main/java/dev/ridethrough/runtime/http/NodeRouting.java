@@ -30,6 +30,7 @@ public record NodeRouting(
     PrometheusRegistry registry = PrometheusRegistry.defaultRegistry;
     HttpRouting.Builder routing =
         HttpRouting.builder()
+            .addFilter(new ChunkedBodyFilter())
             .addFilter(new HeadFilter())
             .addFilter(new RequestMetrics(registry))
             .addFilter(new AccessFilter(config, gatewayUrls))

@@ -11,11 +11,11 @@ import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.gateway.serving.ServingException;
 import dev.ridethrough.core.gateway.serving.StreamPosition;
 import dev.ridethrough.core.gateway.serving.Subscription;
+import dev.ridethrough.core.node.MemoryPool;
 import io.helidon.http.HeaderName;
 import io.helidon.http.HeaderNames;
 import io.helidon.http.Status;
 import io.helidon.webserver.CloseConnectionException;
-import io.helidon.webserver.http.Handler;
 import io.helidon.webserver.http.HttpRules;
 import io.helidon.webserver.http.HttpService;
 import io.helidon.webserver.http.ServerRequest;
@@ -25,7 +25,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,10 +34,14 @@ final class ResultRoutes implements HttpService {
   private static final String PATH = "/{job}/queries/{query}/results";
   private static final HeaderName LAST_EVENT_ID = HeaderNames.create("Last-Event-ID");
   private static final int MAX_PAGE_RESULTS = 1_000;
-  private static final int MAX_CONCURRENT_READS = 2_000;
-  private static final int MAX_SUBSCRIBERS = 10_000;
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(15);
-  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(50);
+  private static final Duration READ_TIMEOUT = RecordLoader.READ_TIMEOUT;
+
+  /** A blocked stream: its thread, the server's buffers, one chunk and one batch of versions. */
+  private static final RequestMemory STREAMS = new RequestMemory("result streams", 0.5, 96 << 10);
+
+  /** The same with a page of versions. */
+  private static final RequestMemory READS = new RequestMemory("result reads", 0.25, 160 << 10);
+
   private static final String KEEP_ALIVE = ": keep-alive\n\n";
 
   private interface BodyWriter {
@@ -48,26 +51,27 @@ final class ResultRoutes implements HttpService {
   private final AgentCaller caller;
   private final GatewayNode gateway;
   private final ResultService results;
-  private final RenderCache renderCache = new RenderCache();
-  private final Semaphore readPermits = new Semaphore(MAX_CONCURRENT_READS);
-  private final Semaphore subscriberPermits = new Semaphore(MAX_SUBSCRIBERS);
+  private final MemoryPool pool;
+  private final ResultStreamer streamer;
 
-  ResultRoutes(AgentCaller caller, GatewayNode gateway) {
+  ResultRoutes(AgentCaller caller, GatewayNode gateway, MemoryPool pool) {
     this.caller = caller;
     this.gateway = gateway;
     this.results = gateway.getResultService();
+    this.pool = pool;
+    this.streamer = new ResultStreamer(pool, result -> new RecordLoader(caller, results, result));
   }
 
   @Override
   public void routing(HttpRules rules) {
     rules
-        .get(PATH, limitConcurrency(readPermits, this::sendPage))
-        .get(PATH + "/latest", limitConcurrency(readPermits, this::sendLatest))
-        .get(PATH + "/stream", limitConcurrency(subscriberPermits, this::sendStream));
+        .get(PATH, READS.wrapHandler(pool, this::sendPage))
+        .get(PATH + "/latest", READS.wrapHandler(pool, this::sendLatest))
+        .get(PATH + "/stream", STREAMS.wrapHandler(pool, this::sendStream));
   }
 
   int getSubscriberCount() {
-    return MAX_SUBSCRIBERS - subscriberPermits.availablePermits();
+    return STREAMS.countRequests(pool);
   }
 
   private void sendPage(ServerRequest request, ServerResponse response) {
@@ -79,10 +83,7 @@ final class ResultRoutes implements HttpService {
     long toMillis = requireNonNullElse(parameters.findTimeMillis("to"), Long.MAX_VALUE);
     int limit =
         requireNonNullElse(parameters.findCount("limit", MAX_PAGE_RESULTS), MAX_PAGE_RESULTS);
-    ResultPage page =
-        caller.callAgent(
-            READ_TIMEOUT,
-            callback -> results.listResults(query, fromMillis, toMillis, limit, callback));
+    ResultPage page = readPage(query, fromMillis, toMillis, limit);
     Long nextFromMillis = page.nextFromMillis();
     String next =
         nextFromMillis == null
@@ -95,23 +96,35 @@ final class ResultRoutes implements HttpService {
           writeText(output, "{\"results\":[");
           for (int index = 0; index < page.results().size(); index++) {
             writeText(output, index == 0 ? "" : ",");
-            renderCache.renderResult(page.results().get(index)).writeResult(output, filter);
+            streamer.writeResult(output, page.results().get(index), filter);
           }
           writeText(output, "],\"next\":" + next + "}");
         });
+  }
+
+  private ResultPage readPage(QueryHandle query, long fromMillis, long toMillis, int limit) {
+    ResultPage page =
+        caller.callAgent(
+            READ_TIMEOUT,
+            callback -> results.listResults(query, fromMillis, toMillis, limit, callback));
+    return new ResultPage(ServedResult.dropRecords(page.results()), page.nextFromMillis());
   }
 
   private void sendLatest(ServerRequest request, ServerResponse response) {
     QueryHandle query = findQuery(request);
     KeyFilter filter = new KeyFilter(query.getQuery(), QueryParameters.fromQuery(request.query()));
     List<ServedResult> latest =
-        caller.callAgent(READ_TIMEOUT, callback -> results.listLatestResults(query, 1, callback));
+        ServedResult.dropRecords(
+            caller.callAgent(
+                READ_TIMEOUT, callback -> results.listLatestResults(query, 1, callback)));
     if (latest.isEmpty()) {
       throw new ProblemException(
           Status.NOT_FOUND_404, "query=%s has no result yet".formatted(query.getQuery().name()));
     }
-    RenderedResult result = renderCache.renderResult(latest.getFirst());
-    sendBody(response, "application/json", output -> result.writeResult(output, filter));
+    sendBody(
+        response,
+        "application/json",
+        output -> streamer.writeResult(output, latest.getFirst(), filter));
   }
 
   private void sendStream(ServerRequest request, ServerResponse response) {
@@ -156,15 +169,17 @@ final class ResultRoutes implements HttpService {
   private Subscription writeBatch(OutputStream output, Subscription subscription, KeyFilter filter)
       throws IOException {
     Subscription.Batch batch =
-        caller.callAgent(
-            READ_TIMEOUT, callback -> results.pollSubscription(subscription, callback));
+        caller
+            .<Subscription.Batch>callAgent(
+                READ_TIMEOUT, callback -> results.pollSubscription(subscription, callback))
+            .dropRecords();
     if (batch.results().isEmpty()) {
       writeText(output, KEEP_ALIVE);
     }
     for (ServedResult result : batch.results()) {
       String eventId = subscription.position().advanceTo(result.version()).formatEventId();
       writeText(output, "id: " + eventId + "\ndata: ");
-      renderCache.renderResult(result).writeResult(output, filter);
+      streamer.writeResult(output, result, filter);
       writeText(output, "\n\n");
     }
     return batch.next();
@@ -176,31 +191,14 @@ final class ResultRoutes implements HttpService {
     return caller.callAgent(callback -> gateway.findQuery(jobName, queryName, callback));
   }
 
-  private static Handler limitConcurrency(Semaphore permits, Handler handler) {
-    return (request, response) -> {
-      if (!permits.tryAcquire()) {
-        throw new ProblemException(
-            Status.TOO_MANY_REQUESTS_429,
-            "the gateway serves at most %d reads and %d streams at once; use another gateway"
-                .formatted(MAX_CONCURRENT_READS, MAX_SUBSCRIBERS));
-      }
-      try {
-        handler.handle(request, response);
-      } finally {
-        permits.release();
-      }
-    };
-  }
-
   private static void sendBody(ServerResponse response, String contentType, BodyWriter writer) {
     response.header(HeaderNames.CONTENT_TYPE, contentType);
-    OutputStream output =
-        new BufferedOutputStream(new TimedOutputStream(response.outputStream(), WRITE_TIMEOUT));
+    OutputStream output = new BufferedOutputStream(new TimedOutputStream(response.outputStream()));
     try {
       writer.writeBody(output);
       output.close();
     } catch (IOException e) {
-      throw new CloseConnectionException("the client stopped reading", e);
+      throw new CloseConnectionException("the response is truncated", e);
     }
   }
 

@@ -11,19 +11,19 @@ import java.util.concurrent.TimeUnit;
  * Writes a response in small chunks, since the server copies each one, and disconnects a client
  * that accepts no chunk within the timeout: an interrupt closes the socket of a blocked thread.
  */
-final class TimedOutputStream extends OutputStream {
-  private static final int MAX_CHUNK_BYTES = 32 << 10;
+public final class TimedOutputStream extends OutputStream {
+  static final int MAX_CHUNK_BYTES = 16 << 10;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(50);
 
   private interface Write {
     void writeChunk() throws IOException;
   }
 
   private final OutputStream output;
-  private final Duration timeout;
 
-  TimedOutputStream(OutputStream output, Duration timeout) {
+  public TimedOutputStream(OutputStream output) {
     this.output = output;
-    this.timeout = timeout;
   }
 
   @Override
@@ -53,7 +53,7 @@ final class TimedOutputStream extends OutputStream {
   private void runWithTimeout(Write write) throws IOException {
     Future<?> timer =
         ForkJoinPool.commonPool()
-            .schedule(Thread.currentThread()::interrupt, timeout.toMillis(), TimeUnit.MILLISECONDS);
+            .schedule(Thread.currentThread()::interrupt, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     try {
       write.writeChunk();
     } finally {

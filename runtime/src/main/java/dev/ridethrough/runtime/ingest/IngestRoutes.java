@@ -4,6 +4,7 @@ import dev.ridethrough.core.gateway.ingest.IngestService;
 import dev.ridethrough.core.gateway.ingest.IngestStatus;
 import dev.ridethrough.core.gateway.ingest.RejectedPage;
 import dev.ridethrough.core.gateway.ingest.RejectedRecord;
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.http.TimeParameters;
@@ -31,11 +32,13 @@ public final class IngestRoutes implements HttpService {
   private record RejectedListBody(List<RejectedRecord> rejected, @Nullable String next) {}
 
   private final IngestClient client;
+  private final MemoryPool pool;
   private final IngestCounters counters = new IngestCounters();
   private final SourceSupervisor sources;
 
   public IngestRoutes(NodeRuntime runtime, EndpointSettings settings, IngestService service) {
     client = new IngestClient(runtime, service);
+    pool = runtime.getEnvironment().memory();
     sources = new SourceSupervisor(client, counters, settings);
   }
 
@@ -46,9 +49,7 @@ public final class IngestRoutes implements HttpService {
   @Override
   public void routing(HttpRules rules) {
     rules
-        .post(
-            "/{job}/records",
-            new RecordsHandler(client, counters, Runtime.getRuntime().maxMemory()))
+        .post("/{job}/records", new RecordsHandler(client, counters, pool))
         .post("/{job}/watermark", this::closeWindows)
         .delete("/{job}/producers/{+id}", this::deleteProducer)
         .get("/{job}/rejected", this::sendRejectedPage);

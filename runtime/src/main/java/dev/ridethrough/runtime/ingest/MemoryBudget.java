@@ -1,26 +1,28 @@
 package dev.ridethrough.runtime.ingest;
 
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.runtime.http.ProblemException;
 import io.helidon.http.Status;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
-/** A number of heap bytes that concurrent requests share. A request that does not fit gets 429. */
+/** One owner of the memory pool that requests share. A request that does not fit gets 429. */
 final class MemoryBudget {
-  private static final int PERMIT_BYTES = 1024;
+  /** The largest request proceeds alone, and leaves the remainder of the limit to small ones. */
+  private static final double MAX_REQUEST_SHARE = 0.75;
 
-  private final String purpose;
-  private final Semaphore permits;
-  private final int maxReservationPermits;
+  /** Other owners release memory without notifying this budget. */
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
-  /** {@code purpose} names the use of the memory in the message of a refusal. */
-  MemoryBudget(String purpose, long capacityBytes) {
-    int permitCount = Math.toIntExact(capacityBytes / PERMIT_BYTES);
-    this.purpose = purpose;
-    this.permits = new Semaphore(permitCount);
-    // The largest request proceeds alone, and leaves room for small ones.
-    this.maxReservationPermits = permitCount / 4 * 3;
+  private final MemoryPool pool;
+  private final String owner;
+  private final double poolShare;
+
+  /** {@code owner} also names the use of the memory in the message of a refusal. */
+  MemoryBudget(MemoryPool pool, String owner, double poolShare) {
+    this.pool = pool;
+    this.owner = owner;
+    this.poolShare = poolShare;
   }
 
   /** Returns a reservation of no bytes. */
@@ -28,28 +30,36 @@ final class MemoryBudget {
     return new Reservation();
   }
 
+  /** Does not decrease once other owners hold half the pool, so that a fuller pool refuses. */
+  private long computeMaxRequestBytes() {
+    long availableBytes = Math.max(pool.getAvailableBytes(owner), pool.getCapacityBytes() / 2);
+    return (long) (availableBytes * poolShare * MAX_REQUEST_SHARE);
+  }
+
+  private synchronized void notifyWaiters() {
+    notifyAll();
+  }
+
   /** One request's share. Not thread-safe. */
   final class Reservation implements AutoCloseable {
-    private int heldPermits;
+    private final MemoryPool.Reservation memory = pool.createReservation(owner, poolShare);
 
-    /** Grows or shrinks the reservation, waiting at most {@code timeout} for memory. */
+    /** Grows the reservation, waiting at most {@code timeout} for memory. */
     void resizeReservation(long byteCount, Duration timeout) {
-      int targetPermits =
-          (int) Math.min(Math.ceilDiv(byteCount, PERMIT_BYTES), maxReservationPermits);
-      if (targetPermits <= heldPermits) {
-        permits.release(heldPermits - targetPermits);
-      } else if (!acquirePermits(targetPermits - heldPermits, timeout)) {
+      if (!tryResize(byteCount) && !waitForMemory(byteCount, timeout)) {
         throw new ProblemException(
             Status.TOO_MANY_REQUESTS_429,
             "the gateway is overloaded: it has no room for %d more bytes of %s"
-                .formatted(byteCount, purpose));
+                .formatted(byteCount, owner));
       }
-      heldPermits = targetPermits;
     }
 
     /** Releases whatever exceeds {@code byteCount}. */
     void shrinkReservation(long byteCount) {
-      resizeReservation(Math.min(byteCount, (long) heldPermits * PERMIT_BYTES), Duration.ZERO);
+      if (byteCount < memory.getSizeBytes()) {
+        memory.forceResize(byteCount);
+        notifyWaiters();
+      }
     }
 
     @Override
@@ -57,14 +67,27 @@ final class MemoryBudget {
       shrinkReservation(0);
     }
 
-    /** Tries first without queueing, so that a small request passes a waiting large one. */
-    private boolean acquirePermits(int permitCount, Duration timeout) {
-      try {
-        return permits.tryAcquire(permitCount)
-            || permits.tryAcquire(permitCount, timeout.toMillis(), TimeUnit.MILLISECONDS);
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        return false;
+    private boolean tryResize(long byteCount) {
+      return memory.tryResize(Math.min(byteCount, computeMaxRequestBytes()));
+    }
+
+    private boolean waitForMemory(long byteCount, Duration timeout) {
+      long deadlineNanos = System.nanoTime() + timeout.toNanos();
+      synchronized (MemoryBudget.this) {
+        while (!tryResize(byteCount)) {
+          long remainingNanos = deadlineNanos - System.nanoTime();
+          if (remainingNanos <= 0) {
+            return false;
+          }
+          try {
+            TimeUnit.NANOSECONDS.timedWait(
+                MemoryBudget.this, Math.min(remainingNanos, RETRY_INTERVAL.toNanos()));
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return false;
+          }
+        }
+        return true;
       }
     }
   }

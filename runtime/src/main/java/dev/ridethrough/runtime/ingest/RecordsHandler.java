@@ -12,11 +12,14 @@ import dev.ridethrough.core.gateway.ingest.IngestReply;
 import dev.ridethrough.core.gateway.ingest.PreparedBatch;
 import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.formats.BatchParser;
 import dev.ridethrough.formats.MalformedBatchException;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
+import dev.ridethrough.runtime.http.ReadBufferChain;
+import dev.ridethrough.runtime.http.TimedOutputStream;
 import io.helidon.http.HeaderNames;
 import io.helidon.http.Status;
 import io.helidon.webserver.http.Handler;
@@ -34,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/jobs/{job}/records}. Parses and encodes on the request's thread. */
 final class RecordsHandler implements Handler {
+  private static final double BODY_POOL_SHARE = 0.25;
+  private static final double ROW_POOL_SHARE = 0.45;
   private static final Duration PARSE_MEMORY_TIMEOUT = Duration.ofSeconds(3);
 
   /** The shortest text record is one character and a separator. */
@@ -65,11 +70,11 @@ final class RecordsHandler implements Handler {
   private final MemoryBudget bodyBudget;
   private final MemoryBudget rowBudget;
 
-  RecordsHandler(IngestClient client, IngestCounters counters, long heapBytes) {
+  RecordsHandler(IngestClient client, IngestCounters counters, MemoryPool pool) {
     this.client = client;
     this.counters = counters;
-    bodyBudget = new MemoryBudget("request bodies", heapBytes / 8);
-    rowBudget = new MemoryBudget("parsed records", heapBytes / 4);
+    bodyBudget = new MemoryBudget(pool, "request bodies", BODY_POOL_SHARE);
+    rowBudget = new MemoryBudget(pool, "parsed records", ROW_POOL_SHARE);
   }
 
   @Override
@@ -155,11 +160,9 @@ final class RecordsHandler implements Handler {
     if (!request.content().hasEntity()) {
       return new byte[0];
     }
-    ReadBufferChain readBuffers = ReadBufferChain.fromRequest(request);
     byte[] body =
         BodyReader.readBody(
-            request.content()::inputStream, request.headers().contentLength(), memory);
-    readBuffers.unlinkConsumedBuffers();
+            () -> ReadBufferChain.openBody(request), request.headers().contentLength(), memory);
     if (body.length > 0 && !BatchParser.supportsContentType(getContentType(request))) {
       throw new ProblemException(
           Status.UNSUPPORTED_MEDIA_TYPE_415,
@@ -206,7 +209,7 @@ final class RecordsHandler implements Handler {
     }
     // Streamed, because the list of rejections can be much larger than the request.
     response.status(422).header(HeaderNames.CONTENT_TYPE, "application/json");
-    try (OutputStream output = response.outputStream()) {
+    try (OutputStream output = new TimedOutputStream(response.outputStream())) {
       JsonResponses.MAPPER.writeValue(
           output, new RejectedBody(reply.acceptedCount(), reply.rejections()));
     }

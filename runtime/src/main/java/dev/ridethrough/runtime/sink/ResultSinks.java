@@ -5,6 +5,7 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.gateway.ingest.EndpointRole;
 import dev.ridethrough.core.gateway.serving.ServingException;
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.runtime.http.AgentCaller;
@@ -15,11 +16,13 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,12 +34,18 @@ import org.slf4j.LoggerFactory;
 public final class ResultSinks {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResultSinks.class);
   private static final long CHECK_INTERVAL_MILLIS = 1_000;
+  private static final int MIN_MESSAGE_BYTES = 2 << 10;
+  private static final double POOL_SHARE = 0.4;
+
+  /** The producer's buffer, and as much for the fragments and the message that are in progress. */
+  private static final long SESSION_BYTES = 2L * SinkTopic.BUFFER_BYTES;
 
   private final EndpointSettings settings;
   private final NodeRuntime runtime;
   private final GatewayNode gateway;
   private final AgentCaller caller;
   private final Map<UUID, Thread> threadsByJobId = new HashMap<>();
+  private final Map<UUID, Integer> maxMessageBytesByJobId = new ConcurrentHashMap<>();
   private final Counter failures =
       Counter.builder()
           .name("ridethrough_sink_failures_total")
@@ -61,6 +70,7 @@ public final class ResultSinks {
     try {
       Map<UUID, JobPlan> ownedJobs =
           caller.readState(() -> findOwnedJobs(gateway.getMember().getControlClient().getState()));
+      maxMessageBytesByJobId.keySet().retainAll(ownedJobs.keySet());
       threadsByJobId.values().removeIf(thread -> !thread.isAlive());
       threadsByJobId.forEach(
           (jobId, thread) -> {
@@ -97,15 +107,43 @@ public final class ResultSinks {
 
   private void runSession(UUID jobId, JobPlan plan) {
     KafkaEndpoint sink = Objects.requireNonNull(plan.resultSink());
-    try (SinkTopic topic = new SinkTopic(settings.chooseSettings(sink), sink.topic(), jobId)) {
+    int maxMessageBytes = maxMessageBytesByJobId.getOrDefault(jobId, SinkTopic.MAX_MESSAGE_BYTES);
+    MemoryPool.Reservation memory =
+        runtime.getEnvironment().memory().createReservation("Kafka sinks", POOL_SHARE);
+    if (!memory.tryResize(SESSION_BYTES)) {
+      reportFailure(
+          jobId,
+          plan,
+          "the gateway cannot reserve %d bytes for the sink; increase its heap"
+              .formatted(SESSION_BYTES));
+      return;
+    }
+    try (memory;
+        SinkTopic topic =
+            new SinkTopic(settings.chooseSettings(sink), sink.topic(), jobId, maxMessageBytes)) {
       new SinkSession(runtime, gateway.getResultService(), topic)
           .copyResults(jobId, plan, () -> reportError(jobId, null));
     } catch (InterruptedException | InterruptException e) {
       LOGGER.info("Stopped writing job={} to topic={}", plan.name(), sink.topic());
     } catch (ExecutionException | RuntimeException e) {
-      failures.labelValues(plan.name()).inc();
-      reportError(jobId, "cannot write topic=%s: %.500s".formatted(sink.topic(), e.getMessage()));
+      // Halving needs no permission to describe the topic's configuration.
+      if (isMessageTooLarge(e)) {
+        maxMessageBytesByJobId.put(jobId, Math.max(MIN_MESSAGE_BYTES, maxMessageBytes / 2));
+      }
+      reportFailure(jobId, plan, e.getMessage());
     }
+  }
+
+  private static boolean isMessageTooLarge(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof RecordTooLargeException
+        || (cause != null && isMessageTooLarge(cause));
+  }
+
+  private void reportFailure(UUID jobId, JobPlan plan, @Nullable String cause) {
+    failures.labelValues(plan.name()).inc();
+    String topic = Objects.requireNonNull(plan.resultSink()).topic();
+    reportError(jobId, "cannot write topic=%s: %.500s".formatted(topic, cause));
   }
 
   private void reportError(UUID jobId, @Nullable String message) {

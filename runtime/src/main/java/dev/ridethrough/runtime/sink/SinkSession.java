@@ -5,6 +5,8 @@ import dev.ridethrough.core.gateway.serving.ResultService;
 import dev.ridethrough.core.gateway.serving.StreamPosition;
 import dev.ridethrough.core.gateway.serving.Subscription;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.runtime.http.AgentCaller;
+import dev.ridethrough.runtime.http.RecordLoader;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,7 +52,8 @@ final class SinkSession {
       CompletableFuture.anyOf(polls.toArray(CompletableFuture<?>[]::new)).get();
       List<Subscription.Batch> batches = takeBatches(polls);
       if (!batches.isEmpty()) {
-        topic.writeBatches(batches);
+        topic.writeBatches(
+            batches, result -> new RecordLoader(new AgentCaller(runtime), results, result));
       }
       progressHandler.run();
     }
@@ -102,6 +105,8 @@ final class SinkSession {
   }
 
   private CompletableFuture<Subscription.Batch> pollSubscription(Subscription subscription) {
-    return runtime.callAsync(callback -> results.pollSubscription(subscription, callback));
+    return runtime
+        .<Subscription.Batch>callAsync(callback -> results.pollSubscription(subscription, callback))
+        .thenApply(Subscription.Batch::dropRecords);
   }
 }

@@ -6,7 +6,6 @@ import dev.ridethrough.core.gateway.serving.QueryHandle;
 import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.gateway.serving.StreamPosition;
 import dev.ridethrough.core.gateway.serving.Subscription;
-import dev.ridethrough.runtime.http.RenderedResult;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,6 +15,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -31,23 +32,39 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  * metadata of a consumer group's offset, which commits together with the messages.
  */
 final class SinkTopic implements AutoCloseable {
-  /** Below Kafka's default {@code max.message.bytes}. */
-  private static final int MAX_PART_BYTES = 900_000;
+  /** Kafka's default {@code max.message.bytes}. A topic's higher limit is not used. */
+  static final int MAX_MESSAGE_BYTES = 1 << 20;
+
+  /** The headers of a batch and a record, the key, and the framing of incompressible data. */
+  private static final int RECORD_OVERHEAD_BYTES = 512;
+
+  /** The producer's buffer, which also bounds a message of one row. */
+  static final int BUFFER_BYTES = 4 << 20;
 
   private static final Map<String, Object> PRODUCER_PROPERTIES =
       Map.of(
-          "compression.type", "lz4",
-          "max.request.size", 32 << 20,
-          "request.timeout.ms", 3_000,
-          "delivery.timeout.ms", 20_000,
-          "max.block.ms", 20_000,
-          "transaction.timeout.ms", 30_000);
+          "compression.type",
+          "lz4",
+          "max.request.size",
+          BUFFER_BYTES,
+          "buffer.memory",
+          BUFFER_BYTES,
+          "request.timeout.ms",
+          3_000,
+          "delivery.timeout.ms",
+          20_000,
+          "max.block.ms",
+          20_000,
+          "transaction.timeout.ms",
+          30_000);
 
   private final TopicPartition firstPartition;
+  private final int maxMessageBytes;
   private final Admin admin;
   private final KafkaProducer<byte[], byte[]> producer;
 
-  SinkTopic(KafkaClientSettings settings, String topic, UUID jobId) {
+  SinkTopic(KafkaClientSettings settings, String topic, UUID jobId, int maxMessageBytes) {
+    this.maxMessageBytes = maxMessageBytes;
     firstPartition = new TopicPartition(topic, 0);
     Map<String, Object> properties = settings.createProducerProperties();
     properties.putAll(PRODUCER_PROPERTIES);
@@ -95,11 +112,13 @@ final class SinkTopic implements AutoCloseable {
   }
 
   @SuppressWarnings("removal") // Only a consumer creates group metadata otherwise.
-  void writeBatches(List<Subscription.Batch> batches) {
+  void writeBatches(
+      List<Subscription.Batch> batches,
+      Function<ServedResult, IntFunction<byte[]>> recordSourceFactory) {
     producer.beginTransaction();
     Map<String, StreamPosition> positionsByGroupId = new HashMap<>();
     for (Subscription.Batch batch : batches) {
-      batch.results().forEach(this::sendResult);
+      batch.results().forEach(result -> sendResult(result, recordSourceFactory.apply(result)));
       positionsByGroupId.put(formatGroupId(batch.next().query()), batch.next().position());
     }
     positionsByGroupId.forEach(
@@ -119,16 +138,23 @@ final class SinkTopic implements AutoCloseable {
   }
 
   /** The key sends all versions of a window to one partition, which keeps their order. */
-  private void sendResult(ServedResult result) {
+  private void sendResult(ServedResult result, IntFunction<byte[]> recordSource) {
     String key =
         result.query().getQuery().name()
             + "/"
             + Instant.ofEpochMilli(result.getWindowStartMillis());
-    for (byte[] part : new RenderedResult(result).splitParts(MAX_PART_BYTES)) {
-      producer.send(
-          new ProducerRecord<>(
-              firstPartition.topic(), null, System.currentTimeMillis(), key.getBytes(UTF_8), part));
-    }
+    new ResultSplitter(result, recordSource, maxMessageBytes - RECORD_OVERHEAD_BYTES)
+        .writeMessages(message -> sendMessage(key, message));
+  }
+
+  private void sendMessage(String key, byte[] message) {
+    producer.send(
+        new ProducerRecord<>(
+            firstPartition.topic(),
+            null,
+            System.currentTimeMillis(),
+            key.getBytes(UTF_8),
+            message));
   }
 
   private static String formatGroupId(QueryHandle query) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.runtime.http.ProblemException;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -17,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BodyReaderTest {
-  private final MemoryBudget budget = new MemoryBudget("bodies", 1 << 20);
+  private final MemoryBudget budget = new MemoryBudget(new MemoryPool(1 << 20), "bodies", 1);
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 65_536, 65_537, 300_000})

@@ -6,26 +6,23 @@ import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.PooledCache;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Queue;
-import java.util.SequencedMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Reads candidate records by offset, from an LRU cache that all jobs share or from the log. */
 final class FragmentStore {
   private static final int MAX_ACTIVE_READS = 4;
-  private static final int MAX_QUEUED_READS = 4096;
   private static final int MAX_RECORDS_PER_CYCLE = 256;
   private static final long READ_TIMEOUT_MILLIS = 10_000;
-  private static final int ENTRY_OVERHEAD_BYTES = 128;
 
   /** A read skips a longer distance to its next record by opening a new cursor. */
   private static final long MAX_SKIPPED_RECORDS = 512;
@@ -33,37 +30,43 @@ final class FragmentStore {
   private record RecordKey(LogPartition partition, long offset) {}
 
   private final NodeEnvironment environment;
-  private final long maxCachedBytes;
-  private final SequencedMap<RecordKey, byte[]> cache = new LinkedHashMap<>(16, 0.75f, true);
-  private final Queue<Read> queuedReads = new ArrayDeque<>();
-  private final List<Read> activeReads = new ArrayList<>();
-  private long cachedBytes;
+  private final PooledCache<RecordKey, byte[]> cache;
 
-  FragmentStore(NodeEnvironment environment, long maxCachedBytes) {
+  /** A queued read holds no records, and its caller has reserved memory for the rest. */
+  private final Queue<Read> queuedReads = new ArrayDeque<>();
+
+  private final List<Read> activeReads = new ArrayList<>();
+
+  FragmentStore(NodeEnvironment environment) {
     this.environment = environment;
-    this.maxCachedBytes = maxCachedBytes;
+    this.cache = new PooledCache<>(environment.memory(), "result records", record -> record.length);
   }
 
   void cacheRecord(LogPartition partition, LogRecord record) {
-    if (cache.put(new RecordKey(partition, record.offset()), record.value()) == null) {
-      cachedBytes += record.byteCount() + ENTRY_OVERHEAD_BYTES;
+    cache.addValue(new RecordKey(partition, record.offset()), record.value());
+  }
+
+  /** Returns the record at each offset, or null unless all are cached. Thread-safe. */
+  @Nullable Map<Long, byte[]> findCachedRecords(LogPartition partition, Collection<Long> offsets) {
+    Map<Long, byte[]> recordsByOffset = new HashMap<>();
+    for (long offset : offsets) {
+      byte[] record = cache.findValue(new RecordKey(partition, offset));
+      if (record == null) {
+        return null;
+      }
+      recordsByOffset.put(offset, record);
     }
-    while (cachedBytes > maxCachedBytes) {
-      cachedBytes -= cache.pollFirstEntry().getValue().length + ENTRY_OVERHEAD_BYTES;
-    }
+    return recordsByOffset;
   }
 
   /** Reports the record at each offset. Cached records never wait for a read of the log. */
   void readRecords(
       LogPartition partition, Collection<Long> offsets, Callback<Map<Long, byte[]>> callback) {
-    Read read = new Read(partition, offsets, callback);
-    if (read.completeFromCache()) {
-      return;
-    }
-    if (queuedReads.size() < MAX_QUEUED_READS) {
-      queuedReads.add(read);
+    Map<Long, byte[]> recordsByOffset = findCachedRecords(partition, offsets);
+    if (recordsByOffset == null) {
+      queuedReads.add(new Read(partition, offsets, callback));
     } else {
-      read.failRead("%d reads of old results are queued".formatted(MAX_QUEUED_READS));
+      callback.handleSuccess(recordsByOffset);
     }
   }
 
@@ -101,7 +104,7 @@ final class FragmentStore {
 
     boolean completeFromCache() {
       for (long offset : missingOffsets) {
-        byte[] value = cache.get(new RecordKey(partition, offset));
+        byte[] value = cache.findValue(new RecordKey(partition, offset));
         if (value != null) {
           recordsByOffset.put(offset, value);
         }

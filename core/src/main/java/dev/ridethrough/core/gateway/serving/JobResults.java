@@ -3,6 +3,7 @@ package dev.ridethrough.core.gateway.serving;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
 import java.util.ArrayDeque;
@@ -32,6 +33,11 @@ final class JobResults {
 
   private static final long STREAM_BARRIER_INTERVAL_MILLIS = 1_000;
 
+  /** A version, its offsets and its entries in two trees. */
+  private static final long WINDOW_INDEX_BYTES = 256;
+
+  private static final double INDEX_POOL_SHARE = 0.4;
+
   private record Poll(
       Subscription subscription, long deadlineMillis, Callback<Subscription.Batch> callback) {}
 
@@ -41,6 +47,7 @@ final class JobResults {
   private final FragmentStore fragmentStore;
   private final ResultReader reader;
   private final ReadBarrier barrier;
+  private final MemoryPool.Reservation indexMemory;
   private final Queue<Poll> newPolls = new ArrayDeque<>();
 
   /** Polls for which the fold had nothing at {@code polledNextOffset}, by deadline. */
@@ -56,6 +63,10 @@ final class JobResults {
     this.fragmentStore = fragmentStore;
     this.reader = new ResultReader(environment, partition, plan, fragmentStore);
     this.barrier = new ReadBarrier(environment, partition, new ResultRecordCodec(plan));
+    this.indexMemory =
+        environment
+            .memory()
+            .createReservation("result index of job=" + plan.name(), INDEX_POOL_SHARE);
   }
 
   QueryFold getQuery(int queryIndex) {
@@ -64,6 +75,10 @@ final class JobResults {
 
   int countWindows() {
     return reader.getFold().countWindows();
+  }
+
+  boolean exceedsMemoryLimit() {
+    return indexMemory.getSizeBytes() > indexMemory.getLimitBytes();
   }
 
   JobPlan getPlan() {
@@ -126,6 +141,9 @@ final class JobResults {
   int doWork() {
     long nowMillis = environment.clock().getMonotonicMillis();
     int workCount = reader.doWork();
+    if (workCount > 0) {
+      indexMemory.forceResize(countWindows() * WINDOW_INDEX_BYTES);
+    }
     long nextOffset = reader.getFold().getNextOffset();
     long barrierIntervalMillis =
         nowMillis < streamedUntilMillis
@@ -153,6 +171,7 @@ final class JobResults {
 
   void close() {
     reader.close();
+    indexMemory.close();
     ServingException cause = ServingException.ofUnknownJob(plan.name());
     barrier.failWaiters(cause);
     failPolls(cause);
@@ -231,6 +250,11 @@ final class JobResults {
     return taken;
   }
 
+  private static List<Long> listFirstOffsets(ResultVersion version) {
+    return version.selectOffsets(0, ResultService.MAX_FRAGMENTS_PER_READ);
+  }
+
+  /** Also caches the records, with one read of the log for all versions. */
   private <T> void loadResults(
       QueryHandle query,
       List<ResultVersion> versions,
@@ -238,13 +262,13 @@ final class JobResults {
       Callback<T> callback) {
     fragmentStore.readRecords(
         partition,
-        versions.stream().flatMap(version -> version.fragmentOffsets().stream()).toList(),
+        versions.stream().flatMap(version -> listFirstOffsets(version).stream()).toList(),
         Callback.of(
             records -> {
               List<ServedResult> results = new ArrayList<>();
               for (ResultVersion version : versions) {
                 List<byte[]> fragments =
-                    version.fragmentOffsets().stream().map(records::get).toList();
+                    listFirstOffsets(version).stream().map(records::get).toList();
                 results.add(new ServedResult(query, version, fragments));
               }
               callback.handleSuccess(wrapper.apply(results));

@@ -27,8 +27,8 @@ final class ResultPayloadCodec {
   private static final int BOOLEAN = 4;
   private static final int INSTANT = 5;
 
-  /** The part of a result that the fold does not hold. */
-  record Payload(@Nullable String reason, List<Group> groups) {}
+  /** The fields that precede the groups. */
+  record Header(@Nullable String reason, int groupCount) {}
 
   private ResultPayloadCodec() {}
 
@@ -58,10 +58,8 @@ final class ResultPayloadCodec {
     return writer.writeList(groups, group -> writeGroup(writer, group)).toByteArray();
   }
 
-  static Payload decodePayload(byte[] bytes) {
-    ByteReader reader = new ByteReader(bytes);
-    String reason = readValue(reader) instanceof String text ? text : null;
-    return new Payload(reason, reader.readList(() -> readGroup(reader)));
+  static Header readHeader(ByteReader reader) {
+    return new Header(readValue(reader) instanceof String text ? text : null, reader.readVarInt());
   }
 
   private static void writeGroup(ByteWriter writer, Group group) {
@@ -70,9 +68,9 @@ final class ResultPayloadCodec {
     writer.writeList(group.rows(), row -> writeRow(writer, row));
   }
 
-  private static Group readGroup(ByteReader reader) {
-    return new Group(
-        readValues(reader), readStatus(reader), reader.readList(() -> readRow(reader)));
+  static PayloadReader.GroupHeader readGroupHeader(ByteReader reader) {
+    return new PayloadReader.GroupHeader(
+        readValues(reader), readStatus(reader), reader.readVarInt());
   }
 
   private static void writeRow(ByteWriter writer, Row row) {
@@ -87,7 +85,7 @@ final class ResultPayloadCodec {
     }
   }
 
-  private static Row readRow(ByteReader reader) {
+  static Row readRow(ByteReader reader) {
     List<@Nullable Object> values = readValues(reader);
     List<@Nullable Bounds> bounds = new ArrayList<>(0);
     for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {

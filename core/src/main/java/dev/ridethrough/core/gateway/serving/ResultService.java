@@ -1,5 +1,6 @@
 package dev.ridethrough.core.gateway.serving;
 
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * returns.
  */
 public final class ResultService implements Agent {
-  private static final long CACHE_BYTES = 64 << 20;
+  /** Of one version: at most 4 MiB. */
+  static final int MAX_FRAGMENTS_PER_READ = 8;
+
   private static final int MAX_BACKFILL_WINDOW_COUNT = ResultFold.MAX_WINDOW_COUNT / 2;
 
   /**
@@ -38,12 +41,8 @@ public final class ResultService implements Agent {
   private final SortedMap<UUID, UnavailablePublisher> publishers = new TreeMap<>();
 
   public ResultService(NodeEnvironment environment) {
-    this(environment, CACHE_BYTES);
-  }
-
-  ResultService(NodeEnvironment environment, long cacheBytes) {
     this.environment = environment;
-    this.fragmentStore = new FragmentStore(environment, cacheBytes);
+    this.fragmentStore = new FragmentStore(environment);
   }
 
   /** Starts to fold the job's results topic. */
@@ -108,6 +107,32 @@ public final class ResultService implements Agent {
         job -> job.pollSubscription(subscription, callback));
   }
 
+  /** Reports the records of one or more consecutive fragments of a version, and caches them. */
+  public void readRecords(ServedResult result, int fromIndex, Callback<List<byte[]>> callback) {
+    UUID jobId = result.query().jobId();
+    List<Long> offsets = result.version().selectOffsets(fromIndex, MAX_FRAGMENTS_PER_READ);
+    Callback<Map<Long, byte[]>> readCallback =
+        Callback.of(
+            records -> callback.handleSuccess(offsets.stream().map(records::get).toList()),
+            callback::handleFailure);
+    callJob(
+        jobId,
+        callback,
+        _ -> fragmentStore.readRecords(Topics.getResults(jobId), offsets, readCallback));
+  }
+
+  /**
+   * Returns the records of at most {@code maxCount} fragments of a version, or null unless all are
+   * cached. Unlike the other methods, it may be called on any thread.
+   */
+  public @Nullable List<byte[]> findCachedRecords(
+      ServedResult result, int fromIndex, int maxCount) {
+    List<Long> offsets = result.version().selectOffsets(fromIndex, maxCount);
+    Map<Long, byte[]> records =
+        fragmentStore.findCachedRecords(Topics.getResults(result.query().jobId()), offsets);
+    return records == null ? null : offsets.stream().map(records::get).toList();
+  }
+
   /** Publishes as unavailable the windows of a live job that have rows and no result in time. */
   public void publishOverdueWindows(UUID jobId, ClosedWindows closedWindows) {
     UnavailablePublisher publisher = publishers.get(jobId);
@@ -116,16 +141,18 @@ public final class ResultService implements Agent {
     }
   }
 
-  /** Returns why a backfill must pause, well before its results would expire early. */
+  /** Returns why a backfill must pause: its results would expire early, or fill the heap. */
   public Optional<String> findBackfillRefusal(UUID jobId) {
     return Optional.ofNullable(jobs.get(jobId))
-        .filter(job -> job.countWindows() >= MAX_BACKFILL_WINDOW_COUNT)
+        .filter(job -> job.countWindows() >= MAX_BACKFILL_WINDOW_COUNT || job.exceedsMemoryLimit())
         .map(
-            _ ->
-                ("the job retains %d or more result windows, which is the limit of a backfill; it"
+            job ->
+                ("the job retains %d or more result windows, which is the limit of %s; it"
                         + " continues as they expire, so use a shorter results.retention or longer"
                         + " windows")
-                    .formatted(MAX_BACKFILL_WINDOW_COUNT));
+                    .formatted(
+                        Math.min(job.countWindows(), MAX_BACKFILL_WINDOW_COUNT),
+                        job.exceedsMemoryLimit() ? "the gateway's heap" : "a backfill"));
   }
 
   public List<QuerySummary> summarizeQueries(UUID jobId) {

@@ -35,6 +35,12 @@ public record ResultVersion(
         reader.readVarLong());
   }
 
+  /** Returns the offsets of at most {@code maxCount} fragments, from {@code fromIndex} on. */
+  List<Long> selectOffsets(int fromIndex, int maxCount) {
+    return fragmentOffsets.subList(
+        fromIndex, Math.min(fromIndex + maxCount, fragmentOffsets.size()));
+  }
+
   void writeTo(ByteWriter writer) {
     writer
         .writeVarLong(windowEndMillis)

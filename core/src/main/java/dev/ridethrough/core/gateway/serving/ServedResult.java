@@ -1,36 +1,45 @@
 package dev.ridethrough.core.gateway.serving;
 
-import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.result.WindowResult;
+import java.util.ArrayList;
 import java.util.List;
 
-/** One version with its undecoded records. It is immutable, so any thread may decode it. */
+/**
+ * One version. It is immutable, so any thread may decode it.
+ *
+ * @param records the undecoded records of its first fragments; {@link ResultService#readRecords}
+ *     provides the others
+ */
 public record ServedResult(QueryHandle query, ResultVersion version, List<byte[]> records) {
+  /** Returns copies without records, for a caller that may block for long while it holds them. */
+  public static List<ServedResult> dropRecords(List<ServedResult> results) {
+    return results.stream()
+        .map(result -> new ServedResult(result.query, result.version, List.of()))
+        .toList();
+  }
+
   public long getWindowStartMillis() {
     return version.windowEndMillis() - query.getQuery().window().sizeMillis();
   }
 
+  /** Decodes a version that has all its records. A larger one needs a {@link PayloadReader}. */
   public WindowResult decodeResult() {
-    ResultPayloadCodec.Payload payload =
-        records.isEmpty()
-            ? new ResultPayloadCodec.Payload(null, List.of())
-            : ResultPayloadCodec.decodePayload(joinFragments());
+    PayloadReader reader = new PayloadReader(this, records::get, null);
+    List<WindowResult.Group> groups = new ArrayList<>();
+    while (reader.hasNextGroup()) {
+      PayloadReader.GroupHeader group = reader.readGroup();
+      List<WindowResult.Row> rows = new ArrayList<>();
+      while (reader.hasNextRow()) {
+        rows.add(reader.readRow());
+      }
+      groups.add(new WindowResult.Group(group.key(), group.status(), rows));
+    }
     return new WindowResult(
         query.queryIndex(),
         version.windowEndMillis(),
         version.closedAtMillis(),
         version.status(),
-        payload.reason(),
-        payload.groups());
-  }
-
-  private byte[] joinFragments() {
-    ResultRecordCodec codec = new ResultRecordCodec(query.plan());
-    ByteWriter writer = new ByteWriter(Math.toIntExact(version.byteCount()));
-    for (byte[] record : records) {
-      byte[] bytes = ((ResultRecord.Candidate) codec.decodeRecord(record)).payload().bytes();
-      writer.writeRawBytes(bytes, 0, bytes.length);
-    }
-    return writer.toByteArray();
+        reader.getReason(),
+        groups);
   }
 }

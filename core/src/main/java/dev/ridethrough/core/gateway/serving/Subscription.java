@@ -9,7 +9,12 @@ import java.util.List;
  */
 public record Subscription(QueryHandle query, long minWindowEndMillis, StreamPosition position) {
   /** The next versions, which may be none, and the subscription with which to poll again. */
-  public record Batch(List<ServedResult> results, Subscription next) {}
+  public record Batch(List<ServedResult> results, Subscription next) {
+    /** See {@link ServedResult#dropRecords}. */
+    public Batch dropRecords() {
+      return new Batch(ServedResult.dropRecords(results), next);
+    }
+  }
 
   Subscription moveTo(StreamPosition newPosition) {
     return new Subscription(query, minWindowEndMillis, newPosition);

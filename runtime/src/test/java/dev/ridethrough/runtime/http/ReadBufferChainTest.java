@@ -1,4 +1,4 @@
-package dev.ridethrough.runtime.ingest;
+package dev.ridethrough.runtime.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,8 +1,11 @@
-package dev.ridethrough.runtime.ingest;
+package dev.ridethrough.runtime.http;
 
 import io.helidon.common.buffers.DataReader;
 import io.helidon.webserver.ConnectionContext;
 import io.helidon.webserver.http.ServerRequest;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.reflect.Field;
 
 /**
@@ -12,7 +15,7 @@ import java.lang.reflect.Field;
  * collector has promoted one node, that dead node keeps every later body of the connection alive
  * through young collections. Helidon has no API for this. See {@code journal/pipeline-cpu.md}.
  */
-final class ReadBufferChain {
+public final class ReadBufferChain {
   private static final Field CONNECTION_FIELD =
       findField("io.helidon.webserver.http1.Http1ServerRequest", "ctx");
   private static final Field HEAD_FIELD = findField(DataReader.class.getName(), "head");
@@ -27,9 +30,21 @@ final class ReadBufferChain {
     firstNode = readField(HEAD_FIELD, reader);
   }
 
-  static ReadBufferChain fromRequest(ServerRequest request) {
-    return new ReadBufferChain(
-        ((ConnectionContext) readField(CONNECTION_FIELD, request)).dataReader());
+  /** Opens the request's body. The read buffers become garbage as it is read. */
+  public static InputStream openBody(ServerRequest request) {
+    ReadBufferChain chain = new ReadBufferChain(getReader(request));
+    return new FilterInputStream(request.content().inputStream()) {
+      @Override
+      public int read(byte[] target, int offset, int length) throws IOException {
+        int byteCount = in.read(target, offset, length);
+        chain.unlinkConsumedBuffers();
+        return byteCount;
+      }
+    };
+  }
+
+  static DataReader getReader(ServerRequest request) {
+    return ((ConnectionContext) readField(CONNECTION_FIELD, request)).dataReader();
   }
 
   /** Clears the link out of the remembered node, if the reader has moved past that node. */

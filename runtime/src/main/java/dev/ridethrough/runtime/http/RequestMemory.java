@@ -1,0 +1,30 @@
+package dev.ridethrough.runtime.http;
+
+import dev.ridethrough.core.node.MemoryPool;
+import io.helidon.http.HeaderValues;
+import io.helidon.http.Status;
+import io.helidon.webserver.http.Handler;
+
+/** An owner in the memory pool whose requests each reserve {@code requestBytes}, or get 429. */
+public record RequestMemory(String owner, double poolShare, long requestBytes) {
+  /** Returns a handler that holds a reservation while {@code handler} runs. */
+  public Handler wrapHandler(MemoryPool pool, Handler handler) {
+    return (request, response) -> {
+      try (MemoryPool.Reservation memory = pool.createReservation(owner, poolShare)) {
+        if (!memory.tryResize(requestBytes)) {
+          // An idle connection holds memory too.
+          response.header(HeaderValues.CONNECTION_CLOSE);
+          throw new ProblemException(
+              Status.TOO_MANY_REQUESTS_429,
+              "the gateway has no memory for more %s; use another gateway, or increase its heap"
+                  .formatted(owner));
+        }
+        handler.handle(request, response);
+      }
+    };
+  }
+
+  int countRequests(MemoryPool pool) {
+    return (int) (pool.getReservedBytesByOwner().getOrDefault(owner, 0L) / requestBytes);
+  }
+}

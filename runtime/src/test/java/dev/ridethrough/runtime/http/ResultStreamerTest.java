@@ -1,0 +1,105 @@
+package dev.ridethrough.runtime.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.ridethrough.core.gateway.serving.ServedResult;
+import dev.ridethrough.core.gateway.serving.ServingException;
+import dev.ridethrough.core.node.MemoryPool;
+import java.io.ByteArrayOutputStream;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ResultStreamerTest {
+  private final MemoryPool pool = new MemoryPool(100 << 20);
+  private final List<WeakReference<byte[]>> loadedRecords = new ArrayList<>();
+  private final ResultStreamer streamer =
+      new ResultStreamer(pool, result -> index -> loadRecord(result, index));
+  private final ByteArrayOutputStream output = new ByteArrayOutputStream();
+  private int readableFragmentCount = Integer.MAX_VALUE;
+
+  @ParameterizedTest
+  @CsvSource({"0,0,0", "3,0,0", "1,1,0", "100000,1,3", "3,10000,128", "3,2,1200000"})
+  void writesSameJsonAcrossFragmentsAndSegments(int groupCount, int rowCount, int itemLength)
+      throws IOException {
+    SampleResult sample = new SampleResult(groupCount, rowCount, itemLength);
+    ServedResult result = sample.encodeResult(7);
+
+    writeResult(output, result, Map.of());
+    checkOutput(sample.formatJson(7, IntStream.range(0, groupCount)));
+
+    output.reset();
+    writeResult(output, result, Map.of("key.shop", List.of("1", "2", "77777")));
+    checkOutput(sample.formatJson(7, IntStream.of(1, 2, 77_777).filter(shop -> shop < groupCount)));
+  }
+
+  @Test
+  void retainsNoRecordWhileBlockedAndResumesAfterEviction() throws IOException {
+    SampleResult sample = new SampleResult(100_000, 1, 3);
+    OutputStream blockingOutput =
+        new FilterOutputStream(output) {
+          @Override
+          public void write(byte[] bytes, int offset, int length) throws IOException {
+            if (output.size() == 0) {
+              writeResult(OutputStream.nullOutputStream(), sample.encodeResult(2), Map.of());
+              System.gc();
+              assertThat(loadedRecords).isNotEmpty().allMatch(record -> record.refersTo(null));
+              assertThat(pool.getReservedBytes()).isBetween(10L << 20, pool.getCapacityBytes() / 8);
+            }
+            output.write(bytes, offset, length);
+          }
+        };
+
+    writeResult(blockingOutput, sample.encodeResult(1), Map.of());
+
+    checkOutput(sample.formatJson(1, IntStream.range(0, 100_000)));
+  }
+
+  @Test
+  void rendersCachedVersionOnce() throws IOException {
+    ServedResult result = new SampleResult(10, 20, 3).encodeResult(1);
+
+    writeResult(output, result, Map.of());
+    writeResult(output, result, Map.of("key.shop", List.of("1")));
+
+    assertThat(loadedRecords).hasSize(1);
+  }
+
+  @Test
+  void failsWriteWhenLaterFragmentIsUnavailable() {
+    ServedResult result = new SampleResult(3, 10_000, 128).encodeResult(1);
+    readableFragmentCount = 2;
+
+    assertThatIOException().isThrownBy(() -> writeResult(output, result, Map.of()));
+  }
+
+  private void writeResult(OutputStream target, ServedResult result, Map<String, List<String>> keys)
+      throws IOException {
+    QueryParameters parameters = new QueryParameters(new TreeMap<>(keys));
+    streamer.writeResult(target, result, new KeyFilter(result.query().getQuery(), parameters));
+  }
+
+  private void checkOutput(String expectedJson) {
+    assertThat(output.toString(UTF_8).equals(expectedJson)).as("JSON is as expected").isTrue();
+  }
+
+  private byte[] loadRecord(ServedResult result, int index) {
+    if (index >= readableFragmentCount) {
+      throw new ServingException(ServingException.Kind.UNAVAILABLE, "the version has expired");
+    }
+    byte[] record = result.records().get(index).clone();
+    loadedRecords.add(new WeakReference<>(record));
+    return record;
+  }
+}
