@@ -25,6 +25,57 @@ groups:
         annotations:
           summary: "Windows of {{ $labels.job_name }} are not closing; `job status` names the producer that holds them"
 
+      # A timestamp, unlike increase(), also covers rejections before a job's first scrape.
+      - alert: RidethroughRecordsRejected
+        expr: time() - max by (job_name, reason) (ridethrough_job_last_rejection_timestamp_seconds) < 300
+        labels: {severity: warning}
+        annotations:
+          summary: "Results of {{ $labels.job_name }} omit records that were rejected as {{ $labels.reason }}"
+
+      - alert: RidethroughJobAtLimit
+        expr: time() - max by (job_name) (ridethrough_job_last_refusal_timestamp_seconds) < 90
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job_name }} refuses input; `job status` names the limit"
+
+      - alert: RidethroughSourceFailing
+        expr: max by (job_name) (ridethrough_job_source_failing) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job_name }} cannot read its Kafka source; `job status` names the cause"
+
+      - alert: RidethroughSinkFailing
+        expr: max by (job_name) (ridethrough_job_sink_failing) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job_name }} cannot write its Kafka sink; `job status` names the cause"
+
+      # The loss is permanent, so this alert fires until the job is deleted.
+      - alert: RidethroughSourceGap
+        expr: max by (job_name) (ridethrough_job_source_gap) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The Kafka source of {{ $labels.job_name }} has lost messages; `job status` names the offsets"
+
+      - alert: RidethroughSourceLagging
+        expr: >-
+          max by (job_name) (ridethrough_job_source_lag_seconds) > 30
+          and max by (job_name) (ridethrough_job_source_lag_messages) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job_name }} is behind its Kafka source"
+
+      - alert: RidethroughSourcePartitionHolding
+        expr: time() - max by (job_name, partition) (ridethrough_job_source_holding_since_timestamp_seconds) > 30
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Source partition {{ $labels.partition }} holds the windows of {{ $labels.job_name }} open"
+
       - alert: RidethroughResultsNotExact
         expr: min by (job_name, query) (ridethrough_query_inexact_windows) > 0
         for: 5m

@@ -239,6 +239,32 @@ paths:
               schema: {type: string}
           content: {text/event-stream: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/jobs/{job}/queries/{query}/late-records:
+    parameters:
+      - {$ref: "#/components/parameters/Job"}
+      - {$ref: "#/components/parameters/Query"}
+    get:
+      operationId: listLateWindows
+      summary: List the windows that omit late records, oldest first
+      parameters:
+        - {name: from, in: query, description: The smallest window start., schema: {type: string}}
+        - {name: to, in: query, description: Windows start before this time., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [windows, next_from, retained_from]
+                properties:
+                  windows: {type: array, items: {$ref: "#/components/schemas/LateWindow", type: object}}
+                  next_from: {$ref: "#/components/schemas/OptionalTime", description: The `from` of the next page.}
+                  retained_from:
+                    $ref: "#/components/schemas/OptionalTime"
+                    description: The counts of windows that start earlier are unknown. Null if all are known.
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster:
     get:
       operationId: getCluster
@@ -302,7 +328,7 @@ components:
     Time: {type: string, format: date-time}
     OptionalTime: {type: [string, "null"], format: date-time}
     Status: {type: string, enum: [unavailable, approximate, exact]}
-    JobState: {type: string, enum: [running, recovering, waiting]}
+    JobState: {type: string, enum: [running, degraded, recovering, waiting]}
     Columns:
       type: array
       items: {type: object, properties: {name: {type: string}, type: {type: string}}}
@@ -343,6 +369,12 @@ components:
         index: {type: integer}
         reason: {type: string, enum: [late, future, invalid]}
         message: {type: string}
+    LateWindow:
+      type: [object, "null"]
+      properties:
+        window_start: {$ref: "#/components/schemas/Time"}
+        window_end: {$ref: "#/components/schemas/Time"}
+        late_record_count: {type: integer, format: int64}
     IngestReply:
       type: object
       required: [accepted]
@@ -358,6 +390,16 @@ components:
         holding_producer: {type: [string, "null"]}
         source_error: {type: [string, "null"]}
         sink_error: {type: [string, "null"]}
+        kafka_source:
+          type: [object, "null"]
+          description: Null without a Kafka source. A lag is null while it is unknown.
+          properties:
+            holding_partition: {type: [integer, "null"]}
+            hold_reason: {type: [string, "null"], enum: [backlog, open_transaction, behind, silent, topic_silent, null]}
+            holding_since: {$ref: "#/components/schemas/OptionalTime"}
+            lag_messages: {type: [integer, "null"], format: int64}
+            lag_seconds: {type: [number, "null"]}
+            last_gap: {type: [string, "null"], description: The last loss of messages in the topic.}
         producers:
           type: array
           items:
@@ -375,6 +417,21 @@ components:
         id: {type: string, format: uuid}
         state: {$ref: "#/components/schemas/JobState"}
         exact_until: {$ref: "#/components/schemas/OptionalTime"}
+        rejections:
+          type: [array, "null"]
+          description: Totals since the job's submission. Null until the gateway has read the job's ledger.
+          items:
+            type: object
+            properties:
+              reason: {type: string, enum: [late, future, invalid]}
+              record_count: {type: integer, format: int64}
+              last_rejected_at: {$ref: "#/components/schemas/OptionalTime"}
+        last_refusal:
+          type: [object, "null"]
+          description: The last limit of the job that caused a 429, or paused the Kafka source.
+          properties:
+            message: {type: string}
+            refused_at: {$ref: "#/components/schemas/Time"}
         input_rows_per_second: {type: [number, "null"]}
         lag_millis: {type: [integer, "null"], format: int64}
         replay_backlog_millis: {type: [integer, "null"], format: int64}
@@ -426,6 +483,7 @@ components:
         ranking_limit: {type: [integer, "null"]}
         window_count: {type: integer}
         inexact_window_count: {type: integer}
+        newest_late_window: {$ref: "#/components/schemas/LateWindow"}
         latest:
           type: [object, "null"]
           properties:

@@ -1,5 +1,5 @@
 import { createPlaceholder, createShape, getElement, renderChildren } from "./dom.js";
-import { formatDigits, formatPercent, formatTime } from "./format.js";
+import { formatCount, formatDigits, formatPercent, formatTime } from "./format.js";
 
 const MARGIN = { left: 58, right: 10, top: 8, bottom: 22 };
 const BOUNDS_PLOT_HEIGHT = 64;
@@ -18,7 +18,7 @@ export function renderChart(feed, columnName, rowIndex) {
   const height = Math.max(MIN_CHART_SIZE, getElement("chart").clientHeight);
   const points = [...feed.history.values()]
     .sort((left, right) => left.startMillis - right.startMillis)
-    .map((entry) => createPoint(entry, columnName, rowIndex));
+    .map((entry) => ({ ...createPoint(entry, columnName, rowIndex), lateRecordCount: feed.lateRecordCounts.get(entry.startMillis) ?? 0 }));
   renderChildren("chart", { points, width, height, pinned: feed.pinnedStartMillis }, () =>
     points.some((point) => point.value !== null)
       ? createChart(feed, points, width, height)
@@ -149,8 +149,9 @@ function createWindowTarget(feed, point, layout, bottom) {
     const [lower, upper] = point.estimate.bounds.map(formatDigits);
     lines.push(`${point.status === "exact" ? "first served as" : "certainly"} between ${lower} and ${upper}`);
   }
+  if (point.lateRecordCount > 0) lines.push(`the window omits ${formatCount(point.lateRecordCount, "late record")}`);
   const attributes = {
-    class: `window ${point.status} ${point.startMillis === feed.pinnedStartMillis ? "pinned" : ""}`,
+    class: `window ${point.status} ${point.lateRecordCount > 0 ? "late" : ""} ${point.startMillis === feed.pinnedStartMillis ? "pinned" : ""}`,
     x: layout.getX(point.startMillis) - layout.step / 2,
     width: layout.step,
     y: MARGIN.top,

@@ -2,6 +2,7 @@ import { renderRacks, renderRecoveries } from "./cluster-panel.js";
 import { createLabel, getElement, renderChildren, renderOptions } from "./dom.js";
 import { formatDuration } from "./format.js";
 import { GatewayClient, sleep } from "./gateway-client.js";
+import { getLateRecordCount } from "./input-alerts.js";
 import { renderOperatorGraph } from "./operator-graph.js";
 import { isStale, listJobAlerts, renderAlerts, renderIndicators, renderQueryTabs } from "./overview.js";
 import { QueryPanel } from "./query-panel.js";
@@ -97,6 +98,7 @@ function renderPage() {
 
 function renderJob(job, query, cluster, nowMillis, disconnected) {
   const { displayed, connected } = queryPanel.feed;
+  queryPanel.feed.updateLateRecords(getLateRecordCount(job));
   renderIndicators(job, query, cluster);
   renderQueryTabs(job, query.name, nowMillis, (name) => setSelection({ job: job.name, query: name }));
   queryPanel.renderPanel(disconnected || !connected || (displayed !== null && isStale(job, query, displayed.window_end, nowMillis)));

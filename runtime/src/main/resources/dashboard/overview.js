@@ -1,5 +1,6 @@
 import { createElement, createLabel, renderChildren } from "./dom.js";
 import { formatCompact, formatCount, formatDate, formatDuration, formatTime } from "./format.js";
+import { findHolderName, formatRejections, listInputAlerts, sumRejectedRecords } from "./input-alerts.js";
 
 /** The promised result delay, and one polling interval. */
 const STALE_MARGIN_MILLIS = 3000;
@@ -17,10 +18,18 @@ function getQueryStatus(job, query, nowMillis) {
 
 /** Returns [status, title, text] for each condition that a viewer of the results must know. */
 export function listJobAlerts(job, nowMillis) {
+  const alerts = [...listResultAlerts(job, nowMillis), ...listInputAlerts(job, nowMillis)];
+  if (alerts.length > 0) return alerts;
+  return job.queries.some((query) => query.latest)
+    ? [["exact", "Exact", "Every published result is exact and final."]]
+    : [["neutral", "Waiting", "No window with records has closed yet."]];
+}
+
+function listResultAlerts(job, nowMillis) {
   const listNames = (status) =>
     job.queries.filter((query) => getQueryStatus(job, query, nowMillis) === status).map((query) => query.name).join(", ");
-  const staleCause = job.holding_producer
-    ? `Producer ${job.holding_producer} is holding the window open.`
+  const staleCause = findHolderName(job)
+    ? `The window is held open by ${findHolderName(job)}.`
     : "Either no records arrived, or the workers are late.";
   const inexactCount = job.queries.reduce((sum, query) => sum + query.inexact_window_count, 0);
   const alerts = [
@@ -33,9 +42,7 @@ export function listJobAlerts(job, nowMillis) {
   if (inexactCount > 0 || job.state === "recovering") {
     return [["approximate", "Recovering", `The newest results are exact. Replay is running, with ${formatCount(inexactCount, "older result")} not exact yet.`]];
   }
-  return job.queries.some((query) => query.latest)
-    ? [["exact", "Exact", "Every published result is exact and final."]]
-    : [["neutral", "Waiting", "No window with records has closed yet."]];
+  return [];
 }
 
 export function renderAlerts(alerts) {
@@ -73,17 +80,20 @@ export function renderIndicators(job, query, cluster) {
   const failedCount = workers.filter((node) => node.status === "failed").length;
   const latest = job.mode === "live" ? query.latest : null;
   const delayMillis = latest && Date.parse(latest.published_at) - Date.parse(latest.window_end);
+  const sourceLag = job.kafka_source?.lag_messages ?? null;
   const indicators = [
     ["Watermark", formatOptional(job.watermark, formatTime),
-      job.holding_producer ? `held by ${job.holding_producer}` : formatOptional(job.watermark, (time) => `${formatDate(time)} UTC`)],
+      findHolderName(job) ? `held by ${findHolderName(job)}` : formatOptional(job.watermark, (time) => `${formatDate(time)} UTC`)],
     ["Result delay", formatOptional(delayMillis, formatDuration), "window end to current version"],
     ["Input", formatOptional(job.input_rows_per_second, (rate) => `${formatCompact(Math.round(rate))}/s`), `rows, in ${formatCount(job.partition_count, "partition")}`],
-    ["Lag", formatOptional(job.lag_millis, formatDuration), "of the slowest partition"],
+    ["Rejected", job.rejections ? formatCompact(sumRejectedRecords(job)) : "–", formatRejections(job) || "records", sumRejectedRecords(job) > 0 && "unavailable"],
+    job.kafka_source && ["Source lag", sourceLag === null ? "unknown" : formatCompact(sourceLag), `unread messages${job.kafka_source.lag_seconds ? `, ${formatDuration(job.kafka_source.lag_seconds * 1000)}` : ""}`, sourceLag === null && "unavailable"],
+    ["Worker lag", formatOptional(job.lag_millis, formatDuration), "of the slowest partition"],
     ["Replay backlog", formatOptional(job.replay_backlog_millis, formatDuration), "of event time", job.replay_backlog_millis > 0 && "approximate"],
     ["Workers", `${workers.length - failedCount} of ${workers.length}`,
       job.unprotected_partition_count > 0 ? `${formatCount(job.unprotected_partition_count, "partition")} without a standby` : "every partition has a standby",
       failedCount > 0 && "unavailable"],
-  ];
+  ].filter(Boolean);
   renderChildren("indicators", indicators, () =>
     indicators.map(([name, value, note, status]) =>
       createElement(

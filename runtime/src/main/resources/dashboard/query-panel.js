@@ -1,6 +1,6 @@
 import { renderChart } from "./chart.js";
 import { createLabel, getElement, renderChildren, renderOptions } from "./dom.js";
-import { formatDate, formatKey, formatTime } from "./format.js";
+import { formatCount, formatDate, formatKey, formatTime } from "./format.js";
 import { getGroupId, ResultFeed } from "./result-feed.js";
 import { arrangeGroups, listMeasureNames, renderGroups, renderRanking } from "./result-table.js";
 
@@ -89,7 +89,10 @@ export class QueryPanel {
     title.textContent = displayed ? `${formatTime(displayed.window_start)} – ${formatTime(displayed.window_end)} UTC` : "Groups";
     title.title = displayed ? `${formatDate(displayed.window_start)}, version ${displayed.version}` : "";
     const statuses = displayed ? [displayed.status, ...(stale ? ["stale"] : [])] : [];
-    renderChildren("window-status", statuses, () => statuses.map((status) => createLabel(status)));
+    const lateRecordCount = this.feed.lateRecordCounts.get(Date.parse(displayed?.window_start));
+    const labels = statuses.map((status) => [status]);
+    if (lateRecordCount) labels.push(["late", `omits ${formatCount(lateRecordCount, "late record")}`]);
+    renderChildren("window-status", labels, () => labels.map((label) => createLabel(...label)));
     getElement("groups-card").className = `card ${statuses.at(-1) ?? ""}`;
     getElement("follow-button").hidden = pinnedStartMillis === null;
   }

@@ -19,8 +19,12 @@ export class ResultFeed {
   /** By window start: {startMillis, version, status, group, superseded}. */
   history = new Map();
 
+  /** By window start. Windows without late records are absent. */
+  lateRecordCounts = new Map();
+
+  #lateRecordsRequestId = null;
+  #queryPath;
   #client;
-  #path;
   #notifyChange;
   #lifetime = new AbortController();
   #stream = new AbortController();
@@ -28,7 +32,7 @@ export class ResultFeed {
   constructor(client, jobName, query, notifyChange) {
     this.query = query;
     this.#client = client;
-    this.#path = `v1/jobs/${encodeURIComponent(jobName)}/queries/${encodeURIComponent(query.name)}/results`;
+    this.#queryPath = `v1/jobs/${encodeURIComponent(jobName)}/queries/${encodeURIComponent(query.name)}`;
     this.#notifyChange = notifyChange;
     this.#followStream();
   }
@@ -50,6 +54,27 @@ export class ResultFeed {
     this.#runLoad(() => this.#loadDisplayed());
   }
 
+  /** Loads the counts of the visible windows again if those windows or `jobLateRecordCount` have changed. */
+  async updateLateRecords(jobLateRecordCount) {
+    if (jobLateRecordCount === 0 || this.displayed === null) return;
+    const displayedStartMillis = Date.parse(this.displayed.window_start);
+    const historyStartMillis = Math.min(...this.history.keys());
+    const requestId = `${jobLateRecordCount}/${displayedStartMillis}/${historyStartMillis}`;
+    if (requestId === this.#lateRecordsRequestId) return;
+    this.#lateRecordsRequestId = requestId;
+    try {
+      // A pinned window may be older than the history.
+      const pages = await Promise.all([displayedStartMillis, historyStartMillis].filter(Number.isFinite).map((fromMillis) =>
+        this.#client.fetchJson(`${this.#queryPath}/late-records?from=${fromMillis}&limit=${HISTORY_WINDOW_COUNT}`, { signal: this.#lifetime.signal })));
+      if (requestId !== this.#lateRecordsRequestId) return;
+      this.lateRecordCounts = new Map(pages.flatMap((page) => page.windows).map((entry) => [Date.parse(entry.window_start), entry.late_record_count]));
+      this.#notifyChange();
+    } catch {
+      // The next render repeats the request.
+      this.#lateRecordsRequestId = null;
+    }
+  }
+
   /** Loads after the stream has opened, so that no version falls between the two. */
   async #followStream() {
     const handleOpen = () =>
@@ -62,7 +87,7 @@ export class ResultFeed {
       this.#stream = new AbortController();
       const signal = AbortSignal.any([this.#lifetime.signal, this.#stream.signal]);
       await this.#client
-        .readEvents(`${this.#path}/stream`, signal, handleOpen, (data) => this.#addResult(parseResultJson(data)))
+        .readEvents(`${this.#queryPath}/results/stream`, signal, handleOpen, (data) => this.#addResult(parseResultJson(data)))
         .catch(console.debug);
       this.connected = false;
       await sleep(RECONNECT_DELAY_MILLIS);
@@ -77,7 +102,7 @@ export class ResultFeed {
   }
 
   #fetchResults(suffix) {
-    return this.#client.fetchJson(this.#path + suffix, { parse: parseResultJson, signal: this.#lifetime.signal });
+    return this.#client.fetchJson(`${this.#queryPath}/results${suffix}`, { parse: parseResultJson, signal: this.#lifetime.signal });
   }
 
   async #loadDisplayed() {

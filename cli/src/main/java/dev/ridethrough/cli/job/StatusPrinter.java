@@ -18,11 +18,13 @@ record StatusPrinter(PrintWriter output, JsonNode status) {
   void printStatus() {
     printField("Job", formatText(status, "name"));
     printField("State", formatText(status, "state") + ", " + formatText(status, "mode"));
+    printErrors();
     printField("Watermark", formatText(status, "watermark"));
-    printField("Held by", formatText(status, "holding_producer"));
+    printField("Held by", describeHolder());
     printField("Closed until", formatText(status, "closed_until"));
     printField("Exact until", formatText(status, "exact_until"));
-    printField("Lag", formatMillis(status.path("lag_millis")));
+    printField("Lag", describeLag());
+    printRejections();
     printField("To replay", formatMillis(status.path("replay_backlog_millis")));
     printField(
         "Partitions",
@@ -33,9 +35,95 @@ record StatusPrinter(PrintWriter output, JsonNode status) {
                 formatText(status, "unprotected_partition_count")));
     printField("Backup mode", formatText(status, "backup_mode"));
     printQueries();
+    printLateWindows();
     printRecoveries();
     status.path("operators").forEach(this::printOperator);
     output.flush();
+  }
+
+  private void printErrors() {
+    JsonNode lastGap = status.at("/kafka_source/last_gap");
+    if (!status.path("source_error").equals(lastGap)) {
+      printOptionalField("Source error", status.path("source_error"));
+    }
+    printOptionalField("Source gap", lastGap);
+    printOptionalField("Sink error", status.path("sink_error"));
+  }
+
+  private String describeHolder() {
+    JsonNode source = status.path("kafka_source");
+    return source.hasNonNull("holding_partition")
+        ? "source partition %s since %s (%s)"
+            .formatted(
+                formatText(source, "holding_partition"),
+                formatText(source, "holding_since"),
+                formatText(source, "hold_reason").replace('_', ' '))
+        : formatText(status, "holding_producer");
+  }
+
+  private String describeLag() {
+    String workerLag = formatMillis(status.path("lag_millis"));
+    if (!status.hasNonNull("kafka_source")) {
+      return workerLag;
+    }
+    JsonNode messageCount = status.at("/kafka_source/lag_messages");
+    JsonNode seconds = status.at("/kafka_source/lag_seconds");
+    return "%s in the source%s, %s in the workers"
+        .formatted(
+            messageCount.isNumber() ? formatNumber(messageCount) + " messages" : "unknown",
+            seconds.isNumber() ? " (%s s)".formatted(formatNumber(seconds)) : "",
+            workerLag);
+  }
+
+  private void printRejections() {
+    List<JsonNode> totals =
+        status
+            .path("rejections")
+            .valueStream()
+            .filter(total -> total.path("record_count").asLong() > 0)
+            .toList();
+    if (totals.isEmpty()) {
+      printField("Rejected", status.hasNonNull("rejections") ? "0" : "-");
+    }
+    for (JsonNode total : totals) {
+      printField(
+          "Rejected",
+          "%s %s, last at %s"
+              .formatted(
+                  formatNumber(total.path("record_count")),
+                  formatText(total, "reason"),
+                  formatText(total, "last_rejected_at")));
+    }
+    JsonNode refusal = status.path("last_refusal");
+    if (refusal.isObject()) {
+      printField(
+          "Last refusal",
+          formatText(refusal, "refused_at") + ": " + formatText(refusal, "message"));
+    }
+  }
+
+  private void printLateWindows() {
+    List<JsonNode> queries =
+        status
+            .path("queries")
+            .valueStream()
+            .filter(query -> query.hasNonNull("newest_late_window"))
+            .toList();
+    if (queries.isEmpty()) {
+      return;
+    }
+    output.println();
+    TextTable table =
+        new TextTable(output, List.of("QUERY", "NEWEST LATE WINDOW END", "LATE RECORDS"));
+    for (JsonNode query : queries) {
+      JsonNode window = query.path("newest_late_window");
+      table.addRow(
+          List.of(
+              formatText(query, "name"),
+              formatText(window, "window_end"),
+              formatText(window, "late_record_count")));
+    }
+    table.flushRows();
   }
 
   private void printQueries() {
@@ -130,6 +218,12 @@ record StatusPrinter(PrintWriter output, JsonNode status) {
                 formatText(inputs, "fan_in"),
                 formatPercent(inputs.path("relative_error_budget")),
                 formatPercent(inputs.path("window_phase"))));
+  }
+
+  private void printOptionalField(String label, JsonNode text) {
+    if (text.isString()) {
+      printField(label, text.asString());
+    }
   }
 
   private void printField(String label, String value) {

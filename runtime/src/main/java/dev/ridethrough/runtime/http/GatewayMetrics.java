@@ -4,6 +4,11 @@ import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.NodeState;
 import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.gateway.ingest.IngestStatus;
+import dev.ridethrough.core.gateway.ingest.LatePanes;
+import dev.ridethrough.core.gateway.ingest.RejectionTable;
+import dev.ridethrough.core.gateway.ingest.SourceStatus;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.runtime.ingest.IngestCounters;
 import io.prometheus.metrics.model.registry.MultiCollector;
@@ -27,6 +32,19 @@ final class GatewayMetrics implements MultiCollector {
     JOB_WATERMARK_TIMESTAMP_SECONDS("The job's watermark"),
     JOB_RECOVERING("1 while a recovery is in progress or a partition has no worker"),
     JOB_UNPROTECTED_PARTITIONS("Partitions without a standby"),
+    JOB_LAST_REJECTION_TIMESTAMP_SECONDS("When a record was last rejected for the reason"),
+    JOB_LAST_REFUSAL_TIMESTAMP_SECONDS("When a limit of the job last refused or paused input"),
+    JOB_SOURCE_FAILING("1 while the Kafka source cannot be read"),
+    JOB_SOURCE_GAP("1 once the Kafka source has lost messages"),
+    JOB_SOURCE_LAG_MESSAGES("Unread messages of the Kafka source; absent while unknown"),
+    JOB_SOURCE_LAG_SECONDS(
+        "The clock less the event time of the Kafka source; absent while unknown"),
+    JOB_SOURCE_HOLDING_SINCE_TIMESTAMP_SECONDS(
+        "Since when the source partition holds windows open"),
+    JOB_SINK_FAILING("1 while the Kafka sink cannot be written"),
+    QUERY_NEWEST_LATE_WINDOW_END_TIMESTAMP_SECONDS(
+        "The end of the window of the newest late record"),
+    QUERY_NEWEST_LATE_WINDOW_RECORDS("Late records in the window of the newest late record"),
     QUERY_INEXACT_WINDOWS("Windows whose current version is approximate or unavailable"),
     QUERY_LATEST_WINDOW_END_TIMESTAMP_SECONDS("The end of the newest window with a result"),
     QUERY_LATEST_DELAY_SECONDS("Time from the end of the newest window to its current version"),
@@ -71,10 +89,28 @@ final class GatewayMetrics implements MultiCollector {
       long nodeCount = state.listNodes().stream().filter(node -> node.status() == status).count();
       addSample(Gauge.CLUSTER_NODES, Labels.of("status", formatName(status)), nodeCount);
     }
-    state.listUserJobs().forEach(this::addJobSamples);
+    CounterSnapshot.Builder rejectedRecords =
+        CounterSnapshot.builder()
+            .name("ridethrough_job_rejected_records")
+            .help("Records of the job that any gateway rejected");
+    for (JobState job : state.listUserJobs()) {
+      JobView view = JobView.describeJob(gateway, job, List.of());
+      // Prometheus reserves the label `job` for the target.
+      Labels jobLabels = Labels.of("job_name", view.name());
+      addJobSamples(view, jobLabels);
+      if (view.kafkaSource() != null) {
+        addSourceSamples(view.kafkaSource(), jobLabels);
+      }
+      addRejectionSamples(view, jobLabels, rejectedRecords);
+      gateway
+          .getIngestService()
+          .findStatus(job.getId())
+          .ifPresent(ingest -> addEndpointSamples(job.getPlan(), ingest, jobLabels));
+    }
     MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
     gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
     return snapshots
+        .metricSnapshot(rejectedRecords.build())
         .metricSnapshot(
             createCounter(
                 "cluster_false_suspicions",
@@ -111,12 +147,11 @@ final class GatewayMetrics implements MultiCollector {
         .build();
   }
 
-  /** The label is {@code job_name}, because Prometheus reserves {@code job} for the target. */
-  private void addJobSamples(JobState job) {
-    JobView view = JobView.describeJob(gateway, job, List.of());
-    Labels jobLabels = Labels.of("job_name", view.name());
+  private void addJobSamples(JobView view, Labels jobLabels) {
     addTime(Gauge.JOB_WATERMARK_TIMESTAMP_SECONDS, jobLabels, view.watermark());
-    addSample(Gauge.JOB_RECOVERING, jobLabels, view.state() == JobView.State.RUNNING ? 0 : 1);
+    boolean recovering =
+        view.state() == JobView.State.RECOVERING || view.state() == JobView.State.WAITING;
+    addSample(Gauge.JOB_RECOVERING, jobLabels, recovering ? 1 : 0);
     addSample(Gauge.JOB_UNPROTECTED_PARTITIONS, jobLabels, view.unprotectedPartitionCount());
     for (QueryView query : view.queries()) {
       Labels labels = jobLabels.add("query", query.name());
@@ -132,6 +167,56 @@ final class GatewayMetrics implements MultiCollector {
             latest.status() == ResultStatus.UNAVAILABLE ? 1 : 0);
       }
     }
+  }
+
+  private void addRejectionSamples(
+      JobView view, Labels jobLabels, CounterSnapshot.Builder rejectedRecords) {
+    if (view.rejections() == null) {
+      return;
+    }
+    for (RejectionTable.Total total : view.rejections()) {
+      Labels labels = jobLabels.add("reason", formatName(total.reason()));
+      rejectedRecords.dataPoint(
+          CounterSnapshot.CounterDataPointSnapshot.builder()
+              .labels(labels)
+              .value(total.recordCount())
+              .build());
+      addTime(Gauge.JOB_LAST_REJECTION_TIMESTAMP_SECONDS, labels, total.lastRejectedAt());
+    }
+    if (view.lastRefusal() != null) {
+      addTime(Gauge.JOB_LAST_REFUSAL_TIMESTAMP_SECONDS, jobLabels, view.lastRefusal().refusedAt());
+    }
+    for (QueryView query : view.queries()) {
+      LatePanes.Window window = query.newestLateWindow();
+      if (window != null) {
+        Labels labels = jobLabels.add("query", query.name());
+        addTime(Gauge.QUERY_NEWEST_LATE_WINDOW_END_TIMESTAMP_SECONDS, labels, window.windowEnd());
+        addSample(Gauge.QUERY_NEWEST_LATE_WINDOW_RECORDS, labels, window.lateRecordCount());
+      }
+    }
+  }
+
+  private void addEndpointSamples(JobPlan plan, IngestStatus ingest, Labels jobLabels) {
+    if (plan.resultSink() != null) {
+      addSample(Gauge.JOB_SINK_FAILING, jobLabels, ingest.sinkError() == null ? 0 : 1);
+    }
+    if (plan.source().kafka() != null) {
+      addSample(Gauge.JOB_SOURCE_FAILING, jobLabels, JobView.isSourceFailing(ingest) ? 1 : 0);
+    }
+  }
+
+  private void addSourceSamples(SourceStatus source, Labels jobLabels) {
+    addSample(Gauge.JOB_SOURCE_GAP, jobLabels, source.lastGap() == null ? 0 : 1);
+    if (source.lagMessages() != null) {
+      addSample(Gauge.JOB_SOURCE_LAG_MESSAGES, jobLabels, source.lagMessages());
+    }
+    if (source.lagSeconds() != null) {
+      addSample(Gauge.JOB_SOURCE_LAG_SECONDS, jobLabels, source.lagSeconds());
+    }
+    addTime(
+        Gauge.JOB_SOURCE_HOLDING_SINCE_TIMESTAMP_SECONDS,
+        jobLabels.add("partition", String.valueOf(source.holdingPartition())),
+        source.holdingSince());
   }
 
   private void addTime(Gauge gauge, Labels labels, @Nullable Instant time) {

@@ -33,11 +33,11 @@ final class JobRoutes implements HttpService {
   private static final Duration TOPIC_CHANGE_TIMEOUT = Duration.ofSeconds(60);
 
   private record JobSummary(String name, UUID id, JobView.State state, List<String> queries) {
-    static JobSummary fromJob(JobState job) {
+    static JobSummary fromJob(GatewayNode gateway, JobState job) {
       return new JobSummary(
           job.getPlan().name(),
           job.getId(),
-          JobView.getState(job),
+          JobView.getState(gateway, job),
           job.getPlan().queries().stream().map(QueryPlan::name).toList());
     }
   }
@@ -60,7 +60,8 @@ final class JobRoutes implements HttpService {
         .get("/{job}", this::sendStatus)
         .get("/{job}/partitions", this::sendPartitions)
         .get("/{job}/definition", this::sendDefinition)
-        .delete("/{job}", this::deleteJob);
+        .delete("/{job}", this::deleteJob)
+        .register(new LateRecordRoutes(caller, gateway));
   }
 
   private void submitJob(ServerRequest request, ServerResponse response) throws IOException {
@@ -101,7 +102,10 @@ final class JobRoutes implements HttpService {
     List<JobSummary> jobs =
         caller.callAndRead(
             gateway::readClusterState,
-            state -> state.listUserJobs().stream().map(JobSummary::fromJob).toList());
+            state ->
+                state.listUserJobs().stream()
+                    .map(job -> JobSummary.fromJob(gateway, job))
+                    .toList());
     JsonResponses.sendJson(response, Status.OK_200, Map.of("jobs", jobs));
   }
 

@@ -6,6 +6,8 @@ import dev.ridethrough.core.control.Recovery;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.gateway.ingest.ClosedInput;
 import dev.ridethrough.core.gateway.ingest.IngestStatus;
+import dev.ridethrough.core.gateway.ingest.RejectionTable;
+import dev.ridethrough.core.gateway.ingest.SourceStatus;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.RecoveryPlan;
@@ -33,6 +35,9 @@ record JobView(
     @Nullable String holdingProducer,
     @Nullable String sourceError,
     @Nullable String sinkError,
+    @Nullable SourceStatus kafkaSource,
+    @Nullable List<RejectionTable.Total> rejections,
+    RejectionTable.@Nullable Refusal lastRefusal,
     List<IngestStatus.Producer> producers,
     @Nullable Double inputRowsPerSecond,
     @Nullable Long lagMillis,
@@ -49,9 +54,10 @@ record JobView(
     List<PartitionView> partitions,
     String definition) {
 
-  /** WAITING means that some partition has no worker. */
+  /** DEGRADED means that a Kafka endpoint fails, and WAITING that some partition has no worker. */
   enum State {
     RUNNING,
+    DEGRADED,
     RECOVERING,
     WAITING
   }
@@ -115,11 +121,12 @@ record JobView(
   static JobView describeJob(GatewayNode gateway, JobState job, List<PartitionStatus> partitions) {
     JobPlan plan = job.getPlan();
     IngestStatus ingest = gateway.getIngestService().findStatus(job.getId()).orElse(null);
+    RejectionTable rejections = gateway.getIngestService().findRejections(job.getId()).orElse(null);
     int partitionCount = plan.layout().partitionCount();
     return new JobView(
         plan.name(),
         job.getId(),
-        getState(job),
+        getState(gateway, job),
         ingest == null ? null : ingest.mode(),
         ingest == null ? null : ingest.watermark(),
         ingest == null ? null : ingest.closedUntil(),
@@ -127,6 +134,9 @@ record JobView(
         ingest == null ? null : ingest.holdingProducer(),
         ingest == null ? null : ingest.sourceError(),
         ingest == null ? null : ingest.sinkError(),
+        ingest == null ? null : describeKafkaSource(ingest),
+        rejections == null ? null : rejections.listTotals(),
+        rejections == null ? null : rejections.findLastRefusal(),
         ingest == null ? List.of() : ingest.producers(),
         partitions.stream().map(JobView::findInputRate).reduce(Double::sum).orElse(null),
         gateway
@@ -150,7 +160,10 @@ record JobView(
         job.listRecoveries().stream().map(RecoveryView::fromRecovery).toList(),
         OperatorView.summarizeOperators(partitions),
         SourceView.fromPlan(plan),
-        QueryView.describeQueries(plan, gateway.getResultService().summarizeQueries(job.getId())),
+        QueryView.describeQueries(
+            plan,
+            gateway.getResultService().summarizeQueries(job.getId()),
+            rejections == null ? null : rejections.getLatePanes()),
         streamPartitions(job).mapToObj(index -> PartitionView.fromJob(job, index)).toList(),
         job.getSourceText());
   }
@@ -166,13 +179,44 @@ record JobView(
     return timeMillis > 0 ? Instant.ofEpochMilli(timeMillis) : null;
   }
 
-  static State getState(JobState job) {
+  static State getState(GatewayNode gateway, JobState job) {
     if (countUnassignedPartitions(job) > 0) {
       return State.WAITING;
     }
     boolean recovering =
         job.listRecoveries().stream().anyMatch(recovery -> recovery.endMillis() == null);
-    return recovering ? State.RECOVERING : State.RUNNING;
+    if (recovering) {
+      return State.RECOVERING;
+    }
+    boolean degraded =
+        gateway
+            .getIngestService()
+            .findStatus(job.getId())
+            .filter(ingest -> isSourceFailing(ingest) || ingest.sinkError() != null)
+            .isPresent();
+    return degraded ? State.DEGRADED : State.RUNNING;
+  }
+
+  /** A source that is being read reports its last gap as its error, which is no present failure. */
+  static boolean isSourceFailing(IngestStatus ingest) {
+    SourceStatus source = ingest.kafkaSource();
+    return source != null
+        && ingest.sourceError() != null
+        && !ingest.sourceError().equals(source.lastGap());
+  }
+
+  /** A failing source's lag is unknown, because it dates from the last successful read. */
+  private static @Nullable SourceStatus describeKafkaSource(IngestStatus ingest) {
+    SourceStatus source = ingest.kafkaSource();
+    return source == null || !isSourceFailing(ingest)
+        ? source
+        : new SourceStatus(
+            source.holdingPartition(),
+            source.holdReason(),
+            source.holdingSince(),
+            null,
+            null,
+            source.lastGap());
   }
 
   private static int countUnprotectedPartitions(JobState job) {

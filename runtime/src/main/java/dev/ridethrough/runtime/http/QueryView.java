@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.http;
 
+import dev.ridethrough.core.gateway.ingest.LatePanes;
 import dev.ridethrough.core.gateway.serving.ResultService.QuerySummary;
 import dev.ridethrough.core.gateway.serving.ResultVersion;
 import dev.ridethrough.core.plan.Column;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rankingLimit the N of a top-N query; null for other queries
  * @param valueColumns the names of the row columns that depend on an aggregate
+ * @param newestLateWindow the first window that contains the newest late record
  */
 record QueryView(
     String name,
@@ -31,16 +33,19 @@ record QueryView(
     @Nullable Integer rankingLimit,
     int windowCount,
     int inexactWindowCount,
-    @Nullable Latest latest) {
+    @Nullable Latest latest,
+    LatePanes.@Nullable Window newestLateWindow) {
 
   record ColumnView(String name, String type) {}
 
   /** The newest window. {@code publishedAt} is when its current version was appended to the log. */
   record Latest(Instant windowEnd, ResultStatus status, Instant publishedAt) {}
 
-  static List<QueryView> describeQueries(JobPlan plan, List<QuerySummary> summaries) {
+  static List<QueryView> describeQueries(
+      JobPlan plan, List<QuerySummary> summaries, @Nullable LatePanes latePanes) {
     return IntStream.range(0, summaries.size())
-        .mapToObj(index -> describeQuery(plan.queries().get(index), summaries.get(index)))
+        .mapToObj(
+            index -> describeQuery(plan.queries().get(index), summaries.get(index), latePanes))
         .toList();
   }
 
@@ -50,7 +55,8 @@ record QueryView(
         .toList();
   }
 
-  private static QueryView describeQuery(QueryPlan query, QuerySummary summary) {
+  private static QueryView describeQuery(
+      QueryPlan query, QuerySummary summary, @Nullable LatePanes latePanes) {
     OutputPlan output = query.output();
     OutputPlan.Ranking ranking = output.ranking();
     ResultVersion latest = summary.latest();
@@ -73,7 +79,8 @@ record QueryView(
             : new Latest(
                 Instant.ofEpochMilli(latest.windowEndMillis()),
                 latest.status(),
-                Instant.ofEpochMilli(latest.publishedAtMillis())));
+                Instant.ofEpochMilli(latest.publishedAtMillis())),
+        latePanes == null ? null : latePanes.findNewestWindow(query.window()));
   }
 
   private static boolean isAggregated(OutputPlan output, Expression expression) {
