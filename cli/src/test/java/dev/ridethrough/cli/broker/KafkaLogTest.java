@@ -100,12 +100,10 @@ class KafkaLogTest {
     for (long timestampMillis : new long[] {100, 300, 200, 400}) {
       appendRecord(partition, timestampMillis, new byte[1]).join();
     }
-    assertThat(findOffset(partition, 200)).isEqualTo(1);
 
     assertThat(KafkaLogTest.<Long>awaitCall(done -> log.trimBefore(partition, 2, done)))
         .isEqualTo(2);
 
-    assertThat(findOffset(partition, 500)).isEqualTo(2);
     assertThat(KafkaLogTest.<OffsetRange>awaitCall(done -> log.getOffsetRange(partition, done)))
         .isEqualTo(new OffsetRange(2, 4));
     LogRecord first = takeRecord(log.openCursor(partition, 0, ReadClass.REPLAY));
@@ -179,10 +177,6 @@ class KafkaLogTest {
       LogPartition partition, long timestampMillis, byte[] value) {
     return startCall(
         done -> log.appendRecord(partition, timestampMillis, value, AppendMode.BATCHED, done));
-  }
-
-  private static long findOffset(LogPartition partition, long timestampMillis) {
-    return KafkaLogTest.<Long>awaitCall(done -> log.findOffset(partition, timestampMillis, done));
   }
 
   private static LogRecord takeRecord(LogCursor cursor) throws InterruptedException {

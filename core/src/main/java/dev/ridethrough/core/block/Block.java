@@ -20,6 +20,8 @@ public final class Block implements InputRecord {
   private final int byteCount;
   private final List<Column> schema;
   private final int eventTimeIndex;
+  private final Series series;
+  private final long sequence;
   private final long blockId;
   private final long paneStartMillis;
   private final long admittedUntilMillis;
@@ -30,12 +32,14 @@ public final class Block implements InputRecord {
 
   private final PackedColumn[] columns;
 
-  /** {@code reader} reads {@code bytes}, and is positioned after the record's tag. */
-  Block(ByteReader reader, byte[] bytes, List<Column> schema, int eventTimeIndex) {
+  /** {@code reader} reads {@code bytes}, and is positioned at the label. */
+  Block(ByteReader reader, byte[] bytes, int byteCount, List<Column> schema, int eventTimeIndex) {
     this.bytes = bytes;
     this.schema = schema;
     this.eventTimeIndex = eventTimeIndex;
-    byteCount = InputRecordCodec.PREFIX_BYTES + reader.getRemainingBytes();
+    this.byteCount = byteCount;
+    series = new Series(reader.readLong(), reader.readLong(), reader.readLong());
+    sequence = reader.readLong();
     blockId = reader.readLong();
     paneStartMillis = reader.readVarLong();
     admittedUntilMillis = Long.MAX_VALUE - reader.readVarLong();
@@ -52,7 +56,16 @@ public final class Block implements InputRecord {
     }
   }
 
-  /** Returns the ID that every copy of this block shares, and no other block of its partitions. */
+  public Series getSeries() {
+    return series;
+  }
+
+  /** Returns the block's number within its series and log partition. */
+  public long getSequence() {
+    return sequence;
+  }
+
+  /** Returns the ID that this block has in every attempt at its batch, under any label. */
   public long getBlockId() {
     return blockId;
   }
@@ -133,9 +146,7 @@ public final class Block implements InputRecord {
     BlockWriter.Part part =
         new BlockWriter.Part(blockId, paneStartMillis, admittedUntilMillis, rows);
     byte[] selection = new BlockWriter(vectors, partitions).writeBlocks(List.of(part)).getFirst();
-    ByteReader reader = new ByteReader(selection);
-    reader.skipBytes(InputRecordCodec.PREFIX_BYTES);
-    return new Block(reader, selection, schema, eventTimeIndex);
+    return (Block) new InputRecordCodec(schema, eventTimeIndex).decodeRecord(selection);
   }
 
   PackedColumn getPackedColumn(int column) {

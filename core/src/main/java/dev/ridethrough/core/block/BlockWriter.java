@@ -19,7 +19,10 @@ final class BlockWriter {
     estimatedRowBytes = columns.stream().mapToInt(BlockWriter::estimateValueBytes).sum();
   }
 
-  /** Returns an upper bound on the bytes of a block that are not rows. */
+  /**
+   * Returns an upper bound on the bytes of a block that are not rows. It decides where blocks are
+   * split, and hence their IDs, so it is part of the stored format.
+   */
   static int computeMaxHeaderBytes(int columnCount, int partitionCount) {
     return 64 + 48 * columnCount + 3 * partitionCount;
   }
@@ -38,12 +41,13 @@ final class BlockWriter {
         PackedColumn.writeRows(writers.get(index), column, rows, rows.length, scratch);
       }
     }
-    return writers.stream().map(writer -> writer.writeLong(0).toByteArray()).toList();
+    return writers.stream()
+        .map(writer -> InputRecordCodec.finishRecord(writer.writeLong(0)))
+        .toList();
   }
 
   private ByteWriter writeHeader(Part part) {
-    ByteWriter writer = new ByteWriter(64 + estimatedRowBytes * part.rows.length);
-    writer.writeByte(InputRecordCodec.VERSION).writeByte(InputRecordCodec.BLOCK_TAG);
+    ByteWriter writer = InputRecordCodec.startBlock(64 + estimatedRowBytes * part.rows.length);
     writer.writeLong(part.blockId).writeVarLong(part.paneStartMillis);
     writer.writeVarLong(Long.MAX_VALUE - part.admittedUntilMillis);
     writePartitionRowCounts(writer, part.rows, part.rows.length);

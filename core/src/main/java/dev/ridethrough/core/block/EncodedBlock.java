@@ -1,4 +1,10 @@
 package dev.ridethrough.core.block;
 
-/** One record for {@code logPartition}, whose log timestamp is {@code paneStartMillis}. */
-public record EncodedBlock(int logPartition, long paneStartMillis, byte[] bytes, int rowCount) {}
+/** One record for {@code logPartition}. It gets its label when it is appended. */
+@SuppressWarnings("ArrayRecordComponent")
+public record EncodedBlock(int logPartition, long paneStartMillis, byte[] bytes, int rowCount) {
+  /** Returns a copy that can get another label while the log still holds this one's array. */
+  public EncodedBlock copyBlock() {
+    return new EncodedBlock(logPartition, paneStartMillis, bytes.clone(), rowCount);
+  }
+}

@@ -5,30 +5,77 @@ import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.JobPlan;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
-/** Decodes the records of one job's input topic: a version, a tag, then a block or a seal. */
+/**
+ * The stored form of the records of one job's input topic: a version, a tag, a checksum, and the
+ * content. A block's content starts with its <em>label</em>: the series and the sequence.
+ *
+ * <p>A record's log timestamp is the last millisecond of the newest pane that it concerns.
+ */
 public final class InputRecordCodec {
-  static final int VERSION = 1;
-  static final int PREFIX_BYTES = 2;
-  static final int BLOCK_TAG = 1;
-  private static final int SEAL_TAG = 2;
+  private static final int VERSION = 2;
+  private static final int BLOCK_TAG = 1;
+  private static final int MANIFEST_TAG = 2;
+  private static final int NOTICE_TAG = 3;
+  private static final int CHECKSUM_INDEX = 2;
+  private static final int PREFIX_BYTES = CHECKSUM_INDEX + Integer.BYTES;
+  private static final int LABEL_BYTES = 4 * Long.BYTES;
 
   private final List<Column> schema;
   private final int eventTimeIndex;
 
   public InputRecordCodec(JobPlan plan) {
-    schema = plan.listLogColumns();
-    eventTimeIndex = plan.source().eventTimeIndex();
+    this(plan.listLogColumns(), plan.source().eventTimeIndex());
   }
 
-  public static byte[] encodeSeal(Seal seal) {
-    return new ByteWriter()
-        .writeByte(VERSION)
-        .writeByte(SEAL_TAG)
-        .writeVarLong(seal.timeMillis())
-        .writeVarLong(seal.closedAtMillis())
-        .toByteArray();
+  InputRecordCodec(List<Column> schema, int eventTimeIndex) {
+    this.schema = schema;
+    this.eventTimeIndex = eventTimeIndex;
+  }
+
+  public static byte[] encodeManifest(Manifest manifest) {
+    ByteWriter writer = writePrefix(new ByteWriter(), MANIFEST_TAG);
+    writer.writeVarLong(manifest.startMillis()).writeVarLong(manifest.getEndMillis());
+    manifest.blocks().writeTo(writer.writeVarLong(manifest.seal().closedAtMillis()));
+    return finishRecord(writer.writeVarLong(manifest.startOffset()));
+  }
+
+  public static byte[] encodeNotice(CommitNotice notice) {
+    ByteWriter writer = writePrefix(new ByteWriter(), NOTICE_TAG);
+    notice.blocks().writeTo(writer);
+    return finishRecord(writer);
+  }
+
+  /** Overwrites the label of an encoded block, in constant time. */
+  public static void labelBlock(byte[] block, Series series, long sequence) {
+    ByteBuffer buffer = wrapBytes(block);
+    int checksum = buffer.getInt(CHECKSUM_INDEX) ^ computeCrc(block, PREFIX_BYTES, LABEL_BYTES);
+    buffer.position(PREFIX_BYTES).putLong(series.startMillis()).putLong(series.endMillis());
+    buffer.putLong(series.writerId()).putLong(sequence);
+    buffer.putInt(CHECKSUM_INDEX, checksum ^ computeCrc(block, PREFIX_BYTES, LABEL_BYTES));
+  }
+
+  /**
+   * Returns the current form of a record of version 1: a block without a label, or for a seal, a
+   * manifest without blocks. Returns null for a record of another version.
+   */
+  public static byte @Nullable [] convertVersion1(byte[] record) {
+    ByteReader reader = new ByteReader(record);
+    if (reader.readByte() != 1) {
+      return null;
+    }
+    if (reader.readByte() != BLOCK_TAG) {
+      return encodeManifest(
+          new Manifest(0, new Seal(reader.readVarLong(), reader.readVarLong()), new BlockSet(), 0));
+    }
+    return finishRecord(
+        startBlock(record.length)
+            .writeRawBytes(record, reader.getPosition(), reader.getRemainingBytes()));
   }
 
   /** A returned block is a view of {@code bytes}, which must not be modified afterwards. */
@@ -41,10 +88,60 @@ public final class InputRecordCodec {
     ByteReader reader = new ByteReader(bytes, startIndex, byteCount);
     reader.checkVersion("input record", VERSION);
     int tag = reader.readByte();
+    int storedChecksum = wrapBytes(bytes).getInt(reader.skipBytes(Integer.BYTES));
+    int checksum = computeChecksum(bytes, startIndex, byteCount);
+    if (checksum != storedChecksum) {
+      throw new FormatException(
+          "input record has checksum=%08x, expected %08x".formatted(checksum, storedChecksum));
+    }
     return switch (tag) {
-      case BLOCK_TAG -> new Block(reader, bytes, schema, eventTimeIndex);
-      case SEAL_TAG -> new Seal(reader.readVarLong(), reader.readVarLong());
+      case BLOCK_TAG -> new Block(reader, bytes, byteCount, schema, eventTimeIndex);
+      case MANIFEST_TAG ->
+          new Manifest(
+              reader.readVarLong(),
+              new Seal(reader.readVarLong(), reader.readVarLong()),
+              BlockSet.readFrom(reader),
+              reader.readVarLong());
+      case NOTICE_TAG -> new CommitNotice(BlockSet.readFrom(reader));
       default -> throw new FormatException("input record has unknown tag=" + tag);
     };
+  }
+
+  /** Returns a writer that is positioned after an empty label. */
+  static ByteWriter startBlock(int estimatedBytes) {
+    ByteWriter writer = new ByteWriter(PREFIX_BYTES + LABEL_BYTES + estimatedBytes);
+    return writePrefix(writer, BLOCK_TAG).writeRawBytes(new byte[LABEL_BYTES], 0, LABEL_BYTES);
+  }
+
+  static byte[] finishRecord(ByteWriter writer) {
+    byte[] record = writer.toByteArray();
+    wrapBytes(record).putInt(CHECKSUM_INDEX, computeChecksum(record, 0, record.length));
+    return record;
+  }
+
+  private static ByteWriter writePrefix(ByteWriter writer, int tag) {
+    return writer
+        .writeByte(VERSION)
+        .writeByte(tag)
+        .writeRawBytes(new byte[Integer.BYTES], 0, Integer.BYTES);
+  }
+
+  /** The label's bytes have a CRC of their own, so that labelling does not read the rows. */
+  private static int computeChecksum(byte[] bytes, int startIndex, int byteCount) {
+    int labelIndex = startIndex + PREFIX_BYTES;
+    int labelBytes = Math.min(LABEL_BYTES, byteCount - PREFIX_BYTES);
+    return bytes[startIndex + 1]
+        ^ computeCrc(bytes, labelIndex, labelBytes)
+        ^ computeCrc(bytes, labelIndex + labelBytes, byteCount - PREFIX_BYTES - labelBytes);
+  }
+
+  private static int computeCrc(byte[] bytes, int startIndex, int byteCount) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, startIndex, byteCount);
+    return (int) crc.getValue();
+  }
+
+  private static ByteBuffer wrapBytes(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
   }
 }

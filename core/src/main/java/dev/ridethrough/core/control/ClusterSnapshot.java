@@ -1,9 +1,11 @@
 package dev.ridethrough.core.control;
 
 import dev.ridethrough.core.codec.JsonCodec;
+import dev.ridethrough.core.log.OffsetHints;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +20,9 @@ record ClusterSnapshot(
     List<JobSnapshot> jobs,
     List<UUID> retiredJobIds,
     RebalanceSchedule.Snapshot schedule) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
-  /** The stored form of {@link JobState}. */
+  /** The stored form of {@link JobState}. Version 1 lacks the nullable fields. */
   record JobSnapshot(
       ControlRecord.JobSubmitted submission,
       long submittedOffset,
@@ -30,7 +32,9 @@ record ClusterSnapshot(
       List<TimeRanges> finishedEnds,
       List<Recovery> recoveries,
       long closedTimeMillis,
-      boolean live) {}
+      boolean live,
+      @Nullable List<OffsetHints.Hint> startOffsets,
+      @Nullable Map<Integer, TimeRanges> lostPanes) {}
 
   /** An {@link Assignment} by node IDs, which suffice because only members are assigned. */
   record AssignmentSnapshot(

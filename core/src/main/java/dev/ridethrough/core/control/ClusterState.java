@@ -148,6 +148,8 @@ public final class ClusterState {
         }
       }
       case JobClosed close -> updateJob(close.jobId(), job -> job.applyClose(close));
+      case ControlRecord.PanesLost loss ->
+          updateJob(loss.jobId(), job -> job.setLostPanes(loss.panesByPartition()));
       case JobProgress progress -> updateJob(progress.jobId(), job -> job.applyProgress(progress));
       case PartitionsReady ready ->
           updateJob(ready.jobId(), job -> placement.markReady(job, ready));

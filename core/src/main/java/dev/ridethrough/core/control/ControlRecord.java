@@ -7,7 +7,9 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A record of the control topic. Any record may be stored twice, out of order, or long after its
@@ -20,6 +22,7 @@ import java.util.UUID;
   @JsonSubTypes.Type(value = ControlRecord.JobDeleted.class, name = "job_deleted"),
   @JsonSubTypes.Type(value = ControlRecord.JobAbandoned.class, name = "job_abandoned"),
   @JsonSubTypes.Type(value = ControlRecord.JobClosed.class, name = "job_closed"),
+  @JsonSubTypes.Type(value = ControlRecord.PanesLost.class, name = "panes_lost"),
   @JsonSubTypes.Type(value = ControlRecord.JobProgress.class, name = "job_progress"),
   @JsonSubTypes.Type(value = ControlRecord.PartitionsReady.class, name = "partitions_ready"),
   @JsonSubTypes.Type(value = ControlRecord.NodeJoined.class, name = "node_joined"),
@@ -32,7 +35,7 @@ import java.util.UUID;
   @JsonSubTypes.Type(value = ControlRecord.SnapshotChunk.class, name = "snapshot_chunk")
 })
 public sealed interface ControlRecord {
-  int FORMAT_VERSION = 1;
+  int FORMAT_VERSION = 2;
 
   default byte[] encodeRecord() {
     return JsonCodec.encodeValue(FORMAT_VERSION, this);
@@ -51,8 +54,19 @@ public sealed interface ControlRecord {
   /** Refuses any later submission with this ID, unless the job exists already. */
   record JobAbandoned(UUID jobId) implements ControlRecord {}
 
-  /** States that every log partition has a durable seal at {@code closedTimeMillis} or later. */
-  record JobClosed(UUID jobId, long closedTimeMillis, boolean live) implements ControlRecord {}
+  /**
+   * States that every log partition has durable manifests up to {@code closedTimeMillis}.
+   *
+   * @param startOffsets for each log partition, a hint where the later panes start; null in version
+   *     1
+   */
+  record JobClosed(
+      UUID jobId, long closedTimeMillis, boolean live, @Nullable List<Long> startOffsets)
+      implements ControlRecord {}
+
+  /** Replaces, for some partitions, the panes whose records the primary found on no replica. */
+  record PanesLost(UUID jobId, Map<Integer, TimeRanges> panesByPartition)
+      implements ControlRecord {}
 
   /** Adds, for each query, window ends whose exact result is durable or that are empty. */
   record JobProgress(UUID jobId, List<TimeRanges> finishedEnds) implements ControlRecord {}

@@ -3,14 +3,21 @@ package dev.ridethrough.core.control;
 import dev.ridethrough.core.control.ClusterSnapshot.AssignmentSnapshot;
 import dev.ridethrough.core.control.ClusterSnapshot.JobSnapshot;
 import dev.ridethrough.core.control.ControlRecord.JobSubmitted;
+import dev.ridethrough.core.log.OffsetHints;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.core.worker.merge.WindowEnds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /** One job in the control fold. The fold updates this object in place until the job is deleted. */
 public final class JobState {
@@ -30,6 +37,8 @@ public final class JobState {
   private final Assignment[] assignments;
   private final Assignment[] mergerAssignments;
   private final Phase[] phases;
+  private final OffsetHints startOffsets = new OffsetHints();
+  private final Map<Integer, TimeRanges> lostPanes = new TreeMap<>();
   private List<TimeRanges> finishedEnds;
   private RecoveryHistory recoveryHistory = new RecoveryHistory(List.of());
   private long placementVersion = 1;
@@ -86,6 +95,46 @@ public final class JobState {
   /** Returns the window ends whose exact result is durable or that are empty. */
   public TimeRanges getFinishedEnds(int queryIndex) {
     return finishedEnds.get(queryIndex);
+  }
+
+  /** Returns the earliest start of any unfinished window. No result needs earlier input. */
+  public long findInputFloorMillis() {
+    return Math.max(
+        0,
+        IntStream.range(0, finishedEnds.size())
+            .mapToLong(
+                index ->
+                    WindowEnds.findFirstAbsentEnd(getWindow(index), finishedEnds.get(index))
+                        - getWindow(index).sizeMillis())
+            .min()
+            .orElseThrow());
+  }
+
+  /** Returns the panes of the unfinished windows that end by {@code timeMillis}. */
+  public TimeRanges findUnfinishedPanes(long timeMillis) {
+    TimeRanges panes = TimeRanges.EMPTY;
+    for (int index = 0; index < finishedEnds.size(); index++) {
+      TimeRanges ends = WindowEnds.findCoveredEnds(getWindow(index), TimeRanges.of(0, timeMillis));
+      panes =
+          panes.addRanges(
+              WindowEnds.getPanes(getWindow(index), ends.subtractRanges(finishedEnds.get(index))));
+    }
+    return panes;
+  }
+
+  /** Returns, by partition, the panes whose records its primary has found on no replica. */
+  public Map<Integer, TimeRanges> getLostPanesByPartition() {
+    return Collections.unmodifiableMap(lostPanes);
+  }
+
+  /** Returns the panes that are lost in any partition. */
+  public TimeRanges findLostPanes() {
+    return lostPanes.values().stream().reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
+  }
+
+  /** Returns a hint where the records of the panes from {@code timeMillis} on start. */
+  public long findStartOffset(int logPartition, long timeMillis) {
+    return startOffsets.findOffset(logPartition, timeMillis);
   }
 
   /** Returns a time up to which every log partition is sealed, or 0 before the first close. */
@@ -154,6 +203,15 @@ public final class JobState {
   void applyClose(ControlRecord.JobClosed close) {
     closedTimeMillis = Math.max(closedTimeMillis, close.closedTimeMillis());
     live |= close.live();
+    if (close.startOffsets() != null) {
+      startOffsets.addHint(new OffsetHints.Hint(close.closedTimeMillis(), close.startOffsets()));
+      startOffsets.removeBefore(findInputFloorMillis());
+    }
+  }
+
+  void setLostPanes(Map<Integer, TimeRanges> panesByPartition) {
+    lostPanes.putAll(panesByPartition);
+    lostPanes.values().removeIf(panes -> !panes.hasAny());
   }
 
   void applyProgress(ControlRecord.JobProgress progress) {
@@ -174,7 +232,9 @@ public final class JobState {
         finishedEnds,
         listRecoveries(),
         closedTimeMillis,
-        live);
+        live,
+        startOffsets.listHints(),
+        new TreeMap<>(lostPanes));
   }
 
   void restoreSnapshot(JobSnapshot snapshot, Membership membership) {
@@ -187,5 +247,13 @@ public final class JobState {
     recoveryHistory = new RecoveryHistory(snapshot.recoveries());
     closedTimeMillis = snapshot.closedTimeMillis();
     live = snapshot.live();
+    Objects.requireNonNullElse(snapshot.startOffsets(), List.<OffsetHints.Hint>of())
+        .forEach(startOffsets::addHint);
+    lostPanes.clear();
+    setLostPanes(Objects.requireNonNullElse(snapshot.lostPanes(), Map.of()));
+  }
+
+  private WindowSpec getWindow(int queryIndex) {
+    return getPlan().queries().get(queryIndex).window();
   }
 }

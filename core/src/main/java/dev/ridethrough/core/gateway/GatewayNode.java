@@ -16,6 +16,7 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.status.JobStatusClient;
+import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.merge.MergeRelay;
 import java.util.ArrayList;
 import java.util.List;
@@ -209,13 +210,16 @@ public final class GatewayNode implements Agent {
     for (JobState job : controlClient.getState().listJobs()) {
       ingestService.setResultRefusal(
           job.getId(), resultService.findBackfillRefusal(job.getId()).orElse(null));
-      if (job.isLive()) {
+      if (job.isLive() || job.findLostPanes().hasAny()) {
         ingestService
             .findClosedInput(job.getId())
             .map(
                 input ->
                     new ClosedWindows(
-                        input.closedTimeMillis(), input.populatedTimes(), input::getClosedAtMillis))
+                        input.closedTimeMillis(),
+                        job.isLive() ? input.populatedTimes() : TimeRanges.EMPTY,
+                        job.findLostPanes().intersectRanges(input.populatedTimes()),
+                        input::getClosedAtMillis))
             .ifPresent(windows -> resultService.publishOverdueWindows(job.getId(), windows));
       }
     }

@@ -57,12 +57,6 @@ public interface Log {
     return openCursor(partition, start.offset(), readClass);
   }
 
-  /**
-   * Reports an offset at or before the first record whose timestamp is at least {@code
-   * timestampMillis}: that record's offset if the broker finds it, and otherwise the log's start.
-   */
-  void findOffset(LogPartition partition, long timestampMillis, Callback<Long> callback);
-
   void getOffsetRange(LogPartition partition, Callback<OffsetRange> callback);
 
   /**
@@ -70,6 +64,14 @@ public interface Log {
    * log stores in one batch with {@code offset} may remain.
    */
   void trimBefore(LogPartition partition, long offset, Callback<Long> callback);
+
+  /**
+   * Deletes input records that lie before the offset of {@code end}, or whose timestamp precedes
+   * its time.
+   */
+  default void trimInput(LogPartition partition, InputPosition end, Callback<Long> callback) {
+    trimBefore(partition, end.offset(), callback);
+  }
 
   /** Reports the bytes that one replica of {@code topic} retains. */
   void getTopicBytes(String topic, Callback<Long> callback);

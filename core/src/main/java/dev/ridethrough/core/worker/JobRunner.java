@@ -56,6 +56,7 @@ final class JobRunner {
   private final StandbyStore standbyStore;
   private final BackupScheduler backups;
   private final LiveReader live;
+  private final LossReporter lossReporter;
   private final ReplayScheduler replay;
   private final ReplayPause replayPause;
   private final PartitionHost host;
@@ -90,6 +91,7 @@ final class JobRunner {
     mergeService = new MergeService(environment, controlClient, job, operators);
     standbyStore = new StandbyStore(environment);
     backups = new BackupScheduler(environment, job, mergeService, speed);
+    lossReporter = new LossReporter(environment.identity(), controlClient);
     live = new LiveReader(environment, job, codec);
     replay = new ReplayScheduler(environment, job, codec, speed);
     replayPause =
@@ -245,6 +247,7 @@ final class JobRunner {
       nextMaintenanceMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
       host.restartStalledPartitions(job, job.isLive() && !liveIsPaused);
       reportReadyPartitions();
+      lossReporter.reportChanges(job, host.listPartitions());
       inputStalled = host.isAnyAwaitingSeal(job, live.takeIdleAssemblers());
     }
     if (nowMillis >= nextStatusMillis && !live.isSealing()) {

@@ -3,7 +3,6 @@ package dev.ridethrough.core.worker;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.Log;
-import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.state.partition.PaneAssembler;
@@ -14,7 +13,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.UUID;
 
 /**
  * Feeds one job's live assemblers. Partitions that start together share a new cursor, so that their
@@ -24,7 +22,7 @@ final class LiveReader {
   private static final long STEP_NANOS = 4_000_000;
 
   private final NodeEnvironment environment;
-  private final UUID jobId;
+  private final JobState job;
   private final PartitionLayout layout;
   private final InputRecordCodec codec;
   private final ReadCounters counters = new ReadCounters();
@@ -34,7 +32,7 @@ final class LiveReader {
   LiveReader(NodeEnvironment environment, JobState job, InputRecordCodec codec) {
     this.environment = environment;
     this.codec = codec;
-    jobId = job.getId();
+    this.job = job;
     layout = job.getPlan().layout();
   }
 
@@ -53,12 +51,7 @@ final class LiveReader {
         (index, assemblers) ->
             scans.add(
                 new LogScan(
-                    environment,
-                    codec,
-                    Topics.getInput(jobId, index),
-                    Log.ReadClass.LIVE,
-                    counters,
-                    assemblers)));
+                    environment, job, codec, index, Log.ReadClass.LIVE, counters, assemblers)));
   }
 
   void stopPartition(PartitionState partition) {

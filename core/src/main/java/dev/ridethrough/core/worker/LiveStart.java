@@ -35,6 +35,6 @@ final class LiveStart {
       long endMillis = window.getFirstEnd(finishedEnds.findFirstAbsent(recentMillis) - 1);
       startMillis = Math.min(startMillis, endMillis - paneMillis);
     }
-    return Math.max(Math.max(0, finished.findFirstUnfinishedStartMillis()), startMillis);
+    return Math.max(job.findInputFloorMillis(), startMillis);
   }
 }

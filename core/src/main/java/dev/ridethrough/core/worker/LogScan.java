@@ -2,55 +2,96 @@ package dev.ridethrough.core.worker;
 
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.InputRecordCodec;
-import dev.ridethrough.core.block.Seal;
+import dev.ridethrough.core.block.Manifest;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.Log;
-import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.state.partition.PaneAssembler;
+import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One cursor on one log partition, which feeds the assemblers of some of its partitions. */
+/**
+ * One cursor on one log partition, which feeds committed blocks to the assemblers of some of its
+ * partitions. It seals a pane only in an assembler that holds every block of the pane's manifest.
+ * If a block or the manifest is missing, it reads other replicas, and at last skips the pane as
+ * lost.
+ */
 final class LogScan {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogScan.class);
   private static final int MAX_RECORDS_PER_STEP = 1_024;
-  private static final long LOOKUP_RETRY_MILLIS = 100;
+
+  /** If the cursor is idle for this long after a close, its replica may lack the manifest. */
+  private static final long MANIFEST_TIMEOUT_MILLIS = 500;
+
+  /**
+   * If the cursor is idle for this long before the log's end, its replica lacks the last records.
+   */
+  private static final long END_TIMEOUT_MILLIS = 5_000;
 
   private final NodeEnvironment environment;
-  private final InputRecordCodec codec;
+  private final JobState job;
   private final LogPartition logPartition;
   private final Log.ReadClass readClass;
   private final ReadCounters counters;
   private final List<PaneAssembler> assemblers;
-  private @Nullable LogCursor cursor;
-  private @Nullable Seal pendingSeal;
+  private final CommitFilter filter;
+  private final TimedCursor cursor;
+  private @Nullable RepairReader repair;
   private long nextOffset;
-  private long nextLookupMillis = Long.MIN_VALUE;
   private long initialEndOffset = Long.MAX_VALUE;
   private long fetchedBytes;
+  private long idleMillisAtClose;
+  private boolean isSealCheckDue;
+  private boolean isIncomplete;
   private boolean caughtUp;
-  private boolean closed;
   private boolean hasFoundNoRecord;
   private boolean hasFoundRecord;
 
   LogScan(
       NodeEnvironment environment,
+      JobState job,
       InputRecordCodec codec,
-      LogPartition logPartition,
+      int logPartitionIndex,
       Log.ReadClass readClass,
       ReadCounters counters,
       List<PaneAssembler> assemblers) {
     this.environment = environment;
-    this.codec = codec;
-    this.logPartition = logPartition;
+    this.job = job;
     this.readClass = readClass;
     this.counters = counters;
     this.assemblers = new ArrayList<>(assemblers);
+    logPartition = Topics.getInput(job.getId(), logPartitionIndex);
+    filter = new CommitFilter(codec, logPartition, this::isNeeded);
+    nextOffset =
+        assemblers.stream()
+            .mapToLong(
+                assembler ->
+                    assembler
+                        .getResumeOffset()
+                        .orElseGet(() -> findStartOffset(assembler.getNextPaneMillis())))
+            .min()
+            .orElseThrow();
+    Log log = environment.log();
+    InputPosition start = new InputPosition(nextOffset, findNextPaneMillis());
+    cursor =
+        new TimedCursor(
+            log.openInputCursor(logPartition, start, readClass, 0), environment.clock());
+    log.getOffsetRange(
+        logPartition,
+        Callback.of(
+            range ->
+                initialEndOffset = range.startOffset() == range.endOffset() ? 0 : range.endOffset(),
+            _ -> initialEndOffset = 0));
   }
 
   List<PaneAssembler> listAssemblers() {
@@ -64,13 +105,14 @@ final class LogScan {
   /** Returns the event time before which every assembler has sealed its panes. */
   long getSealedTimeMillis() {
     return assemblers.stream()
+        .filter(assembler -> !assembler.isComplete())
         .mapToLong(PaneAssembler::getSealedTimeMillis)
         .min()
         .orElse(Long.MAX_VALUE);
   }
 
   boolean isSealing() {
-    return pendingSeal != null;
+    return isSealCheckDue && !isIncomplete && findNextPaneMillis() != Long.MAX_VALUE;
   }
 
   /**
@@ -80,9 +122,12 @@ final class LogScan {
     return caughtUp;
   }
 
-  /** Returns whether it has polled for a record since the previous call, and never got one. */
+  /**
+   * Returns whether it has polled for a record since the previous call, and has neither got one nor
+   * a manifest to apply.
+   */
   boolean takeIdleFlag() {
-    boolean isIdle = hasFoundNoRecord && !hasFoundRecord;
+    boolean isIdle = hasFoundNoRecord && !hasFoundRecord && !isIncomplete;
     hasFoundNoRecord = false;
     hasFoundRecord = false;
     return isIdle;
@@ -91,11 +136,12 @@ final class LogScan {
   /** Takes over the assemblers of {@code other} and closes it, if it is not behind this scan. */
   boolean absorbScan(LogScan other) {
     if (!logPartition.equals(other.logPartition)
-        || cursor == null
-        || other.cursor == null
-        || other.pendingSeal != null
-        || other.nextOffset < nextOffset
-        || !caughtUp) {
+        || !caughtUp
+        || repair != null
+        || other.repair != null
+        || other.isSealCheckDue
+        || !other.assemblers.stream()
+            .allMatch(assembler -> assembler.hasReached(assemblers.getFirst()))) {
       return false;
     }
     assemblers.addAll(other.assemblers);
@@ -107,109 +153,169 @@ final class LogScan {
    * Applies records until none is fetched, {@code deadlineNanos} passes, or {@code gate} closes.
    */
   int readRecords(long deadlineNanos, BooleanSupplier gate) {
-    if (cursor == null) {
-      hasFoundNoRecord = true;
-      lookUpStartOffset();
-      return 0;
-    }
     int stepCount = 0;
-    while (stepCount < MAX_RECORDS_PER_STEP && gate.getAsBoolean() && applyNext(cursor)) {
+    while (stepCount < MAX_RECORDS_PER_STEP
+        && gate.getAsBoolean()
+        && (applyBlock() || applySeal() || readRecord())) {
       stepCount++;
       if (environment.clock().getNanos() - deadlineNanos >= 0) {
         break;
       }
     }
+    if (stepCount > 0 && !isSealCheckDue && !isIncomplete) {
+      long resumeOffset = filter.findResumeOffset(nextOffset);
+      assemblers.forEach(assembler -> assembler.setResumeOffset(resumeOffset));
+    }
     return stepCount;
   }
 
   void close() {
-    closed = true;
-    if (cursor != null) {
-      cursor.close();
-    }
+    cursor.close();
+    stopRepair();
   }
 
-  /** Applies one block to all assemblers, or a seal to one, as a seal takes far longer. */
-  private boolean applyNext(LogCursor source) {
-    if (pendingSeal != null) {
-      for (PaneAssembler assembler : assemblers) {
-        if (assembler.getNextOffset() < nextOffset) {
-          assembler.applySeal(nextOffset - 1, pendingSeal);
-          return true;
-        }
+  private boolean isNeeded(Block block) {
+    for (PaneAssembler assembler : assemblers) {
+      if (assembler.needsBlock(block)) {
+        return true;
       }
-      pendingSeal = null;
-      return true;
     }
-    // A gap in the offsets needs no handling: only finished windows have rows in a trimmed range.
-    LogRecord record = source.pollRecord();
-    if (record == null) {
-      hasFoundNoRecord = true;
-      caughtUp |= nextOffset >= initialEndOffset;
+    return false;
+  }
+
+  private boolean applyBlock() {
+    Block block = filter.pollBlock();
+    if (block == null) {
       return false;
     }
-    hasFoundRecord = true;
-    nextOffset = record.offset() + 1;
-    fetchedBytes += record.byteCount();
-    switch (codec.decodeRecord(record.buffer(), record.startIndex(), record.byteCount())) {
-      case Seal seal -> pendingSeal = seal;
-      case Block block -> {
-        int rowCount = 0;
-        for (int index = 0; index < assemblers.size(); index++) {
-          rowCount += assemblers.get(index).applyBlock(record.offset(), block);
-        }
-        counters.addRows(
-            rowCount, (long) block.getByteCount() * rowCount / Math.max(1, block.getRowCount()));
-      }
+    int rowCount = 0;
+    for (int index = 0; index < assemblers.size(); index++) {
+      rowCount += assemblers.get(index).applyBlock(block);
     }
+    counters.addRows(
+        rowCount, (long) block.getByteCount() * rowCount / Math.max(1, block.getRowCount()));
+    isSealCheckDue |= isIncomplete;
     return true;
   }
 
-  private void lookUpStartOffset() {
-    if (environment.clock().getMonotonicMillis() < nextLookupMillis) {
-      return;
+  /** Seals in one assembler only, as a seal takes far longer than a block. */
+  private boolean applySeal() {
+    if (!isSealCheckDue) {
+      return false;
     }
-    long knownOffset =
-        assemblers.stream()
-            .mapToLong(PaneAssembler::getNextOffset)
-            .filter(offset -> offset > 0)
-            .min()
-            .orElse(Long.MAX_VALUE);
-    OptionalLong startMillis =
-        assemblers.stream()
-            .filter(assembler -> assembler.getNextOffset() == 0)
-            .mapToLong(PaneAssembler::getSealedTimeMillis)
-            .min();
-    if (startMillis.isEmpty()) {
-      openCursor(knownOffset);
-      return;
+    for (PaneAssembler assembler : assemblers) {
+      Manifest manifest = filter.findManifest(assembler.getNextPaneMillis());
+      if (manifest != null && maySeal(assembler, manifest)) {
+        assembler.applyManifest(manifest);
+        return true;
+      }
     }
-    nextLookupMillis = Long.MAX_VALUE;
-    environment
-        .log()
-        .findOffset(
-            logPartition,
-            startMillis.getAsLong(),
-            Callback.of(
-                offset -> openCursor(Math.min(offset, knownOffset)),
-                _ ->
-                    nextLookupMillis =
-                        environment.clock().getMonotonicMillis() + LOOKUP_RETRY_MILLIS));
+    isSealCheckDue = false;
+    long nextPaneMillis = findNextPaneMillis();
+    filter.removeBefore(nextPaneMillis);
+    Manifest manifest = filter.findManifest(nextPaneMillis);
+    isIncomplete = manifest != null;
+    if (manifest != null) {
+      long offset =
+          manifest.startMillis() <= nextPaneMillis
+              ? manifest.startOffset()
+              : Math.min(manifest.startOffset(), findStartOffset(nextPaneMillis));
+      startRepair(new InputPosition(offset, nextPaneMillis), manifest.getEndMillis());
+    } else if (repair != null && !repair.readsPanes(nextPaneMillis, nextPaneMillis + 1)) {
+      stopRepair();
+    }
+    return false;
   }
 
-  private void openCursor(long offset) {
-    if (!closed) {
-      nextOffset = offset;
+  /**
+   * Returns whether the assembler is complete, or there is no point in waiting for what it lacks.
+   */
+  private boolean maySeal(PaneAssembler assembler, Manifest manifest) {
+    TimeRanges incompletePanes = assembler.findIncompletePanes(manifest);
+    if (!incompletePanes.hasAny()
+        || incompletePanes.ranges().getLast().endMillis() <= job.findInputFloorMillis()) {
+      return true;
+    }
+    long nextPaneMillis = assembler.getNextPaneMillis();
+    // A lost record may have been appended again, anywhere up to the log's end.
+    boolean isLost =
+        repair != null
+            && repair.isExhausted()
+            && repair.readsPanes(nextPaneMillis, manifest.getEndMillis())
+            && caughtUp;
+    if (isLost) {
+      LOGGER.warn(
+          "job={} logPartition={} lacks records of {} on every replica that answered",
+          job.getPlan().name(),
+          logPartition.index(),
+          incompletePanes.ranges());
+    }
+    return isLost;
+  }
 
-      cursor = environment.log().openCursor(logPartition, offset, readClass);
-      environment
-          .log()
-          .getOffsetRange(
-              logPartition, Callback.of(this::handleOffsetRange, _ -> initialEndOffset = offset));
+  private boolean readRecord() {
+    if (repair != null) {
+      boolean wasExhausted = repair.isExhausted();
+      if (repair.readRecord(filter) || repair.isExhausted() != wasExhausted) {
+        isSealCheckDue |= filter.findManifest(findNextPaneMillis()) != null;
+        return true;
+      }
+    }
+    LogRecord record = cursor.pollRecord();
+    if (record == null) {
+      handleIdleCursor();
+      return false;
+    }
+    hasFoundRecord = true;
+    idleMillisAtClose = 0;
+    nextOffset = record.offset() + 1;
+    fetchedBytes += record.byteCount();
+    isSealCheckDue |= filter.addRecord(record) instanceof Manifest;
+    return true;
+  }
+
+  private void handleIdleCursor() {
+    hasFoundNoRecord = true;
+    if (!caughtUp
+        && (nextOffset >= initialEndOffset || cursor.getIdleMillis() >= END_TIMEOUT_MILLIS)) {
+      caughtUp = true;
+      isSealCheckDue |= isIncomplete;
+    }
+    long nextPaneMillis = findNextPaneMillis();
+    if (isIncomplete || nextPaneMillis >= job.getClosedTimeMillis()) {
+      idleMillisAtClose = cursor.getIdleMillis();
+    } else if (cursor.getIdleMillis() - idleMillisAtClose >= MANIFEST_TIMEOUT_MILLIS) {
+      if (repair != null && repair.isExhausted()) {
+        stopRepair();
+      }
+      startRepair(
+          new InputPosition(findStartOffset(nextPaneMillis), nextPaneMillis), nextPaneMillis + 1);
     }
   }
 
-  private void handleOffsetRange(Log.OffsetRange range) {
-    initialEndOffset = range.startOffset() == range.endOffset() ? 0 : range.endOffset();
+  private void startRepair(InputPosition start, long endMillis) {
+    if (repair == null || !repair.readsPanes(start.timeMillis(), endMillis)) {
+      stopRepair();
+      repair = new RepairReader(environment, logPartition, readClass, start, endMillis);
+    }
+  }
+
+  private void stopRepair() {
+    if (repair != null) {
+      repair.close();
+      repair = null;
+    }
+  }
+
+  private long findStartOffset(long timeMillis) {
+    return job.findStartOffset(logPartition.index(), timeMillis);
+  }
+
+  private long findNextPaneMillis() {
+    long timeMillis = Long.MAX_VALUE;
+    for (int index = 0; index < assemblers.size(); index++) {
+      timeMillis = Math.min(timeMillis, assemblers.get(index).getNextPaneMillis());
+    }
+    return timeMillis;
   }
 }

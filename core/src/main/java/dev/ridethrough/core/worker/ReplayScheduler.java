@@ -3,8 +3,6 @@ package dev.ridethrough.core.worker;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.Log;
-import dev.ridethrough.core.log.LogPartition;
-import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.state.partition.PaneAssembler;
@@ -20,14 +18,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one job's sealed panes that its partitions still need. The backlog is derived from the
  * windows without an exact result, so no crash can forget it. Panes without which a current window
- * has no result come first, and then the oldest.
+ * has no result come first, and then the oldest. Lost panes are tried again when there is nothing
+ * else to read.
  */
 final class ReplayScheduler {
   /** Bounds one worker's load on the brokers, and the memory of its replay cursors. */
@@ -36,6 +35,9 @@ final class ReplayScheduler {
   private static final long STEP_NANOS = 4_000_000;
   private static final long PLANNING_INTERVAL_MILLIS = 500;
   private static final long MIN_MEASURED_BYTES = 32 << 20;
+
+  private static final long MIN_LOST_PANE_DELAY_MILLIS = 1_000;
+  private static final long MAX_LOST_PANE_DELAY_MILLIS = 30_000;
 
   private record Task(
       int logPartition, boolean urgent, TimeRange range, Map<PartitionState, TimeRanges> panes) {}
@@ -54,7 +56,7 @@ final class ReplayScheduler {
   }
 
   private final NodeEnvironment environment;
-  private final UUID jobId;
+  private final JobState job;
   private final PartitionLayout layout;
   private final InputRecordCodec codec;
   private final WorkerSpeed speed;
@@ -62,6 +64,8 @@ final class ReplayScheduler {
   private final ReadCounters counters = new ReadCounters();
   private final List<Run> runs = new ArrayList<>();
   private long limitedRowCount;
+  private long lostPaneDelayMillis = MIN_LOST_PANE_DELAY_MILLIS;
+  private long lastRunMillis;
   private long nextPlanningMillis = Long.MIN_VALUE;
   private long pauseTimeMillis = Long.MAX_VALUE;
   private boolean allowsUrgentScans = true;
@@ -72,7 +76,8 @@ final class ReplayScheduler {
     this.environment = environment;
     this.codec = codec;
     this.speed = speed;
-    jobId = job.getId();
+    lastRunMillis = environment.clock().getMonotonicMillis();
+    this.job = job;
     layout = job.getPlan().layout();
     Long maxRowsPerSecond = job.getPlan().recovery().maxReplayRowsPerSecond();
     rowLimit =
@@ -120,7 +125,17 @@ final class ReplayScheduler {
       return;
     }
     nextPlanningMillis = nowMillis + PLANNING_INTERVAL_MILLIS;
-    List<Task> tasks = listTasks(partitions, allowsUrgentScans);
+    List<Task> tasks = listTasks(partitions, PartitionState::findUnreadPanes, allowsUrgentScans);
+    if (tasks.isEmpty() && runs.isEmpty() && nowMillis - lastRunMillis >= lostPaneDelayMillis) {
+      tasks = listTasks(partitions, PartitionState::findLostPanes, false);
+      lostPaneDelayMillis =
+          tasks.isEmpty()
+              ? MIN_LOST_PANE_DELAY_MILLIS
+              : Math.min(2 * lostPaneDelayMillis, MAX_LOST_PANE_DELAY_MILLIS);
+      lastRunMillis = nowMillis;
+    } else if (!runs.isEmpty()) {
+      lastRunMillis = nowMillis;
+    }
     boolean hasUrgentTask = tasks.stream().anyMatch(Task::urgent);
     stopRuns(run -> isPaused(run) || (hasUrgentTask && !run.urgent));
     for (Task task : tasks) {
@@ -189,10 +204,13 @@ final class ReplayScheduler {
   }
 
   /** Returns one task for each log partition with a backlog, in order of priority. */
-  private List<Task> listTasks(Collection<PartitionState> partitions, boolean allowsUrgent) {
+  private List<Task> listTasks(
+      Collection<PartitionState> partitions,
+      Function<PartitionState, TimeRanges> paneSelector,
+      boolean allowsUrgent) {
     Map<Integer, Map<PartitionState, TimeRanges>> unreadByLogPartition = new TreeMap<>();
     for (PartitionState partition : partitions) {
-      TimeRanges unread = partition.findUnreadPanes();
+      TimeRanges unread = paneSelector.apply(partition);
       if (unread.hasAny()) {
         unreadByLogPartition
             .computeIfAbsent(
@@ -240,9 +258,16 @@ final class ReplayScheduler {
   private void startRun(Task task) {
     List<PaneAssembler> assemblers = new ArrayList<>();
     task.panes().forEach((partition, panes) -> assemblers.add(partition.openAssembler(panes)));
-    LogPartition logPartition = Topics.getInput(jobId, task.logPartition());
+
     LogScan scan =
-        new LogScan(environment, codec, logPartition, Log.ReadClass.REPLAY, counters, assemblers);
+        new LogScan(
+            environment,
+            job,
+            codec,
+            task.logPartition(),
+            Log.ReadClass.REPLAY,
+            counters,
+            assemblers);
     runs.add(new Run(scan, task.urgent(), environment.clock().getNanos()));
   }
 

@@ -2,7 +2,6 @@ package dev.ridethrough.core.block;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.log.Log;
@@ -145,10 +144,14 @@ class BlockEncoderTest {
   }
 
   @Test
-  void decodesSeal() {
-    Seal seal = new Seal(20_000, 20_512);
-    assertThat(new InputRecordCodec(PLAN).decodeRecord(InputRecordCodec.encodeSeal(seal)))
-        .isEqualTo(seal);
+  void decodesManifest() {
+    SequenceRanges sequences = new SequenceRanges();
+    sequences.addRange(0, 7);
+    sequences.addRange(9, 12);
+    Manifest manifest = new Manifest(10_000, new Seal(20_000, 20_512), new BlockSet(), 41);
+    manifest.blocks().addSequences(new Series(10_000, 20_000, -3), sequences);
+    assertThat(new InputRecordCodec(PLAN).decodeRecord(InputRecordCodec.encodeManifest(manifest)))
+        .isEqualTo(manifest);
   }
 
   @Property(seed = "3", tries = 5000)
@@ -158,9 +161,8 @@ class BlockEncoderTest {
         encodeRows(PLAN, generateRows(random, 9, 100, 9), Long.MAX_VALUE).getFirst().bytes();
     byte[] truncated = Arrays.copyOf(bytes, random.nextInt(bytes.length));
     assertThatThrownBy(() -> decodeBlock(truncated)).isInstanceOf(FormatException.class);
-    bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
-    Throwable failure = catchThrowable(() -> new InputRecordCodec(PLAN).decodeRecord(bytes));
-    assertThat(failure == null || failure instanceof FormatException).as("%s", failure).isTrue();
+    bytes[random.nextInt(bytes.length)] ^= (byte) (1 + random.nextInt(255));
+    assertThatThrownBy(() -> decodeBlock(bytes)).isInstanceOf(FormatException.class);
   }
 
   private static JobPlan createPlan(PartitionLayout layout, Kind... kinds) {

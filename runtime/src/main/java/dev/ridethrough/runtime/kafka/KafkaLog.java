@@ -77,18 +77,6 @@ public final class KafkaLog implements Log, AutoCloseable {
   }
 
   @Override
-  public void findOffset(LogPartition partition, long timestampMillis, Callback<Long> callback) {
-    callAdmin(
-        admin -> {
-          // Kafka reads a negative timestamp as a special request, such as "latest".
-          OffsetSpec timestamp = OffsetSpec.forTimestamp(Math.max(0, timestampMillis));
-          long offset = listOffset(admin, partition, timestamp);
-          return offset >= 0 ? offset : listOffset(admin, partition, OffsetSpec.earliest());
-        },
-        callback);
-  }
-
-  @Override
   public void getOffsetRange(LogPartition partition, Callback<OffsetRange> callback) {
     callAdmin(
         admin ->

@@ -3,10 +3,13 @@ package dev.ridethrough.simulation.check;
 import static dev.ridethrough.simulation.check.ViolationException.checkPromise;
 
 import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.block.BlockSet;
+import dev.ridethrough.core.block.CommitNotice;
 import dev.ridethrough.core.block.InputRecordCodec;
-import dev.ridethrough.core.block.Seal;
+import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.simulation.environment.SimulatedBroker;
 import dev.ridethrough.simulation.environment.StoredPartition;
 import dev.ridethrough.simulation.workload.Row;
@@ -18,14 +21,15 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /**
  * The set of rows that exact results must count, and P1.
  *
  * <p>A row whose request ended as unknown may be counted or not, so the replies alone do not give
- * the expected result. This class takes the rows whose ID precedes the seal in the input log, with
- * the values that the producer sent. It checks that this set contains every acknowledged row and no
- * rejected one.
+ * the expected result. This class takes the rows of the blocks that the input log's manifests list,
+ * with the values that the producer sent. It checks that this set contains every acknowledged row
+ * and no rejected one, and that all manifests and notices of a pane agree.
  */
 public final class CountedRows {
   private static final int ROW_ID_COLUMN = 0;
@@ -33,7 +37,12 @@ public final class CountedRows {
   private final InputRecordCodec codec;
   private final List<StoredPartition> partitions = new ArrayList<>();
   private final long[] nextOffsets;
-  private final long[] sealedMillis;
+  private final TimeRanges[] sealedPanes;
+  private final List<NavigableMap<Long, List<Block>>> blocksByPane = new ArrayList<>();
+  private final List<BlockSet> listedBlocks = new ArrayList<>();
+  private final List<BlockSet> noticedBlocks = new ArrayList<>();
+  private final List<Row> unsealedAcknowledgedRows = new ArrayList<>();
+  private final BitSet storedIds = new BitSet();
   private final List<Row> sentRows = new ArrayList<>();
   private final BitSet countedIds = new BitSet();
   private final BitSet rejectedIds = new BitSet();
@@ -43,11 +52,15 @@ public final class CountedRows {
   public CountedRows(SimulatedBroker broker, UUID jobId, JobPlan plan) {
     codec = new InputRecordCodec(plan);
     nextOffsets = new long[plan.layout().logPartitionCount()];
-    sealedMillis = new long[nextOffsets.length];
+    sealedPanes = new TimeRanges[nextOffsets.length];
     for (int index = 0; index < nextOffsets.length; index++) {
       StoredPartition partition = broker.findPartition(Topics.getInput(jobId, index));
       checkPromise(partition != null, "P1: job=%s exists without its input topic", jobId);
       partitions.add(Objects.requireNonNull(partition));
+      sealedPanes[index] = TimeRanges.EMPTY;
+      blocksByPane.add(new TreeMap<>());
+      listedBlocks.add(new BlockSet());
+      noticedBlocks.add(new BlockSet());
     }
   }
 
@@ -58,8 +71,8 @@ public final class CountedRows {
 
   public void checkAcknowledged(Row row) {
     readLog();
-    checkPromise(
-        countedIds.get((int) row.rowId()), "P1: acknowledged %s is not before its seal", row);
+    checkPromise(storedIds.get((int) row.rowId()), "P1: acknowledged %s is not in the log", row);
+    unsealedAcknowledgedRows.add(row);
   }
 
   /** Checks, now and from now on, that a row is not counted. */
@@ -72,7 +85,13 @@ public final class CountedRows {
   /** Returns the time before which the set is final. */
   public long getSealedMillis() {
     readLog();
-    return Arrays.stream(sealedMillis).min().orElseThrow();
+    long sealedMillis =
+        Arrays.stream(sealedPanes).mapToLong(panes -> panes.findFirstAbsent(0)).min().orElseThrow();
+    unsealedAcknowledgedRows.removeIf(row -> countedIds.get((int) row.rowId()));
+    for (Row row : unsealedAcknowledgedRows) {
+      checkPromise(row.timeMillis() >= sealedMillis, "P1: acknowledged %s is in no manifest", row);
+    }
+    return sealedMillis;
   }
 
   /** Returns the rows of all blocks ever appended, duplicates included. */
@@ -104,23 +123,54 @@ public final class CountedRows {
       StoredPartition partition = partitions.get(index);
       while (nextOffsets[index] < partition.getOffsetRange().endOffset()) {
         switch (codec.decodeRecord(partition.getRecord(nextOffsets[index]++).value())) {
-          case Seal seal -> sealedMillis[index] = Math.max(sealedMillis[index], seal.timeMillis());
-          case Block block -> addBlock(block, sealedMillis[index]);
+          case Manifest manifest -> addManifest(index, manifest);
+          case CommitNotice notice -> noticedBlocks.get(index).addAll(notice.blocks());
+          case Block block -> {
+            storedRowCount += block.getRowCount();
+            streamRowIds(block).forEach(storedIds::set);
+            blocksByPane
+                .get(index)
+                .computeIfAbsent(block.getPaneStartMillis(), _ -> new ArrayList<>())
+                .add(block);
+          }
         }
       }
     }
   }
 
-  private void addBlock(Block block, long partitionSealedMillis) {
-    storedRowCount += block.getRowCount();
-    for (int index = 0; index < block.getRowCount(); index++) {
-      int rowId = (int) block.getLong(ROW_ID_COLUMN, index);
-      Row row = sentRows.get(rowId);
-      if (row.timeMillis() >= partitionSealedMillis && !countedIds.get(rowId)) {
-        checkPromise(!rejectedIds.get(rowId), "P1: %s is stored after its rejection", row);
-        countedIds.set(rowId);
-        rowsByTime.computeIfAbsent(row.timeMillis(), _ -> new ArrayList<>()).add(row);
+  private void addManifest(int index, Manifest manifest) {
+    for (List<Block> blocks :
+        blocksByPane.get(index).subMap(manifest.startMillis(), manifest.getEndMillis()).values()) {
+      for (Block block : blocks) {
+        boolean isListed = manifest.blocks().containsBlock(block);
+        checkPromise(
+            sealedPanes[index].containsTime(block.getPaneStartMillis())
+                ? isListed == listedBlocks.get(index).containsBlock(block)
+                : isListed || !noticedBlocks.get(index).containsBlock(block),
+            "P1: %s contradicts an earlier list of its blocks",
+            manifest);
+        if (isListed) {
+          listedBlocks.get(index).addBlock(block);
+          streamRowIds(block).forEach(this::countRow);
+        }
       }
     }
+    sealedPanes[index] =
+        sealedPanes[index].addRanges(
+            TimeRanges.of(manifest.startMillis(), manifest.getEndMillis()));
+  }
+
+  private void countRow(int rowId) {
+    Row row = sentRows.get(rowId);
+    if (!countedIds.get(rowId)) {
+      checkPromise(!rejectedIds.get(rowId), "P1: %s is committed despite its rejection", row);
+      countedIds.set(rowId);
+      rowsByTime.computeIfAbsent(row.timeMillis(), _ -> new ArrayList<>()).add(row);
+    }
+  }
+
+  private static IntStream streamRowIds(Block block) {
+    return IntStream.range(0, block.getRowCount())
+        .map(row -> (int) block.getLong(ROW_ID_COLUMN, row));
   }
 }

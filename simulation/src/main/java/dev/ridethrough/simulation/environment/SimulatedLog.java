@@ -95,17 +95,6 @@ public final class SimulatedLog implements Log {
   }
 
   @Override
-  public void findOffset(LogPartition partition, long timestampMillis, Callback<Long> callback) {
-    callPartition(
-        partition,
-        stored ->
-            broker.drawStaleRead()
-                ? drawStaleRange(stored).startOffset()
-                : stored.findOffset(timestampMillis),
-        callback);
-  }
-
-  @Override
   public void getOffsetRange(LogPartition partition, Callback<OffsetRange> callback) {
     callPartition(
         partition,

@@ -56,15 +56,6 @@ public final class StoredPartition {
     appendWaiters.add(action);
   }
 
-  long findOffset(long timestampMillis) {
-    for (long offset = startOffset; offset < records.size(); offset++) {
-      if (getRecord(offset).timestampMillis() >= timestampMillis) {
-        return offset;
-      }
-    }
-    return startOffset;
-  }
-
   long trimBefore(long offset) {
     if (offset > records.size()) {
       throw new IllegalArgumentException(

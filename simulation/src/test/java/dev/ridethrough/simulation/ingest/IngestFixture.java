@@ -3,11 +3,13 @@ package dev.ridethrough.simulation.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.block.BlockSet;
+import dev.ridethrough.core.block.CommitNotice;
 import dev.ridethrough.core.block.InputRecord;
 import dev.ridethrough.core.block.InputRecordCodec;
+import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
-import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.control.ClusterMember;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.ControlRecord;
@@ -222,7 +224,8 @@ final class IngestFixture {
         .mapToLong(
             partition ->
                 listInputRecords(partition).stream()
-                    .mapToLong(record -> record instanceof Seal seal ? seal.timeMillis() : 0)
+                    .mapToLong(
+                        record -> record instanceof Manifest manifest ? manifest.getEndMillis() : 0)
                     .max()
                     .orElse(0))
         .min()
@@ -243,16 +246,23 @@ final class IngestFixture {
         .toList();
   }
 
-  /** Returns the keys that a worker counts: those of each block's first copy before its seal. */
+  /** Waits for the commit notices, and returns the keys of each committed block's first copy. */
   List<Long> listCountedKeys() {
+    scheduler.runFor(500);
     List<Long> keys = new ArrayList<>();
     for (int partition = 0; partition < plan.layout().logPartitionCount(); partition++) {
       Map<Long, Long> countedUntilByBlockId = new HashMap<>();
-      long sealedMillis = 0;
+      BlockSet committed = new BlockSet();
+      List<Block> blocks = new ArrayList<>();
       for (InputRecord record : listInputRecords(partition)) {
-        if (record instanceof Seal seal) {
-          sealedMillis = Math.max(sealedMillis, seal.timeMillis());
-        } else if (record instanceof Block block && block.getPaneStartMillis() >= sealedMillis) {
+        switch (record) {
+          case Manifest manifest -> committed.addAll(manifest.blocks());
+          case CommitNotice notice -> committed.addAll(notice.blocks());
+          case Block block -> blocks.add(block);
+        }
+      }
+      for (Block block : blocks) {
+        if (committed.containsBlock(block)) {
           long countedUntil = countedUntilByBlockId.getOrDefault(block.getBlockId(), 0L);
           IntStream.range(0, block.getRowCount())
               .filter(row -> block.getLong(1, row) > countedUntil)

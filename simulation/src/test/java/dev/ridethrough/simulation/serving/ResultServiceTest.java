@@ -155,7 +155,8 @@ class ResultServiceTest {
         TimeRanges.of(startMillis, startMillis + 20_000)
             .addRanges(TimeRanges.of(startMillis + 30_000, startMillis + 50_000));
     ClosedWindows closedWindows =
-        new ClosedWindows(startMillis + 50_000, populatedTimes, endMillis -> endMillis + 500);
+        new ClosedWindows(
+            startMillis + 50_000, populatedTimes, TimeRanges.EMPTY, endMillis -> endMillis + 500);
     fixture.scheduler.runFor(54_000);
 
     gateway.submitTask(
@@ -177,7 +178,10 @@ class ResultServiceTest {
     SimulatedProcess<ResultService> gateway = fixture.startGateway("a");
     ClosedWindows closedWindows =
         new ClosedWindows(
-            endMillis, TimeRanges.of(endMillis - 1, endMillis), _ -> endMillis + closeDelayMillis);
+            endMillis,
+            TimeRanges.of(endMillis - 1, endMillis),
+            TimeRanges.EMPTY,
+            _ -> endMillis + closeDelayMillis);
     for (long marginMillis : List.of(-200L, 0L)) {
       fixture.scheduler.runFor(
           endMillis + expectedDelayMillis + marginMillis - fixture.scheduler.getEpochMillis());

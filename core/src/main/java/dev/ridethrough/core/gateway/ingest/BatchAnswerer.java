@@ -10,15 +10,13 @@ import java.util.function.Supplier;
 final class BatchAnswerer {
   private final LedgerReader reader;
   private final ConditionQueue conditions;
-  private final Sealer sealer;
 
-  BatchAnswerer(LedgerReader reader, ConditionQueue conditions, Sealer sealer) {
+  BatchAnswerer(LedgerReader reader, ConditionQueue conditions) {
     this.reader = reader;
     this.conditions = conditions;
-    this.sealer = sealer;
   }
 
-  Commit createCommit(PreparedBatch batch) {
+  Commit createCommit(PreparedBatch batch, BlockRanges blocks) {
     BatchRequest request = batch.admission().request();
     return new Commit(
         request.batchId(),
@@ -26,7 +24,8 @@ final class BatchAnswerer {
         batch.computeStoredPanes(),
         batch.summary(),
         request.producer(),
-        reusesSequence(request));
+        reusesSequence(request),
+        blocks);
   }
 
   /** The fold cannot decide this, because gateways retain different parts of the batch table. */
@@ -58,25 +57,18 @@ final class BatchAnswerer {
               "the clock passed the batch's future records while it was being stored"));
       return;
     }
-    // Until the late rows' panes are sealed, another attempt at the batch could still store them.
+    // Until the late rows' panes close, another attempt at the batch could still commit them.
     Supplier<AcceptedRange> answer =
         () -> Objects.requireNonNullElse(reader.getState().getBatches().findAnswer(batchId), range);
     conditions.awaitCondition(
-        "the seal of the late records' windows",
-        () -> admission.extent().areLateRowsBefore(answer.get(), getFinalizedMillis()),
+        "the close of the late records' windows",
+        () ->
+            admission.extent().areLateRowsBefore(answer.get(), reader.getState().getClosedMillis()),
         () -> answerRange(commit, answer.get(), callback),
         callback::handleFailure);
   }
 
-  /**
-   * Returns the event time before which rows are sealed and every commit that acknowledges them is
-   * folded. The sealed time comes from the control topic, so it can be ahead of the ledger's fold.
-   */
-  private long getFinalizedMillis() {
-    return Math.min(sealer.getSealedMillis(), reader.getState().getClosedMillis());
-  }
-
-  /** A row that was stored but is not acknowledged may precede a seal, so it is never "late". */
+  /** The ledger ignored an attempt that stored unacknowledged rows, so its answer is not kept. */
   private static void answerRange(
       Commit commit, AcceptedRange range, Callback<AcceptedRange> callback) {
     if (commit.storedBefore(range.fromMillis())

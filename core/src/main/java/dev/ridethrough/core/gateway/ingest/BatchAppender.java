@@ -1,11 +1,10 @@
 package dev.ridethrough.core.gateway.ingest;
 
-import dev.ridethrough.core.block.EncodedBlock;
 import dev.ridethrough.core.log.Log;
-import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import java.util.Iterator;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +16,10 @@ final class BatchAppender implements Callback<Long> {
   private final Log log;
   private final UUID jobId;
   private final Log.AppendMode mode;
-  private final Iterator<EncodedBlock> blocks;
+  private final Iterator<BlockLabeler.LabeledBlock> blocks;
+  private final BlockRanges storedBlocks = new BlockRanges();
   private final Iterator<byte[]> rejectedRecords;
-  private final Runnable successHandler;
+  private final Consumer<BlockRanges> successHandler;
   private final Consumer<Exception> failureHandler;
   private int inFlightCount;
   private @Nullable Exception failure;
@@ -28,13 +28,14 @@ final class BatchAppender implements Callback<Long> {
   BatchAppender(
       Log log,
       PreparedBatch batch,
+      List<BlockLabeler.LabeledBlock> blocks,
       Log.AppendMode mode,
-      Runnable successHandler,
+      Consumer<BlockRanges> successHandler,
       Consumer<Exception> failureHandler) {
     this.log = log;
     this.jobId = batch.admission().jobId();
     this.mode = mode;
-    this.blocks = batch.blocks().iterator();
+    this.blocks = blocks.iterator();
     this.rejectedRecords = batch.rejectedRecords().iterator();
     this.successHandler = successHandler;
     this.failureHandler = failureHandler;
@@ -48,7 +49,7 @@ final class BatchAppender implements Callback<Long> {
       return;
     }
     if (failure == null) {
-      successHandler.run();
+      successHandler.accept(storedBlocks);
     } else {
       failureHandler.accept(failure);
     }
@@ -69,9 +70,7 @@ final class BatchAppender implements Callback<Long> {
 
   private boolean appendNextRecord() {
     if (blocks.hasNext()) {
-      EncodedBlock block = blocks.next();
-      LogPartition partition = Topics.getInput(jobId, block.logPartition());
-      log.appendRecord(partition, block.paneStartMillis(), block.bytes(), mode, this);
+      blocks.next().appendBlock(log, jobId, mode, storedBlocks, this);
       return true;
     }
     if (rejectedRecords.hasNext()) {

@@ -67,6 +67,13 @@ final class CapacityGuard {
               + " have closed and have exact results")
           .formatted(logBytes, maxLogBytes);
     }
+    if (state.getManifests().getEntryCount()
+        >= ManifestTable.MAX_ENTRY_COUNT
+            * (isHolder(state, producerId, clockMillis) ? 1 : SOFT_LIMIT_SHARE)) {
+      return ("the manifests hold %d entries of at most %d; they shrink once the oldest windows"
+              + " have closed and have exact results")
+          .formatted(state.getManifests().getEntryCount(), ManifestTable.MAX_ENTRY_COUNT);
+    }
     if (producerId != null && state.getBatches().isFull()) {
       return "the job has reached %d deduplicated batches in 10 minutes; send larger batches"
           .formatted(BatchTable.MAX_BATCH_COUNT);

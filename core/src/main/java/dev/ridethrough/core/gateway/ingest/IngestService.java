@@ -114,7 +114,8 @@ public final class IngestService implements Agent {
   public void skipSequence(UUID jobId, String producerId, long sequence) {
     ProducerHeaders headers = new ProducerHeaders(producerId, sequence, null);
     LedgerCommand command =
-        new LedgerCommand.Commit(null, AcceptedRange.ALL, TimeRanges.EMPTY, null, headers, false);
+        new LedgerCommand.Commit(
+            null, AcceptedRange.ALL, TimeRanges.EMPTY, null, headers, false, new BlockRanges());
     findJob(jobId).ifPresent(job -> job.applyCommand(command, Callback.ignoreOutcome()));
   }
 
@@ -232,8 +233,10 @@ public final class IngestService implements Agent {
     }
     clusterVersion = state.getVersion();
     updateGateways(state);
+    List<JobState> ownedJobs = state.listOwnedJobs(environment.identity());
     for (JobState job : state.listJobs()) {
-      jobs.computeIfAbsent(job.getId(), _ -> new JobIngest(environment, controlClient, job));
+      jobs.computeIfAbsent(job.getId(), _ -> new JobIngest(environment, controlClient, job))
+          .setOwned(ownedJobs.contains(job));
     }
     for (UUID jobId : List.copyOf(jobs.keySet())) {
       if (state.findJob(jobId) == null) {

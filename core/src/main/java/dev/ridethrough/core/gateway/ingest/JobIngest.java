@@ -9,10 +9,11 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,9 @@ final class JobIngest implements LedgerReader.Listener {
 
   private static final long SLOW_CHECK_INTERVAL_MILLIS = 100;
 
+  /** How often a batch is stored, if trims keep passing its blocks before their commit. */
+  private static final int MAX_STORE_COUNT = 4;
+
   private final NodeEnvironment environment;
   private final LedgerReader reader;
   private final LedgerWriter writer;
@@ -37,6 +41,9 @@ final class JobIngest implements LedgerReader.Listener {
   private final AppendLimiter limiter;
   private final EntrySchedule schedule;
   private final Sealer sealer;
+  private final BlockLabeler labeler;
+  private final NoticeWriter notices;
+  private final InputMaintenance maintenance;
   private final BatchAnswerer answerer;
   private final CapacityGuard capacity;
   private final RejectedLog rejectedLog;
@@ -56,8 +63,16 @@ final class JobIngest implements LedgerReader.Listener {
     admissions = new AdmissionTable(environment, job, reader, writer, conditions);
     limiter = new AppendLimiter(conditions, job.getPlan().layout().logPartitionCount());
     schedule = new EntrySchedule(environment, writer, admissions);
-    sealer = new Sealer(environment, controlClient, job);
-    answerer = new BatchAnswerer(reader, conditions, sealer);
+    sealer = new Sealer(environment, controlClient, job, writer);
+    labeler = new BlockLabeler(writer.getWriterId(), job.getPlan().paneMillis());
+    notices = new NoticeWriter(environment, job.getId());
+    maintenance =
+        new InputMaintenance(
+            environment,
+            job,
+            (command, completion) ->
+                submitCommand(command, _ -> completion.run(), _ -> completion.run()));
+    answerer = new BatchAnswerer(reader, conditions);
     capacity = new CapacityGuard(environment, job.getId(), job.getPlan());
     rejectedLog = new RejectedLog(environment, conditions, job.getId());
     rejectionReporter = new RejectionReporter(environment.clock(), reader, this::submitCommand);
@@ -80,6 +95,8 @@ final class JobIngest implements LedgerReader.Listener {
     }
     if (isCaughtUp()) {
       sealer.sealIfDue(getState());
+      notices.appendIfDue(getState(), false);
+      workCount += maintenance.maintainInput(getState());
     }
     writer.retryIfDue();
     if (schedule.isEntryDue(getState())) {
@@ -92,7 +109,7 @@ final class JobIngest implements LedgerReader.Listener {
   @Override
   public void handleEntry(
       LedgerRecord.Entry entry, long appendTimeMillis, long previousClosedMillis) {
-    writer.handleEntry(entry, appendTimeMillis, previousClosedMillis);
+    writer.handleEntry(entry, appendTimeMillis, previousClosedMillis, getState().getManifests());
     schedule.handleEntry(entry);
     conditions.markChanged();
     if (entry.writerId() == writer.getWriterId()) {
@@ -164,7 +181,7 @@ final class JobIngest implements LedgerReader.Listener {
     conditions.awaitCondition(
         "the appends of earlier batches, or the close of the late records' windows",
         () -> isStorable(batch),
-        () -> storeBatch(batch.omitStoredRecords(findAnswer(admission)), callback),
+        () -> storeBatch(batch.omitStoredRecords(findAnswer(admission)), 1, callback),
         cause -> {
           admissions.removeAttempt(admission.attemptId());
           callback.handleFailure(cause);
@@ -188,7 +205,7 @@ final class JobIngest implements LedgerReader.Listener {
     return batchId == null ? null : getState().getBatches().findAnswer(batchId);
   }
 
-  private void storeBatch(PreparedBatch batch, Callback<AcceptedRange> callback) {
+  private void storeBatch(PreparedBatch batch, int storeCount, Callback<AcceptedRange> callback) {
     Admission admission = batch.admission();
     batch.blocks().forEach(block -> capacity.addAppendedBytes(block.bytes().length));
     if (!batch.rejectedRecords().isEmpty()) {
@@ -197,14 +214,24 @@ final class JobIngest implements LedgerReader.Listener {
     Log.AppendMode mode = selectAppendMode(batch);
     long byteCount = batch.sumRecordBytes();
     limiter.acquireBytes(byteCount);
-    Runnable successHandler =
-        () -> {
+    Consumer<BlockRanges> successHandler =
+        blocks -> {
           limiter.releaseBytes(byteCount);
           admissions.removeAttempt(admission.attemptId());
-          Commit commit = answerer.createCommit(batch);
+          Commit commit = answerer.createCommit(batch, blocks);
           submitCommand(
               commit,
-              closedMillis -> answerer.answerCommit(admission, commit, closedMillis, callback),
+              submission -> {
+                if (!submission.isTrimmed()) {
+                  notices.addCommit(blocks);
+                  answerer.answerCommit(admission, commit, submission.getClosedMillis(), callback);
+                } else if (storeCount < MAX_STORE_COUNT) {
+                  storeBatch(batch.copyBlocks(), storeCount + 1, callback);
+                } else {
+                  callback.handleFailure(
+                      new TimeoutException("the log was trimmed while the batch was being stored"));
+                }
+              },
               callback::handleFailure);
         };
     Consumer<Exception> failureHandler =
@@ -213,7 +240,10 @@ final class JobIngest implements LedgerReader.Listener {
           admissions.removeAttempt(admission.attemptId());
           callback.handleFailure(cause);
         };
-    new BatchAppender(environment.log(), batch, mode, successHandler, failureHandler)
+    notices.appendIfDue(getState(), true);
+    List<BlockLabeler.LabeledBlock> labeledBlocks =
+        labeler.labelBlocks(batch.blocks(), getState().getClosedMillis());
+    new BatchAppender(environment.log(), batch, labeledBlocks, mode, successHandler, failureHandler)
         .continueAppends();
   }
 
@@ -275,7 +305,13 @@ final class JobIngest implements LedgerReader.Listener {
     }
   }
 
+  /** Tells whether this gateway does the work that a job needs from only one. */
+  void setOwned(boolean isOwned) {
+    maintenance.setEnabled(isOwned);
+  }
+
   void handleDeletion(Exception cause) {
+    maintenance.setEnabled(false);
     reader.closeCursor();
     conditions.failPermanently(cause);
   }
@@ -313,14 +349,15 @@ final class JobIngest implements LedgerReader.Listener {
         });
   }
 
-  /** {@code continuation} receives the closed time at the point where the command applied. */
   private void submitCommand(
-      LedgerCommand command, LongConsumer continuation, Consumer<Exception> failureHandler) {
+      LedgerCommand command,
+      Consumer<Submission> continuation,
+      Consumer<Exception> failureHandler) {
     Submission submission = writer.submitCommand(command);
     conditions.awaitCondition(
         "the ledger",
         submission::isApplied,
-        () -> continuation.accept(submission.getClosedMillis()),
+        () -> continuation.accept(submission),
         cause -> {
           writer.cancelSubmission(submission);
           failureHandler.accept(cause);

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.gateway.ingest;
 
+import java.util.List;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
@@ -32,6 +33,9 @@ final class LedgerCodec {
   private static final int ANNOUNCE_SEQUENCE_TAG = 8;
   private static final int COUNT_REJECTIONS_TAG = 9;
   private static final int REPORT_REFUSAL_TAG = 10;
+  private static final int RELEASE_PANES_TAG = 16;
+  private static final int ADOPT_BLOCKS_TAG = 17;
+private static final int REPORT_OFFSETS_TAG = 18;
 
   private LedgerCodec() {}
 
@@ -86,8 +90,13 @@ final class LedgerCodec {
         commit.storedPanes().writeTo(writer);
         writer.writeOptional(commit.summary(), summary -> summary.writeTo(writer));
         writer.writeOptional(commit.producer(), producer -> producer.writeTo(writer));
-        writer.writeBoolean(commit.reusesSequence());
+        commit.blocks().writeTo(writer.writeBoolean(commit.reusesSequence()));
       }
+      case LedgerCommand.ReportOffsets(List<Long> offsets) -> writer.writeByte(REPORT_OFFSETS_TAG).writeList(offsets, writer::writeVarLong);
+case LedgerCommand.ReleasePanes(long timeMillis) ->
+          writer.writeByte(RELEASE_PANES_TAG).writeVarLong(timeMillis);
+      case LedgerCommand.AdoptBlocks(BlockRanges blocks) ->
+          blocks.writeTo(writer.writeByte(ADOPT_BLOCKS_TAG));
       case RenewProducer(String id) -> writer.writeByte(RENEW_PRODUCER_TAG).writeString(id);
       case AnnounceSequence(String id, long sequence) ->
           writer.writeByte(ANNOUNCE_SEQUENCE_TAG).writeString(id).writeVarLong(sequence);
@@ -124,7 +133,11 @@ final class LedgerCodec {
               TimeRanges.readFrom(reader),
               reader.readOptional(() -> EventTimeSummary.readFrom(reader)),
               reader.readOptional(() -> ProducerHeaders.readFrom(reader)),
-              reader.readBoolean());
+              reader.readBoolean(),
+              version == 1 ? new BlockRanges() : BlockRanges.readFrom(reader));
+      case REPORT_OFFSETS_TAG -> new LedgerCommand.ReportOffsets(reader.readList(reader::readVarLong));
+case RELEASE_PANES_TAG -> new LedgerCommand.ReleasePanes(reader.readVarLong());
+      case ADOPT_BLOCKS_TAG -> new LedgerCommand.AdoptBlocks(BlockRanges.readFrom(reader));
       case RENEW_PRODUCER_TAG -> new RenewProducer(reader.readString());
       case ANNOUNCE_SEQUENCE_TAG -> new AnnounceSequence(reader.readString(), reader.readVarLong());
       case COUNT_REJECTIONS_TAG ->

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.gateway.ingest;
 
+import java.util.List;
 import dev.ridethrough.core.time.TimeRanges;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ sealed interface LedgerCommand {
    * @param range the rows that this attempt or an earlier one stored
    * @param storedPanes a superset of the panes that this attempt stored, with the same start
    * @param reusesSequence whether the producer had used the sequence for another batch
+   * @param blocks the blocks that this attempt stored
    */
   record Commit(
       @Nullable Long batchId,
@@ -19,7 +21,8 @@ sealed interface LedgerCommand {
       TimeRanges storedPanes,
       @Nullable EventTimeSummary summary,
       @Nullable ProducerHeaders producer,
-      boolean reusesSequence)
+      boolean reusesSequence,
+      BlockRanges blocks)
       implements LedgerCommand {
     /** Returns the rows that are acknowledged if panes before {@code closedMillis} have closed. */
     AcceptedRange computeAcceptedRange(long closedMillis) {
@@ -39,6 +42,14 @@ sealed interface LedgerCommand {
 
   /** Records that a limit of the job made a gateway refuse a request or pause the Kafka source. */
   record ReportRefusal(String message) implements LedgerCommand {}
+  /** Reports, for each log partition, the offset at which a manifest has been appended. */
+record ReportOffsets(List<Long> offsets) implements LedgerCommand {}
+
+/** States that every window with a pane before {@code timeMillis} has a durable exact result. */
+  record ReleasePanes(long timeMillis) implements LedgerCommand {}
+
+  /** Commits the copies that an {@link InputUpgrade} made. Only the first such command applies. */
+  record AdoptBlocks(BlockRanges blocks) implements LedgerCommand {}
 
   /** Restarts the timeout of a producer whose request ingest refused, failed or delayed. */
   record RenewProducer(String producerId) implements LedgerCommand {}

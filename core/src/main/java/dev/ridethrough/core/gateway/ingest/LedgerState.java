@@ -1,5 +1,6 @@
 package dev.ridethrough.core.gateway.ingest;
 
+import java.util.List;
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
@@ -36,6 +37,9 @@ final class LedgerState {
   private final RejectionTable rejections = new RejectionTable(time);
   private final ProducerTable producers;
   private final JobWatermark watermark;
+  private final ManifestTable manifests;
+  private int formatVersion = 1;
+  private boolean needsInputUpgrade;
   private ClosedInput closedInput = ClosedInput.INITIAL;
   private long closingMillis;
   private final @Nullable String[] endpointErrors = new String[EndpointRole.values().length];
@@ -44,6 +48,7 @@ final class LedgerState {
     this.plan = plan;
     producers = new ProducerTable(plan.source(), time);
     watermark = new JobWatermark(plan, time, producers);
+    manifests = new ManifestTable(plan.layout().logPartitionCount());
   }
 
   static LedgerState decodeState(JobPlan plan, int version, byte[] bytes) {
@@ -57,6 +62,11 @@ final class LedgerState {
     state.producers.readFrom(reader);
     state.watermark.readFrom(reader);
     state.closedInput = ClosedInput.readFrom(reader);
+    state.formatVersion = version == 1 ? 1 : reader.readByte();
+    state.needsInputUpgrade = version == 1 || reader.readBoolean();
+    if (version > 1) {
+      state.manifests.readFrom(reader);
+    }
     Arrays.setAll(state.endpointErrors, _ -> reader.readOptional(reader::readString));
     state.closingMillis = reader.readVarLong();
     state.producers.updateHolder(state.closingMillis);
@@ -71,17 +81,23 @@ final class LedgerState {
     producers.writeTo(writer);
     watermark.writeTo(writer);
     closedInput.writeTo(writer);
+    manifests.writeTo(writer.writeByte(formatVersion).writeBoolean(needsInputUpgrade));
     for (String error : endpointErrors) {
       writer.writeOptional(error, writer::writeString);
     }
     return writer.writeVarLong(closingMillis).toByteArray();
   }
 
-  /** Applies the entry's commands, then closes what may close. Returns false for a duplicate. */
+  /**
+   * Applies the entry's commands, then closes what may close. Returns false for a duplicate, and
+   * for an entry that follows one of a newer format, which its writer cannot have read back.
+   */
   boolean applyEntry(LedgerRecord.Entry entry, long appendTimeMillis) {
-    if (writers.isDuplicate(entry)) {
+    if (entry.version() < formatVersion || writers.isDuplicate(entry)) {
       return false;
     }
+    formatVersion = entry.version();
+    needsInputUpgrade |= formatVersion == 1;
     if (time.advanceTime(appendTimeMillis) > OUTAGE_MILLIS) {
       producers.restartTimeouts();
     }
@@ -100,6 +116,7 @@ final class LedgerState {
     long drainedMillis = writers.applyEntry(entry, previousClosingMillis, closingMillis);
     long closableMillis = plan.getLastWindowEnd(drainedMillis);
     if (closableMillis > getClosedMillis()) {
+      manifests.addClose(getClosedMillis(), closableMillis);
       closedInput = closedInput.addClose(new Seal(closableMillis, appendTimeMillis));
     }
     return true;
@@ -140,6 +157,17 @@ final class LedgerState {
     return endpointErrors[role.ordinal()];
   }
 
+  ManifestTable getManifests() {
+    return manifests;
+  }
+
+  /**
+   * Returns whether the input has blocks of format version 1 that the manifests do not list yet.
+   */
+  boolean needsInputUpgrade() {
+    return needsInputUpgrade;
+  }
+
   LedgerTime getTime() {
     return time;
   }
@@ -167,6 +195,15 @@ final class LedgerState {
   private void applyCommand(LedgerCommand command, long clockMillis) {
     switch (command) {
       case Commit commit -> applyCommit(commit);
+      case LedgerCommand.ReportOffsets(List<Long> offsets) -> manifests.setReachedOffsets(offsets, getClosedMillis());
+case LedgerCommand.ReleasePanes(long timeMillis) ->
+          manifests.releasePanes(Math.min(timeMillis, getClosedMillis()));
+      case LedgerCommand.AdoptBlocks(BlockRanges blocks) -> {
+        if (needsInputUpgrade) {
+          needsInputUpgrade = false;
+          manifests.addBlocks(blocks);
+        }
+      }
       case RenewProducer(String id) -> {
         ProducerState producer = producers.registerProducer(id, closingMillis);
         if (producer != null) {
@@ -198,7 +235,15 @@ final class LedgerState {
     }
   }
 
+  /**
+   * A commit that lost the race with a close or a trim has no effect, except in format version 1.
+   */
   private void applyCommit(Commit commit) {
+    if (formatVersion > 1
+        && (commit.storedBefore(getClosedMillis()) || manifests.isTrimmed(commit.blocks()))) {
+      return;
+    }
+    manifests.addBlocks(commit.blocks());
     if (commit.batchId() != null) {
       AcceptedRange range = commit.computeAcceptedRange(getClosedMillis());
       batches.addAttempt(commit.batchId(), range, time.getActiveMillis());

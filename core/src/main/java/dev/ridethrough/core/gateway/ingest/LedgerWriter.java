@@ -36,6 +36,7 @@ final class LedgerWriter {
     private final LedgerCommand command;
     private boolean isApplied;
     private long closedMillis;
+    private boolean isTrimmed;
 
     private Submission(LedgerCommand command) {
       this.command = command;
@@ -43,6 +44,11 @@ final class LedgerWriter {
 
     boolean isApplied() {
       return isApplied;
+    }
+
+    /** Returns whether the command is a commit that had no effect because of a trim. */
+    boolean isTrimmed() {
+      return isTrimmed;
     }
 
     /** Returns the closed time at the point where the fold applied the command. */
@@ -169,7 +175,11 @@ final class LedgerWriter {
     }
   }
 
-  void handleEntry(LedgerRecord.Entry entry, long appendTimeMillis, long previousClosedMillis) {
+  void handleEntry(
+      LedgerRecord.Entry entry,
+      long appendTimeMillis,
+      long previousClosedMillis,
+      ManifestTable manifests) {
     SentEntry sent = unfoldedEntry;
     if (sent == null || entry.writerId() != getWriterId() || entry.sequence() != sent.sequence) {
       return;
@@ -181,6 +191,9 @@ final class LedgerWriter {
     for (Submission submission : sent.submissions) {
       submission.isApplied = true;
       submission.closedMillis = previousClosedMillis;
+      submission.isTrimmed =
+          submission.command instanceof LedgerCommand.Commit commit
+              && manifests.isTrimmed(commit.blocks());
     }
   }
 
@@ -200,7 +213,8 @@ final class LedgerWriter {
           || (byteCount > MAX_SUBMISSION_BYTES_PER_ENTRY && !submissions.isEmpty())) {
         break;
       }
-      submissions.add(submission);
+      // A release comes first, so that the trim offsets after the entry hold for all its commits.
+submissions.add(submission.command instanceof LedgerCommand.ReleasePanes ? 0 : submissions.size(), submission);
     }
     return submissions;
   }

@@ -91,6 +91,17 @@ public record PreparedBatch(
     return new PreparedBatch(admission, missingBlocks, List.of(), summary, reply, rejections, rows);
   }
 
+  /** Returns a batch that stores this one's blocks again, under new labels. */
+  PreparedBatch copyBlocks() {
+    return new PreparedBatch(
+        admission,
+        blocks.stream().map(EncodedBlock::copyBlock).toList(),
+        List.of(),
+        summary,
+        reply,
+        rows);
+  }
+
   TimeRanges computeStoredPanes() {
     List<TimeRange> ranges = new ArrayList<>();
     for (EncodedBlock block : blocks) {

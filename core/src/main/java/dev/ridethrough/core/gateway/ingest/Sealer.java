@@ -1,29 +1,39 @@
 package dev.ridethrough.core.gateway.ingest;
 
+import java.util.Arrays;
 import dev.ridethrough.core.block.InputRecordCodec;
+import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.Log;
-import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.List;
 
 /**
- * Appends a seal to every input partition after a close, then tells the cluster with a {@code
+ * Appends a manifest to every input partition after a close, then tells the cluster with a {@code
  * JobClosed} record. The gateway whose entry caused the close seals at once. Any other gateway
- * seals if the {@code JobClosed} record does not follow in time.
+ * seals if the {@code JobClosed} record does not follow in time. The manifests of windows that do
+ * not finish are appended again, as the log may have lost them.
  */
 final class Sealer {
   private static final long MIN_SEAL_INTERVAL_MILLIS = 50;
   private static final long MIN_REPORT_INTERVAL_MILLIS = 500;
   private static final long TAKEOVER_TIMEOUT_MILLIS = 2 * MIN_REPORT_INTERVAL_MILLIS;
 
+  private static final long MIN_REPEAT_DELAY_MILLIS = 4_000;
+  private static final long MAX_REPEAT_DELAY_MILLIS = 32_000;
+
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
   private final JobState job;
+private final LedgerWriter writer;
+private final Long[] manifestOffsets;
   private final long takeoverTimeoutMillis;
 
   /** The closed time up to which this gateway is responsible for sealing. */
@@ -37,17 +47,26 @@ final class Sealer {
   private long nextReportTimeMillis = Long.MIN_VALUE;
   private long watchedMillis;
   private long watchDeadlineMillis;
+  private long nextRepeatMillis;
+  private long repeatDelayMillis = MIN_REPEAT_DELAY_MILLIS;
+  private long nextRepeatCheckMillis = Long.MIN_VALUE;
+  private TimeRanges awaitedPanes = TimeRanges.EMPTY;
+  private TimeRanges repeatedPanes = TimeRanges.EMPTY;
+  private boolean awaitsUpgrade;
 
-  Sealer(NodeEnvironment environment, ControlClient controlClient, JobState job) {
+  Sealer(NodeEnvironment environment, ControlClient controlClient, JobState job, LedgerWriter writer) {
     this.environment = environment;
     this.controlClient = controlClient;
     this.job = job;
+this.writer = writer;
+manifestOffsets = new Long[job.getPlan().layout().logPartitionCount()];
+Arrays.fill(manifestOffsets, 0L);
     // The jitter keeps the gateways from taking over together.
     this.takeoverTimeoutMillis = TAKEOVER_TIMEOUT_MILLIS + environment.random().nextLong(300);
   }
 
   /** Returns a time up to which every input partition has a durable seal. */
-  long getSealedMillis() {
+  private long getSealedMillis() {
     return Math.max(sealedMillis, job.getClosedTimeMillis());
   }
 
@@ -56,7 +75,16 @@ final class Sealer {
   }
 
   void sealIfDue(LedgerState state) {
+    if (state.needsInputUpgrade()) {
+      awaitsUpgrade = true;
+      return;
+    }
+    if (awaitsUpgrade) {
+      awaitsUpgrade = false;
+      repeatManifests(state, TimeRanges.of(0, getSealedMillis()));
+    }
     long nowMillis = environment.clock().getMonotonicMillis();
+    repeatIfDue(state, nowMillis);
     if (watchedMillis <= getSealedMillis()) {
       watchedMillis = state.getClosedMillis();
       watchDeadlineMillis = nowMillis + takeoverTimeoutMillis;
@@ -67,32 +95,88 @@ final class Sealer {
         && unfinishedAppendCount == 0
         && nowMillis >= nextSealTimeMillis) {
       nextSealTimeMillis = nowMillis + MIN_SEAL_INTERVAL_MILLIS;
-      appendSeals(state.getClosedInput().recentCloses().getLast());
+      appendSeals(state);
     }
     if (sealedMillis > job.getClosedTimeMillis()
         && !isReportInFlight
         && nowMillis >= nextReportTimeMillis) {
       nextReportTimeMillis = nowMillis + MIN_REPORT_INTERVAL_MILLIS;
       isReportInFlight = true;
+writer.submitCommand(new LedgerCommand.ReportOffsets(List.of(manifestOffsets)));
       controlClient.appendRecord(
-          new ControlRecord.JobClosed(job.getId(), sealedMillis, state.getWatermark().isLive()),
+          new ControlRecord.JobClosed(
+              job.getId(),
+              sealedMillis,
+              state.getWatermark().isLive(),
+              state.getManifests().computeStartOffsets(sealedMillis)),
           Callback.of(_ -> isReportInFlight = false, _ -> isReportInFlight = false));
     }
   }
 
-  private void appendSeals(Seal seal) {
-    byte[] bytes = InputRecordCodec.encodeSeal(seal);
-    int partitionCount = job.getPlan().layout().logPartitionCount();
-    unfinishedAppendCount = partitionCount;
+  private void appendSeals(LedgerState state) {
+    Seal seal = state.getClosedInput().recentCloses().getLast();
+    unfinishedAppendCount = 1;
     hasFailedAppend = false;
-    Callback<Long> callback =
-        Callback.of(_ -> finishAppend(seal, false), _ -> finishAppend(seal, true));
-    for (int index = 0; index < partitionCount; index++) {
-      LogPartition partition = Topics.getInput(job.getId(), index);
-      environment
-          .log()
-          .appendRecord(partition, seal.timeMillis(), bytes, Log.AppendMode.IMMEDIATE, callback);
+    unfinishedAppendCount +=
+        appendManifests(
+            state.getManifests().createManifests(getSealedMillis(), seal),
+            Callback.of(_ -> finishAppend(seal, false), _ -> finishAppend(seal, true)));
+    finishAppend(seal, false);
+  }
+
+  /**
+   * Repeats the manifests of panes that two checks in a row have found awaited, less and less
+   * often.
+   */
+  private void repeatIfDue(LedgerState state, long nowMillis) {
+    if (nowMillis < nextRepeatCheckMillis || job.getAssignment(0).primary() == null) {
+      return;
     }
+    nextRepeatCheckMillis = nowMillis + MIN_REPEAT_DELAY_MILLIS;
+    TimeRanges previousPanes = awaitedPanes;
+    awaitedPanes =
+        job.findUnfinishedPanes(job.getClosedTimeMillis()).addRanges(job.findLostPanes());
+    TimeRanges panes = awaitedPanes.intersectRanges(previousPanes);
+    if (nowMillis >= nextRepeatMillis || !repeatedPanes.intersectRanges(panes).hasAny()) {
+      repeatDelayMillis =
+          repeatedPanes.intersectRanges(panes).hasAny()
+              ? Math.min(2 * repeatDelayMillis, MAX_REPEAT_DELAY_MILLIS)
+              : MIN_REPEAT_DELAY_MILLIS;
+      nextRepeatMillis = nowMillis + repeatDelayMillis;
+      repeatedPanes = TimeRanges.EMPTY;
+    }
+    repeatManifests(state, panes.subtractRanges(repeatedPanes));
+    repeatedPanes = panes;
+  }
+
+  private void repeatManifests(LedgerState state, TimeRanges panes) {
+    for (TimeRange range :
+        panes.intersectRanges(TimeRanges.of(0, state.getClosedMillis())).ranges()) {
+      Seal seal =
+          new Seal(range.endMillis(), state.getClosedInput().getClosedAtMillis(range.endMillis()));
+      appendManifests(
+          state.getManifests().createManifests(range.startMillis(), seal),
+          Callback.ignoreOutcome());
+    }
+  }
+
+  /** Returns the number of appends. {@code manifests} is indexed by log partition. */
+  private int appendManifests(List<Manifest> manifests, Callback<Long> callback) {
+    int appendCount = 0;
+    for (int index = 0; index < manifests.size(); index++) {
+      int logPartition = index;
+for (Manifest part : manifests.get(index).splitBySize()) {
+        appendCount++;
+        environment
+            .log()
+            .appendRecord(
+                Topics.getInput(job.getId(), index),
+                part.getEndMillis() - 1,
+                InputRecordCodec.encodeManifest(part),
+                Log.AppendMode.IMMEDIATE, Callback.of(offset -> { manifestOffsets[logPartition] = offset; callback.handleSuccess(offset); }, callback::handleFailure));
+      }
+    }
+    return appendCount;
   }
 
   private void finishAppend(Seal seal, boolean hasFailed) {

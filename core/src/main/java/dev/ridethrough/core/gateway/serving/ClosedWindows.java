@@ -7,8 +7,12 @@ import java.util.function.LongUnaryOperator;
  * What the ledger knows about a job's windows.
  *
  * @param closedTimeMillis every window that ends by this time has closed
- * @param populatedTimes the panes with acknowledged rows
+ * @param populatedTimes the panes with acknowledged rows whose windows have a deadline
+ * @param lostPanes the panes of which workers have found a record on no replica
  * @param closedAtMillisByEnd when the window with a given end closed
  */
 public record ClosedWindows(
-    long closedTimeMillis, TimeRanges populatedTimes, LongUnaryOperator closedAtMillisByEnd) {}
+    long closedTimeMillis,
+    TimeRanges populatedTimes,
+    TimeRanges lostPanes,
+    LongUnaryOperator closedAtMillisByEnd) {}

@@ -9,6 +9,7 @@ import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.core.worker.merge.WindowEnds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -31,6 +32,10 @@ final class UnavailablePublisher {
   private static final String REASON =
       "the workers have produced no result within the error budget yet; the exact result follows"
           + " once they have read this window's input";
+
+  private static final String LOSS_REASON =
+      "acknowledged input of this window is missing from every replica of the log that answers;"
+          + " the exact result follows if a replica with its blocks returns";
 
   private final NodeEnvironment environment;
   private final UUID jobId;
@@ -82,22 +87,27 @@ final class UnavailablePublisher {
       WindowSpec window = job.getPlan().queries().get(queryIndex).window();
       QueryFold query = job.getQuery(queryIndex);
       int maxSize = results.size() + MAX_APPENDS_PER_ROUND;
+      TimeRanges lostEnds = WindowEnds.findOverlappingEnds(window, closedWindows.lostPanes());
       TimeRanges unfinishedEnds =
-          findPopulatedEnds(window, closedWindows).subtractRanges(query.getFinishedEnds());
+          WindowEnds.findOverlappingEnds(window, closedWindows.populatedTimes())
+              .addRanges(lostEnds)
+              .subtractRanges(TimeRanges.of(closedWindows.closedTimeMillis() + 1, Long.MAX_VALUE))
+              .subtractRanges(query.getFinishedEnds());
       for (TimeRange range : unfinishedEnds.ranges().reversed()) {
         for (long endMillis = window.getFirstEnd(range.endMillis() - 1) - window.slideMillis();
             endMillis >= range.startMillis() && results.size() < maxSize;
             endMillis -= window.slideMillis()) {
           if (!query.hasVersion(endMillis)) {
             long closedAtMillis = closedWindows.closedAtMillisByEnd().applyAsLong(endMillis);
-            if (isOverdue(endMillis, closedAtMillis)) {
+            boolean isLost = lostEnds.containsTime(endMillis);
+            if (isLost || isOverdue(endMillis, closedAtMillis)) {
               results.add(
                   new WindowResult(
                       queryIndex,
                       endMillis,
                       closedAtMillis,
                       ResultStatus.UNAVAILABLE,
-                      REASON,
+                      isLost ? LOSS_REASON : REASON,
                       List.of()));
             }
           }
@@ -105,20 +115,6 @@ final class UnavailablePublisher {
       }
     }
     return results;
-  }
-
-  private static TimeRanges findPopulatedEnds(WindowSpec window, ClosedWindows closedWindows) {
-    List<TimeRange> ranges = new ArrayList<>();
-    for (TimeRange times : closedWindows.populatedTimes().ranges()) {
-      long firstEndMillis = window.getFirstEnd(times.startMillis());
-      long lastEndMillis =
-          Math.min(window.getLastEnd(times.endMillis() - 1), closedWindows.closedTimeMillis());
-      if (firstEndMillis <= lastEndMillis) {
-        ranges.add(new TimeRange(firstEndMillis, lastEndMillis + 1));
-      }
-    }
-    // The union merges the ranges that overlap.
-    return TimeRanges.EMPTY.addRanges(new TimeRanges(ranges));
   }
 
   private boolean isOverdue(long endMillis, long closedAtMillis) {

@@ -1,20 +1,24 @@
 package dev.ridethrough.core.state.partition;
 
 import dev.ridethrough.core.block.Block;
-import dev.ridethrough.core.block.Seal;
+import dev.ridethrough.core.block.BlockSet;
+import dev.ridethrough.core.block.Manifest;
+import dev.ridethrough.core.block.Series;
+import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Folds one partition's blocks into panes, in log order, and hands each pane to its {@link
- * PartitionState} at the first seal past it. It must be fed from at or before the first block of
- * its first pane; then its output is a function of the log alone.
+ * Aggregates one partition's committed blocks into panes, in any order, and hands each pane to its
+ * {@link PartitionState} if it holds every block of the pane's manifest.
  */
 public final class PaneAssembler {
   private static final int ALWAYS_OPEN_PANE_COUNT = 8;
@@ -23,10 +27,11 @@ public final class PaneAssembler {
 
   private final PartitionState owner;
   private final NavigableMap<Long, Pane> openPanes = new TreeMap<>();
+  private final BlockSet appliedBlocks = new BlockSet();
   private TimeRanges selectedPanes;
   private @Nullable Pane recentPane;
   private long sealedTimeMillis;
-  private long nextOffset;
+  private OptionalLong resumeOffset = OptionalLong.empty();
   private long rowsSinceMemoryCheck;
 
   PaneAssembler(PartitionState owner, TimeRanges selectedPanes) {
@@ -35,9 +40,10 @@ public final class PaneAssembler {
     sealedTimeMillis = selectedPanes.ranges().getFirst().startMillis();
   }
 
-  /** Resumes from a checkpoint that holds every block before {@code offset}. */
-  public void restoreCheckpoint(long offset, List<Pane> panes) {
-    nextOffset = offset;
+  /** Resumes from a checkpoint whose {@code panes} hold exactly {@code blocks}. */
+  public void restoreCheckpoint(BlockSet blocks, long offset, List<Pane> panes) {
+    appliedBlocks.addAll(blocks);
+    setResumeOffset(offset);
     panes.forEach(pane -> openPanes.put(pane.getStartMillis(), pane));
   }
 
@@ -45,9 +51,37 @@ public final class PaneAssembler {
     return sealedTimeMillis;
   }
 
-  /** Returns the offset after the last applied record, or 0 before the first. */
-  public long getNextOffset() {
-    return nextOffset;
+  /** Returns the start of the first selected pane that is not sealed, or Long.MAX_VALUE. */
+  public long getNextPaneMillis() {
+    for (TimeRange range : selectedPanes.ranges()) {
+      if (range.endMillis() > sealedTimeMillis) {
+        return Math.max(range.startMillis(), sealedTimeMillis);
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns a hint where the blocks that it lacks start, unless it has read nothing yet. */
+  public OptionalLong getResumeOffset() {
+    return resumeOffset;
+  }
+
+  public void setResumeOffset(long offset) {
+    resumeOffset = OptionalLong.of(offset);
+  }
+
+  /** Returns a copy of the set of blocks that the open panes hold. */
+  public BlockSet copyAppliedBlocks() {
+    BlockSet copy = new BlockSet();
+    copy.addAll(appliedBlocks);
+    return copy;
+  }
+
+  /** Returns whether it needs no record that {@code other} has applied. */
+  public boolean hasReached(PaneAssembler other) {
+    return sealedTimeMillis >= other.sealedTimeMillis
+        && other.holdsAllUnsealedRows()
+        && !other.appliedBlocks.findPanesMissingFrom(appliedBlocks).hasAny();
   }
 
   public Collection<Pane> listOpenPanes() {
@@ -62,7 +96,7 @@ public final class PaneAssembler {
     return owner == partition;
   }
 
-  /** Returns whether the open panes hold every unsealed row before the next offset. */
+  /** Returns whether the open panes hold every unsealed row of the applied blocks. */
   public boolean holdsAllUnsealedRows() {
     return selectedPanes.ranges().getLast().endMillis() == Long.MAX_VALUE;
   }
@@ -72,12 +106,23 @@ public final class PaneAssembler {
     return sealedTimeMillis >= selectedPanes.ranges().getLast().endMillis();
   }
 
-  /** Returns the number of rows that it read. A record before the next offset is ignored. */
-  public int applyBlock(long offset, Block block) {
-    if (offset < nextOffset) {
+  /** Returns whether {@code block} is new, and a manifest of a selected open pane may list it. */
+  public boolean needsBlock(Block block) {
+    Series series = block.getSeries();
+    return series.endMillis() > sealedTimeMillis
+        && series.startMillis() < selectedPanes.ranges().getLast().endMillis()
+        && !appliedBlocks.containsBlock(block);
+  }
+
+  /**
+   * Applies a committed block, unless it is not needed, and returns the number of rows that it
+   * read.
+   */
+  public int applyBlock(Block block) {
+    if (!needsBlock(block)) {
       return 0;
     }
-    nextOffset = offset + 1;
+    appliedBlocks.addBlock(block);
     int rowCount = block.getRowCount(owner.getPartition());
     Pane pane = rowCount == 0 ? null : openPane(block.getPaneStartMillis());
     if (pane == null) {
@@ -92,20 +137,40 @@ public final class PaneAssembler {
     return rowCount;
   }
 
-  /** Applies a seal at or after the next offset. */
-  public void applySeal(long offset, Seal seal) {
-    nextOffset = offset + 1;
-    if (seal.timeMillis() <= sealedTimeMillis) {
-      return;
-    }
-    TimeRanges sealedPanes =
-        selectedPanes.intersectRanges(TimeRanges.of(sealedTimeMillis, seal.timeMillis()));
-    sealedTimeMillis = seal.timeMillis();
+  /**
+   * Returns the selected open panes up to the end of {@code manifest} that it does not prove
+   * complete.
+   */
+  public TimeRanges findIncompletePanes(Manifest manifest) {
+    return manifest
+        .blocks()
+        .findPanesMissingFrom(appliedBlocks)
+        .addRanges(TimeRanges.of(sealedTimeMillis, manifest.startMillis()))
+        .intersectRanges(selectOpenPanes(manifest));
+  }
+
+  /**
+   * Seals up to the end of {@code manifest}, which is after the sealed time. Incomplete panes are
+   * discarded.
+   */
+  public void applyManifest(Manifest manifest) {
+    TimeRanges incompletePanes = findIncompletePanes(manifest);
+    TimeRanges completePanes = selectOpenPanes(manifest).subtractRanges(incompletePanes);
+    sealedTimeMillis = manifest.getEndMillis();
     recentPane = null;
+    appliedBlocks.removeSeriesBefore(sealedTimeMillis);
     Map<Long, Pane> sealed = openPanes.headMap(sealedTimeMillis);
-    List<Pane> panes = List.copyOf(sealed.values());
+    List<Pane> panes = new ArrayList<>();
+    for (Pane pane : sealed.values()) {
+      if (completePanes.containsTime(pane.getStartMillis())) {
+        panes.add(pane);
+      } else {
+        pane.release();
+      }
+    }
     sealed.clear();
-    owner.addSealedPanes(this, seal, sealedPanes, panes);
+    owner.addLostPanes(incompletePanes);
+    owner.addSealedPanes(this, manifest.seal(), completePanes, panes);
   }
 
   /** Discards the open panes. The assembler must not be fed again. */
@@ -113,6 +178,10 @@ public final class PaneAssembler {
     openPanes.values().forEach(Pane::release);
     openPanes.clear();
     owner.removeAssembler(this);
+  }
+
+  private TimeRanges selectOpenPanes(Manifest manifest) {
+    return selectedPanes.intersectRanges(TimeRanges.of(sealedTimeMillis, manifest.getEndMillis()));
   }
 
   private @Nullable Pane openPane(long startMillis) {

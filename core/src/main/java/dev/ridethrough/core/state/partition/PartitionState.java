@@ -37,6 +37,7 @@ public final class PartitionState {
   private final long compactionPeriodMillis;
   private final boolean keepsLastPane;
   private PaneAssembler live;
+  private TimeRanges lostPanes = TimeRanges.EMPTY;
   private @Nullable Pane lastSealedPane;
   private long liveStartMillis;
   private long latestSealMillis;
@@ -123,14 +124,29 @@ public final class PartitionState {
     return assembler;
   }
 
-  /** Returns the replay backlog: the panes behind the live assembler that are still needed. */
+  /**
+   * Returns the replay backlog: the panes behind the live assembler that are still needed, and not
+   * lost.
+   */
   public TimeRanges findUnreadPanes() {
+    return findNeededPanes().subtractRanges(lostPanes);
+  }
+
+  /** Returns the needed panes of which a scan has found a record on no replica. */
+  public TimeRanges findLostPanes() {
+    lostPanes = lostPanes.hasAny() ? lostPanes.intersectRanges(findNeededPanes()) : lostPanes;
+    return lostPanes;
+  }
+
+  /** Returns the panes behind the live assembler that exact partials still depend on. */
+  public TimeRanges findNeededPanes() {
     return collectPanes(operator -> operator.findUnreadPanes(live.getSealedTimeMillis()));
   }
 
   /** Returns the part of the backlog without which a current window has no result at all. */
   public TimeRanges findMissingPanes() {
-    return collectPanes(operator -> operator.findMissingPanes(live.getSealedTimeMillis()));
+    return collectPanes(operator -> operator.findMissingPanes(live.getSealedTimeMillis()))
+        .subtractRanges(lostPanes);
   }
 
   /**
@@ -174,6 +190,10 @@ public final class PartitionState {
         0,
         0,
         false);
+  }
+
+  void addLostPanes(TimeRanges panes) {
+    lostPanes = lostPanes.addRanges(panes);
   }
 
   void removeAssembler(PaneAssembler assembler) {

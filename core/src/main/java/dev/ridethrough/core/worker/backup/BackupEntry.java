@@ -1,5 +1,6 @@
 package dev.ridethrough.core.worker.backup;
 
+import dev.ridethrough.core.block.BlockSet;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
@@ -30,8 +31,10 @@ sealed interface BackupEntry {
       byte[] segment)
       implements BackupEntry {}
 
-  /** The open panes, with every block before {@code nextOffset}. */
-  record Checkpoint(long sealedTimeMillis, long nextOffset, List<OpenPane> panes)
+  /**
+   * The open panes, which hold exactly {@code blocks}. The others start near {@code resumeOffset}.
+   */
+  record Checkpoint(long sealedTimeMillis, BlockSet blocks, long resumeOffset, List<OpenPane> panes)
       implements BackupEntry {}
 
   /** Says that all backups that were due for the panes before {@code sealedTimeMillis} are sent. */
@@ -71,7 +74,10 @@ sealed interface BackupEntry {
               reader.readBytes());
       case 2 ->
           new Checkpoint(
-              reader.readVarLong(), reader.readVarLong(), reader.readList(() -> readPane(reader)));
+              reader.readVarLong(),
+              BlockSet.readFrom(reader),
+              reader.readVarLong(),
+              reader.readList(() -> readPane(reader)));
       case 3 -> new Position(reader.readVarLong(), Double.longBitsToDouble(reader.readLong()));
       case 4 -> new InputBaseline(reader.readVarLong(), reader.readVarInt());
       default -> throw new FormatException("backup entry has unknown kind=" + kind);
@@ -88,12 +94,14 @@ sealed interface BackupEntry {
         writer.writeBoolean(window.incremental()).writeVarLong(window.lossCount());
         writer.writeBytes(window.segment());
       }
-      case Checkpoint checkpoint ->
-          writer
-              .writeByte(2)
-              .writeVarLong(checkpoint.sealedTimeMillis())
-              .writeVarLong(checkpoint.nextOffset())
-              .writeList(checkpoint.panes(), pane -> writePane(writer, pane));
+      case Checkpoint checkpoint -> {
+        checkpoint
+            .blocks()
+            .writeTo(writer.writeByte(2).writeVarLong(checkpoint.sealedTimeMillis()));
+        writer
+            .writeVarLong(checkpoint.resumeOffset())
+            .writeList(checkpoint.panes(), pane -> writePane(writer, pane));
+      }
       case InputBaseline baseline ->
           writer
               .writeByte(4)

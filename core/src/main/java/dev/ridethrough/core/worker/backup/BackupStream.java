@@ -196,7 +196,11 @@ final class BackupStream {
     checkpointSealedTimeMillis = live.getSealedTimeMillis();
     checkpointRowCount = live.countOpenRows();
     pendingEntries.add(
-        new BackupEntry.Checkpoint(checkpointSealedTimeMillis, live.getNextOffset(), panes));
+        new BackupEntry.Checkpoint(
+            checkpointSealedTimeMillis,
+            live.copyAppliedBlocks(),
+            live.getResumeOffset().orElse(0),
+            panes));
   }
 
   void addEntry(BackupEntry entry) {

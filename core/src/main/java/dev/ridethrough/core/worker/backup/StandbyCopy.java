@@ -51,7 +51,7 @@ public final class StandbyCopy {
     if (checkpoint != null && checkpoint.sealedTimeMillis() == live.getSealedTimeMillis()) {
       List<Pane> panes =
           checkpoint.panes().stream().map(pane -> decodePane(aggregations, pane)).toList();
-      live.restoreCheckpoint(checkpoint.nextOffset(), panes);
+      live.restoreCheckpoint(checkpoint.blocks(), checkpoint.resumeOffset(), panes);
     }
     if (position != null) {
       state.getInputRate().addSample(position.rowsPerMilli(), 0);

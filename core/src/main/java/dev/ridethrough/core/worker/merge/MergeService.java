@@ -79,7 +79,7 @@ public final class MergeService {
   private final List<OperatorPlan> operators;
   private final PartialOutbox outbox;
   private final HintChannel hintChannel;
-  private final InputTrimmer trimmer;
+
   private final Map<MergerId, Merger> mergers = new LinkedHashMap<>();
   private final Deque<QueuedDelivery> deliveries = new ArrayDeque<>();
   private JobState job;
@@ -98,7 +98,6 @@ public final class MergeService {
     finished = FinishedWindows.fromJob(job, operators);
     outbox = new PartialOutbox(environment, controlClient);
     hintChannel = new HintChannel(environment, job.getPlan(), tree, operators);
-    trimmer = new InputTrimmer(environment);
   }
 
   /** Delivers a partition's batch to its leaf merger, wherever that is or moves. */
@@ -168,9 +167,7 @@ public final class MergeService {
     for (Map.Entry<MergerId, Merger> entry : mergers.entrySet()) {
       workCount += advanceMerger(entry.getKey(), entry.getValue());
     }
-    if (isLocal(job.getMergerAssignment(tree.getRoot()))) {
-      trimmer.trimInput(job, finished);
-    }
+
     return workCount + outbox.sendDueBatches(job, finished, holdsBacklog);
   }
 

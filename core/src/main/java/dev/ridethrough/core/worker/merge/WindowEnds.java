@@ -48,6 +48,22 @@ public final class WindowEnds {
     return ends;
   }
 
+  /** Returns the windows that have a pane in {@code panes}. */
+  public static TimeRanges findOverlappingEnds(WindowSpec window, TimeRanges panes) {
+    return TimeRanges.EMPTY.addRanges(
+        new TimeRanges(
+            panes.ranges().stream()
+                .flatMap(
+                    range ->
+                        createEnds(
+                            window,
+                            window.getFirstEnd(range.startMillis()),
+                            window.getLastEnd(range.endMillis() - 1))
+                            .ranges()
+                            .stream())
+                .toList()));
+  }
+
   /** Returns the end of the oldest window that is not in {@code ends}. */
   public static long findFirstAbsentEnd(WindowSpec window, TimeRanges ends) {
     return window.getFirstEnd(ends.findFirstAbsent(1) - 1);

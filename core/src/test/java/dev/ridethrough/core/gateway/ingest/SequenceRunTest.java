@@ -23,7 +23,13 @@ class SequenceRunTest {
       run.addSequence(
           sequence,
           new LedgerCommand.Commit(
-              (long) sequence, AcceptedRange.ALL, TimeRanges.EMPTY, summary, null, false),
+              (long) sequence,
+              AcceptedRange.ALL,
+              TimeRanges.EMPTY,
+              summary,
+              null,
+              false,
+              new BlockRanges()),
           true,
           1_700_000_000_000L);
       answered.set(sequence);

@@ -7,6 +7,8 @@ import static dev.ridethrough.core.state.operator.OperatorFixtures.createSegment
 import static dev.ridethrough.core.state.operator.OperatorFixtures.encodeBlocks;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.block.BlockSet;
+import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
@@ -55,7 +57,9 @@ class RestoredPaneTest {
     assertThat(batches).singleElement().matches(batch -> !batch.exact());
     assertThat(state.findMissingPanes()).isEqualTo(TimeRanges.of(0, PANE_MILLIS));
 
-    state.getLiveAssembler().applySeal(2, new Seal(3 * PANE_MILLIS, 0));
+    state
+        .getLiveAssembler()
+        .applyManifest(new Manifest(0, new Seal(3 * PANE_MILLIS, 0), new BlockSet(), 0));
     assertThat(batches).noneMatch(batch -> batch.operatorIndex() == 1);
   }
 
@@ -71,8 +75,8 @@ class RestoredPaneTest {
     Segment segment = state.listAggregations().getFirst().decodeBackup(backup);
     PaneAssembler live = state.getLiveAssembler();
     live.restoreCheckpoint(
-        1, List.of(new Pane(0, List.of(segment), rows.size(), 1, omitsLightKeys)));
-    live.applySeal(1, new Seal(PANE_MILLIS, 0));
+        new BlockSet(), 1, List.of(new Pane(0, List.of(segment), rows.size(), 1, omitsLightKeys)));
+    live.applyManifest(new Manifest(0, new Seal(PANE_MILLIS, 0), new BlockSet(), 0));
   }
 
   private static OperatorPlan createOperator(int index, long windowMillis) {

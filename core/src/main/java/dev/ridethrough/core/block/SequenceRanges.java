@@ -1,0 +1,84 @@
+package dev.ridethrough.core.block;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A mutable set of block sequences, which is small while they are mostly consecutive. */
+public final class SequenceRanges {
+  /** The inclusive start and the exclusive end of each range, in strictly ascending order. */
+  private final LongArrayList bounds = new LongArrayList(2);
+
+  public static SequenceRanges readFrom(ByteReader reader) {
+    SequenceRanges ranges = new SequenceRanges();
+    long end = 0;
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      long start = end + reader.readVarLong();
+      end = start + reader.readVarLong();
+      ranges.addRange(start, end);
+    }
+    return ranges;
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarLong(bounds.size() / 2);
+    for (int index = 0; index < bounds.size(); index++) {
+      writer.writeVarLong(bounds.getLong(index) - (index == 0 ? 0 : bounds.getLong(index - 1)));
+    }
+  }
+
+  /** Adds the non-empty range {@code [start, end)}. */
+  public void addRange(long start, long end) {
+    int firstIndex = countBoundsUpTo(start - 1);
+    int endIndex = countBoundsUpTo(end);
+    bounds.removeElements(firstIndex, endIndex);
+    if (endIndex % 2 == 0) {
+      bounds.add(firstIndex, end);
+    }
+    if (firstIndex % 2 == 0) {
+      bounds.add(firstIndex, start);
+    }
+  }
+
+  public void addAll(SequenceRanges other) {
+    for (int index = 0; index < other.bounds.size(); index += 2) {
+      addRange(other.bounds.getLong(index), other.bounds.getLong(index + 1));
+    }
+  }
+
+  public boolean containsRange(long start, long end) {
+    int index = countBoundsUpTo(start);
+    return index % 2 == 1 && end <= bounds.getLong(index);
+  }
+
+  public boolean containsAll(SequenceRanges other) {
+    for (int index = 0; index < other.bounds.size(); index += 2) {
+      if (!containsRange(other.bounds.getLong(index), other.bounds.getLong(index + 1))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof SequenceRanges ranges && bounds.equals(ranges.bounds);
+  }
+
+  @Override
+  public int hashCode() {
+    return bounds.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return bounds.toString();
+  }
+
+  private int countBoundsUpTo(long sequence) {
+    int index = Arrays.binarySearch(bounds.elements(), 0, bounds.size(), sequence);
+    return index >= 0 ? index + 1 : -index - 1;
+  }
+}

@@ -1,0 +1,105 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.block.EncodedBlock;
+import dev.ridethrough.core.block.InputRecordCodec;
+import dev.ridethrough.core.block.Series;
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/**
+ * Gives each block that one writer stores a series, and a sequence that no other block of it has.
+ */
+final class BlockLabeler {
+  /** A batch with more panes groups them, so that the size of its commit stays logarithmic. */
+  private static final int MAX_UNGROUPED_PANE_COUNT = 8;
+
+  /** A block that is ready to be appended. */
+  record LabeledBlock(EncodedBlock block, Series series, long sequence) {
+    /** Appends the block, and adds it to {@code storedBlocks} once it is durable. */
+    void appendBlock(
+        Log log,
+        UUID jobId,
+        Log.AppendMode mode,
+        BlockRanges storedBlocks,
+        Callback<Long> callback) {
+      log.appendRecord(
+          Topics.getInput(jobId, block.logPartition()),
+          series.endMillis() - 1,
+          block.bytes(),
+          mode,
+          Callback.of(
+              offset -> {
+                storedBlocks.addBlock(series, block.logPartition(), sequence, offset);
+                callback.handleSuccess(offset);
+              },
+              callback::handleFailure));
+    }
+  }
+
+  private final long writerId;
+  private final long paneMillis;
+  private final NavigableMap<Series, Map<Integer, Long>> blockCounts = new TreeMap<>();
+
+  BlockLabeler(long writerId, long paneMillis) {
+    this.writerId = writerId;
+    this.paneMillis = paneMillis;
+  }
+
+  /**
+   * Labels the blocks of one batch, which are in order of pane. Returns none if a pane has closed:
+   * the ledger would ignore their commit, and the sequences of closed panes are forgotten.
+   *
+   * @param closedMillis never less than in an earlier call
+   */
+  List<LabeledBlock> labelBlocks(List<EncodedBlock> blocks, long closedMillis) {
+    blockCounts.headMap(Series.createBoundary(closedMillis)).clear();
+    if (blocks.isEmpty() || blocks.getFirst().paneStartMillis() < closedMillis) {
+      return List.of();
+    }
+    long firstPane = blocks.getFirst().paneStartMillis() / paneMillis;
+    long endPane = blocks.getLast().paneStartMillis() / paneMillis + 1;
+    boolean groupsPanes =
+        endPane - firstPane > MAX_UNGROUPED_PANE_COUNT
+            && blocks.stream().mapToLong(EncodedBlock::paneStartMillis).distinct().count()
+                > MAX_UNGROUPED_PANE_COUNT;
+    List<LabeledBlock> labeledBlocks = new ArrayList<>(blocks.size());
+    for (EncodedBlock block : blocks) {
+      long pane = block.paneStartMillis() / paneMillis;
+      long paneCount = groupsPanes ? findGroupSize(pane, firstPane, endPane) : 1;
+      long startMillis = (pane & -paneCount) * paneMillis;
+      labeledBlocks.add(labelBlock(block, startMillis, startMillis + paneCount * paneMillis));
+    }
+    return labeledBlocks;
+  }
+
+  LabeledBlock labelBlock(EncodedBlock block, long seriesStartMillis, long seriesEndMillis) {
+    Series series = new Series(seriesStartMillis, seriesEndMillis, writerId);
+    long sequence =
+        blockCounts
+                .computeIfAbsent(series, _ -> new HashMap<>())
+                .merge(block.logPartition(), 1L, Long::sum)
+            - 1;
+    InputRecordCodec.labelBlock(block.bytes(), series, sequence);
+    return new LabeledBlock(block, series, sequence);
+  }
+
+  /**
+   * Returns the size of the largest aligned power-of-two range that holds {@code pane} and lies in
+   * {@code [firstPane, endPane)}. Batches share such ranges, so few series overlap any pane.
+   */
+  private static long findGroupSize(long pane, long firstPane, long endPane) {
+    long size = 2;
+    while ((pane & -size) >= firstPane && (pane & -size) + size <= endPane) {
+      size *= 2;
+    }
+    return size / 2;
+  }
+}

@@ -1,0 +1,211 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.block.BlockSet;
+import dev.ridethrough.core.block.Manifest;
+import dev.ridethrough.core.block.Seal;
+import dev.ridethrough.core.block.SequenceRanges;
+import dev.ridethrough.core.block.Series;
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.log.InputPosition;
+import dev.ridethrough.core.log.OffsetHints;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The part of the ledger's state that lists the committed blocks of the panes that results still
+ * need. It also fixes the offsets before which the input may be trimmed, and from then on admits no
+ * block before them.
+ */
+final class ManifestTable {
+  /** The count of (series, log partition) pairs at which gateways refuse further records. */
+  static final int MAX_ENTRY_COUNT = 500_000;
+
+  private static final class Entry {
+    final SequenceRanges sequences = new SequenceRanges();
+    long firstOffset = Long.MAX_VALUE;
+  }
+
+  private final NavigableMap<Series, SortedMap<Integer, Entry>> entries = new TreeMap<>();
+
+  /** For each log partition, an offset that the log has reached. */
+  private final long[] endOffsets;
+
+  private final long[] trimOffsets;
+
+  /** Offsets that precede the manifests of the panes from a time on. */
+  private final OffsetHints manifestOffsets = new OffsetHints();
+
+  private long releasedMillis;
+  private int entryCount;
+
+  ManifestTable(int logPartitionCount) {
+    endOffsets = new long[logPartitionCount];
+    trimOffsets = new long[logPartitionCount];
+  }
+
+  void readFrom(ByteReader reader) {
+    releasedMillis = reader.readVarLong();
+    Arrays.setAll(endOffsets, _ -> reader.readVarLong());
+    Arrays.setAll(trimOffsets, _ -> reader.readVarLong());
+    reader
+        .readList(
+            () -> new OffsetHints.Hint(reader.readVarLong(), reader.readList(reader::readVarLong)))
+        .forEach(manifestOffsets::addHint);
+    for (int seriesCount = reader.readVarInt(); seriesCount > 0; seriesCount--) {
+      Series series = Series.readFrom(reader);
+      for (int count = reader.readVarInt(); count > 0; count--) {
+        openEntry(series, reader.readVarInt(), reader.readVarLong())
+            .addAll(SequenceRanges.readFrom(reader));
+      }
+    }
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarLong(releasedMillis);
+    Arrays.stream(endOffsets).forEach(writer::writeVarLong);
+    Arrays.stream(trimOffsets).forEach(writer::writeVarLong);
+    writer.writeList(
+        manifestOffsets.listHints(),
+        hint ->
+            writer.writeVarLong(hint.timeMillis()).writeList(hint.offsets(), writer::writeVarLong));
+    writer.writeVarLong(entries.size());
+    entries.forEach(
+        (series, byLogPartition) -> {
+          series.writeTo(writer);
+          writer.writeVarLong(byLogPartition.size());
+          byLogPartition.forEach(
+              (logPartition, entry) ->
+                  entry.sequences.writeTo(
+                      writer.writeVarLong(logPartition).writeVarLong(entry.firstOffset)));
+        });
+  }
+
+  /** Returns whether a block lies before the offset up to which its partition may be trimmed. */
+  boolean isTrimmed(BlockRanges blocks) {
+    return blocks.rangesBySeries().values().stream()
+        .flatMap(ranges -> ranges.entrySet().stream())
+        .anyMatch(range -> range.getValue().firstOffset() < trimOffsets[range.getKey()]);
+  }
+
+  /** Adds blocks. No manifest may have been created for a pane of their series. */
+  void addBlocks(BlockRanges blocks) {
+    blocks
+        .rangesBySeries()
+        .forEach(
+            (series, ranges) ->
+                ranges.forEach(
+                    (logPartition, range) -> {
+                      openEntry(series, logPartition, range.firstOffset())
+                          .addRange(range.firstSequence(), range.endSequence());
+                      endOffsets[logPartition] =
+                          Math.max(endOffsets[logPartition], range.endOffset());
+                    }));
+  }
+
+  /** Records that the manifests from {@code previousClosedMillis} on follow the present blocks. */
+  void addClose(long previousClosedMillis, long closedMillis) {
+    List<Long> offsets = Arrays.stream(endOffsets).boxed().toList();
+    manifestOffsets.addHint(new OffsetHints.Hint(previousClosedMillis, offsets));
+    manifestOffsets.addHint(new OffsetHints.Hint(closedMillis, offsets));
+  }
+
+  /**
+   * Forgets the closed panes before {@code timeMillis}, and permits the trimming of their records.
+   */
+  void releasePanes(long timeMillis) {
+    releasedMillis = Math.max(releasedMillis, timeMillis);
+    SortedMap<Series, SortedMap<Integer, Entry>> released =
+        entries.headMap(Series.createBoundary(releasedMillis));
+    entryCount -= released.values().stream().mapToInt(Map::size).sum();
+    released.clear();
+    manifestOffsets.removeBefore(releasedMillis);
+    List<Long> offsets = computeStartOffsets(releasedMillis);
+    Arrays.setAll(trimOffsets, index -> Math.max(trimOffsets[index], offsets.get(index)));
+  }
+
+  /**
+   * Returns offsets that precede the committed blocks and the manifests from {@code timeMillis} on.
+   */
+  List<Long> computeStartOffsets(long timeMillis) {
+    long[] offsets = new long[endOffsets.length];
+    Arrays.setAll(offsets, index -> manifestOffsets.findOffset(index, timeMillis));
+    for (Map<Integer, Entry> byLogPartition :
+        entries.tailMap(Series.createBoundary(timeMillis)).values()) {
+      byLogPartition.forEach(
+          (index, entry) -> offsets[index] = Math.min(offsets[index], entry.firstOffset));
+    }
+    return Arrays.stream(offsets).boxed().toList();
+  }
+
+  /**
+   * Returns each log partition's manifest of the closed, unreleased panes in a range, or none if
+   * there is no such pane.
+   */
+  List<Manifest> createManifests(long fromMillis, Seal seal) {
+    long startMillis = Math.max(fromMillis, releasedMillis);
+    if (startMillis >= seal.timeMillis()) {
+      return List.of();
+    }
+    List<BlockSet> blocks = Stream.generate(BlockSet::new).limit(endOffsets.length).toList();
+    long[] offsets = endOffsets.clone();
+    entries
+        .tailMap(Series.createBoundary(startMillis))
+        .forEach(
+            (series, byLogPartition) -> {
+              if (series.startMillis() < seal.timeMillis()) {
+                byLogPartition.forEach(
+                    (index, entry) -> {
+                      blocks.get(index).addSequences(series, entry.sequences);
+                      offsets[index] = Math.min(offsets[index], entry.firstOffset);
+                    });
+              }
+            });
+    return IntStream.range(0, offsets.length)
+        .mapToObj(index -> new Manifest(startMillis, seal, blocks.get(index), offsets[index]))
+        .toList();
+  }
+
+  /**
+   * Adds to {@code target} the committed blocks of all writers' series with the panes of {@code
+   * series}.
+   */
+  void collectBlocks(Series series, int logPartition, BlockSet target) {
+    entries
+        .subMap(
+            series.withWriterId(Long.MIN_VALUE), true, series.withWriterId(Long.MAX_VALUE), true)
+        .forEach(
+            (sibling, byLogPartition) -> {
+              Entry entry = byLogPartition.get(logPartition);
+              if (entry != null) {
+                target.addSequences(sibling, entry.sequences);
+              }
+            });
+  }
+
+  long getReleasedMillis() {
+    return releasedMillis;
+  }
+
+  InputPosition getTrimPosition(int logPartition) {
+    return new InputPosition(trimOffsets[logPartition], releasedMillis);
+  }
+
+  int getEntryCount() {
+    return entryCount;
+  }
+
+  private SequenceRanges openEntry(Series series, int logPartition, long firstOffset) {
+    Map<Integer, Entry> byLogPartition = entries.computeIfAbsent(series, _ -> new TreeMap<>());
+    entryCount += byLogPartition.containsKey(logPartition) ? 0 : 1;
+    Entry entry = byLogPartition.computeIfAbsent(logPartition, _ -> new Entry());
+    entry.firstOffset = Math.min(entry.firstOffset, firstOffset);
+    return entry.sequences;
+  }
+}

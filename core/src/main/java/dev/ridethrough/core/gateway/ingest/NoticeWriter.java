@@ -1,0 +1,85 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.block.BlockSet;
+import dev.ridethrough.core.block.CommitNotice;
+import dev.ridethrough.core.block.InputRecordCodec;
+import dev.ridethrough.core.block.Series;
+import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+
+/**
+ * Appends {@link CommitNotice}s for this gateway's commits. A lost one only postpones aggregation.
+ */
+final class NoticeWriter {
+  /** The interval of notices that share their disk sync with a batch. */
+  private static final long SHARED_INTERVAL_MILLIS = 100;
+
+  private static final long MAX_DELAY_MILLIS = 250;
+
+  /** Bounds the size of a notice; the manifest lists the series that are left out. */
+  private static final int MAX_SERIES_COUNT = 4_096;
+
+  private final NodeEnvironment environment;
+  private final UUID jobId;
+  private final Map<Integer, Set<Series>> changedSeries = new TreeMap<>();
+  private long firstChangeMillis;
+
+  NoticeWriter(NodeEnvironment environment, UUID jobId) {
+    this.environment = environment;
+    this.jobId = jobId;
+  }
+
+  void addCommit(BlockRanges blocks) {
+    if (changedSeries.isEmpty()) {
+      firstChangeMillis = environment.clock().getMonotonicMillis();
+    }
+    blocks
+        .rangesBySeries()
+        .forEach(
+            (series, ranges) ->
+                ranges
+                    .keySet()
+                    .forEach(
+                        index ->
+                            changedSeries
+                                .computeIfAbsent(index, _ -> new TreeSet<>())
+                                .add(series)));
+  }
+
+  /** {@code precedesBatch} tells that a batch's blocks are appended in the same step. */
+  void appendIfDue(LedgerState state, boolean precedesBatch) {
+    long delayMillis = precedesBatch ? SHARED_INTERVAL_MILLIS : MAX_DELAY_MILLIS;
+    if (!changedSeries.isEmpty()
+        && environment.clock().getMonotonicMillis() - firstChangeMillis >= delayMillis) {
+      changedSeries.forEach((logPartition, series) -> appendNotice(state, logPartition, series));
+      changedSeries.clear();
+    }
+  }
+
+  private void appendNotice(LedgerState state, int logPartition, Set<Series> changed) {
+    BlockSet blocks = new BlockSet();
+    for (Series series : changed) {
+      if (series.endMillis() > state.getClosedMillis()
+          && blocks.sequencesBySeries().size() < MAX_SERIES_COUNT) {
+        state.getManifests().collectBlocks(series, logPartition, blocks);
+      }
+    }
+    if (!blocks.sequencesBySeries().isEmpty()) {
+      environment
+          .log()
+          .appendRecord(
+              Topics.getInput(jobId, logPartition),
+              blocks.sequencesBySeries().lastKey().endMillis() - 1,
+              InputRecordCodec.encodeNotice(new CommitNotice(blocks)),
+              Log.AppendMode.BATCHED,
+              Callback.ignoreOutcome());
+    }
+  }
+}

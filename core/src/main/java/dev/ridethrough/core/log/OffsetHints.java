@@ -1,0 +1,49 @@
+package dev.ridethrough.core.log;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** For some event times, the offset in each log partition from which to read the later panes. */
+public final class OffsetHints {
+  private static final int MAX_HINT_COUNT = 256;
+
+  /** Takeovers start at recent times, so their hints are never dropped. */
+  private static final int RECENT_HINT_COUNT = 16;
+
+  /** The offsets, by log partition, for the panes from {@code timeMillis} on. */
+  public record Hint(long timeMillis, List<Long> offsets) {}
+
+  private final NavigableMap<Long, Hint> hints = new TreeMap<>();
+
+  /** Adds or replaces a hint. Beyond the limit, the hint with the closest neighbors is dropped. */
+  public void addHint(Hint hint) {
+    hints.put(hint.timeMillis(), hint);
+    if (hints.size() > MAX_HINT_COUNT) {
+      List<Long> times = List.copyOf(hints.keySet());
+      IntStream.range(1, times.size() - RECENT_HINT_COUNT)
+          .boxed()
+          .min(Comparator.comparingLong(index -> times.get(index + 1) - times.get(index - 1)))
+          .ifPresent(index -> hints.remove(times.get(index)));
+    }
+  }
+
+  /** Returns the offset of the latest hint at or before {@code timeMillis}, or 0. */
+  public long findOffset(int logPartition, long timeMillis) {
+    Map.Entry<Long, Hint> entry = hints.floorEntry(timeMillis);
+    return entry == null ? 0 : entry.getValue().offsets().get(logPartition);
+  }
+
+  /** Removes the hints that no time from {@code timeMillis} on uses. */
+  public void removeBefore(long timeMillis) {
+    hints.headMap(Objects.requireNonNullElse(hints.floorKey(timeMillis), 0L)).clear();
+  }
+
+  public List<Hint> listHints() {
+    return List.copyOf(hints.values());
+  }
+}

@@ -1,0 +1,168 @@
+package dev.ridethrough.core.worker;
+
+import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.block.BlockSet;
+import dev.ridethrough.core.block.CommitNotice;
+import dev.ridethrough.core.block.InputRecord;
+import dev.ridethrough.core.block.InputRecordCodec;
+import dev.ridethrough.core.block.Manifest;
+import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.LogRecord;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds back the blocks of one log partition until a notice or a manifest lists them, because a
+ * block may never be committed and aggregation cannot be undone. It also keeps the manifests.
+ * Records may arrive in any order, and repeatedly.
+ */
+final class CommitFilter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CommitFilter.class);
+
+  /** Beyond this, the oldest blocks are dropped; one that a manifest lists is then read again. */
+  private static final long MAX_PENDING_BYTES = 64 << 20;
+
+  /** A block that this many lists have omitted has probably lost its writer. */
+  private static final int STALE_OMISSION_COUNT = 64;
+
+  private static final class PendingBlock {
+    LogRecord record;
+    Block block;
+    int omissionCount;
+
+    PendingBlock(LogRecord record, Block block) {
+      this.record = record;
+      this.block = block;
+    }
+  }
+
+  private final InputRecordCodec codec;
+  private final LogPartition logPartition;
+  private final Predicate<Block> isNeeded;
+  private final BlockSet committed = new BlockSet();
+  private final Deque<PendingBlock> pendingBlocks = new ArrayDeque<>();
+  private final Deque<PendingBlock> committedBlocks = new ArrayDeque<>();
+  private final NavigableMap<Long, Manifest> manifestsByEnd = new TreeMap<>();
+  private long pendingBytes;
+  private boolean hasLoggedDamage;
+
+  CommitFilter(InputRecordCodec codec, LogPartition logPartition, Predicate<Block> isNeeded) {
+    this.codec = codec;
+    this.logPartition = logPartition;
+    this.isNeeded = isNeeded;
+  }
+
+  /** Returns the decoded record, or null if it is unreadable, which is the same as missing. */
+  @Nullable InputRecord addRecord(LogRecord record) {
+    InputRecord decoded;
+    try {
+      decoded = codec.decodeRecord(record.buffer(), record.startIndex(), record.byteCount());
+    } catch (FormatException cause) {
+      if (!hasLoggedDamage) {
+        hasLoggedDamage = true;
+        LOGGER.warn(
+            "Skipped offset={} of {}: {}", record.offset(), logPartition, cause.getMessage());
+      }
+      return null;
+    }
+    switch (decoded) {
+      case Block block -> addBlock(new PendingBlock(record, block));
+      case CommitNotice notice -> addCommitted(notice.blocks());
+      case Manifest manifest -> {
+        addCommitted(manifest.blocks());
+        manifestsByEnd.merge(
+            manifest.getEndMillis(),
+            manifest,
+            BinaryOperator.minBy(Comparator.comparingLong(Manifest::startMillis)));
+      }
+    }
+    return decoded;
+  }
+
+  /** Returns the next block that is known to be committed, or null. */
+  @Nullable Block pollBlock() {
+    PendingBlock next = committedBlocks.pollFirst();
+    return next == null ? null : next.block;
+  }
+
+  /** Returns a manifest of the pane at {@code timeMillis}, or else the next later one, or null. */
+  @Nullable Manifest findManifest(long timeMillis) {
+    Collection<Manifest> later = manifestsByEnd.tailMap(timeMillis, false).values();
+    return later.stream()
+        .filter(manifest -> manifest.startMillis() <= timeMillis)
+        .findFirst()
+        .or(() -> later.stream().findFirst())
+        .orElse(null);
+  }
+
+  /**
+   * Returns the offset from which a new scan gets the blocks that are held back, stale ones apart.
+   */
+  long findResumeOffset(long nextOffset) {
+    long offset =
+        committedBlocks.isEmpty() ? nextOffset : committedBlocks.getFirst().record.offset();
+    for (PendingBlock pending : pendingBlocks) {
+      if (pending.omissionCount < STALE_OMISSION_COUNT) {
+        return Math.min(offset, pending.record.offset());
+      }
+    }
+    return offset;
+  }
+
+  /** Forgets everything that concerns only panes before {@code timeMillis}. */
+  void removeBefore(long timeMillis) {
+    committed.removeSeriesBefore(timeMillis);
+    manifestsByEnd.headMap(timeMillis, true).clear();
+    sortPendingBlocks();
+  }
+
+  private void addBlock(PendingBlock pending) {
+    if (!isNeeded.test(pending.block)) {
+      return;
+    }
+    if (committed.containsBlock(pending.block)) {
+      committedBlocks.addLast(pending);
+      return;
+    }
+    pendingBlocks.addLast(pending);
+    pendingBytes += pending.record.byteCount();
+    while (pendingBytes > MAX_PENDING_BYTES) {
+      removeOldestBlock();
+    }
+  }
+
+  private void addCommitted(BlockSet blocks) {
+    committed.addAll(blocks);
+    sortPendingBlocks();
+    for (PendingBlock pending : pendingBlocks) {
+      if (++pending.omissionCount == STALE_OMISSION_COUNT) {
+        // The copy releases the buffer of the whole fetch.
+        LogRecord record = pending.record;
+        pending.record = new LogRecord(record.offset(), record.timestampMillis(), record.value());
+        pending.block = (Block) codec.decodeRecord(pending.record.buffer());
+      }
+    }
+  }
+
+  private void sortPendingBlocks() {
+    for (int count = pendingBlocks.size(); count > 0; count--) {
+      addBlock(removeOldestBlock());
+    }
+  }
+
+  private PendingBlock removeOldestBlock() {
+    PendingBlock oldest = pendingBlocks.removeFirst();
+    pendingBytes -= oldest.record.byteCount();
+    return oldest;
+  }
+}
