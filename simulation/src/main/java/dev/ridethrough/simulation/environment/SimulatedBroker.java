@@ -22,12 +22,17 @@ public final class SimulatedBroker {
   private final List<BiConsumer<LogPartition, LogRecord>> appendListeners = new ArrayList<>();
   private LinkConditions conditions = LinkConditions.HEALTHY;
   private double staleReadProbability;
+  private double partialAppendProbability;
   private boolean replayBlocked;
   private long usableBytes = Long.MAX_VALUE;
 
   SimulatedBroker(Scheduler scheduler) {
     this.scheduler = scheduler;
     clock = new SimulatedClock(scheduler);
+  }
+
+  public static boolean isInputPartition(LogPartition partition) {
+    return partition.topic().endsWith(".input");
   }
 
   /** Returns the clock that gives append times. */
@@ -43,6 +48,11 @@ public final class SimulatedBroker {
   /** Sets how often a read goes to a deposed leader, which lacks the latest records. */
   public void setStaleReadProbability(double probability) {
     staleReadProbability = probability;
+  }
+
+  /** Sets how often an input append fails after only some replicas have stored the record. */
+  public void setPartialAppendProbability(double probability) {
+    partialAppendProbability = probability;
   }
 
   /** Stalls the replay of every worker, so that restored state stays in use. */
@@ -61,9 +71,10 @@ public final class SimulatedBroker {
     return () -> outages.remove(affectsPartition);
   }
 
-  /** Calls {@code listener} with each record at the moment it becomes durable. */
-  public void addAppendListener(BiConsumer<LogPartition, LogRecord> listener) {
+  /** Calls {@code listener} with each record as it becomes durable, until the result is run. */
+  public Runnable addAppendListener(BiConsumer<LogPartition, LogRecord> listener) {
     appendListeners.add(listener);
+    return () -> appendListeners.remove(listener);
   }
 
   public List<LogPartition> listPartitions() {
@@ -92,6 +103,22 @@ public final class SimulatedBroker {
     LogRecord record = stored.appendRecord(timestampMillis, clock.getEpochMillis(), value);
     appendListeners.forEach(listener -> listener.accept(partition, record));
     return record.offset();
+  }
+
+  boolean drawPartialAppend(LogPartition partition) {
+    return isInputPartition(partition) && scheduler.drawBoolean(partialAppendProbability);
+  }
+
+  /** Stores a record on one or two replicas. */
+  void appendToSomeReplicas(LogPartition partition, long timestampMillis, byte[] value) {
+    StoredPartition stored = findPartition(partition);
+    Long offset = appendRecord(partition, timestampMillis, value);
+    if (stored != null && offset != null) {
+      scheduler
+          .getRandom()
+          .ints(StoredPartition.REPLICA_COUNT - 1, 0, StoredPartition.REPLICA_COUNT)
+          .forEach(replicaIndex -> stored.setDefect(replicaIndex, offset, RecordDefect.SKIPPED));
+    }
   }
 
   LinkConditions getConditions() {

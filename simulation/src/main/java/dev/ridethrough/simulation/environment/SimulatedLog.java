@@ -1,5 +1,6 @@
 package dev.ridethrough.simulation.environment;
 
+import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
@@ -18,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One process's client of the {@link SimulatedBroker}. It does all that {@link Log} permits. */
 public final class SimulatedLog implements Log {
-  private static final int BROKER_COUNT = 3;
   private static final long REQUEST_TIMEOUT_MICROS = 5_000_000;
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final long MAX_LINGER_MICROS = 20_000;
@@ -69,7 +69,14 @@ public final class SimulatedLog implements Log {
       throw new IllegalArgumentException(
           "record has length=%d and timestampMillis=%d".formatted(value.length, timestampMillis));
     }
-    Supplier<@Nullable Long> append = () -> broker.appendRecord(partition, timestampMillis, value);
+    Supplier<@Nullable Long> append =
+        () -> {
+          if (broker.drawPartialAppend(partition)) {
+            broker.appendToSomeReplicas(partition, timestampMillis, value);
+            return null;
+          }
+          return broker.appendRecord(partition, timestampMillis, value);
+        };
     long lingerMicros =
         mode == AppendMode.BATCHED ? scheduler.getRandom().nextLong(MAX_LINGER_MICROS) : 0;
     new Request<>(partition, append, callback).sendRequest(lingerMicros);
@@ -80,6 +87,18 @@ public final class SimulatedLog implements Log {
 
   @Override
   public LogCursor openCursor(LogPartition partition, long offset, ReadClass readClass) {
+    return openReplicaCursor(partition, StoredPartition.LEADER_INDEX, offset, readClass);
+  }
+
+  @Override
+  public LogCursor openInputCursor(
+      LogPartition partition, InputPosition start, ReadClass readClass, int attempt) {
+    int replicaIndex = (StoredPartition.LEADER_INDEX + attempt) % StoredPartition.REPLICA_COUNT;
+    return openReplicaCursor(partition, replicaIndex, start.offset(), readClass);
+  }
+
+  private LogCursor openReplicaCursor(
+      LogPartition partition, int replicaIndex, long offset, ReadClass readClass) {
     boolean replaysInput =
         readClass == ReadClass.REPLAY && process.getIdentity().role() == NodeIdentity.Role.WORKER;
     return new SimulatedCursor(
@@ -87,6 +106,7 @@ public final class SimulatedLog implements Log {
         broker,
         process,
         partition,
+        replicaIndex,
         offset,
         () ->
             blockedReadClasses.contains(readClass)
@@ -124,7 +144,7 @@ public final class SimulatedLog implements Log {
 
   @Override
   public void getBrokerCount(Callback<Integer> callback) {
-    callCluster(() -> BROKER_COUNT, callback);
+    callCluster(() -> StoredPartition.REPLICA_COUNT, callback);
   }
 
   @Override
@@ -165,7 +185,7 @@ public final class SimulatedLog implements Log {
     new Request<>(partition, call, callback).sendRequest(0);
   }
 
-  /** One request. Its operation returns null if the topic does not exist. */
+  /** One request. Its operation returns null if it fails, as for an unknown topic. */
   private final class Request<T> {
     private final LogPartition partition;
     private final Supplier<@Nullable T> operation;

@@ -4,10 +4,25 @@ import dev.ridethrough.core.log.Log.OffsetRange;
 import dev.ridethrough.core.log.LogRecord;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The durable records of one log partition. Trimmed records stay, for stale leaders and checks. */
+/**
+ * The durable records of one log partition, and the defects of each replica's copies. Trimmed
+ * records stay, for stale leaders and checks.
+ */
 public final class StoredPartition {
+  public static final int REPLICA_COUNT = 3;
+
+  /** The replica that a cursor reads on its first attempt. */
+  public static final int LEADER_INDEX = 0;
+
+  private record Copy(int replicaIndex, long offset) {}
+
+  private final Map<Copy, RecordDefect> defects = new HashMap<>();
   private final boolean usesAppendTime;
   private final List<LogRecord> records = new ArrayList<>();
   private List<Runnable> appendWaiters = new ArrayList<>();
@@ -36,6 +51,32 @@ public final class StoredPartition {
     retainedBytes += record.value().length;
   }
 
+  public void setDefect(int replicaIndex, long offset, RecordDefect defect) {
+    defects.put(new Copy(replicaIndex, offset), defect);
+  }
+
+  /** Removes the defects of one replica. Cursors that have passed a record do not receive it. */
+  public void repairReplica(int replicaIndex) {
+    defects.keySet().removeIf(copy -> copy.replicaIndex() == replicaIndex);
+  }
+
+  public long countIntactCopies(long offset) {
+    return IntStream.range(0, REPLICA_COUNT)
+        .filter(replicaIndex -> findDefect(replicaIndex, offset) == null)
+        .count();
+  }
+
+  /** Deletes the records from {@code offset} on from all replicas. Appends reuse their offsets. */
+  public void truncateTail(long offset) {
+    while (records.size() > offset) {
+      retainedBytes -= records.removeLast().byteCount();
+    }
+  }
+
+  @Nullable RecordDefect findDefect(int replicaIndex, long offset) {
+    return defects.get(new Copy(replicaIndex, offset));
+  }
+
   long getRetainedBytes() {
     return retainedBytes;
   }
@@ -56,7 +97,7 @@ public final class StoredPartition {
     appendWaiters.add(action);
   }
 
-  long trimBefore(long offset) {
+  public long trimBefore(long offset) {
     if (offset > records.size()) {
       throw new IllegalArgumentException(
           "trim offset=%d exceeds endOffset=%d".formatted(offset, records.size()));

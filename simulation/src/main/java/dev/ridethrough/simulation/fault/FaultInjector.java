@@ -116,6 +116,8 @@ public final class FaultInjector {
       case BROKEN_LINK -> breakLink();
       case UNRELIABLE_NETWORK -> degradeLink(cluster.getNetwork()::setConditions);
       case UNRELIABLE_LOG -> degradeLink(broker::setConditions);
+      case PARTIAL_APPENDS -> startPartialAppends();
+      case DAMAGED_REPLICA -> new ReplicaDamage(broker, random).startDamage();
       case LOG_OUTAGE -> startOutage();
       case LOG_DISCONNECTION -> disconnectFromLog(victims);
       case INPUT_DISCONNECTION -> disconnectFromInput();
@@ -259,6 +261,11 @@ public final class FaultInjector {
             Draws.drawElement(random, 0.01, 0.1, 0.6),
             Draws.drawElement(random, 50, 1_000, 12_000)));
     return () -> link.accept(LinkConditions.HEALTHY);
+  }
+
+  private Runnable startPartialAppends() {
+    broker.setPartialAppendProbability(Draws.drawElement(random, 0.02, 0.3));
+    return () -> broker.setPartialAppendProbability(0);
   }
 
   private Runnable startOutage() {

@@ -22,6 +22,10 @@ public enum FaultKind {
   UNRELIABLE_NETWORK,
   /** Appends fail, take effect after their failure, are stored twice, and are reordered. */
   UNRELIABLE_LOG,
+  /** Input appends fail after only some replicas have stored the record. */
+  PARTIAL_APPENDS,
+  /** One replica skips, repeats, reorders, corrupts or truncates input records, permanently. */
+  DAMAGED_REPLICA,
   /** Log partitions have no leader. */
   LOG_OUTAGE,
   /** Some nodes cannot append, or cannot read, or both. */

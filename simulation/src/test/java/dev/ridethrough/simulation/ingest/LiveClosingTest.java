@@ -5,8 +5,8 @@ import static dev.ridethrough.simulation.environment.Scheduler.START_EPOCH_MILLI
 import static dev.ridethrough.simulation.ingest.IngestFixture.createHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.block.Rejection;
-import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.gateway.ingest.IngestReply;
 import dev.ridethrough.core.gateway.ingest.IngestStatus;
 import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
@@ -34,7 +34,9 @@ class LiveClosingTest {
     assertThat(runUntilAndGetSealed(WINDOW_END_MILLIS + 560)).isEqualTo(WINDOW_END_MILLIS);
     fixture.scheduler.runFor(5_000);
     assertThat(fixture.listInputRecords(0))
-        .filteredOn(record -> record instanceof Seal seal && seal.timeMillis() == WINDOW_END_MILLIS)
+        .filteredOn(
+            record ->
+                record instanceof Manifest manifest && manifest.getEndMillis() == WINDOW_END_MILLIS)
         .hasSize(1);
     assertThat(fixture.getStatus(1).mode()).isEqualTo(IngestStatus.Mode.LIVE);
   }
