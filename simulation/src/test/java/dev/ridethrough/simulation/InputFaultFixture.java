@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.InputRecordCodec;
-import dev.ridethrough.core.block.Seal;
+import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.gateway.serving.QueryHandle;
@@ -74,7 +74,7 @@ final class InputFaultFixture {
 
   /** Calls {@code listener} with each new seal before any read, until the result is run. */
   Runnable addSealListener(Consumer<LogRecord> listener) {
-    return addInputListener(Seal.class, listener);
+    return addInputListener(Manifest.class, listener);
   }
 
   void appendCopy(LogRecord record) {

@@ -66,6 +66,8 @@ class IngestFaultTest {
     }
     assertThat(fixture.runAndGetSealed(4_000))
         .isGreaterThan(fixture.scheduler.getEpochMillis() - 4_000);
+    // Rows up to a minute ahead of the clock are in a manifest only once their panes close.
+    fixture.scheduler.runFor(120_000);
     checkAnswers(fixture.listCountedKeys());
   }
 

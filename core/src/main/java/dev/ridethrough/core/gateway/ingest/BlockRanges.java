@@ -3,7 +3,6 @@ package dev.ridethrough.core.gateway.ingest;
 import dev.ridethrough.core.block.Series;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -60,8 +59,6 @@ record BlockRanges(SortedMap<Series, SortedMap<Integer, Range>> rangesBySeries) 
                       .writeVarLong(range.endOffset - range.firstOffset));
         });
   }
-
-  
 
   /** Adds a block. The caller must also add every block between it and the earlier ones. */
   void addBlock(Series series, int logPartition, long sequence, long offset) {

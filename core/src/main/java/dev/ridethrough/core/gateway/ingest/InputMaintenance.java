@@ -2,7 +2,6 @@ package dev.ridethrough.core.gateway.ingest;
 
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.NodeEnvironment;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,22 +11,17 @@ import org.jspecify.annotations.Nullable;
 final class InputMaintenance {
   private final NodeEnvironment environment;
   private final JobState job;
-  private final BiConsumer<LedgerCommand, Runnable> commandSubmitter;
+  private final CommandSubmitter commandSubmitter;
   private final InputTrimmer trimmer;
   private @Nullable InputUpgrade upgrade;
   private boolean isEnabled;
   private boolean isAdoptionInFlight;
 
-  /** {@code commandSubmitter} runs its second argument once the command has applied or failed. */
-  InputMaintenance(
-      NodeEnvironment environment,
-      JobState job,
-      BiConsumer<LedgerCommand, Runnable> commandSubmitter) {
+  InputMaintenance(NodeEnvironment environment, JobState job, CommandSubmitter commandSubmitter) {
     this.environment = environment;
     this.job = job;
     this.commandSubmitter = commandSubmitter;
-    trimmer =
-        new InputTrimmer(environment, job, command -> commandSubmitter.accept(command, () -> {}));
+    trimmer = new InputTrimmer(environment, job, commandSubmitter);
   }
 
   void setEnabled(boolean enabled) {
@@ -55,8 +49,10 @@ final class InputMaintenance {
     }
     if (!isAdoptionInFlight) {
       isAdoptionInFlight = true;
-      commandSubmitter.accept(
-          new LedgerCommand.AdoptBlocks(copies), () -> isAdoptionInFlight = false);
+      commandSubmitter.submitCommand(
+          new LedgerCommand.AdoptBlocks(copies),
+          _ -> isAdoptionInFlight = false,
+          _ -> isAdoptionInFlight = false);
     }
     return 0;
   }

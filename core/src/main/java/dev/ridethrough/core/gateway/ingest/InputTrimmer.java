@@ -4,7 +4,6 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
-import java.util.function.Consumer;
 
 /**
  * Releases, in the ledger, the panes before a job's oldest window without a durable exact result,
@@ -22,14 +21,13 @@ final class InputTrimmer {
 
   private final NodeEnvironment environment;
   private final JobState job;
-  private final Consumer<LedgerCommand> commandSubmitter;
+  private final CommandSubmitter commandSubmitter;
   private long targetMillis;
   private long trimmedMillis;
   private long nextRepeatMillis = Long.MAX_VALUE;
   private long nextReleaseMillis = Long.MIN_VALUE;
 
-  InputTrimmer(
-      NodeEnvironment environment, JobState job, Consumer<LedgerCommand> commandSubmitter) {
+  InputTrimmer(NodeEnvironment environment, JobState job, CommandSubmitter commandSubmitter) {
     this.environment = environment;
     this.job = job;
     this.commandSubmitter = commandSubmitter;
@@ -42,7 +40,8 @@ final class InputTrimmer {
       // The target is one interval old, so the batches that were in flight have been committed.
       long releaseMillis = job.getPlan().getPaneStart(targetMillis);
       if (releaseMillis > manifests.getReleasedMillis()) {
-        commandSubmitter.accept(new LedgerCommand.ReleasePanes(releaseMillis));
+        commandSubmitter.submitCommand(
+            new LedgerCommand.ReleasePanes(releaseMillis), _ -> {}, _ -> {});
       }
       targetMillis = chooseTarget(Math.max(targetMillis, manifests.getReleasedMillis()));
     }

@@ -66,12 +66,7 @@ final class JobIngest implements LedgerReader.Listener {
     sealer = new Sealer(environment, controlClient, job, writer);
     labeler = new BlockLabeler(writer.getWriterId(), job.getPlan().paneMillis());
     notices = new NoticeWriter(environment, job.getId());
-    maintenance =
-        new InputMaintenance(
-            environment,
-            job,
-            (command, completion) ->
-                submitCommand(command, _ -> completion.run(), _ -> completion.run()));
+    maintenance = new InputMaintenance(environment, job, this::submitCommand);
     answerer = new BatchAnswerer(reader, conditions);
     capacity = new CapacityGuard(environment, job.getId(), job.getPlan());
     rejectedLog = new RejectedLog(environment, conditions, job.getId());

@@ -1,6 +1,5 @@
 package dev.ridethrough.core.gateway.ingest;
 
-import java.util.List;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
@@ -17,6 +16,7 @@ import dev.ridethrough.core.gateway.ingest.LedgerCommand.UpdateSource;
 import dev.ridethrough.core.gateway.ingest.LedgerRecord.Entry;
 import dev.ridethrough.core.gateway.ingest.LedgerRecord.Snapshot;
 import dev.ridethrough.core.time.TimeRanges;
+import java.util.List;
 
 /** The stored form of a ledger record: a version, a tag, then the fields in declaration order. */
 final class LedgerCodec {
@@ -35,7 +35,7 @@ final class LedgerCodec {
   private static final int REPORT_REFUSAL_TAG = 10;
   private static final int RELEASE_PANES_TAG = 16;
   private static final int ADOPT_BLOCKS_TAG = 17;
-private static final int REPORT_OFFSETS_TAG = 18;
+  private static final int REPORT_OFFSETS_TAG = 18;
 
   private LedgerCodec() {}
 
@@ -92,8 +92,9 @@ private static final int REPORT_OFFSETS_TAG = 18;
         writer.writeOptional(commit.producer(), producer -> producer.writeTo(writer));
         commit.blocks().writeTo(writer.writeBoolean(commit.reusesSequence()));
       }
-      case LedgerCommand.ReportOffsets(List<Long> offsets) -> writer.writeByte(REPORT_OFFSETS_TAG).writeList(offsets, writer::writeVarLong);
-case LedgerCommand.ReleasePanes(long timeMillis) ->
+      case LedgerCommand.ReportOffsets(List<Long> offsets) ->
+          writer.writeByte(REPORT_OFFSETS_TAG).writeList(offsets, writer::writeVarLong);
+      case LedgerCommand.ReleasePanes(long timeMillis) ->
           writer.writeByte(RELEASE_PANES_TAG).writeVarLong(timeMillis);
       case LedgerCommand.AdoptBlocks(BlockRanges blocks) ->
           blocks.writeTo(writer.writeByte(ADOPT_BLOCKS_TAG));
@@ -135,8 +136,9 @@ case LedgerCommand.ReleasePanes(long timeMillis) ->
               reader.readOptional(() -> ProducerHeaders.readFrom(reader)),
               reader.readBoolean(),
               version == 1 ? new BlockRanges() : BlockRanges.readFrom(reader));
-      case REPORT_OFFSETS_TAG -> new LedgerCommand.ReportOffsets(reader.readList(reader::readVarLong));
-case RELEASE_PANES_TAG -> new LedgerCommand.ReleasePanes(reader.readVarLong());
+      case REPORT_OFFSETS_TAG ->
+          new LedgerCommand.ReportOffsets(reader.readList(reader::readVarLong));
+      case RELEASE_PANES_TAG -> new LedgerCommand.ReleasePanes(reader.readVarLong());
       case ADOPT_BLOCKS_TAG -> new LedgerCommand.AdoptBlocks(BlockRanges.readFrom(reader));
       case RENEW_PRODUCER_TAG -> new RenewProducer(reader.readString());
       case ANNOUNCE_SEQUENCE_TAG -> new AnnounceSequence(reader.readString(), reader.readVarLong());

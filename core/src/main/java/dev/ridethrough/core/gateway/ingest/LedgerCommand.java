@@ -1,7 +1,7 @@
 package dev.ridethrough.core.gateway.ingest;
 
-import java.util.List;
 import dev.ridethrough.core.time.TimeRanges;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One change that a {@link LedgerRecord.Entry} proposes. */
@@ -42,10 +42,11 @@ sealed interface LedgerCommand {
 
   /** Records that a limit of the job made a gateway refuse a request or pause the Kafka source. */
   record ReportRefusal(String message) implements LedgerCommand {}
-  /** Reports, for each log partition, the offset at which a manifest has been appended. */
-record ReportOffsets(List<Long> offsets) implements LedgerCommand {}
 
-/** States that every window with a pane before {@code timeMillis} has a durable exact result. */
+  /** Reports, for each log partition, the offset at which a manifest has been appended. */
+  record ReportOffsets(List<Long> offsets) implements LedgerCommand {}
+
+  /** States that every window with a pane before {@code timeMillis} has a durable exact result. */
   record ReleasePanes(long timeMillis) implements LedgerCommand {}
 
   /** Commits the copies that an {@link InputUpgrade} made. Only the first such command applies. */

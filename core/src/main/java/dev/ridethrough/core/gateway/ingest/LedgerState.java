@@ -1,6 +1,5 @@
 package dev.ridethrough.core.gateway.ingest;
 
-import java.util.List;
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
@@ -16,6 +15,7 @@ import dev.ridethrough.core.gateway.ingest.LedgerCommand.SetEndpointError;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.UpdateSource;
 import dev.ridethrough.core.plan.JobPlan;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -195,8 +195,9 @@ final class LedgerState {
   private void applyCommand(LedgerCommand command, long clockMillis) {
     switch (command) {
       case Commit commit -> applyCommit(commit);
-      case LedgerCommand.ReportOffsets(List<Long> offsets) -> manifests.setReachedOffsets(offsets, getClosedMillis());
-case LedgerCommand.ReleasePanes(long timeMillis) ->
+      case LedgerCommand.ReportOffsets(List<Long> offsets) ->
+          manifests.setReachedOffsets(offsets, getClosedMillis());
+      case LedgerCommand.ReleasePanes(long timeMillis) ->
           manifests.releasePanes(Math.min(timeMillis, getClosedMillis()));
       case LedgerCommand.AdoptBlocks(BlockRanges blocks) -> {
         if (needsInputUpgrade) {

@@ -214,7 +214,9 @@ final class LedgerWriter {
         break;
       }
       // A release comes first, so that the trim offsets after the entry hold for all its commits.
-submissions.add(submission.command instanceof LedgerCommand.ReleasePanes ? 0 : submissions.size(), submission);
+      submissions.add(
+          submission.command instanceof LedgerCommand.ReleasePanes ? 0 : submissions.size(),
+          submission);
     }
     return submissions;
   }

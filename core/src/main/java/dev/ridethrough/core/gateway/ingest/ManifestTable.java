@@ -117,6 +117,14 @@ final class ManifestTable {
   }
 
   /**
+   * The offsets may be lower than the known ones, since a user's Kafka may have truncated its log.
+   */
+  void setReachedOffsets(List<Long> offsets, long closedMillis) {
+    Arrays.setAll(endOffsets, offsets::get);
+    manifestOffsets.addHint(new OffsetHints.Hint(closedMillis, offsets));
+  }
+
+  /**
    * Forgets the closed panes before {@code timeMillis}, and permits the trimming of their records.
    */
   void releasePanes(long timeMillis) {

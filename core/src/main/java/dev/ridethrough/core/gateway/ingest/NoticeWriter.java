@@ -37,20 +37,9 @@ final class NoticeWriter {
   }
 
   void addCommit(BlockRanges blocks) {
-    if (changedSeries.isEmpty()) {
-      firstChangeMillis = environment.clock().getMonotonicMillis();
-    }
     blocks
         .rangesBySeries()
-        .forEach(
-            (series, ranges) ->
-                ranges
-                    .keySet()
-                    .forEach(
-                        index ->
-                            changedSeries
-                                .computeIfAbsent(index, _ -> new TreeSet<>())
-                                .add(series)));
+        .forEach((series, ranges) -> ranges.keySet().forEach(index -> addChange(index, series)));
   }
 
   /** {@code precedesBatch} tells that a batch's blocks are appended in the same step. */
@@ -61,6 +50,13 @@ final class NoticeWriter {
       changedSeries.forEach((logPartition, series) -> appendNotice(state, logPartition, series));
       changedSeries.clear();
     }
+  }
+
+  private void addChange(int logPartition, Series series) {
+    if (changedSeries.isEmpty()) {
+      firstChangeMillis = environment.clock().getMonotonicMillis();
+    }
+    changedSeries.computeIfAbsent(logPartition, _ -> new TreeSet<>()).add(series);
   }
 
   private void appendNotice(LedgerState state, int logPartition, Set<Series> changed) {
@@ -79,7 +75,8 @@ final class NoticeWriter {
               blocks.sequencesBySeries().lastKey().endMillis() - 1,
               InputRecordCodec.encodeNotice(new CommitNotice(blocks)),
               Log.AppendMode.BATCHED,
-              Callback.ignoreOutcome());
+              Callback.of(
+                  _ -> {}, _ -> changed.forEach(series -> addChange(logPartition, series))));
     }
   }
 }

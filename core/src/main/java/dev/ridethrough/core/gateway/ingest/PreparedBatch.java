@@ -99,6 +99,7 @@ public record PreparedBatch(
         List.of(),
         summary,
         reply,
+        rejections,
         rows);
   }
 

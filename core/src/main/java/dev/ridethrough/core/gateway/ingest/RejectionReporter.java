@@ -2,19 +2,11 @@ package dev.ridethrough.core.gateway.ingest;
 
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Submits one gateway's rejections and refusals to the ledger's {@link RejectionTable}. */
 final class RejectionReporter {
   private static final long REFUSAL_REPORT_INTERVAL_MILLIS = 5_000;
-
-  /** Runs {@code continuation} once the ledger has applied {@code command}. */
-  interface CommandSubmitter {
-    void submitCommand(
-        LedgerCommand command, LongConsumer continuation, Consumer<Exception> failureHandler);
-  }
 
   private final Clock clock;
   private final LedgerReader reader;

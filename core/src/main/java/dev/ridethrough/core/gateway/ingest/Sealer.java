@@ -1,6 +1,5 @@
 package dev.ridethrough.core.gateway.ingest;
 
-import java.util.Arrays;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.block.Seal;
@@ -13,6 +12,7 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -32,8 +32,8 @@ final class Sealer {
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
   private final JobState job;
-private final LedgerWriter writer;
-private final Long[] manifestOffsets;
+  private final LedgerWriter writer;
+  private final Long[] manifestOffsets;
   private final long takeoverTimeoutMillis;
 
   /** The closed time up to which this gateway is responsible for sealing. */
@@ -54,13 +54,14 @@ private final Long[] manifestOffsets;
   private TimeRanges repeatedPanes = TimeRanges.EMPTY;
   private boolean awaitsUpgrade;
 
-  Sealer(NodeEnvironment environment, ControlClient controlClient, JobState job, LedgerWriter writer) {
+  Sealer(
+      NodeEnvironment environment, ControlClient controlClient, JobState job, LedgerWriter writer) {
     this.environment = environment;
     this.controlClient = controlClient;
     this.job = job;
-this.writer = writer;
-manifestOffsets = new Long[job.getPlan().layout().logPartitionCount()];
-Arrays.fill(manifestOffsets, 0L);
+    this.writer = writer;
+    manifestOffsets = new Long[job.getPlan().layout().logPartitionCount()];
+    Arrays.fill(manifestOffsets, 0L);
     // The jitter keeps the gateways from taking over together.
     this.takeoverTimeoutMillis = TAKEOVER_TIMEOUT_MILLIS + environment.random().nextLong(300);
   }
@@ -102,7 +103,7 @@ Arrays.fill(manifestOffsets, 0L);
         && nowMillis >= nextReportTimeMillis) {
       nextReportTimeMillis = nowMillis + MIN_REPORT_INTERVAL_MILLIS;
       isReportInFlight = true;
-writer.submitCommand(new LedgerCommand.ReportOffsets(List.of(manifestOffsets)));
+      writer.submitCommand(new LedgerCommand.ReportOffsets(List.of(manifestOffsets)));
       controlClient.appendRecord(
           new ControlRecord.JobClosed(
               job.getId(),
@@ -165,7 +166,7 @@ writer.submitCommand(new LedgerCommand.ReportOffsets(List.of(manifestOffsets)));
     int appendCount = 0;
     for (int index = 0; index < manifests.size(); index++) {
       int logPartition = index;
-for (Manifest part : manifests.get(index).splitBySize()) {
+      for (Manifest part : manifests.get(index).splitBySize()) {
         appendCount++;
         environment
             .log()
@@ -173,7 +174,13 @@ for (Manifest part : manifests.get(index).splitBySize()) {
                 Topics.getInput(job.getId(), index),
                 part.getEndMillis() - 1,
                 InputRecordCodec.encodeManifest(part),
-                Log.AppendMode.IMMEDIATE, Callback.of(offset -> { manifestOffsets[logPartition] = offset; callback.handleSuccess(offset); }, callback::handleFailure));
+                Log.AppendMode.IMMEDIATE,
+                Callback.of(
+                    offset -> {
+                      manifestOffsets[logPartition] = offset;
+                      callback.handleSuccess(offset);
+                    },
+                    callback::handleFailure));
       }
     }
     return appendCount;

@@ -1,0 +1,12 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import java.util.function.Consumer;
+
+/** Submits commands to a job's ledger. */
+interface CommandSubmitter {
+  /** Runs {@code continuation} once the ledger has applied {@code command}. */
+  void submitCommand(
+      LedgerCommand command,
+      Consumer<LedgerWriter.Submission> continuation,
+      Consumer<Exception> failureHandler);
+}

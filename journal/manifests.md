@@ -1,0 +1,37 @@
+# Manifests
+
+## Problem
+
+A worker counted whatever preceded the seal, and found a pane through Kafka's time index. A flipped `baseOffset`, a
+`deleteRecords`, a truncation or the time-index bug therefore gave a low count labelled `exact` (4,500,000 of 5,000,000 in
+the first report). Patching each cause in Kafka had not ended the series, because nothing compared what was read with what
+was committed. The new simulation faults, run before the change, failed 38 of 50 directed cases and 19 of 200 random seeds.
+
+## Design
+
+A block has a label (writer, pane span, sequence) and a checksum. The `Commit` lists sequence ranges, the ledger keeps
+them until their windows finish, and the manifest repeats them. Input records may arrive in any order and any number of times,
+so a leaderless store can replace Kafka.
+
+| question | options | choice and reason |
+| --- | --- | --- |
+| What is numbered | One sequence for each writer and log partition; or also for each pane | Each pane. With one sequence, a missing block's pane is unknown, and every open window would be unavailable. |
+| A batch over thousands of panes | A range for each pane; one series for the batch; aligned power-of-two groups | Groups, above 8 panes. The first overflows a ledger record. With the second, an unordered backfill puts one series for each batch in every manifest. Groups give at most 2 log2(n) series a commit. |
+| How a worker learns of commits before the seal | Follow the ledger; piggyback on the next block; notice records | Notices, every 100 to 250 ms. 600 workers should not follow one partition, and a backfill's last block of a series has no successor. |
+| A commit that loses the race with a close | Count its later panes, as version 1 did; or nothing | Nothing. A notice could otherwise confirm a block of a group whose first pane was sealed without it. The retry stores the rest again. |
+| Finding a pane | Time index; binary search; offsets in `JobClosed` | Offsets, as hints. A wrong hint costs a second read. |
+| Trimming | By the oldest committed offset alone; or fenced in the ledger | Fenced. A paused gateway can commit a block that it appended before the trim, so the ledger fixes the trim offsets first, and voids such a commit. The gateway then stores the batch again. |
+| Version 1 input | Use the Kafka offset as the sequence; or copy the needed blocks with labels | Copy. An offset is the very field that the flipped bit corrupts, and workers need no old code path. |
+| A revision number | Store a constant now; or add it with late records | Left to late records: the format is versioned, and nothing would read it. |
+
+## Failures on the way
+
+- Trim offsets came from commits alone. An idle live job appends only manifests, so its log was never trimmed (simulation seed 57).
+  The sealing gateway now reports its offsets, which also lowers them after a truncation.
+- An empty window whose manifest was lost was published as `unavailable`, and then exact with no groups. Only panes with rows are reported now.
+- Failed notices were dropped as a mere optimization. With a long pane, the blocks then stay in the workers' memory until the seal, so they are sent again.
+- Manifests were repeated for ever for a job with no workers. They now wait for a primary.
+
+## Left
+
+A block that is lost on every replica keeps the log from being trimmed past it, so the job reaches `max_log_size` in the end.
