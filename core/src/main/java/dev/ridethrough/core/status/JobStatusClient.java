@@ -46,7 +46,7 @@ public final class JobStatusClient implements Agent {
     NodeIdentity worker = job.getMergerAssignment(root).primary();
     if (worker != null) {
       StatusMessage request =
-          new StatusMessage(StatusMessage.Kind.REQUEST, jobId, requestId, root, Map.of());
+          new StatusMessage(StatusMessage.Kind.REQUEST, jobId, requestId, root, Map.of(), null);
       environment
           .transport()
           .sendMessage(worker.address(), Transport.Channel.STATUS, request.encodeMessage());
@@ -75,7 +75,7 @@ public final class JobStatusClient implements Agent {
               .map(
                   json -> JsonCodec.decodeValue(StatusMessage.VERSION, json, PartitionStatus.class))
               .toList();
-      request.callback().handleSuccess(new JobStatusReport(partitions));
+      request.callback().handleSuccess(new JobStatusReport(partitions, message.suspensionReason()));
     }
   }
 }

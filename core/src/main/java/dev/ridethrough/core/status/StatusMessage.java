@@ -6,6 +6,7 @@ import dev.ridethrough.core.control.MergerId;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message on the status channel. Statuses stay encoded until they reach a gateway.
@@ -13,9 +14,15 @@ import java.util.UUID;
  * @param requestId pairs a response with its request; 0 in a report
  * @param target the merger whose worker collects a report
  * @param statuses encoded {@link PartitionStatus} values by partition
+ * @param suspensionReason why some worker has suspended the job, or null
  */
 record StatusMessage(
-    Kind kind, UUID jobId, long requestId, MergerId target, Map<Integer, byte[]> statuses) {
+    Kind kind,
+    UUID jobId,
+    long requestId,
+    MergerId target,
+    Map<Integer, byte[]> statuses,
+    @Nullable String suspensionReason) {
   static final int VERSION = 1;
 
   enum Kind {
@@ -35,7 +42,8 @@ record StatusMessage(
     for (int count = reader.readVarInt(); count > 0; count--) {
       statuses.put(reader.readVarInt(), reader.readBytes());
     }
-    return new StatusMessage(kind, jobId, requestId, target, statuses);
+    String suspensionReason = reader.getRemainingBytes() > 0 ? reader.readString() : null;
+    return new StatusMessage(kind, jobId, requestId, target, statuses, suspensionReason);
   }
 
   byte[] encodeMessage() {
@@ -45,6 +53,9 @@ record StatusMessage(
     writer.writeList(
         statuses.entrySet(),
         entry -> writer.writeVarLong(entry.getKey()).writeBytes(entry.getValue()));
+    if (suspensionReason != null) {
+      writer.writeString(suspensionReason);
+    }
     return writer.toByteArray();
   }
 }

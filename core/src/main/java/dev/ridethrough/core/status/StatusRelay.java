@@ -7,11 +7,14 @@ import dev.ridethrough.core.control.MergerId;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects partition statuses up each job's merge tree, so that no node hears from all workers, and
@@ -20,13 +23,15 @@ import java.util.UUID;
 public final class StatusRelay {
   private static final long MAX_AGE_MILLIS = 5_000;
 
+  private static final long MAX_SUSPENSION_AGE_MILLIS = 2_500;
+
   private record Origin(UUID jobId, MergerId merger) {}
 
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Entry(long receivedAtMillis, byte[] status) {}
+  private record Entry<T>(long receivedAtMillis, T value) {}
 
   private final NodeEnvironment environment;
-  private final Map<Origin, Map<Integer, Entry>> entries = new LinkedHashMap<>();
+  private final Map<Origin, Map<Integer, Entry<byte[]>>> entries = new LinkedHashMap<>();
+  private final Map<Origin, Entry<String>> suspensions = new HashMap<>();
 
   public StatusRelay(NodeEnvironment environment) {
     this.environment = environment;
@@ -34,7 +39,8 @@ public final class StatusRelay {
   }
 
   /** Sends this worker's statuses, and those collected here, one level up. */
-  public void reportStatuses(JobState job, List<PartitionStatus> statuses) {
+  public void reportStatuses(
+      JobState job, List<PartitionStatus> statuses, @Nullable String suspensionReason) {
     MergeTree tree = job.getMergeTree();
     Map<MergerId, Map<Integer, byte[]>> reports = new LinkedHashMap<>();
     for (PartitionStatus status : statuses) {
@@ -43,10 +49,17 @@ public final class StatusRelay {
           .put(status.partition(), JsonCodec.encodeValue(StatusMessage.VERSION, status));
     }
     removeExpiredEntries();
+    Map<MergerId, String> reasons = new HashMap<>();
+    if (suspensionReason != null) {
+      MergerId target = findCollector(job);
+      reasons.put(target, suspensionReason);
+      reports.computeIfAbsent(target, _ -> new TreeMap<>());
+    }
     for (Origin origin : entries.keySet()) {
       MergerId parent = origin.jobId().equals(job.getId()) ? tree.getParent(origin.merger()) : null;
       if (parent != null) {
         reports.computeIfAbsent(parent, _ -> new TreeMap<>()).putAll(listStatuses(origin));
+        reasons.computeIfAbsent(parent, _ -> findSuspensionReason(origin));
       }
     }
     reports.forEach(
@@ -55,7 +68,13 @@ public final class StatusRelay {
           if (worker != null) {
             sendMessage(
                 worker.address(),
-                new StatusMessage(StatusMessage.Kind.REPORT, job.getId(), 0, target, report));
+                new StatusMessage(
+                    StatusMessage.Kind.REPORT,
+                    job.getId(),
+                    0,
+                    target,
+                    report,
+                    reasons.get(target)));
           }
         });
   }
@@ -71,17 +90,41 @@ public final class StatusRelay {
               message.jobId(),
               message.requestId(),
               message.target(),
-              listStatuses(origin)));
+              listStatuses(origin),
+              findSuspensionReason(origin)));
     } else if (message.kind() == StatusMessage.Kind.REPORT) {
       long nowMillis = environment.clock().getMonotonicMillis();
-      Map<Integer, Entry> collected = entries.computeIfAbsent(origin, _ -> new TreeMap<>());
-      message.statuses().forEach((key, status) -> collected.put(key, new Entry(nowMillis, status)));
+      Map<Integer, Entry<byte[]>> collected = entries.computeIfAbsent(origin, _ -> new TreeMap<>());
+      message
+          .statuses()
+          .forEach((key, status) -> collected.put(key, new Entry<>(nowMillis, status)));
+      if (message.suspensionReason() != null) {
+        suspensions.put(origin, new Entry<>(nowMillis, message.suspensionReason()));
+      }
     }
   }
 
+  /** Returns the leaf merger of this worker's first partition, or the root if it has none. */
+  private MergerId findCollector(JobState job) {
+    return IntStream.range(0, job.getPlan().layout().partitionCount())
+        .filter(partition -> environment.identity().equals(job.getAssignment(partition).primary()))
+        .mapToObj(job.getMergeTree()::getLeafMerger)
+        .findFirst()
+        .orElse(job.getMergeTree().getRoot());
+  }
+
+  private @Nullable String findSuspensionReason(Origin origin) {
+    Entry<String> entry = suspensions.get(origin);
+    return entry == null ? null : entry.value();
+  }
+
   private void removeExpiredEntries() {
-    long cutoffMillis = environment.clock().getMonotonicMillis() - MAX_AGE_MILLIS;
-    for (Map<Integer, Entry> collected : entries.values()) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    suspensions
+        .values()
+        .removeIf(entry -> nowMillis - entry.receivedAtMillis() > MAX_SUSPENSION_AGE_MILLIS);
+    long cutoffMillis = nowMillis - MAX_AGE_MILLIS;
+    for (Map<Integer, Entry<byte[]>> collected : entries.values()) {
       collected.values().removeIf(entry -> entry.receivedAtMillis() < cutoffMillis);
     }
     entries.values().removeIf(Map::isEmpty);
@@ -91,7 +134,7 @@ public final class StatusRelay {
     Map<Integer, byte[]> statuses = new TreeMap<>();
     entries
         .getOrDefault(origin, Map.of())
-        .forEach((key, entry) -> statuses.put(key, entry.status()));
+        .forEach((key, entry) -> statuses.put(key, entry.value()));
     return statuses;
   }
 

@@ -7,13 +7,16 @@ import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.status.PartitionStatus;
-import dev.ridethrough.core.status.StatusRelay;
+import dev.ridethrough.core.worker.WorkScheduler.Priority;
 import dev.ridethrough.core.worker.backup.BackupMessage;
 import dev.ridethrough.core.worker.backup.BackupScheduler;
 import dev.ridethrough.core.worker.backup.StandbyStore;
 import dev.ridethrough.core.worker.backup.WorkerSpeed;
+import dev.ridethrough.core.worker.memory.BufferLimit;
+import dev.ridethrough.core.worker.memory.JobMemory;
 import dev.ridethrough.core.worker.merge.FinishedWindows;
 import dev.ridethrough.core.worker.merge.MergeMessage;
 import dev.ridethrough.core.worker.merge.MergeRelay;
@@ -21,34 +24,28 @@ import dev.ridethrough.core.worker.merge.MergeService;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.IntSupplier;
 
-/** One job on one worker. It divides the thread's time: live input, merges, backups, replay. */
+/** A running job on one worker, as two tasks: live input with merges and backups, and replay. */
 final class JobRunner {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
-  private static final long STATUS_INTERVAL_MILLIS = 1_000;
+
+  /** Memory is measured again after this much work, in which state grows by a few megabytes. */
+  private static final long MEMORY_INTERVAL_NANOS = 2_000_000;
 
   /** Beyond this many bytes of unfinished partials, only the oldest window's input is read. */
   private static final long MAX_RETAINED_PARTIAL_BYTES = 64 << 20;
 
-  /** A small heap lowers that limit to its size divided by this. */
-  private static final int PARTIAL_HEAP_DIVISOR = 8;
-
-  /** A live job's live input is exempt until its partials take the heap size divided by this. */
-  private static final int LIVE_PARTIAL_HEAP_DIVISOR = 3;
-
   /** A close has priority over the next pane's input for the pane's length divided by this. */
   private static final int CLOSE_PRIORITY_DIVISOR = 4;
 
-  /** While live input saturates the worker, replay gets one step in this many. */
-  private static final int SATURATED_REPLAY_PERIOD = 10;
-
-  /** After this long, replay gets every other step, to meet its five-minute deadline. */
+  /** After this long, replay has the weight of live work, to meet its five-minute deadline. */
   private static final long OVERDUE_REPLAY_MILLIS = 60_000;
 
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
-  private final StatusRelay statusRelay;
+  private final JobMemory memory;
   private final WorkerSpeed speed;
   private final WorkCounters counters;
   private final List<OperatorPlan> operators;
@@ -60,37 +57,34 @@ final class JobRunner {
   private final ReplayScheduler replay;
   private final ReplayPause replayPause;
   private final PartitionHost host;
+  private final List<WorkScheduler.Task> tasks;
   private JobState job;
   private FinishedWindows finished;
   private long nextMaintenanceMillis = Long.MIN_VALUE;
-  private long nextStatusMillis = Long.MIN_VALUE;
+  private long unmeasuredNanos;
   private long closedTimeMillis;
   private long closePriorityEndMillis = Long.MIN_VALUE;
   private long replayIdleAtMillis;
-  private int stepsSinceReplay;
+  private boolean hasReportedInput;
   private boolean readyReportInFlight;
   private boolean replayPaused;
+  private boolean replayOverdue;
   private boolean inputStalled;
 
-  JobRunner(
-      NodeEnvironment environment,
-      ControlClient controlClient,
-      StatusRelay statusRelay,
-      WorkerSpeed speed,
-      WorkCounters counters,
-      JobState job) {
-    this.environment = environment;
-    this.controlClient = controlClient;
-    this.statusRelay = statusRelay;
+  JobRunner(WorkerContext context, WorkerSpeed speed, WorkCounters counters, JobState job) {
+    environment = context.environment();
+    controlClient = context.controlClient();
+    memory = new JobMemory(environment.memory(), job.getPlan().name());
     this.speed = speed;
     this.counters = counters;
     this.job = job;
     operators = OperatorPlan.listOperators(job.getPlan());
     finished = FinishedWindows.fromJob(job, operators);
     InputRecordCodec codec = new InputRecordCodec(job.getPlan());
-    mergeService = new MergeService(environment, controlClient, job, operators);
+    mergeService = new MergeService(environment, controlClient, memory, job, operators);
     standbyStore = new StandbyStore(environment);
-    backups = new BackupScheduler(environment, job, mergeService, speed);
+    backups =
+        new BackupScheduler(environment, job, mergeService, speed, context.backupSessionNumbers());
     lossReporter = new LossReporter(environment.identity(), controlClient);
     live = new LiveReader(environment, job, codec);
     replay = new ReplayScheduler(environment, job, codec, speed);
@@ -100,6 +94,13 @@ final class JobRunner {
             job.getPlan().source().watermarkDelayMillis(),
             operators.stream().map(OperatorPlan::window).toList());
     host = new PartitionHost(environment, mergeService, standbyStore, backups, live, replay);
+    replayIdleAtMillis = environment.clock().getMonotonicMillis();
+    tasks =
+        List.of(
+            context.scheduler().addTask(this::getLivePriority, () -> runStep(this::runLiveStep)),
+            context
+                .scheduler()
+                .addTask(this::getReplayPriority, () -> runStep(this::runReplayStep)));
   }
 
   void handleJobChange(JobState changedJob) {
@@ -124,36 +125,40 @@ final class JobRunner {
     }
   }
 
-  int doWork() {
-    long heapBytes = environment.tasks().getHeapBytes();
-    long pauseTimeMillis =
-        findPauseTimeMillis(Math.min(MAX_RETAINED_PARTIAL_BYTES, heapBytes / PARTIAL_HEAP_DIVISOR));
-    long livePauseTimeMillis =
-        job.isLive() ? findPauseTimeMillis(heapBytes / LIVE_PARTIAL_HEAP_DIVISOR) : pauseTimeMillis;
-    int workCount = host.startPartitions(job, finished);
-    long dueTimeMillis = Math.min(livePauseTimeMillis, findDueTimeMillis());
-    workCount +=
-        host.emitPendingWindows(true, livePauseTimeMillis)
-            ? 1
-            : measureFold(true, () -> live.readRecords(dueTimeMillis));
-    workCount += mergeService.doWork(replayPaused);
-    if (workCount == 0 && dueTimeMillis < livePauseTimeMillis) {
-      workCount = measureFold(true, () -> live.readRecords(livePauseTimeMillis));
+  void runTimers() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (nowMillis < nextMaintenanceMillis) {
+      return;
     }
-    if (!live.isSealing()) {
-      long startNanos = environment.clock().getNanos();
-      int backupCount = backups.doWork(job, live.getCounters()::getTotals);
-      counters.addBackupCost(backups.takeSentBytes(), environment.clock().getNanos() - startNanos);
-      workCount +=
-          backupCount
-              + runReplay(pauseTimeMillis, livePauseTimeMillis == Long.MAX_VALUE, workCount > 0);
-    }
-    runTimers(livePauseTimeMillis != Long.MAX_VALUE);
-    return workCount;
+    nextMaintenanceMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
+    host.restartStalledPartitions(job, job.isLive() && findLivePauseTimeMillis() == Long.MAX_VALUE);
+    reportReadyPartitions();
+    lossReporter.reportChanges(job, host.listPartitions());
+    inputStalled = host.isAnyAwaitingSeal(job, live.takeIdleAssemblers());
+    replayIdleAtMillis = replay.isActive() ? replayIdleAtMillis : nowMillis;
+    replayOverdue = nowMillis - replayIdleAtMillis > OVERDUE_REPLAY_MILLIS;
+    measureMemory();
   }
 
   void close() {
+    tasks.forEach(WorkScheduler.Task::close);
     host.stopAllPartitions();
+    memory.recordUsage(0, 0);
+  }
+
+  JobMemory getMemory() {
+    return memory;
+  }
+
+  /** Returns false if there was no copy to drop. */
+  boolean dropStandbyCopies() {
+    boolean hadCopies = standbyStore.dropCopies();
+    measureMemory();
+    return hadCopies;
+  }
+
+  boolean isSealing() {
+    return live.isSealing();
   }
 
   /** Returns whether a partition received no record lately, although its log holds a newer seal. */
@@ -161,8 +166,11 @@ final class JobRunner {
     return inputStalled;
   }
 
-  boolean hasReadInput() {
-    return live.getCounters().getRowCount() > 0;
+  /** Returns true once, after the first live row. */
+  boolean takeFirstInputFlag() {
+    boolean isFirst = !hasReportedInput && live.getCounters().getRowCount() > 0;
+    hasReportedInput |= isFirst;
+    return isFirst;
   }
 
   int getPartitionCount() {
@@ -172,11 +180,61 @@ final class JobRunner {
   long getStateBytes() {
     return mergeService.getRetainedBytes()
         + mergeService.getPendingBytes()
-        + host.listPartitions().stream().mapToLong(PartitionState::getRetainedBytes).sum();
+        + host.measurePartitions().getSum();
   }
 
   long getStandbyBytes() {
     return standbyStore.getRetainedBytes();
+  }
+
+  private Priority getLivePriority() {
+    return job.isLive() ? Priority.LIVE : Priority.BACKGROUND;
+  }
+
+  private Priority getReplayPriority() {
+    return replayOverdue ? getLivePriority() : Priority.BACKGROUND;
+  }
+
+  private int runStep(IntSupplier step) {
+    long startNanos = environment.clock().getNanos();
+    int workCount = step.getAsInt();
+    unmeasuredNanos += workCount == 0 ? 0 : environment.clock().getNanos() - startNanos;
+    if (unmeasuredNanos >= MEMORY_INTERVAL_NANOS) {
+      measureMemory();
+    }
+    return workCount;
+  }
+
+  /** Reserves half of the largest partition again, for the arrays that its next step may copy. */
+  private void measureMemory() {
+    unmeasuredNanos = 0;
+    LongSummaryStatistics partitionBytes = host.measurePartitions();
+    memory.recordUsage(
+        partitionBytes.getSum() + Math.max(0, partitionBytes.getMax()) / 2 + getStandbyBytes(),
+        mergeService.getRetainedBytes()
+            + mergeService.getPendingBytes()
+            + mergeService.getQueuedBytes());
+  }
+
+  private int runLiveStep() {
+    StepDeadline deadline = StepDeadline.startStep(environment.clock());
+    long pauseTimeMillis = findLivePauseTimeMillis();
+    int workCount = host.startPartitions(job, finished, deadline);
+    long dueTimeMillis = Math.min(pauseTimeMillis, findDueTimeMillis());
+    workCount +=
+        host.emitPendingWindows(true, pauseTimeMillis)
+            ? 1
+            : measureFold(true, () -> live.readRecords(dueTimeMillis));
+    workCount += mergeService.doWork(replayPaused);
+    if (workCount == 0 && dueTimeMillis < pauseTimeMillis) {
+      workCount = measureFold(true, () -> live.readRecords(pauseTimeMillis));
+    }
+    if (!live.isSealing()) {
+      long startNanos = environment.clock().getNanos();
+      workCount += backups.doWork(job, live.getCounters()::getTotals);
+      counters.addBackupCost(backups.takeSentBytes(), environment.clock().getNanos() - startNanos);
+    }
+    return workCount;
   }
 
   /** Returns the closed time while its results precede later input, or else Long.MAX_VALUE. */
@@ -193,6 +251,17 @@ final class JobRunner {
     return isDue ? closedTimeMillis : Long.MAX_VALUE;
   }
 
+  private long findLivePauseTimeMillis() {
+    return job.isLive()
+        ? findPauseTimeMillis(memory.getLimitBytes(BufferLimit.LIVE_PARTIALS))
+        : findBacklogPauseTimeMillis();
+  }
+
+  private long findBacklogPauseTimeMillis() {
+    return findPauseTimeMillis(
+        Math.min(MAX_RETAINED_PARTIAL_BYTES, memory.getLimitBytes(BufferLimit.BACKLOG_PARTIALS)));
+  }
+
   /** Returns the event time at which reading pauses, or Long.MAX_VALUE within the limit. */
   private long findPauseTimeMillis(long limitBytes) {
     return mergeService.getRetainedBytes() > limitBytes
@@ -200,7 +269,10 @@ final class JobRunner {
         : Long.MAX_VALUE;
   }
 
-  private int runReplay(long pauseTimeMillis, boolean allowsUrgentScans, boolean liveIsBusy) {
+  private int runReplayStep() {
+    if (live.isSealing()) {
+      return 0;
+    }
     replayPaused =
         job.isLive()
             && replayPause.isPaused(
@@ -208,25 +280,17 @@ final class JobRunner {
     if (replayPaused) {
       return 0;
     }
+    long pauseTimeMillis = findBacklogPauseTimeMillis();
     if (host.emitPendingWindows(false, pauseTimeMillis)) {
       return 1;
     }
     if (!host.isStartingPartitions()) {
-      replay.planScans(host.listAssignedPartitions(), pauseTimeMillis, allowsUrgentScans);
+      replay.planScans(
+          host.listAssignedPartitions(),
+          pauseTimeMillis,
+          findLivePauseTimeMillis() == Long.MAX_VALUE);
     }
-    return isReplayDue(liveIsBusy) ? measureFold(false, replay::readRecords) : 0;
-  }
-
-  private boolean isReplayDue(boolean liveIsBusy) {
-    long nowMillis = environment.clock().getMonotonicMillis();
-    if (!replay.isActive()) {
-      replayIdleAtMillis = nowMillis;
-      return false;
-    }
-    int period =
-        nowMillis - replayIdleAtMillis > OVERDUE_REPLAY_MILLIS ? 1 : SATURATED_REPLAY_PERIOD;
-    stepsSinceReplay = liveIsBusy ? (stepsSinceReplay + 1) % period : 0;
-    return stepsSinceReplay == 0;
+    return replay.isActive() ? measureFold(false, replay::readRecords) : 0;
   }
 
   private int measureFold(boolean isLive, IntSupplier reader) {
@@ -241,21 +305,6 @@ final class JobRunner {
     return workCount;
   }
 
-  private void runTimers(boolean liveIsPaused) {
-    long nowMillis = environment.clock().getMonotonicMillis();
-    if (nowMillis >= nextMaintenanceMillis) {
-      nextMaintenanceMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
-      host.restartStalledPartitions(job, job.isLive() && !liveIsPaused);
-      reportReadyPartitions();
-      lossReporter.reportChanges(job, host.listPartitions());
-      inputStalled = host.isAnyAwaitingSeal(job, live.takeIdleAssemblers());
-    }
-    if (nowMillis >= nextStatusMillis && !live.isSealing()) {
-      nextStatusMillis = nowMillis + STATUS_INTERVAL_MILLIS;
-      statusRelay.reportStatuses(job, describePartitions());
-    }
-  }
-
   private void reportReadyPartitions() {
     List<Integer> partitions = readyReportInFlight ? List.of() : host.listNewlyReadyPartitions(job);
     if (!partitions.isEmpty()) {
@@ -266,7 +315,7 @@ final class JobRunner {
     }
   }
 
-  private List<PartitionStatus> describePartitions() {
+  List<PartitionStatus> describePartitions() {
     List<PartitionStatus> statuses = new ArrayList<>();
     for (PartitionState state : host.listPartitions()) {
       Assignment assignment = job.getAssignment(state.getPartition());

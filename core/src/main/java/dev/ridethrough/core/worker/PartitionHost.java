@@ -4,6 +4,7 @@ import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.state.partition.PaneAssembler;
 import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.time.TimeRanges;
@@ -12,10 +13,13 @@ import dev.ridethrough.core.worker.backup.StandbyCopy;
 import dev.ridethrough.core.worker.backup.StandbyStore;
 import dev.ridethrough.core.worker.merge.FinishedWindows;
 import dev.ridethrough.core.worker.merge.MergeService;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -23,6 +27,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +43,9 @@ final class PartitionHost {
   /** A lag must last this long, as a close can be announced before its seal has been fetched. */
   private static final long LAG_PERSISTENCE_MILLIS = 2_000;
 
+  /** A partition that is being loaded, and the short steps that remain. */
+  private record Restore(PartitionState state, boolean usesBackups, Deque<BooleanSupplier> steps) {}
+
   private final NodeEnvironment environment;
   private final MergeService mergeService;
   private final StandbyStore standbyStore;
@@ -48,6 +58,7 @@ final class PartitionHost {
   private final Map<Integer, Long> laggingSinceMillis = new HashMap<>();
   private final TreeSet<Integer> partitionsToRestore = new TreeSet<>();
   private final List<PartitionState> partitionsToStart = new ArrayList<>();
+  private @Nullable Restore restore;
   private long placementVersion;
   private int nextEmittingPartition;
 
@@ -68,6 +79,14 @@ final class PartitionHost {
 
   Collection<PartitionState> listPartitions() {
     return partitions.values();
+  }
+
+  /** Returns the statistics of the partitions' retained bytes, with the one being restored. */
+  LongSummaryStatistics measurePartitions() {
+    return Stream.concat(
+            partitions.values().stream(), Stream.ofNullable(restore).map(Restore::state))
+        .mapToLong(PartitionState::getRetainedBytes)
+        .summaryStatistics();
   }
 
   /** Omits the lost partitions, whose backlog their new primaries replay. */
@@ -135,12 +154,10 @@ final class PartitionHost {
     }
   }
 
-  /** Restores one partition, so that heartbeats go on, and starts reading after the last. */
-  int startPartitions(JobState job, FinishedWindows finished) {
-    Integer partition = partitionsToRestore.pollFirst();
-    if (partition != null) {
-      partitionsToStart.add(restorePartition(job, finished, partition));
-      return 1;
+  /** Restores partitions until {@code deadline}, and starts reading after the last. */
+  int startPartitions(JobState job, FinishedWindows finished, StepDeadline deadline) {
+    if (!partitionsToRestore.isEmpty()) {
+      return deadline.repeatAction(() -> continueRestore(job, finished));
     }
     if (partitionsToStart.isEmpty()) {
       return 0;
@@ -220,7 +237,23 @@ final class PartitionHost {
     List.copyOf(partitions.keySet()).forEach(this::stopPartition);
   }
 
-  private PartitionState restorePartition(JobState job, FinishedWindows finished, int partition) {
+  /** Runs one step, or returns false if no partition is left to restore. */
+  private boolean continueRestore(JobState job, FinishedWindows finished) {
+    if (partitionsToRestore.isEmpty()) {
+      return false;
+    }
+    if (restore == null) {
+      restore = beginRestore(job, finished, partitionsToRestore.first());
+    } else if (restore.steps.isEmpty()) {
+      completeRestore(job, finished, restore);
+      restore = null;
+    } else if (restore.steps.getFirst().getAsBoolean()) {
+      restore.steps.removeFirst();
+    }
+    return true;
+  }
+
+  private Restore beginRestore(JobState job, FinishedWindows finished, int partition) {
     boolean primary = environment.identity().equals(job.getAssignment(partition).primary());
     // A successor starts from the log alone, so that a planned move causes no approximate result.
     StandbyCopy copy = primary ? standbyStore.takeCopy(partition) : null;
@@ -234,26 +267,33 @@ final class PartitionHost {
         new PartitionState(
             job.getPlan(), finished.operators(), partition, startMillis, mergeService::sendBatch);
     state.dropFinishedWindows(finished.endsByOperator());
-    if (copy != null) {
-      copy.restoreInto(state);
-      if (job.isLive()) {
-        backups.deferBackups();
-      }
+    return new Restore(
+        state, copy != null, copy == null ? new ArrayDeque<>() : copy.planRestore(state));
+  }
+
+  private void completeRestore(JobState job, FinishedWindows finished, Restore completed) {
+    PartitionState state = completed.state;
+    int partition = state.getPartition();
+    boolean primary = environment.identity().equals(job.getAssignment(partition).primary());
+    state.dropFinishedWindows(finished.endsByOperator());
+    if (completed.usesBackups && job.isLive()) {
+      backups.deferBackups();
     }
     if (!primary) {
       successorPartitions.add(partition);
     }
+    partitionsToRestore.remove(partition);
     partitions.put(partition, state);
+    partitionsToStart.add(state);
     backups.addPartition(job, state);
     LOGGER.info(
         "Started job={} partition={} as {} from {} at startMillis={}, with missingMillis={}",
         job.getPlan().name(),
         partition,
         primary ? "primary" : "successor",
-        copy == null ? "the log" : "backups",
-        startMillis,
+        completed.usesBackups ? "backups" : "the log",
+        state.getLiveAssembler().getSealedTimeMillis(),
         state.findMissingPanes().sumLengths());
-    return state;
   }
 
   private void restartLive(PartitionState state, long startMillis) {
@@ -269,6 +309,9 @@ final class PartitionHost {
   }
 
   private void stopPartition(int partition) {
+    if (restore != null && restore.state.getPartition() == partition) {
+      restore = null;
+    }
     partitionsToRestore.remove(partition);
     PartitionState state = partitions.remove(partition);
     if (state != null) {

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A worker: a cluster member that runs its share of every job. */
 public final class WorkerNode implements Agent {
@@ -25,7 +27,9 @@ public final class WorkerNode implements Agent {
   private final StatusRelay statusRelay;
   private final WorkerSpeed speed;
   private final WorkCounters counters = new WorkCounters();
-  private final Map<UUID, JobRunner> runners = new LinkedHashMap<>();
+  private final WorkerContext context;
+  private final Map<UUID, JobHost> jobs = new LinkedHashMap<>();
+  private int backupSessionCount;
   private long appliedVersion = Long.MIN_VALUE;
 
   public WorkerNode(NodeEnvironment environment) {
@@ -33,6 +37,12 @@ public final class WorkerNode implements Agent {
     member = new ClusterMember(environment);
     statusRelay = new StatusRelay(environment);
     speed = createSpeed(environment);
+    context =
+        new WorkerContext(
+            environment,
+            member.getControlClient(),
+            new WorkScheduler(environment.clock()),
+            () -> backupSessionCount++);
     MergeRelay.setHandler(environment, this::handleMergeMessage);
     environment.transport().setHandler(Transport.Channel.BACKUP, this::handleBackupMessage);
   }
@@ -43,9 +53,9 @@ public final class WorkerNode implements Agent {
 
   public WorkerMetrics getMetrics() {
     return counters.createMetrics(
-        runners.values().stream().mapToInt(JobRunner::getPartitionCount).sum(),
-        runners.values().stream().mapToLong(JobRunner::getStateBytes).sum(),
-        runners.values().stream().mapToLong(JobRunner::getStandbyBytes).sum());
+        streamRunners().mapToInt(JobRunner::getPartitionCount).sum(),
+        streamRunners().mapToLong(JobRunner::getStateBytes).sum(),
+        streamRunners().mapToLong(JobRunner::getStandbyBytes).sum());
   }
 
   @Override
@@ -56,15 +66,17 @@ public final class WorkerNode implements Agent {
     if (controlClient.isReady() && controlClient.getState().getVersion() != appliedVersion) {
       applyClusterState(controlClient);
     }
+    workCount += context.scheduler().runNextStep();
     boolean isInputStalled = false;
-    for (JobRunner runner : runners.values()) {
-      boolean hadInput = runner.hasReadInput();
-      workCount += runner.doWork();
-      if (!hadInput && runner.hasReadInput()) {
+    for (JobHost job : jobs.values()) {
+      job.runTimers();
+      JobRunner runner = job.findRunner();
+      if (runner != null && runner.takeFirstInputFlag()) {
         member.recordFirstInput();
       }
-      isInputStalled |= runner.isInputStalled();
+      isInputStalled |= runner != null && runner.isInputStalled();
     }
+    MemoryReclaimer.reclaimMemory(environment.memory(), jobs.values());
     member.setInputStalled(isInputStalled);
     long stepNanos = environment.clock().getNanos() - startNanos;
     counters.addBusyTime(stepNanos);
@@ -75,23 +87,32 @@ public final class WorkerNode implements Agent {
   private void applyClusterState(ControlClient controlClient) {
     ClusterState state = controlClient.getState();
     appliedVersion = state.getVersion();
-    for (UUID jobId : List.copyOf(runners.keySet())) {
+    for (UUID jobId : List.copyOf(jobs.keySet())) {
       if (state.findJob(jobId) == null) {
-        Objects.requireNonNull(runners.remove(jobId)).close();
+        Objects.requireNonNull(jobs.remove(jobId)).close();
       }
     }
     for (JobState job : state.listJobs()) {
-      runners.computeIfAbsent(job.getId(), _ -> createRunner(job)).handleJobChange(job);
+      jobs.computeIfAbsent(
+              job.getId(), _ -> new JobHost(environment, statusRelay, this::createRunner, job))
+          .handleJobChange(job);
     }
+  }
+
+  private Stream<JobRunner> streamRunners() {
+    return jobs.values().stream().flatMap(job -> Stream.ofNullable(job.findRunner()));
+  }
+
+  private @Nullable JobRunner findRunner(UUID jobId) {
+    JobHost job = jobs.get(jobId);
+    return job == null ? null : job.findRunner();
   }
 
   private JobRunner createRunner(JobState job) {
     // A warm-up runs interpreted code, whose speed would distort the estimates of later jobs.
     boolean isWarmUp = job.getPlan().isWarmUp();
     return new JobRunner(
-        environment,
-        member.getControlClient(),
-        statusRelay,
+        context,
         isWarmUp ? createSpeed(environment) : speed,
         isWarmUp ? new WorkCounters() : counters,
         job);
@@ -102,7 +123,7 @@ public final class WorkerNode implements Agent {
   }
 
   private void handleMergeMessage(MergeRelay.Route returnRoute, MergeMessage message) {
-    JobRunner runner = runners.get(message.jobId());
+    JobRunner runner = findRunner(message.jobId());
     if (runner != null) {
       runner.handleMergeMessage(returnRoute, message);
     }
@@ -111,7 +132,7 @@ public final class WorkerNode implements Agent {
   private void handleBackupMessage(String senderAddress, byte[] bytes) {
     long startNanos = environment.clock().getNanos();
     BackupMessage message = BackupMessage.decodeMessage(bytes);
-    JobRunner runner = runners.get(message.jobId());
+    JobRunner runner = findRunner(message.jobId());
     if (runner != null) {
       runner.handleBackupMessage(senderAddress, message);
     }

@@ -6,7 +6,7 @@ import dev.ridethrough.core.node.Clock;
 public final class SimulatedClock implements Clock {
   private static final long MAX_ORIGIN_NANOS = 1L << 55;
 
-  /** Work takes no simulated time, so these stalls are what ends an agent's time slices early. */
+  /** Stalls end an agent's time slices at arbitrary points, as preemption does. */
   private static final long STALL_NANOS = 5_000_000;
 
   private static final long READS_PER_STALL = 401;
@@ -15,6 +15,9 @@ public final class SimulatedClock implements Clock {
   private final long originNanos;
   private long skewMillis;
   private long readCount;
+
+  /** The true time at which the work that the process has done so far ends. */
+  private long workEndNanos;
 
   SimulatedClock(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -33,8 +36,16 @@ public final class SimulatedClock implements Clock {
 
   @Override
   public long getNanos() {
-    return originNanos
-        + scheduler.getNowMicros() * 1_000
-        + ++readCount / READS_PER_STALL * STALL_NANOS;
+    chargeWork(++readCount % READS_PER_STALL == 0 ? STALL_NANOS : 0);
+    return originNanos + workEndNanos;
+  }
+
+  /** Advances the monotonic time within a step. The process is busy until true time catches up. */
+  void chargeWork(long durationNanos) {
+    workEndNanos = Math.max(workEndNanos, scheduler.getNowMicros() * 1_000) + durationNanos;
+  }
+
+  long getRemainingWorkMicros() {
+    return Math.max(0, workEndNanos / 1_000 - scheduler.getNowMicros());
   }
 }

@@ -1,5 +1,7 @@
 package dev.ridethrough.simulation.environment;
 
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -15,11 +17,16 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One run of a node: an agent, its event loop and its environment. */
+/**
+ * One run of a node: an agent, its event loop and its environment. Log records and messages take
+ * processing time, in which the loop runs nothing else. Reserving more than the heap is a failure.
+ */
 public final class SimulatedProcess<A extends Agent> implements Transport, TaskRunner {
   private static final long TASK_DURATION_MILLIS = 50;
   private static final long IDLE_INTERVAL_MICROS = Agent.IDLE_INTERVAL_MILLIS * 1_000;
   private static final long BUSY_INTERVAL_MICROS = 200;
+  private static final long MESSAGE_NANOS = 10_000;
+  private static final long BYTE_NANOS = 20;
 
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
@@ -33,6 +40,7 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
   private boolean alive = true;
   private boolean stepScheduled;
   private long resumeMicros;
+  private long inputRecordNanos = MESSAGE_NANOS;
   private long heapBytes = Long.MAX_VALUE;
 
   SimulatedProcess(
@@ -99,6 +107,11 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
     }
   }
 
+  /** Sets the time that a record of an input topic takes, so that few rows can stand for many. */
+  public void setInputRecordNanos(long durationNanos) {
+    inputRecordNanos = durationNanos;
+  }
+
   public MemoryPool getMemoryPool() {
     return memory;
   }
@@ -127,6 +140,7 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
 
   @Override
   public void sendMessage(String address, Channel channel, byte[] message) {
+    chargeMessage(channel, message);
     network.sendMessage(this, address, channel, message);
   }
 
@@ -136,10 +150,14 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
       return;
     }
     // Most messages are heartbeats, and a step after each would triple the cost of a simulation.
-    if (channel == Channel.HEARTBEAT && isRunning()) {
+    if (channel == Channel.HEARTBEAT && isRunning() && clock.getRemainingWorkMicros() == 0) {
       handler.handleMessage(senderAddress, message);
     } else {
-      submitTask(() -> handler.handleMessage(senderAddress, message));
+      submitTask(
+          () -> {
+            chargeMessage(channel, message);
+            handler.handleMessage(senderAddress, message);
+          });
     }
   }
 
@@ -159,6 +177,16 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
     }
   }
 
+  void chargeRecord(LogPartition partition, LogRecord record) {
+    long baseNanos = partition.topic().endsWith(".input") ? inputRecordNanos : MESSAGE_NANOS;
+    clock.chargeWork(baseNanos + BYTE_NANOS * record.byteCount());
+  }
+
+  private void chargeMessage(Channel channel, byte[] message) {
+    clock.chargeWork(
+        channel == Channel.HEARTBEAT ? 0 : MESSAGE_NANOS + BYTE_NANOS * message.length);
+  }
+
   private boolean isRunning() {
     return alive && scheduler.getNowMicros() >= resumeMicros;
   }
@@ -171,6 +199,10 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
   }
 
   private void runStep() {
+    if (clock.getRemainingWorkMicros() > 0) {
+      requestStep(clock.getRemainingWorkMicros());
+      return;
+    }
     // A pause can begin anywhere in the loop, so a resumed process may step before it receives.
     if (resumeMicros != 0 && isRunning()) {
       resumeMicros = 0;
@@ -183,6 +215,11 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
     }
     if (isRunning() && agent.doWork() > 0) {
       requestStep(BUSY_INTERVAL_MICROS);
+    }
+    if (memory.getReservedBytes() > heapBytes) {
+      throw new IllegalStateException(
+          "%s is out of memory: heapBytes=%d, reservations=%s"
+              .formatted(identity.id(), heapBytes, memory.getReservedBytesByOwner()));
     }
   }
 }

@@ -83,6 +83,11 @@ public final class AggregationState {
     dictionary.appendKeys(reader);
   }
 
+  /** Indexes at most {@code maxKeyCount} appended keys, and returns whether all are indexed. */
+  public boolean indexKeys(int maxKeyCount) {
+    return dictionary.getKeyTable().updateIndex(maxKeyCount);
+  }
+
   /**
    * Drops the keys that no live segment has and renumbers the rest, if that at least halves the
    * dictionary. It declines while the dictionary is less than twice as large as a recently released

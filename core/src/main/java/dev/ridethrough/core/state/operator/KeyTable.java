@@ -28,6 +28,9 @@ final class KeyTable {
   /** Has the highest bit of the group IDs of all indexed keys and all probes. */
   private int groupIdBits;
 
+  /** The keys below this ID are in {@link #groupIdBits}, even if they are not indexed yet. */
+  private int groupIdKeyCount;
+
   /** By key, {@code id + 1} or 0: a cache for keys that are one small non-negative number. */
   private int[] directIds = IntArrays.EMPTY_ARRAY;
 
@@ -207,7 +210,7 @@ final class KeyTable {
 
   /** Stores each row's candidate in {@code ids}, and returns the hashes. */
   private int[] findCandidates(RowSet probes, int[] ids) {
-    updateIndex();
+    updateIndex(Integer.MAX_VALUE);
     groupIdBits |= probes.mergeGroupIdBits(0);
     int count = probes.getRowCount();
     int[] hashes = computeHashes(probes);
@@ -273,7 +276,7 @@ final class KeyTable {
     keys.appendRow(probes, row);
     index[position] = tag | ++indexedCount;
     if (isOverloaded(indexBits)) {
-      updateIndex();
+      updateIndex(Integer.MAX_VALUE);
     }
     return indexedCount - 1;
   }
@@ -282,8 +285,11 @@ final class KeyTable {
     return keys.getRowCount() > 5L << bits - 3;
   }
 
-  /** Indexes the keys that were appended directly, in a larger index if the load exceeds 5/8. */
-  private void updateIndex() {
+  /**
+   * Indexes at most {@code maxKeyCount} of the keys that were appended directly, in a larger index
+   * if the load exceeds 5/8. Returns whether every key is indexed.
+   */
+  boolean updateIndex(int maxKeyCount) {
     int bits = Math.max(indexBits, MIN_INDEX_BITS);
     while (isOverloaded(bits)) {
       bits++;
@@ -293,13 +299,16 @@ final class KeyTable {
       indexBits = bits;
       indexedCount = 0;
     }
-    if (indexedCount < keys.getRowCount()) {
-      groupIdBits |= keys.mergeGroupIdBits(indexedCount);
-      int[] hashes = new int[Math.min(keys.getRowCount() - indexedCount, BATCH_SIZE)];
-      while (indexedCount < keys.getRowCount()) {
-        indexKeys(hashes, Math.min(keys.getRowCount() - indexedCount, hashes.length));
+    int endId = (int) Math.min(keys.getRowCount(), (long) indexedCount + maxKeyCount);
+    if (indexedCount < endId) {
+      groupIdBits |= keys.mergeGroupIdBits(Math.max(indexedCount, groupIdKeyCount));
+      groupIdKeyCount = keys.getRowCount();
+      int[] hashes = new int[Math.min(endId - indexedCount, BATCH_SIZE)];
+      while (indexedCount < endId) {
+        indexKeys(hashes, Math.min(endId - indexedCount, hashes.length));
       }
     }
+    return indexedCount == keys.getRowCount();
   }
 
   private void indexKeys(int[] hashes, int count) {

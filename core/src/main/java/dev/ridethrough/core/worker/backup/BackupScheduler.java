@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** Sends one worker's backups of one job, the most endangered state first, within the cap. */
@@ -28,6 +29,7 @@ public final class BackupScheduler {
   private final MergeService mergeService;
   private final RecoveryEstimator estimator;
   private final WorkerSpeed speed;
+  private final IntSupplier sessionNumbers;
   private final BackupCap cap;
   private final boolean capped;
   private final Map<Integer, PartitionBackups> partitions = new TreeMap<>();
@@ -39,7 +41,12 @@ public final class BackupScheduler {
   private long sentBytes;
 
   public BackupScheduler(
-      NodeEnvironment environment, JobState job, MergeService mergeService, WorkerSpeed speed) {
+      NodeEnvironment environment,
+      JobState job,
+      MergeService mergeService,
+      WorkerSpeed speed,
+      IntSupplier sessionNumbers) {
+    this.sessionNumbers = sessionNumbers;
     JobPlan plan = job.getPlan();
     this.environment = environment;
     this.mergeService = mergeService;
@@ -59,7 +66,12 @@ public final class BackupScheduler {
     partitions.put(
         state.getPartition(),
         new PartitionBackups(
-            environment, job.getPlan(), state, mergeService, estimateConditions(job)));
+            environment,
+            job.getPlan(),
+            state,
+            mergeService,
+            estimateConditions(job),
+            sessionNumbers));
   }
 
   /** Sends no backup for a few seconds, as this worker has just taken over a live partition. */

@@ -17,6 +17,7 @@ import dev.ridethrough.core.worker.merge.WindowEnds;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the backup mode and the controllers' decisions for one partition into backup tasks. */
@@ -42,8 +43,8 @@ final class PartitionBackups {
   private final PartitionState state;
   private final List<OperatorBackups> operators = new ArrayList<>();
   private final OpenPaneEncoder paneEncoder;
+  private final IntSupplier sessionNumbers;
   private @Nullable BackupStream stream;
-  private int sessionCount;
   private long sealedTimeMillis;
   private long sealedAtMillis;
   private long backedTimeMillis;
@@ -58,8 +59,10 @@ final class PartitionBackups {
       JobPlan plan,
       PartitionState state,
       MergeService mergeService,
-      RecoveryConditions conditions) {
+      RecoveryConditions conditions,
+      IntSupplier sessionNumbers) {
     this.environment = environment;
+    this.sessionNumbers = sessionNumbers;
     this.plan = plan;
     this.state = state;
     mode = plan.recovery().backupMode();
@@ -162,7 +165,7 @@ final class PartitionBackups {
     if (assignment.standby() == null || !environment.identity().equals(assignment.primary())) {
       return null;
     }
-    BackupSession session = new BackupSession(assignment.epoch(), sessionCount++);
+    BackupSession session = new BackupSession(assignment.epoch(), sessionNumbers.getAsInt());
     return new BackupStream(environment, job, state, assignment.standby(), session);
   }
 

@@ -8,12 +8,15 @@ import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.state.partition.WindowOperator;
 import dev.ridethrough.core.time.TimeRanges;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,26 +39,22 @@ public final class StandbyCopy {
     return position == null ? OptionalLong.empty() : OptionalLong.of(position.sealedTimeMillis());
   }
 
-  /** Loads this copy into a new, empty partition. */
-  public void restoreInto(PartitionState state) {
+  /**
+   * Returns the steps that load this copy into a new, empty partition. Each must be called until it
+   * returns true, in order.
+   */
+  public Deque<BooleanSupplier> planRestore(PartitionState state) {
     List<AggregationState> aggregations = state.listAggregations();
-    keys.forEach(entry -> aggregations.get(entry.aggregationIndex()).appendKeys(entry.keys()));
-    for (BackupEntry.Window window : windows) {
-      WindowOperator operator = state.listOperators().get(window.operatorIndex());
-      Segment segment =
-          aggregations.get(operator.getPlan().aggregationIndex()).decodeBackup(window.segment());
-      operator.restoreSlice(window.endMillis(), window.panes(), segment, window.lossCount());
-      segment.release();
+    Deque<BooleanSupplier> steps = new ArrayDeque<>();
+    for (BackupEntry.Keys entry : keys) {
+      steps.add(runOnce(() -> aggregations.get(entry.aggregationIndex()).appendKeys(entry.keys())));
     }
-    PaneAssembler live = state.getLiveAssembler();
-    if (checkpoint != null && checkpoint.sealedTimeMillis() == live.getSealedTimeMillis()) {
-      List<Pane> panes =
-          checkpoint.panes().stream().map(pane -> decodePane(aggregations, pane)).toList();
-      live.restoreCheckpoint(checkpoint.blocks(), checkpoint.resumeOffset(), panes);
+    for (AggregationState aggregation : aggregations) {
+      steps.add(() -> aggregation.indexKeys(BackupStream.KEYS_PER_MESSAGE));
     }
-    if (position != null) {
-      state.getInputRate().addSample(position.rowsPerMilli(), 0);
-    }
+    windows.forEach(window -> steps.add(runOnce(() -> restoreWindow(state, window))));
+    steps.add(runOnce(() -> restoreLivePosition(state)));
+    return steps;
   }
 
   BackupSession getSession() {
@@ -94,6 +93,37 @@ public final class StandbyCopy {
     return paneSegments.mapToLong(segment -> segment.length).sum()
         + keys.stream().mapToLong(entry -> entry.keys().length).sum()
         + windows.stream().mapToLong(entry -> entry.segment().length).sum();
+  }
+
+  private static BooleanSupplier runOnce(Runnable action) {
+    return () -> {
+      action.run();
+      return true;
+    };
+  }
+
+  private static void restoreWindow(PartitionState state, BackupEntry.Window window) {
+    WindowOperator operator = state.listOperators().get(window.operatorIndex());
+    Segment segment =
+        state
+            .listAggregations()
+            .get(operator.getPlan().aggregationIndex())
+            .decodeBackup(window.segment());
+    operator.restoreSlice(window.endMillis(), window.panes(), segment, window.lossCount());
+    segment.release();
+  }
+
+  private void restoreLivePosition(PartitionState state) {
+    List<AggregationState> aggregations = state.listAggregations();
+    PaneAssembler live = state.getLiveAssembler();
+    if (checkpoint != null && checkpoint.sealedTimeMillis() == live.getSealedTimeMillis()) {
+      List<Pane> panes =
+          checkpoint.panes().stream().map(pane -> decodePane(aggregations, pane)).toList();
+      live.restoreCheckpoint(checkpoint.blocks(), checkpoint.resumeOffset(), panes);
+    }
+    if (position != null) {
+      state.getInputRate().addSample(position.rowsPerMilli(), 0);
+    }
   }
 
   private void addWindow(BackupEntry.Window window) {

@@ -10,11 +10,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The copies that one worker holds for other workers' partitions of one job. */
 public final class StandbyStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StandbyStore.class);
+
+  /** How long backups are ignored after the copies were dropped for lack of memory. */
+  private static final long REFUSAL_MILLIS = 30_000;
+
   private final NodeEnvironment environment;
   private final Map<Integer, StandbyCopy> copies = new TreeMap<>();
+  private long refusalEndMillis = Long.MIN_VALUE;
 
   public StandbyStore(NodeEnvironment environment) {
     this.environment = environment;
@@ -22,6 +30,9 @@ public final class StandbyStore {
 
   /** Applies a primary's message, or asks for a new session if an earlier message is missing. */
   public void handleEntries(String senderAddress, BackupMessage message) {
+    if (environment.clock().getMonotonicMillis() < refusalEndMillis) {
+      return;
+    }
     StandbyCopy copy = copies.get(message.partition());
     int order = copy == null ? 1 : message.session().compareTo(copy.getSession());
     if (order > 0 && message.sequence() == 0) {
@@ -46,6 +57,19 @@ public final class StandbyStore {
   /** Removes and returns the copy of {@code partition}. */
   public @Nullable StandbyCopy takeCopy(int partition) {
     return copies.remove(partition);
+  }
+
+  /** Frees the memory of all copies, and returns false if there was none. */
+  public boolean dropCopies() {
+    if (copies.isEmpty()) {
+      return false;
+    }
+    LOGGER.warn(
+        "Dropped standby copies of byteCount={} for lack of memory; a takeover will read the log",
+        getRetainedBytes());
+    copies.clear();
+    refusalEndMillis = environment.clock().getMonotonicMillis() + REFUSAL_MILLIS;
+    return true;
   }
 
   public boolean holdsCopy(int partition) {

@@ -25,8 +25,9 @@ public sealed interface MergeMessage {
    * Answers a delivery. It holds only while the merger's assignment has that epoch.
    *
    * @param accepted false if the merger had no memory for the batch, which must be sent again
+   * @param incarnation changes when the worker has dropped its mergers by suspending the job
    */
-  record Acknowledgement(UUID jobId, long sequence, long epoch, boolean accepted)
+  record Acknowledgement(UUID jobId, long sequence, long epoch, boolean accepted, long incarnation)
       implements MergeMessage {}
 
   /**
@@ -64,7 +65,11 @@ public sealed interface MergeMessage {
               PartialBatch.readFrom(reader));
       case 1 ->
           new Acknowledgement(
-              jobId, reader.readLong(), reader.readSignedVarLong(), reader.readBoolean());
+              jobId,
+              reader.readLong(),
+              reader.readSignedVarLong(),
+              reader.readBoolean(),
+              reader.getRemainingBytes() > 0 ? reader.readLong() : 0);
       case 2 ->
           new Hints(
               jobId,
@@ -94,7 +99,8 @@ public sealed interface MergeMessage {
               .writeByte(1)
               .writeLong(acknowledgement.sequence())
               .writeSignedVarLong(acknowledgement.epoch())
-              .writeBoolean(acknowledgement.accepted());
+              .writeBoolean(acknowledgement.accepted())
+              .writeLong(acknowledgement.incarnation());
       case Hints hints -> {
         writer.writeByte(2).writeBoolean(hints.target() != null);
         if (hints.target() != null) {

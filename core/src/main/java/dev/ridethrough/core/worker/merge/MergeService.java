@@ -6,8 +6,11 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.MergeTree;
 import dev.ridethrough.core.control.MergerId;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.state.operator.PartialMerger;
 import dev.ridethrough.core.state.operator.ScaleHints;
+import dev.ridethrough.core.worker.memory.BufferLimit;
+import dev.ridethrough.core.worker.memory.JobMemory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -22,19 +25,8 @@ import org.jspecify.annotations.Nullable;
  * before this worker has read its assignment, because any worker may compute any merge.
  */
 public final class MergeService {
-  private static final int MAX_DELIVERIES_PER_STEP = 32;
-
-  /** Mergers compact all but the newest windows once they hold the heap size divided by this. */
-  private static final int COMPACTION_HEAP_DIVISOR = 24;
-
-  /** Mergers refuse to open a backlog window once they hold the heap size divided by this. */
-  private static final int NEW_BACKLOG_HEAP_DIVISOR = 12;
-
-  /** The same for a further partial of a pending backlog window. */
-  private static final int PENDING_BACKLOG_HEAP_DIVISOR = 6;
-
-  /** The same for a current window. */
-  private static final int CURRENT_HEAP_DIVISOR = 3;
+  /** The memory that merging a batch may allocate, as a multiple of its encoded size. */
+  private static final long BATCH_EXPANSION_FACTOR = 8;
 
   private final class Merger {
     final List<OperatorMerger> operatorMergers = new ArrayList<>();
@@ -49,7 +41,7 @@ public final class MergeService {
       }
       publisher =
           id.equals(tree.getRoot())
-              ? new ResultPublisher(environment, controlClient, job, operators)
+              ? new ResultPublisher(environment, controlClient, memory, job, operators)
               : null;
       dropFinishedWindows();
     }
@@ -75,6 +67,8 @@ public final class MergeService {
 
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
+  private final JobMemory memory;
+  private final long incarnation;
   private final MergeTree tree;
   private final List<OperatorPlan> operators;
   private final PartialOutbox outbox;
@@ -82,21 +76,25 @@ public final class MergeService {
 
   private final Map<MergerId, Merger> mergers = new LinkedHashMap<>();
   private final Deque<QueuedDelivery> deliveries = new ArrayDeque<>();
+  private long queuedBytes;
   private JobState job;
   private FinishedWindows finished;
 
   public MergeService(
       NodeEnvironment environment,
       ControlClient controlClient,
+      JobMemory memory,
       JobState job,
       List<OperatorPlan> operators) {
     this.environment = environment;
     this.controlClient = controlClient;
+    this.memory = memory;
     this.job = job;
+    incarnation = environment.random().nextLong();
     tree = job.getMergeTree();
     this.operators = operators;
     finished = FinishedWindows.fromJob(job, operators);
-    outbox = new PartialOutbox(environment, controlClient);
+    outbox = new PartialOutbox(environment, controlClient, memory);
     hintChannel = new HintChannel(environment, job.getPlan(), tree, operators);
   }
 
@@ -113,6 +111,11 @@ public final class MergeService {
   /** Returns the memory of the windows that this worker's mergers have not passed on. */
   public long getPendingBytes() {
     return mergers.values().stream().mapToLong(Merger::getRetainedBytes).sum();
+  }
+
+  /** Returns the size of the batches that were received and not yet merged. */
+  public long getQueuedBytes() {
+    return queuedBytes;
   }
 
   public @Nullable ScaleHints findHints(OperatorPlan operator) {
@@ -141,8 +144,7 @@ public final class MergeService {
 
   public void handleMessage(MergeRelay.Route returnRoute, MergeMessage message) {
     switch (message) {
-      case MergeMessage.Delivery delivery ->
-          deliveries.add(new QueuedDelivery(returnRoute, delivery));
+      case MergeMessage.Delivery delivery -> queueDelivery(returnRoute, delivery);
       case MergeMessage.Acknowledgement acknowledgement ->
           outbox.handleAcknowledgement(acknowledgement);
       case MergeMessage.Hints hints -> hintChannel.handleHints(job, hints);
@@ -160,15 +162,32 @@ public final class MergeService {
 
   /** While {@code holdsBacklog}, the tree is kept free for the windows that are due. */
   public int doWork(boolean holdsBacklog) {
-    int workCount = 0;
-    for (; workCount < MAX_DELIVERIES_PER_STEP && !deliveries.isEmpty(); workCount++) {
-      mergeDelivery(deliveries.removeFirst());
-    }
+    int workCount =
+        deliveries.isEmpty()
+            ? 0
+            : StepDeadline.startStep(environment.clock()).repeatAction(this::mergeNextDelivery);
     for (Map.Entry<MergerId, Merger> entry : mergers.entrySet()) {
       workCount += advanceMerger(entry.getKey(), entry.getValue());
     }
 
     return workCount + outbox.sendDueBatches(job, finished, holdsBacklog);
+  }
+
+  private void queueDelivery(MergeRelay.Route returnRoute, MergeMessage.Delivery delivery) {
+    if (queuedBytes <= memory.getLimitBytes(BufferLimit.QUEUED_BATCHES)) {
+      deliveries.add(new QueuedDelivery(returnRoute, delivery));
+      queuedBytes += delivery.batch().countBytes();
+    }
+  }
+
+  /** Returns false if no delivery is queued. */
+  private boolean mergeNextDelivery() {
+    QueuedDelivery queued = deliveries.pollFirst();
+    if (queued != null) {
+      queuedBytes -= queued.delivery().batch().countBytes();
+      mergeDelivery(queued);
+    }
+    return queued != null;
   }
 
   private void mergeDelivery(QueuedDelivery queued) {
@@ -187,13 +206,13 @@ public final class MergeService {
     }
     MergeMessage acknowledgement =
         new MergeMessage.Acknowledgement(
-            job.getId(), delivery.sequence(), delivery.epoch(), accepted);
+            job.getId(), delivery.sequence(), delivery.epoch(), accepted, incarnation);
     MergeRelay.sendMessage(environment, queued.returnRoute(), acknowledgement);
   }
 
   /** Windows that wait for a slow input would otherwise leave no memory for the current one. */
   private void compactWindowsIfNeeded() {
-    if (getPendingBytes() > environment.tasks().getHeapBytes() / COMPACTION_HEAP_DIVISOR) {
+    if (getPendingBytes() > memory.getLimitBytes(BufferLimit.EXPANDED_WINDOWS)) {
       mergers.values().stream()
           .flatMap(merger -> merger.operatorMergers.stream())
           .forEach(merger -> merger.compactWindows(job.getClosedTimeMillis()));
@@ -203,17 +222,27 @@ public final class MergeService {
   /** A refused batch stays with its sender, which stops reading once it keeps too many. */
   private boolean admitsBatch(OperatorMerger merger, PartialBatch batch) {
     List<Long> growingEnds = merger.listGrowingEnds(batch);
-    long heapBytes = environment.tasks().getHeapBytes();
-    long limitBytes =
-        switch (BatchPriority.classifyBatch(batch, job, finished)) {
-          case OLDEST -> Long.MAX_VALUE;
-          case CURRENT -> heapBytes / CURRENT_HEAP_DIVISOR;
-          case BACKLOG ->
+    if (growingEnds.isEmpty()) {
+      return true;
+    }
+    // A table that grows copies its arrays one at a time.
+    long requiredBytes =
+        BATCH_EXPANSION_FACTOR * batch.countBytes() + merger.getRetainedBytes() / 2;
+    return switch (BatchPriority.classifyBatch(batch, job, finished)) {
+      case OLDEST -> memory.requestRoom(requiredBytes);
+      case CURRENT -> hasRoom(BufferLimit.CURRENT_WINDOWS, requiredBytes);
+      case BACKLOG ->
+          hasRoom(
               growingEnds.stream().allMatch(merger::isPending)
-                  ? heapBytes / PENDING_BACKLOG_HEAP_DIVISOR
-                  : heapBytes / NEW_BACKLOG_HEAP_DIVISOR;
-        };
-    return growingEnds.isEmpty() || getPendingBytes() + outbox.getMergedBytes() < limitBytes;
+                  ? BufferLimit.PENDING_BACKLOG_WINDOWS
+                  : BufferLimit.NEW_BACKLOG_WINDOWS,
+              requiredBytes);
+    };
+  }
+
+  private boolean hasRoom(BufferLimit limit, long requiredBytes) {
+    return getPendingBytes() + outbox.getMergedBytes() < memory.getLimitBytes(limit)
+        && memory.hasRoom(requiredBytes);
   }
 
   private int advanceMerger(MergerId id, Merger merger) {

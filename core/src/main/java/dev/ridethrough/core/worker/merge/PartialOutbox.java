@@ -7,6 +7,8 @@ import dev.ridethrough.core.control.MergeTree;
 import dev.ridethrough.core.control.MergerId;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.worker.memory.BufferLimit;
+import dev.ridethrough.core.worker.memory.JobMemory;
 import dev.ridethrough.core.worker.merge.MergeRelay.Route;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -16,7 +18,8 @@ import java.util.OptionalLong;
 
 /**
  * Delivers batches to mergers, and keeps each until its windows are finished. A merger has no
- * backup: when its assignment changes, its inputs send everything again from here.
+ * backup: when its assignment or its incarnation changes, its inputs send everything again from
+ * here.
  */
 final class PartialOutbox {
   private static final long FIRST_RETRY_MILLIS = 1_000;
@@ -24,8 +27,8 @@ final class PartialOutbox {
   private static final long SCAN_INTERVAL_MILLIS = 100;
   private static final long MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
 
-  /** The batches in flight from all of a merger's inputs fit in the heap size divided by this. */
-  private static final int UNACKNOWLEDGED_HEAP_DIVISOR = 32;
+  /** One acknowledged batch is repeated after this long, to learn its merger's incarnation. */
+  private static final long PROBE_INTERVAL_MILLIS = 5_000;
 
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
@@ -58,13 +61,17 @@ final class PartialOutbox {
 
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
+  private final JobMemory memory;
+  private final Map<MergerId, Long> incarnations = new HashMap<>();
+  private final Map<MergerId, Long> probeTimesMillis = new HashMap<>();
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
   private long nextSequence;
   private long retainedBytes;
   private long mergedBytes;
   private long nextScanMillis = Long.MIN_VALUE;
 
-  PartialOutbox(NodeEnvironment environment, ControlClient controlClient) {
+  PartialOutbox(NodeEnvironment environment, ControlClient controlClient, JobMemory memory) {
+    this.memory = memory;
     this.environment = environment;
     this.controlClient = controlClient;
     // A random origin keeps a late acknowledgement for an earlier process from matching an entry.
@@ -90,6 +97,7 @@ final class PartialOutbox {
   void handleAcknowledgement(MergeMessage.Acknowledgement acknowledgement) {
     Entry entry = entries.get(acknowledgement.sequence());
     if (entry != null && entry.sentEpoch.equals(OptionalLong.of(acknowledgement.epoch()))) {
+      recordIncarnation(entry.target, acknowledgement.incarnation());
       entry.acknowledged |= acknowledgement.accepted();
       entry.unansweredCount = 0;
       entry.retryIntervalMillis = FIRST_RETRY_MILLIS / 2;
@@ -133,7 +141,8 @@ final class PartialOutbox {
       Entry entry = item.getValue();
       Assignment assignment = job.getMergerAssignment(entry.target);
       boolean sentToCurrent = entry.sentEpoch.equals(OptionalLong.of(assignment.epoch()));
-      if (assignment.primary() == null || (sentToCurrent && entry.acknowledged)) {
+      if (assignment.primary() == null
+          || (sentToCurrent && entry.acknowledged && !takeProbeFlag(entry.target, nowMillis))) {
         continue;
       }
       Lane lane = new Lane(entry.target, BatchPriority.classifyBatch(entry.batch, job, finished));
@@ -163,6 +172,24 @@ final class PartialOutbox {
     return sentCount;
   }
 
+  /** A new incarnation lacks the batches that the previous one has acknowledged. */
+  private void recordIncarnation(MergerId merger, long incarnation) {
+    probeTimesMillis.put(merger, environment.clock().getMonotonicMillis() + PROBE_INTERVAL_MILLIS);
+    Long previous = incarnations.put(merger, incarnation);
+    if (previous != null && previous != incarnation) {
+      entries.values().forEach(entry -> entry.acknowledged &= !entry.target.equals(merger));
+    }
+  }
+
+  /** Returns true once in each interval in which {@code merger} has sent no acknowledgement. */
+  private boolean takeProbeFlag(MergerId merger, long nowMillis) {
+    if (nowMillis < probeTimesMillis.getOrDefault(merger, Long.MAX_VALUE)) {
+      return false;
+    }
+    probeTimesMillis.put(merger, nowMillis + PROBE_INTERVAL_MILLIS);
+    return true;
+  }
+
   /** Of every three attempts, the first is direct and the others go through a relay. */
   private Route chooseRoute(NodeIdentity merger, int unansweredCount) {
     NodeIdentity sender = environment.identity();
@@ -174,7 +201,7 @@ final class PartialOutbox {
   }
 
   private long getLaneLimitBytes(JobState job) {
-    long sharedBytes = environment.tasks().getHeapBytes() / UNACKNOWLEDGED_HEAP_DIVISOR;
+    long sharedBytes = memory.getLimitBytes(BufferLimit.UNACKNOWLEDGED_BATCHES);
     MergeTree tree = job.getMergeTree();
     return Math.min(
         MAX_UNACKNOWLEDGED_BYTES, sharedBytes / tree.getInputCount(tree.getLeafMerger(0)));

@@ -11,6 +11,7 @@ import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.state.operator.PartialMerger;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.core.worker.memory.JobMemory;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -57,6 +58,7 @@ final class QueryAssembler {
 
   private final int queryIndex;
   private final TaskRunner tasks;
+  private final JobMemory memory;
   private final QueryPlan query;
   private final ResultBuilder builder;
   private final Map<Integer, Input> inputsByAggregation = new TreeMap<>();
@@ -85,7 +87,13 @@ final class QueryAssembler {
     }
   }
 
-  QueryAssembler(JobPlan plan, int queryIndex, List<OperatorPlan> operators, TaskRunner tasks) {
+  QueryAssembler(
+      JobPlan plan,
+      int queryIndex,
+      List<OperatorPlan> operators,
+      TaskRunner tasks,
+      JobMemory memory) {
+    this.memory = memory;
     this.queryIndex = queryIndex;
     this.tasks = tasks;
     query = plan.queries().get(queryIndex);
@@ -120,6 +128,12 @@ final class QueryAssembler {
     return inputsByAggregation.values().stream().mapToLong(input -> input.retainedBytes).sum();
   }
 
+  /** Returns the memory that building and encoding a result of {@code rowCount} rows takes. */
+  long estimateBuildBytes(int rowCount) {
+    int columnCount = query.output().keyColumns().size() + query.output().rowColumns().size();
+    return rowCount * (ROW_BYTES + VALUE_BYTES * columnCount);
+  }
+
   /** Forgets windows that need no further candidate. */
   void dropWindows(TimeRanges ends) {
     assembledEnds = assembledEnds.addRanges(ends);
@@ -138,7 +152,6 @@ final class QueryAssembler {
   /** Returns the next candidate, or null if there is none. */
   @Nullable Candidate pollCandidate() {
     Candidate candidate = hasNewExactInput ? pollExactCandidate() : null;
-    hasNewExactInput = candidate != null;
     for (Iterator<Long> ends = changedApproximateEnds.iterator();
         candidate == null && ends.hasNext(); ) {
       long endMillis = ends.next();
@@ -157,6 +170,7 @@ final class QueryAssembler {
             .orElseThrow()
             .subtractRanges(assembledEnds);
     if (!ends.hasAny()) {
+      hasNewExactInput = false;
       return null;
     }
     TimeRange range = ends.ranges().getFirst();
@@ -170,6 +184,11 @@ final class QueryAssembler {
       }
     }
     WindowInput window = hasRows ? collectWindow(endMillis) : null;
+    if (window != null
+        && fitsHeap(window)
+        && !memory.requestRoom(estimateBuildBytes(window.countRows()))) {
+      return null;
+    }
     TimeRanges finishedEnds = TimeRanges.of(range.startMillis(), endMillis + 1);
     dropWindows(finishedEnds);
     if (window == null) {
@@ -194,7 +213,7 @@ final class QueryAssembler {
       return null;
     }
     WindowInput window = collectWindow(endMillis);
-    return fitsHeap(window)
+    return fitsHeap(window) && memory.hasRoom(estimateBuildBytes(window.countRows()))
         ? new Candidate(
             window.countRows(),
             () -> buildResult(window, ResultStatus.APPROXIMATE),
@@ -239,8 +258,7 @@ final class QueryAssembler {
 
   /** Leaves a quarter of the heap to everything else. */
   private long computeRequiredHeapBytes(WindowInput window) {
-    int columnCount = query.output().keyColumns().size() + query.output().rowColumns().size();
-    return window.countRows() * (ROW_BYTES + VALUE_BYTES * columnCount) * 4 / 3;
+    return estimateBuildBytes(window.countRows()) * 4 / 3;
   }
 
   private WindowResult createOversizedResult(WindowInput window) {

@@ -5,10 +5,12 @@ import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.serving.ResultRecordCodec;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.core.worker.memory.JobMemory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -36,6 +38,7 @@ final class ResultPublisher {
   private final NodeEnvironment environment;
   private final BitSet buildingQueries = new BitSet();
   private final ControlClient controlClient;
+  private final JobMemory memory;
   private final UUID jobId;
   private final ResultRecordCodec codec;
   private final List<QueryAssembler> assemblers = new ArrayList<>();
@@ -49,15 +52,18 @@ final class ResultPublisher {
   ResultPublisher(
       NodeEnvironment environment,
       ControlClient controlClient,
+      JobMemory memory,
       JobState job,
       List<OperatorPlan> operators) {
     this.environment = environment;
     this.controlClient = controlClient;
+    this.memory = memory;
     jobId = job.getId();
     appender = new ResultAppender(environment, controlClient, jobId);
     codec = new ResultRecordCodec(job.getPlan());
     for (int queryIndex = 0; queryIndex < job.getPlan().queries().size(); queryIndex++) {
-      assemblers.add(new QueryAssembler(job.getPlan(), queryIndex, operators, environment.tasks()));
+      assemblers.add(
+          new QueryAssembler(job.getPlan(), queryIndex, operators, environment.tasks(), memory));
       durableEnds.add(TimeRanges.EMPTY);
     }
   }
@@ -112,11 +118,15 @@ final class ResultPublisher {
       return;
     }
     buildingQueries.set(queryIndex);
+    MemoryPool.Reservation reservation =
+        memory.reserveResultBuild(
+            assemblers.get(queryIndex).estimateBuildBytes(candidate.rowCount()));
     environment
         .tasks()
         .runTask(
             () -> encodeCandidate(candidate, candidateId),
             encoded -> {
+              reservation.close();
               buildingQueries.clear(queryIndex);
               appendCandidate(queryIndex, encoded, finishedEnds);
             });

@@ -1,0 +1,79 @@
+package dev.ridethrough.core.worker;
+
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.NodeIdentity;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records that a job did not fit on this worker, and decides when it runs again. A suspended job
+ * holds no state here: its input stays in the log until its windows are finished.
+ *
+ * @param requiredBytes a lower bound, as the job was still growing
+ * @param load the job's partitions and mergers on this worker at that time
+ * @param retryDelayMillis the time after which the job runs again although nothing has changed
+ */
+record JobSuspension(long requiredBytes, Load load, long startMillis, long retryDelayMillis) {
+  private static final long MIN_DURATION_MILLIS = 2_000;
+  private static final long FIRST_RETRY_DELAY_MILLIS = 30_000;
+  private static final long MAX_RETRY_DELAY_MILLIS = 120_000;
+
+  /** Keeps small changes in the other jobs' memory from causing a retry. */
+  private static final double RESUME_MARGIN = 1.2;
+
+  /** What one worker runs of one job. */
+  record Load(int partitionCount, int mergerCount) {
+    static Load countAssignments(JobState job, NodeIdentity worker) {
+      long partitionCount =
+          IntStream.range(0, job.getPlan().layout().partitionCount())
+              .mapToObj(job::getAssignment)
+              .filter(each -> worker.equals(each.primary()) || worker.equals(each.successor()))
+              .count();
+      long mergerCount =
+          job.getMergeTree().listMergers().stream()
+              .filter(merger -> worker.equals(job.getMergerAssignment(merger).primary()))
+              .count();
+      return new Load((int) partitionCount, (int) mergerCount);
+    }
+  }
+
+  /** Doubles the retry delay of {@code previous}, unless the job has run well since. */
+  static JobSuspension startSuspension(
+      long requiredBytes, Load load, long nowMillis, @Nullable JobSuspension previous) {
+    boolean isRepeated =
+        previous != null && nowMillis - previous.startMillis < 2 * MAX_RETRY_DELAY_MILLIS;
+    return new JobSuspension(
+        requiredBytes,
+        load,
+        nowMillis,
+        isRepeated
+            ? Math.min(MAX_RETRY_DELAY_MILLIS, 2 * previous.retryDelayMillis)
+            : FIRST_RETRY_DELAY_MILLIS);
+  }
+
+  boolean canResume(long availableBytes, Load currentLoad, long nowMillis) {
+    double expectedBytes =
+        currentLoad.partitionCount < load.partitionCount
+            ? (double) requiredBytes * currentLoad.partitionCount / load.partitionCount
+            : requiredBytes;
+    long durationMillis = nowMillis - startMillis;
+    return durationMillis >= retryDelayMillis
+        || (durationMillis >= MIN_DURATION_MILLIS
+            && (RESUME_MARGIN * expectedBytes <= availableBytes
+                || currentLoad.mergerCount < load.mergerCount));
+  }
+
+  String describeReason(String workerId, long availableBytes, long heapBytes) {
+    return ("the job needs at least %d MiB on %s, for %d partitions and %d mergers, and %d MiB of"
+            + " that worker's %d MiB heap are available to it; add workers, restart them with a"
+            + " larger -Xmx, or cancel another job. The input is kept, and the job resumes by"
+            + " itself once it fits")
+        .formatted(
+            Math.ceilDiv(requiredBytes, 1 << 20),
+            workerId,
+            load.partitionCount,
+            load.mergerCount,
+            availableBytes >> 20,
+            heapBytes >> 20);
+  }
+}

@@ -1,0 +1,89 @@
+package dev.ridethrough.core.worker;
+
+import dev.ridethrough.core.node.Clock;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Divides a worker's thread among the tasks of all jobs by start-time fair queueing. Busy tasks get
+ * time in proportion to their weights, and a task that was idle runs before the busy ones.
+ */
+final class WorkScheduler {
+  /** A class of work, and its weight. */
+  enum Priority {
+    /** The input, merges and backups of a live job, and replay that is near its deadline. */
+    LIVE(9),
+    /** Replay, and all work of a backfill. */
+    BACKGROUND(1);
+
+    private final int weight;
+
+    Priority(int weight) {
+      this.weight = weight;
+    }
+  }
+
+  /** Resumable work. It is polled until it is closed. */
+  final class Task {
+    private final Supplier<Priority> priority;
+    private final IntSupplier step;
+
+    /** How far its next start is ahead of the start of the last step, in nanoseconds by weight. */
+    private long virtualDelayNanos;
+
+    private Task(Supplier<Priority> priority, IntSupplier step) {
+      this.priority = priority;
+      this.step = step;
+    }
+
+    void close() {
+      tasks.remove(this);
+    }
+  }
+
+  /** The least charge for a step, so that tasks alternate even if the clock does not advance. */
+  private static final long MIN_STEP_NANOS = 10_000;
+
+  private static final Comparator<Task> ORDER =
+      Comparator.<Task>comparingLong(task -> task.virtualDelayNanos)
+          .thenComparing(task -> task.priority.get());
+
+  private final Clock clock;
+  private final List<Task> tasks = new ArrayList<>();
+
+  WorkScheduler(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** Adds a task whose {@code step} takes a few milliseconds, or returns 0 if it has no work. */
+  Task addTask(Supplier<Priority> priority, IntSupplier step) {
+    Task task = new Task(priority, step);
+    tasks.add(task);
+    return task;
+  }
+
+  /** Runs one step of the first task that has work, and returns its work count, or 0. */
+  int runNextStep() {
+    tasks.sort(ORDER);
+    for (Task task : tasks) {
+      long startNanos = clock.getNanos();
+      int workCount = task.step.getAsInt();
+      if (workCount > 0) {
+        chargeTask(task, Math.max(MIN_STEP_NANOS, clock.getNanos() - startNanos));
+        return workCount;
+      }
+    }
+    return 0;
+  }
+
+  private void chargeTask(Task task, long stepNanos) {
+    long advanceNanos = task.virtualDelayNanos;
+    for (Task other : tasks) {
+      other.virtualDelayNanos = Math.max(0, other.virtualDelayNanos - advanceNanos);
+    }
+    task.virtualDelayNanos = stepNanos / task.priority.get().weight;
+  }
+}

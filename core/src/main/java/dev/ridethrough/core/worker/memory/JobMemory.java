@@ -1,0 +1,72 @@
+package dev.ridethrough.core.worker.memory;
+
+import dev.ridethrough.core.node.MemoryPool;
+
+/** One job's reservation in its worker's memory pool. */
+public final class JobMemory {
+  /** Builds have their own owner, because one may outlast the job that started it. */
+  private static final String RESULT_BUILD_OWNER = "result builds";
+
+  private final MemoryPool pool;
+  private final MemoryPool.Reservation reservation;
+  private long stateBytes;
+  private long deniedBytes;
+
+  public JobMemory(MemoryPool pool, String jobName) {
+    this.pool = pool;
+    reservation = pool.createReservation("job " + jobName, 1);
+  }
+
+  /** Returns whether a result build holds memory of {@code pool}, which it will release. */
+  public static boolean isBuildingResult(MemoryPool pool) {
+    return pool.getReservedBytesByOwner().containsKey(RESULT_BUILD_OWNER);
+  }
+
+  public long getReservedBytes() {
+    return reservation.getSizeBytes();
+  }
+
+  /**
+   * Resizes the reservation, even beyond the pool's capacity. The worker then frees memory before
+   * it runs another step.
+   *
+   * @param newStateBytes the partitions, what their next step may allocate, and standby copies
+   * @param bufferBytes the partials that senders and mergers hold
+   */
+  public void recordUsage(long newStateBytes, long bufferBytes) {
+    stateBytes = newStateBytes;
+    reservation.forceResize(newStateBytes + bufferBytes);
+  }
+
+  public long getLimitBytes(BufferLimit limit) {
+    return (long) (Math.max(0, reservation.getLimitBytes() - stateBytes) * limit.share);
+  }
+
+  public boolean hasRoom(long byteCount) {
+    return byteCount <= pool.getCapacityBytes() - pool.getReservedBytes();
+  }
+
+  /**
+   * Returns whether the pool has room for an allocation without which the job cannot progress.
+   * After a denial the worker frees memory, and the caller must ask again.
+   */
+  public boolean requestRoom(long byteCount) {
+    boolean isGranted = hasRoom(byteCount);
+    deniedBytes = isGranted ? deniedBytes : Math.max(deniedBytes, byteCount);
+    return isGranted;
+  }
+
+  /** Returns the largest request that was denied since the previous call, or 0. */
+  public long takeDeniedBytes() {
+    long byteCount = deniedBytes;
+    deniedBytes = 0;
+    return byteCount;
+  }
+
+  /** Reserves {@code byteCount} bytes, for which the caller has found room. */
+  public MemoryPool.Reservation reserveResultBuild(long byteCount) {
+    MemoryPool.Reservation build = pool.createReservation(RESULT_BUILD_OWNER, 1);
+    build.forceResize(byteCount);
+    return build;
+  }
+}
