@@ -34,9 +34,6 @@ import org.apache.kafka.common.utils.internals.LogContext;
  * journal/stopped-replica.md}.
  */
 final class BatchBoundaryFinder implements AutoCloseable {
-  /** The last version of the request that identifies a topic by its name. */
-  private static final short MAX_FETCH_VERSION = 12;
-
   /** A broker returns at least one whole batch. */
   private static final int MAX_FETCH_BYTES = 1;
 
@@ -66,7 +63,7 @@ final class BatchBoundaryFinder implements AutoCloseable {
             /* clientTelemetrySender= */ null);
   }
 
-  /** Blocks. Returns {@code offset} itself if it is the end offset, and 0 if it is out of range. */
+  /** Blocks. Returns {@code offset} itself if it is the end offset, and 0 if no batch has it. */
   long findBatchStart(Admin admin, TopicPartition partition, long offset)
       throws ExecutionException, InterruptedException {
     PartitionData response = fetchBatch(findLeader(admin, partition), partition, offset);
@@ -85,7 +82,9 @@ final class BatchBoundaryFinder implements AutoCloseable {
     if (!batches.hasNext()) {
       throw new ExecutionException(Errors.OFFSET_NOT_AVAILABLE.exception());
     }
-    return batches.next().baseOffset();
+    RecordBatch batch = batches.next();
+    // A corrupt base offset must not move the trim beyond the requested offset.
+    return batch.baseOffset() <= offset && offset < batch.nextOffset() ? batch.baseOffset() : 0;
   }
 
   private static Node findLeader(Admin admin, TopicPartition partition)
@@ -108,7 +107,8 @@ final class BatchBoundaryFinder implements AutoCloseable {
             MAX_FETCH_BYTES,
             Optional.empty());
     var fetch =
-        FetchRequest.Builder.forConsumer(MAX_FETCH_VERSION, 0, 0, Map.of(partition, position));
+        FetchRequest.Builder.forConsumer(
+            FetchClient.MAX_FETCH_VERSION, 0, 0, Map.of(partition, position));
     try {
       if (!NetworkClientUtils.awaitReady(client, leader, Time.SYSTEM, timeoutMillis)) {
         throw new IOException("the connection to broker=%s is not ready".formatted(leader));

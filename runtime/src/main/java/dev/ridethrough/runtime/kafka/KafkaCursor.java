@@ -2,12 +2,10 @@ package dev.ridethrough.runtime.kafka;
 
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogRecord;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +25,22 @@ final class KafkaCursor implements LogCursor {
   private final Queue<QueuedRecord> records = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
 
-  /** Confined to the fetcher's thread. */
-  private long nextOffset;
+  /** The reader and the router are confined to the fetcher's thread. */
+  private final PartitionReader reader;
 
-  KafkaCursor(LogFetcher fetcher, TopicPartition partition, long offset, long prefetchLimitBytes) {
+  private final ReplicaRouter router;
+
+  KafkaCursor(
+      LogFetcher fetcher,
+      TopicPartition partition,
+      PartitionReader reader,
+      int attempt,
+      long prefetchLimitBytes) {
     this.fetcher = fetcher;
     this.partition = partition;
-    this.nextOffset = offset;
+    this.reader = reader;
     this.prefetchLimitBytes = prefetchLimitBytes;
+    router = new ReplicaRouter(partition, attempt);
   }
 
   @Override
@@ -57,42 +63,31 @@ final class KafkaCursor implements LogCursor {
     records.clear();
   }
 
-  long getNextOffset() {
-    return nextOffset;
+  TopicPartition getPartition() {
+    return partition;
+  }
+
+  PartitionReader getReader() {
+    return reader;
+  }
+
+  ReplicaRouter getRouter() {
+    return router;
   }
 
   boolean isFull() {
     return queuedBytes.get() >= prefetchLimitBytes;
   }
 
-  /**
-   * Skips records before the next offset. The consumer returns those after it has reset to the
-   * log's start, which it does for a trimmed offset, but also for one beyond a stale leader's end.
-   */
-  @SuppressWarnings("ByteBufferBackingArray") // Only the size and identity of the array are used.
-  void addRecords(List<ConsumerRecord<byte[], ByteBuffer>> fetchedRecords) {
+  void addRecords(List<LogRecord> fetchedRecords) {
     for (int index = 0; index < fetchedRecords.size(); index++) {
-      ConsumerRecord<byte[], ByteBuffer> fetched = fetchedRecords.get(index);
-      if (fetched.offset() >= nextOffset) {
-        byte[] buffer = fetched.value().array();
-        boolean endsBuffer =
-            index + 1 == fetchedRecords.size()
-                || fetchedRecords.get(index + 1).value().array() != buffer;
-        long retainedBytes = RECORD_OVERHEAD_BYTES + (endsBuffer ? buffer.length : 0L);
-        queuedBytes.addAndGet(retainedBytes);
-        records.add(new QueuedRecord(createView(fetched), retainedBytes));
-        nextOffset = fetched.offset() + 1;
-      }
+      LogRecord record = fetchedRecords.get(index);
+      boolean endsBuffer =
+          index + 1 == fetchedRecords.size()
+              || fetchedRecords.get(index + 1).buffer() != record.buffer();
+      long retainedBytes = RECORD_OVERHEAD_BYTES + (endsBuffer ? record.buffer().length : 0L);
+      queuedBytes.addAndGet(retainedBytes);
+      records.add(new QueuedRecord(record, retainedBytes));
     }
-  }
-
-  private static LogRecord createView(ConsumerRecord<byte[], ByteBuffer> fetched) {
-    ByteBuffer value = fetched.value();
-    return new LogRecord(
-        fetched.offset(),
-        fetched.timestamp(),
-        value.array(),
-        value.arrayOffset() + value.position(),
-        value.remaining());
   }
 }

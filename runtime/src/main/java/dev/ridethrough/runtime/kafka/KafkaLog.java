@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.kafka;
 
+import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
@@ -66,14 +67,16 @@ public final class KafkaLog implements Log, AutoCloseable {
   @Override
   public LogCursor openCursor(LogPartition partition, long offset, ReadClass readClass) {
     TopicPartition topicPartition = toTopicPartition(partition);
-    List<LogFetcher> classFetchers = fetchers.computeIfAbsent(readClass, _ -> new ArrayList<>());
-    for (LogFetcher fetcher : classFetchers) {
-      if (!fetcher.hasCursor(topicPartition)) {
-        return fetcher.openCursor(topicPartition, offset);
-      }
-    }
-    classFetchers.add(new LogFetcher(settings, this::findLiveServers, readClass, recordListener));
-    return classFetchers.getLast().openCursor(topicPartition, offset);
+    return selectFetcher(topicPartition, readClass)
+        .openCursor(topicPartition, new OrderedReader(offset), 0);
+  }
+
+  @Override
+  public LogCursor openInputCursor(
+      LogPartition partition, InputPosition start, ReadClass readClass, int attempt) {
+    TopicPartition topicPartition = toTopicPartition(partition);
+    return selectFetcher(topicPartition, readClass)
+        .openCursor(topicPartition, new InputReader(start.offset()), attempt);
   }
 
   @Override
@@ -159,6 +162,17 @@ public final class KafkaLog implements Log, AutoCloseable {
     if (boundaryFinder != null) {
       boundaryFinder.close();
     }
+  }
+
+  private LogFetcher selectFetcher(TopicPartition partition, ReadClass readClass) {
+    List<LogFetcher> classFetchers = fetchers.computeIfAbsent(readClass, _ -> new ArrayList<>());
+    for (LogFetcher fetcher : classFetchers) {
+      if (!fetcher.hasCursor(partition)) {
+        return fetcher;
+      }
+    }
+    classFetchers.add(new LogFetcher(settings, this::findLiveServers, readClass, recordListener));
+    return classFetchers.getLast();
   }
 
   /** Blocks briefly. A new client that bootstraps from a frozen broker loses up to 2 s. */

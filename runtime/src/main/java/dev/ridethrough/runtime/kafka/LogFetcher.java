@@ -2,10 +2,9 @@ package dev.ridethrough.runtime.kafka;
 
 import dev.ridethrough.core.log.Log.ReadClass;
 import dev.ridethrough.core.log.LogCursor;
+import dev.ridethrough.core.log.LogRecord;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
-import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -14,30 +13,21 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
-import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.WakeupException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One consumer on its own thread. It feeds at most one cursor per partition. */
+/** One {@link FetchClient} on its own thread. It feeds at most one cursor per partition. */
 final class LogFetcher implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogFetcher.class);
-
-  /** The consumer may notice that a request has timed out only when a poll returns. */
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(250);
 
   private static final long FAILURE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long FULL_CURSOR_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int MIN_FETCH_BYTES = 512 << 10;
 
-  /** A cursor holds at most this, one more fetch in its queue, and one inside the consumer. */
+  /** A cursor holds at most this and two more fetches. */
   static final int PREFETCH_LIMIT_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 512, MIN_FETCH_BYTES, 4 << 20);
 
@@ -54,16 +44,14 @@ final class LogFetcher implements AutoCloseable {
           .register();
 
   private final CounterDataPoint fetchedBytes;
-  private final Map<String, Object> consumerProperties;
+  private final KafkaClientSettings settings;
+  private final Map<String, Object> fetchProperties;
   private final Supplier<String> bootstrapServers;
   private final Runnable recordListener;
   private final Map<TopicPartition, KafkaCursor> cursors = new ConcurrentHashMap<>();
   private final Thread thread;
-  private volatile @Nullable Consumer<byte[], ByteBuffer> activeConsumer;
+  private volatile @Nullable FetchClient activeClient;
   private volatile boolean closed;
-
-  /** The cursors that the consumer is positioned for. Confined to {@link #thread}. */
-  private Map<TopicPartition, KafkaCursor> assignedCursors = Map.of();
 
   LogFetcher(
       KafkaClientSettings settings,
@@ -73,17 +61,15 @@ final class LogFetcher implements AutoCloseable {
     this.bootstrapServers = bootstrapServers;
     this.recordListener = recordListener;
     fetchedBytes = FETCHED_BYTES.labelValues(readClass.name().toLowerCase(Locale.ROOT));
-    consumerProperties =
-        settings.createConsumerProperties(
-            Map.of(
-                "fetch.max.wait.ms",
-                getFetchWaitMillis(readClass),
-                "max.partition.fetch.bytes",
-                PARTITION_FETCH_BYTES,
-                "fetch.max.bytes",
-                4 * PREFETCH_LIMIT_BYTES,
-                "max.poll.records",
-                Integer.MAX_VALUE));
+    this.settings = settings;
+    fetchProperties =
+        Map.of(
+            "fetch.max.wait.ms",
+            getFetchWaitMillis(readClass),
+            "max.partition.fetch.bytes",
+            PARTITION_FETCH_BYTES,
+            "fetch.max.bytes",
+            4 * PREFETCH_LIMIT_BYTES);
     thread =
         Thread.ofPlatform()
             .name("log-fetcher-" + readClass.name().toLowerCase(Locale.ROOT))
@@ -107,8 +93,10 @@ final class LogFetcher implements AutoCloseable {
     return cursors.containsKey(partition);
   }
 
-  LogCursor openCursor(TopicPartition partition, long offset) {
-    KafkaCursor cursor = new KafkaCursor(this, partition, offset, PREFETCH_LIMIT_BYTES);
+  LogCursor openCursor(TopicPartition partition, PartitionReader reader, int attempt) {
+    KafkaCursor cursor =
+        new KafkaCursor(
+            this, partition, reader, attempt, PREFETCH_LIMIT_BYTES + PARTITION_FETCH_BYTES);
     cursors.put(partition, cursor);
     wakeUp();
     return cursor;
@@ -121,93 +109,57 @@ final class LogFetcher implements AutoCloseable {
 
   /** Makes the thread reconsider which partitions to fetch. */
   void wakeUp() {
-    Consumer<byte[], ByteBuffer> consumer = activeConsumer;
-    if (consumer != null) {
-      consumer.wakeup();
+    FetchClient client = activeClient;
+    if (client != null) {
+      client.wakeUp();
     }
     LockSupport.unpark(thread);
   }
 
   private void runUntilClosed() {
     while (!closed) {
-      try {
-        consumerProperties.put("bootstrap.servers", bootstrapServers.get());
-        runConsumer(
-            new KafkaConsumer<>(
-                consumerProperties, new ByteArrayDeserializer(), new ByteBufferDeserializer()));
+      try (FetchClient client = createClient()) {
+        activeClient = client;
+        while (!closed) {
+          if (cursors.isEmpty() && !client.hasPendingRequests()) {
+            LockSupport.park();
+          } else {
+            reportRecords(client.fetchRecords(cursors.values()));
+          }
+        }
       } catch (RuntimeException e) {
         LOGGER.warn(
-            "Fetching {} failed; recreating the consumer: {}", cursors.keySet(), e.toString());
+            "Fetching {} failed; recreating the client: {}", cursors.keySet(), e.toString());
         LockSupport.parkNanos(FAILURE_BACKOFF_NANOS);
       }
     }
   }
 
-  private void runConsumer(Consumer<byte[], ByteBuffer> consumer) {
-    activeConsumer = consumer;
-    assignedCursors = Map.of();
-    try {
-      while (!closed) {
-        updateAssignment(consumer);
-        if (assignedCursors.isEmpty()) {
-          LockSupport.parkNanos(POLL_TIMEOUT.toNanos());
-        } else {
-          fetchRecords(consumer);
-        }
-      }
-    } finally {
-      activeConsumer = null;
-      consumer.close(CloseOptions.timeout(Duration.ZERO));
-    }
+  private FetchClient createClient() {
+    Map<String, Object> properties = settings.createConsumerProperties(fetchProperties);
+    properties.put("bootstrap.servers", bootstrapServers.get());
+    return new FetchClient(new ConsumerConfig(properties));
   }
 
-  private void updateAssignment(Consumer<byte[], ByteBuffer> consumer) {
-    if (!assignedCursors.equals(cursors)) {
-      Map<TopicPartition, KafkaCursor> openCursors = Map.copyOf(cursors);
-      consumer.assign(openCursors.keySet());
-      openCursors.forEach(
-          (partition, cursor) -> {
-            if (assignedCursors.get(partition) != cursor) {
-              consumer.seek(partition, cursor.getNextOffset());
-            }
-          });
-      assignedCursors = openCursors;
-    }
-    assignedCursors.forEach(
-        (partition, cursor) -> {
-          if (cursor.isFull()) {
-            consumer.pause(List.of(partition));
-          } else {
-            consumer.resume(List.of(partition));
-          }
-        });
-  }
-
-  private void fetchRecords(Consumer<byte[], ByteBuffer> consumer) {
-    ConsumerRecords<byte[], ByteBuffer> records;
-    try {
-      records = consumer.poll(POLL_TIMEOUT);
-    } catch (WakeupException _) {
-      return;
-    }
-    if (!records.isEmpty()) {
-      assignedCursors.forEach((partition, cursor) -> cursor.addRecords(records.records(partition)));
+  private void reportRecords(Map<KafkaCursor, List<LogRecord>> fetchedRecords) {
+    if (!fetchedRecords.isEmpty()) {
       recordListener.run();
-      records.forEach(record -> fetchedBytes.inc(record.serializedValueSize()));
-      waitForFullCursors(records.partitions());
+      for (List<LogRecord> records : fetchedRecords.values()) {
+        fetchedBytes.inc(records.stream().mapToLong(LogRecord::byteCount).sum());
+      }
+      waitForFullCursors(fetchedRecords.keySet());
     }
   }
 
   /**
-   * A consumer has one fetch in flight for each broker. One that omits a full cursor waits at the
+   * A client has one fetch in flight for each broker. One that omits a full cursor waits at the
    * broker for the other partitions' next record, and would stall a cursor that is catching up.
    */
-  private void waitForFullCursors(Set<TopicPartition> fetchedPartitions) {
+  private void waitForFullCursors(Set<KafkaCursor> fetchedCursors) {
     long deadlineNanos = System.nanoTime() + FULL_CURSOR_TIMEOUT_NANOS;
     while (deadlineNanos - System.nanoTime() > 0
-        && fetchedPartitions.stream()
-            .map(cursors::get)
-            .anyMatch(cursor -> cursor != null && cursor.isFull())) {
+        && fetchedCursors.stream()
+            .anyMatch(cursor -> cursor.isFull() && cursors.containsValue(cursor))) {
       LockSupport.parkNanos(deadlineNanos - System.nanoTime());
     }
   }
