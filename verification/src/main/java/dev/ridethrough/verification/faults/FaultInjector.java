@@ -92,6 +92,7 @@ final class FaultInjector {
       case WRONG_CLOCK -> shiftClock(victims.getFirst(), duration);
       case EMPTY_DISK -> replaceDisk(victims.getFirst(), duration);
       case OLD_DISK -> restoreOldDisk(victims.getFirst(), duration);
+      case BIT_FLIP -> corruptInput(victims.getFirst(), duration);
       case CRASH_DURING_RECOVERY -> crashDuringRecovery(victims, duration);
       case ROLLING_RESTART -> victims.forEach(this::restartGracefully);
     }
@@ -168,6 +169,19 @@ final class FaultInjector {
     Directories.deleteTree(victim.dataDirectory());
     Commands.runChecked("mv", snapshot.toString(), victim.dataDirectory().toString());
     cluster.startNode(victim.id());
+  }
+
+  /**
+   * A rack of workers dies, so that the corrupt batches are read. The bits stay flipped until the
+   * cluster has recovered.
+   */
+  private void corruptInput(Node broker, Duration duration) {
+    List<Node> workers = selectVictims(Target.RACK_WORKERS);
+    BitFlips flips = BitFlips.chooseBits(broker, new Random(random.nextLong()));
+    flips.flipBits();
+    holdFault(() -> cluster.killNodes(workers), duration, () -> cluster.startNodes(workers));
+    testbed.waitForRecovery(run);
+    flips.flipBits();
   }
 
   /** Kills one of the workers that have just taken over. */

@@ -14,6 +14,7 @@ enum FaultKind {
   WRONG_CLOCK(Target.ROLES),
   EMPTY_DISK(Target.ROLES),
   OLD_DISK(Target.ROLES),
+  BIT_FLIP(List.of(Target.BROKER)),
   CRASH_DURING_RECOVERY(List.of(Target.RACK_WORKERS)),
   ROLLING_RESTART(List.of(Target.CLUSTER));
 
