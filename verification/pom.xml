@@ -30,7 +30,6 @@
       <groupId>dev.ridethrough</groupId>
       <artifactId>ridethrough-client</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>dev.ridethrough</groupId>

@@ -13,6 +13,8 @@ public final class ClientOptions {
   @Nullable Path caFile;
   Duration requestTimeout = Duration.ofSeconds(4);
   Duration retryTimeout = Duration.ofMinutes(9);
+  Duration maxRetryAfter = Duration.ofMinutes(1);
+  @Nullable Duration hedgeDelay;
 
   /** {@code gatewayUrls} are the base URLs of one or more gateways of one cluster. */
   public ClientOptions(List<URI> gatewayUrls) {
@@ -59,6 +61,29 @@ public final class ClientOptions {
       throw new IllegalArgumentException("requestTimeout=" + requestTimeout + " is below 1 ms");
     }
     this.requestTimeout = requestTimeout;
+    return this;
+  }
+
+  /**
+   * Sends a request to a second gateway as well, if the first has not answered in {@code
+   * hedgeDelay}. A frozen gateway then costs this delay instead of the request timeout. It is off
+   * by default, because on a slow link it would upload every batch twice. Set it if requests
+   * normally take far less than the delay. See journal/one-gateway-client.md.
+   */
+  public ClientOptions setHedgeDelay(Duration hedgeDelay) {
+    if (hedgeDelay.toMillis() <= 0) {
+      throw new IllegalArgumentException("hedgeDelay=" + hedgeDelay + " is below 1 ms");
+    }
+    this.hedgeDelay = hedgeDelay;
+    return this;
+  }
+
+  /** Limits the wait that a 429 can ask for. The client's own backoff still applies. */
+  public ClientOptions setMaxRetryAfter(Duration maxRetryAfter) {
+    if (maxRetryAfter.isNegative()) {
+      throw new IllegalArgumentException("maxRetryAfter=" + maxRetryAfter + " is negative");
+    }
+    this.maxRetryAfter = maxRetryAfter;
     return this;
   }
 

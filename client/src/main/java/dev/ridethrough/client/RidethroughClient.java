@@ -1,12 +1,12 @@
 package dev.ridethrough.client;
 
-import dev.ridethrough.client.GatewayPool.Response;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -19,9 +19,23 @@ public final class RidethroughClient {
   private static final int PAGE_SIZE = 50;
 
   private final GatewayPool gateways;
+  private final int preferredIndex;
 
   public RidethroughClient(ClientOptions options) {
-    gateways = new GatewayPool(options);
+    this(new GatewayPool(options), ThreadLocalRandom.current().nextInt());
+  }
+
+  private RidethroughClient(GatewayPool gateways, int preferredIndex) {
+    this.gateways = gateways;
+    this.preferredIndex = preferredIndex;
+  }
+
+  /**
+   * Returns a client on the same connections that prefers gateway {@code index}, modulo their
+   * count, instead of a random one. Consecutive indexes spread load evenly, also after a failover.
+   */
+  public RidethroughClient withPreferredGateway(int index) {
+    return new RidethroughClient(gateways, index);
   }
 
   public Producer createProducer(ProducerOptions options) {
@@ -30,13 +44,13 @@ public final class RidethroughClient {
 
   /** Connects, so that no version published after this call returns is missed. */
   public Subscriber createSubscriber(ResultSelection selection) {
-    return new Subscriber(gateways, selection);
+    return new Subscriber(new RetrySchedule(gateways, preferredIndex), selection);
   }
 
   /** Submits the text of a job file, and returns once the job accepts records. */
   public void submitJob(String job, String jobFileText) {
     Response response =
-        gateways.sendRequest(ApiRequest.createPost("/v1/jobs", "application/yaml", jobFileText));
+        sendRequest(ApiRequest.createPost("/v1/jobs", "application/yaml", jobFileText));
     boolean conflictsWithOwnAttempt =
         response.statusCode() == 409
             && response.followsUnknownAttempt()
@@ -64,7 +78,7 @@ public final class RidethroughClient {
   /** Deletes a job with its input and results. */
   public void deleteJob(String job) {
     Response response =
-        gateways.sendRequest(ApiRequest.withoutBody("DELETE", ApiRequest.formatJobPath(job)));
+        sendRequest(ApiRequest.withoutBody("DELETE", ApiRequest.formatJobPath(job)));
     if (response.statusCode() != 404 || !response.followsUnknownAttempt()) {
       response.requireSuccess();
     }
@@ -75,25 +89,39 @@ public final class RidethroughClient {
     Map<String, String> headers = createProducerHeaders(batch.producerId(), batch.watermark());
     headers.put("Producer-Sequence", Long.toString(batch.sequence()));
     headers.put("Content-Type", batch.contentType());
-    Response response = postRecords(job, headers, batch.body());
-    if (response.statusCode() != 422) {
-      response.requireSuccess();
-    }
-    return BatchReply.fromJson(Json.parseResponse(response.body()));
+    return BatchReply.fromResponse(sendRequest(createRecordsRequest(job, headers, batch.body())));
+  }
+
+  /**
+   * Sends a batch without a producer ID. A retry could count it twice, so this returns nothing
+   * after a 5xx or a timeout; each record is then counted at most once. To send the next batch
+   * elsewhere, use {@link #withPreferredGateway}.
+   */
+  public Optional<BatchReply> sendAnonymousBatch(String job, String contentType, byte[] body) {
+    ApiRequest request = createRecordsRequest(job, Map.of("Content-Type", contentType), body);
+    return new GatewayCall(gateways, preferredIndex, request)
+        .sendAtMostOnce()
+        .map(BatchReply::fromResponse);
+  }
+
+  /** Registers a producer that calls {@link #sendBatch}, or advances its watermark. */
+  public void sendHeartbeat(String job, String producerId, Instant watermark) {
+    Map<String, String> headers = createProducerHeaders(producerId, watermark);
+    sendRequest(createRecordsRequest(job, headers, new byte[0])).requireSuccess();
   }
 
   /** Closes the windows that end by {@code time}, whichever producer holds them. */
   public void closeWindows(String job, Instant time) {
     String body = Json.MAPPER.writeValueAsString(Map.of("timestamp", time.toString()));
     String path = ApiRequest.formatJobPath(job) + "/watermark";
-    gateways.sendRequest(ApiRequest.createPost(path, "application/json", body)).requireSuccess();
+    sendRequest(ApiRequest.createPost(path, "application/json", body)).requireSuccess();
   }
 
   /** Stops a producer from holding windows open. An unknown producer is not an error. */
   public void deleteProducer(String job, String producerId) {
     String path =
         ApiRequest.formatJobPath(job) + "/producers/" + ApiRequest.encodeComponent(producerId);
-    Response response = gateways.sendRequest(ApiRequest.withoutBody("DELETE", path));
+    Response response = sendRequest(ApiRequest.withoutBody("DELETE", path));
     if (response.statusCode() != 404) {
       response.requireSuccess();
     }
@@ -129,10 +157,6 @@ public final class RidethroughClient {
     return Optional.of(QueryResult.fromJson(Json.parseResponse(response.requireSuccess().body())));
   }
 
-  void sendHeartbeat(String job, String producerId, Instant watermark) {
-    postRecords(job, createProducerHeaders(producerId, watermark), new byte[0]).requireSuccess();
-  }
-
   private JsonNode getNextPage(
       ResultSelection selection, Map<String, String> parameters, JsonNode cursor) {
     if (!cursor.isString()) {
@@ -142,9 +166,13 @@ public final class RidethroughClient {
     return getJson(selection.formatPath("", parameters));
   }
 
-  private Response postRecords(String job, Map<String, String> headers, byte[] body) {
-    String path = ApiRequest.formatJobPath(job) + "/records";
-    return gateways.sendRequest(new ApiRequest("POST", path, headers, body));
+  private Response sendRequest(ApiRequest request) {
+    return new GatewayCall(gateways, preferredIndex, request).sendUntilAnswered();
+  }
+
+  private static ApiRequest createRecordsRequest(
+      String job, Map<String, String> headers, byte[] body) {
+    return new ApiRequest("POST", ApiRequest.formatJobPath(job) + "/records", headers, body);
   }
 
   private static Map<String, String> createProducerHeaders(
@@ -161,6 +189,6 @@ public final class RidethroughClient {
   }
 
   private Response sendGet(String path) {
-    return gateways.sendRequest(ApiRequest.withoutBody("GET", path));
+    return sendRequest(ApiRequest.withoutBody("GET", path));
   }
 }

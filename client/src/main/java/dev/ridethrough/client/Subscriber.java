@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -27,14 +28,15 @@ public final class Subscriber implements AutoCloseable {
 
   private final ResultSelection selection;
   private final TreeMap<Instant, Long> versionsByWindow = new TreeMap<>();
-  private final GatewayPool.Attempts attempts;
+  private final RetrySchedule schedule;
   private volatile LineStream lines = new LineStream(IDLE_TIMEOUT);
   private volatile boolean closed;
   private @Nullable String lastEventId;
+  private int gatewayIndex;
 
-  Subscriber(GatewayPool gateways, ResultSelection selection) {
+  Subscriber(RetrySchedule schedule, ResultSelection selection) {
     this.selection = selection;
-    attempts = gateways.new Attempts();
+    this.schedule = schedule;
     connectStream();
   }
 
@@ -43,15 +45,14 @@ public final class Subscriber implements AutoCloseable {
    * once the subscriber is closed.
    */
   public Optional<QueryResult> takeResult() {
-    attempts.restartRetryTimeout();
+    schedule.restartRetryTimeout();
     while (!closed) {
       Optional<QueryResult> result = readEvent();
       if (result.isPresent() && recordVersion(result.get())) {
         return result;
       }
       if (result.isEmpty() && !closed) {
-        lines.closeStream();
-        attempts.recordFailure(new EOFException("the result stream ended or went silent"));
+        handleFailure(new EOFException("the result stream ended or went silent"));
         connectStream();
       }
     }
@@ -76,7 +77,7 @@ public final class Subscriber implements AutoCloseable {
         data = line.substring("data:".length());
       } else if (line.isEmpty()) {
         lastEventId = eventId;
-        attempts.restartRetryTimeout();
+        schedule.restartRetryTimeout();
         if (data != null) {
           return Optional.of(QueryResult.fromJson(Json.parseResponse(data)));
         }
@@ -114,8 +115,7 @@ public final class Subscriber implements AutoCloseable {
         }
         handleRefusal(response);
       } catch (IOException cause) {
-        lines.closeStream();
-        attempts.recordFailure(cause);
+        handleFailure(cause);
       }
     }
   }
@@ -128,13 +128,22 @@ public final class Subscriber implements AutoCloseable {
             lastEventId == null ? Map.of() : Map.of("Last-Event-ID", lastEventId),
             new byte[0]);
     CompletableFuture<HttpResponse.ResponseInfo> headers = new CompletableFuture<>();
-    return attempts.runAttempt(
-        request,
-        response -> {
-          headers.complete(response);
-          return HttpResponse.BodySubscribers.fromSubscriber(target);
-        },
-        headers);
+    Attempt<HttpResponse.ResponseInfo> attempt =
+        schedule.startAttempt(
+            request,
+            List.of(),
+            response -> {
+              headers.complete(response);
+              return HttpResponse.BodySubscribers.fromSubscriber(target);
+            },
+            headers);
+    gatewayIndex = attempt.getGatewayIndex();
+    return attempt.awaitResult();
+  }
+
+  private void handleFailure(IOException cause) {
+    lines.closeStream();
+    RetrySchedule.sleepMillis(schedule.recordFailure(gatewayIndex, cause));
   }
 
   private void handleRefusal(HttpResponse.ResponseInfo response) {
@@ -145,10 +154,9 @@ public final class Subscriber implements AutoCloseable {
             .map(Optional::orElseThrow)
             .collect(Collectors.joining());
     lines.closeStream();
-    GatewayPool.Response refusal =
-        new GatewayPool.Response(response.statusCode(), response.headers(), body, false);
-    if (GatewayPool.isRetriable(response.statusCode())) {
-      attempts.recordRefusal(refusal);
+    Response refusal = new Response(response.statusCode(), response.headers(), body, false);
+    if (refusal.isRetriable()) {
+      RetrySchedule.sleepMillis(schedule.recordRefusal(gatewayIndex, refusal));
     } else {
       refusal.requireSuccess();
     }

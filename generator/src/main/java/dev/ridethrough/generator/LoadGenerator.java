@@ -79,7 +79,6 @@ public final class LoadGenerator implements AutoCloseable {
   @Override
   public void close() {
     executor.shutdownNow();
-    producers.forEach(Producer::close);
   }
 
   private void runProducer(Producer producer, long originMillis) throws InterruptedException {

@@ -1,28 +1,35 @@
 package dev.ridethrough.generator;
 
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
+import dev.ridethrough.client.BatchReply;
+import dev.ridethrough.client.ClientOptions;
+import dev.ridethrough.client.EncodedBatch;
+import dev.ridethrough.client.RidethroughClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.BitSet;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** One producer: its requests, their headers and its watermark. Thread-safe. */
-final class Producer implements AutoCloseable {
+final class Producer {
   /** One acknowledged batch in this many is sent again, as if the reply had been lost. */
   private static final int REPEAT_PERIOD = 200;
+
+  private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration ANONYMOUS_REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
   private final Workload workload;
   private final int index;
   private final boolean anonymous;
   private final String producerId;
-  private final String jobPath;
+  private final String job;
   private final BatchFormat format;
-  private final GatewayPool gateways;
+  private final RidethroughClient client;
   private final NavigableSet<Long> unansweredSequences = new TreeSet<>();
   private long nextSequence;
 
@@ -31,9 +38,18 @@ final class Producer implements AutoCloseable {
     this.index = index;
     anonymous = index >= delivery.countNamedProducers(workload);
     producerId = "generator-" + workload.population().seed() + "-" + index;
-    jobPath = "/v1/jobs/" + delivery.job();
+    job = delivery.job();
     format = delivery.formats().get(index % delivery.formats().size());
-    gateways = new GatewayPool(delivery.gatewayUrls(), delivery.credentials(), index);
+    // Waiting for Retry-After would leave a saturated cluster idle, and understate its throughput.
+    ClientOptions options =
+        delivery
+            .credentials()
+            .createClientOptions(delivery.gatewayUrls())
+            .setHedgeDelay(HEDGE_DELAY)
+            .setRequestTimeout(anonymous ? ANONYMOUS_REQUEST_TIMEOUT : REQUEST_TIMEOUT)
+            .setRetryTimeout(ChronoUnit.FOREVER.getDuration())
+            .setMaxRetryAfter(Duration.ZERO);
+    client = new RidethroughClient(options).withPreferredGateway(index);
   }
 
   int getIndex() {
@@ -59,28 +75,21 @@ final class Producer implements AutoCloseable {
   }
 
   /** Registers the producer, or advances its watermark without records. */
-  void sendHeartbeat(long watermarkMillis) throws InterruptedException {
-    if (anonymous) {
-      return;
+  void sendHeartbeat(long watermarkMillis) {
+    if (!anonymous) {
+      client.sendHeartbeat(job, producerId, Instant.ofEpochMilli(watermarkMillis));
     }
-    requireStatus(
-        Set.of(200),
-        gateways.sendRequest(
-            jobPath + "/records",
-            0,
-            request -> addHeaders(request, watermarkMillis).POST(BodyPublishers.noBody())));
   }
 
   /** Stops holding windows open. */
-  void unregisterProducer() throws InterruptedException {
+  void unregisterProducer() {
     if (!anonymous) {
-      gateways.sendRequest(jobPath + "/producers/" + producerId, 0, HttpRequest.Builder::DELETE);
+      client.deleteProducer(job, producerId);
     }
   }
 
   /** Returns once the batch, and its repetition if it has one, has been answered. */
-  void sendBatch(long sequence, byte[] body, int rowCount, Consumer<BatchOutcome> listener)
-      throws InterruptedException {
+  void sendBatch(long sequence, byte[] body, int rowCount, Consumer<BatchOutcome> listener) {
     BatchOutcome outcome =
         anonymous
             ? exchangeAnonymousBatch(sequence, body, rowCount)
@@ -96,38 +105,25 @@ final class Producer implements AutoCloseable {
     }
   }
 
-  @Override
-  public void close() {
-    gateways.close();
+  private BatchOutcome exchangeBatch(long sequence, byte[] body, int rowCount, boolean repeated) {
+    long sentAtMillis = System.currentTimeMillis();
+    Instant watermark = Instant.ofEpochMilli(computeWatermarkMillis(sequence));
+    BatchReply answer =
+        (repeated ? client.withPreferredGateway(index + 1) : client)
+            .sendBatch(
+                job,
+                new EncodedBatch(producerId, sequence, watermark, format.getContentType(), body));
+    return createOutcome(answer, sequence, rowCount, repeated, sentAtMillis);
   }
 
-  private BatchOutcome exchangeBatch(long sequence, byte[] body, int rowCount, boolean repeated)
-      throws InterruptedException {
+  private BatchOutcome exchangeAnonymousBatch(long sequence, byte[] body, int rowCount) {
     long sentAtMillis = System.currentTimeMillis();
-    GatewayPool.Answer answer =
-        gateways.sendRequest(
-            jobPath + "/records",
-            repeated ? 1 : 0,
-            request ->
-                addHeaders(request, computeWatermarkMillis(sequence))
-                    .header("Producer-Sequence", Long.toString(sequence))
-                    .POST(BodyPublishers.ofByteArray(body)));
-    return parseOutcome(answer, sequence, rowCount, repeated, sentAtMillis);
-  }
-
-  private BatchOutcome exchangeAnonymousBatch(long sequence, byte[] body, int rowCount)
-      throws InterruptedException {
-    long sentAtMillis = System.currentTimeMillis();
-    Optional<GatewayPool.Answer> answer =
-        gateways.sendRequestOnce(
-            jobPath + "/records",
-            Population.mixBits(sequence) >>> 48,
-            request ->
-                request
-                    .header("Content-Type", format.getContentType())
-                    .POST(BodyPublishers.ofByteArray(body)));
+    Optional<BatchReply> answer =
+        client
+            .withPreferredGateway((int) Population.mixBits(sequence) + index)
+            .sendAnonymousBatch(job, format.getContentType(), body);
     if (answer.isPresent()) {
-      return parseOutcome(answer.get(), sequence, rowCount, false, sentAtMillis);
+      return createOutcome(answer.get(), sequence, rowCount, false, sentAtMillis);
     }
     BitSet allRows = new BitSet();
     allRows.set(0, rowCount);
@@ -144,25 +140,23 @@ final class Producer implements AutoCloseable {
         System.currentTimeMillis());
   }
 
-  private BatchOutcome parseOutcome(
-      GatewayPool.Answer answer, long sequence, int rowCount, boolean repeated, long sentAtMillis) {
-    requireStatus(Set.of(200, 422), answer);
-    JsonNode json = JsonMapper.shared().readTree(answer.body());
+  private BatchOutcome createOutcome(
+      BatchReply answer, long sequence, int rowCount, boolean repeated, long sentAtMillis) {
     BitSet rejectedRows = new BitSet();
     Set<String> reasons = new TreeSet<>();
-    for (JsonNode rejection : json.path("rejected")) {
-      rejectedRows.set(rejection.required("index").asInt());
-      reasons.add(rejection.required("reason").asString());
+    for (BatchReply.Rejection rejection : answer.rejections()) {
+      rejectedRows.set(rejection.index());
+      reasons.add(rejection.reason());
     }
     return new BatchOutcome(
         index,
         sequence,
         repeated,
         rowCount,
-        json.required("accepted").asInt(),
+        Math.toIntExact(answer.acceptedCount()),
         rejectedRows,
         reasons,
-        answer.hadUnknownAttempt(),
+        answer.followsUnknownAttempt(),
         sentAtMillis,
         System.currentTimeMillis());
   }
@@ -174,20 +168,5 @@ final class Producer implements AutoCloseable {
             .filter(other -> other != sequence)
             .findFirst()
             .orElse(nextSequence));
-  }
-
-  private HttpRequest.Builder addHeaders(HttpRequest.Builder request, long watermarkMillis) {
-    return request
-        .header("Content-Type", format.getContentType())
-        .header("Producer-Id", producerId)
-        .header("Producer-Watermark", Long.toString(watermarkMillis));
-  }
-
-  private void requireStatus(Set<Integer> expectedStatuses, GatewayPool.Answer answer) {
-    if (!expectedStatuses.contains(answer.status())) {
-      throw new IllegalStateException(
-          "POST %s/records of producer=%s failed with status=%d: %s"
-              .formatted(jobPath, producerId, answer.status(), answer.body()));
-    }
   }
 }

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -82,7 +83,7 @@ class LoadGeneratorTest {
       }
       String watermarkHeader = exchange.getRequestHeaders().getFirst("Producer-Watermark");
       if (watermarkHeader != null) {
-        watermarkMillis = Math.max(watermarkMillis, Long.parseLong(watermarkHeader));
+        watermarkMillis = Math.max(watermarkMillis, Instant.parse(watermarkHeader).toEpochMilli());
       }
       exchange.sendResponseHeaders(200, 0);
       exchange.getResponseBody().write("{\"accepted\": 10}".getBytes(UTF_8));

@@ -209,7 +209,8 @@ class PreparedInputTest {
 
   @Test
   void reportsLateRecordsOfInterruptedBatchAsUnconfirmed() throws Exception {
-    BatchReply reply = new BatchReply(1, List.of(new BatchReply.Rejection(0, "late", "closed")));
+    BatchReply reply =
+        new BatchReply(1, List.of(new BatchReply.Rejection(0, "late", "closed")), false);
     try (PreparedInput input = readFiles(writeFile("a.csv", "id,ts,note\n1,5,a\n1,20000,a\n"))) {
       List<PreparedInput.Batch> batches = listBatches(input);
       LoadProgress resumed =

@@ -1,0 +1,29 @@
+package dev.ridethrough.client;
+
+import java.net.http.HttpHeaders;
+import tools.jackson.core.JacksonException;
+
+/** {@code followsUnknownAttempt} says that another attempt may have taken effect. */
+record Response(int statusCode, HttpHeaders headers, String body, boolean followsUnknownAttempt) {
+  /** Throws the gateway's explanation unless the status is 2xx. */
+  Response requireSuccess() {
+    if (statusCode / 100 != 2) {
+      throw new ClientException(describeProblem(), statusCode, null);
+    }
+    return this;
+  }
+
+  boolean isRetriable() {
+    return statusCode == 429 || statusCode == 408 || statusCode >= 500;
+  }
+
+  String describeProblem() {
+    String status = "HTTP " + statusCode;
+    try {
+      String detail = Json.MAPPER.readTree(body).path("detail").asString("");
+      return detail.isEmpty() ? status : detail + " (" + status + ")";
+    } catch (JacksonException cause) {
+      return status;
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.ridethrough.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class GatewayCallTest {
+  private static final byte[] BODY = "{}\n".getBytes(UTF_8);
+  private static final String CONTENT_TYPE = "application/x-ndjson";
+  private static final EncodedBatch BATCH = new EncodedBatch("p", 0, null, CONTENT_TYPE, BODY);
+
+  @Test
+  void hedgesRequestToFrozenGateway() throws Exception {
+    try (FakeGateway first = new FakeGateway((request, exchange) -> FakeGateway.freezeThread());
+        FakeGateway second = new FakeGateway(FakeGateway::acceptRecords)) {
+      RidethroughClient client = createClient(first, second, Duration.ofMillis(50));
+
+      assertThat(client.sendBatch("job", BATCH)).isEqualTo(new BatchReply(1, List.of(), true));
+    }
+  }
+
+  @Test
+  void acceptsAnswerOfFirstAttemptAfterHedging() throws Exception {
+    CountDownLatch hedged = new CountDownLatch(1);
+    try (FakeGateway first =
+            new FakeGateway(
+                (request, exchange) -> {
+                  hedged.await();
+                  FakeGateway.acceptRecords(request, exchange);
+                });
+        FakeGateway second =
+            new FakeGateway(
+                (request, exchange) -> {
+                  hedged.countDown();
+                  FakeGateway.freezeThread();
+                })) {
+      RidethroughClient client = createClient(first, second, Duration.ofMillis(50));
+
+      assertThat(client.sendBatch("job", BATCH)).isEqualTo(new BatchReply(1, List.of(), true));
+      assertThat(first.requests).hasSize(1);
+    }
+  }
+
+  @Test
+  void avoidsFailedGatewayUntilItsProbeSucceeds() throws Exception {
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    try (FakeGateway first =
+            new FakeGateway(
+                (request, exchange) ->
+                    FakeGateway.sendText(
+                        exchange, hasFailed.getAndSet(true) ? 200 : 503, "{\"accepted\":7}"));
+        FakeGateway second = new FakeGateway(FakeGateway::acceptRecords)) {
+      RidethroughClient client = createClient(first, second, Duration.ofHours(1));
+
+      while (client.sendBatch("job", BATCH).acceptedCount() != 7) {
+        Thread.sleep(100);
+      }
+
+      assertThat(first.requests)
+          .extracting(request -> request.uri().getPath())
+          .startsWith("/v1/jobs/job/records", "/readyz");
+    }
+  }
+
+  @Test
+  void retriesAnonymousBatchOnlyIfNothingWasStored() throws Exception {
+    AtomicBoolean hasRefused = new AtomicBoolean();
+    try (FakeGateway first =
+            new FakeGateway(
+                (request, exchange) ->
+                    FakeGateway.sendText(exchange, hasRefused.getAndSet(true) ? 503 : 429, "{}"));
+        FakeGateway second = new FakeGateway(FakeGateway::acceptRecords)) {
+      RidethroughClient client = createClient(first, second, Duration.ofMillis(1));
+
+      assertThat(client.sendAnonymousBatch("job", CONTENT_TYPE, BODY))
+          .contains(new BatchReply(1, List.of(), false));
+      assertThat(client.sendAnonymousBatch("job", CONTENT_TYPE, BODY)).isEmpty();
+      assertThat(second.requests).hasSize(1);
+    }
+  }
+
+  private static RidethroughClient createClient(
+      FakeGateway preferred, FakeGateway other, Duration hedgeDelay) {
+    ClientOptions options =
+        new ClientOptions(List.of(preferred.getUrl(), other.getUrl()))
+            .setRequestTimeout(Duration.ofHours(2))
+            .setHedgeDelay(hedgeDelay);
+    return new RidethroughClient(options).withPreferredGateway(0);
+  }
+}
