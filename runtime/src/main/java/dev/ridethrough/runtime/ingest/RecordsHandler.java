@@ -1,6 +1,8 @@
 package dev.ridethrough.runtime.ingest;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.JobState;
@@ -58,9 +60,15 @@ final class RecordsHandler implements Handler {
 
   private record Target(UUID jobId, JobPlan plan, boolean isLive, Optional<String> refusal) {}
 
-  private record AcceptedBody(int accepted) {}
+  private record PreparedRequest(PreparedBatch batch, List<String> warnings) {}
 
-  private record RejectedBody(int accepted, List<Rejection> rejected) {}
+  private record AcceptedBody(
+      int accepted, @JsonInclude(Include.NON_EMPTY) List<String> warnings) {}
+
+  private record RejectedBody(
+      int accepted,
+      List<Rejection> rejected,
+      @JsonInclude(Include.NON_EMPTY) List<String> warnings) {}
 
   private final IngestClient client;
   private final IngestCounters counters;
@@ -85,7 +93,9 @@ final class RecordsHandler implements Handler {
         arrivalOrder.takeTurn(target.jobId, producer == null && !target.isLive);
     try (MemoryBudget.Reservation bodyMemory = bodyBudget.createReservation();
         MemoryBudget.Reservation rowMemory = rowBudget.createReservation()) {
-      PreparedBatch batch = prepareBatch(request, producer, target, turn, bodyMemory, rowMemory);
+      PreparedRequest prepared =
+          prepareRequest(request, producer, target, turn, bodyMemory, rowMemory);
+      PreparedBatch batch = prepared.batch;
       if (batch.rows() == null) {
         // The body and the parsed rows are garbage by now; only the log records await the commit.
         bodyMemory.close();
@@ -95,7 +105,7 @@ final class RecordsHandler implements Handler {
       }
       IngestReply reply = client.commitBatch(batch);
       counters.countReply(batch.admission(), reply);
-      sendReply(response, reply);
+      sendReply(response, reply, prepared.warnings);
     } catch (ProblemException problem) {
       if (!target.plan.isWarmUp()) {
         counters.countProblem(problem.getStatus());
@@ -113,7 +123,7 @@ final class RecordsHandler implements Handler {
     }
   }
 
-  private PreparedBatch prepareBatch(
+  private PreparedRequest prepareRequest(
       ServerRequest request,
       @Nullable ProducerHeaders producer,
       Target target,
@@ -127,7 +137,8 @@ final class RecordsHandler implements Handler {
     turn.awaitStart();
     Admission admission = client.admitBatch(target.jobId, batch, extent);
     turn.endTurn();
-    return PreparedBatch.encodeBatch(admission, rows, null);
+    return new PreparedRequest(
+        PreparedBatch.encodeBatch(admission, rows, null), rows.listWarnings());
   }
 
   private Target resolveTarget(ServerRequest request, @Nullable ProducerHeaders producer) {
@@ -202,16 +213,18 @@ final class RecordsHandler implements Handler {
     }
   }
 
-  private static void sendReply(ServerResponse response, IngestReply reply) throws IOException {
+  private static void sendReply(ServerResponse response, IngestReply reply, List<String> warnings)
+      throws IOException {
     if (reply.rejections().isEmpty()) {
-      JsonResponses.sendJson(response, Status.OK_200, new AcceptedBody(reply.acceptedCount()));
+      JsonResponses.sendJson(
+          response, Status.OK_200, new AcceptedBody(reply.acceptedCount(), warnings));
       return;
     }
     // Streamed, because the list of rejections can be much larger than the request.
     response.status(422).header(HeaderNames.CONTENT_TYPE, "application/json");
     try (OutputStream output = new TimedOutputStream(response.outputStream())) {
       JsonResponses.MAPPER.writeValue(
-          output, new RejectedBody(reply.acceptedCount(), reply.rejections()));
+          output, new RejectedBody(reply.acceptedCount(), reply.rejections(), warnings));
     }
   }
 }

@@ -66,6 +66,20 @@ class IngestContractIT {
   }
 
   @Test
+  void warnsOfAggregatedColumnThatNoJsonRecordHas() {
+    String body = "{\"id\": 1, \"ts\": %d, \"quantity\": 5}".formatted(HISTORY_MILLIS);
+    JsonNode reply =
+        job.gateway()
+            .postRecords(job.name(), "application/x-ndjson", body)
+            .requireStatus(200)
+            .parseJson();
+
+    assertThat(reply.get("warnings").get(0).asString()).contains("amount", "'quantity'");
+    assertThat(job.postCsv(formatHistory(1)).parseJson().propertyNames())
+        .containsExactly("accepted");
+  }
+
+  @Test
   void storesNothingOfARefusedRequest() {
     ApiClient gateway = job.gateway();
     String body = formatHistory(0);
