@@ -22,6 +22,15 @@ import java.util.concurrent.Future;
 
 /** Runs a {@link GatewayNode} and serves the HTTP API. */
 public final class GatewayServer {
+  /** A connection's thread and buffers, with the request of an idle stream. */
+  private static final long CONNECTION_BYTES = 32 << 10;
+
+  /** Four TLS records. */
+  private static final long TLS_BUFFER_BYTES = 64 << 10;
+
+  /** More than streams may reserve, so that they leave connections for other requests. */
+  private static final double CONNECTION_POOL_SHARE = 0.7;
+
   private final NodeConfig config;
   private final EndpointSettings endpointSettings;
   private final NodeRuntime runtime;
@@ -49,9 +58,14 @@ public final class GatewayServer {
 
   private void startServer() {
     NodeRouting routing = new NodeRouting(config, this::checkReadiness, this::listGatewayUrls);
+    long capacityBytes = runtime.getEnvironment().memory().getCapacityBytes();
+    int maxConnectionCount = (int) (capacityBytes * CONNECTION_POOL_SHARE / getConnectionBytes());
     WebServer server =
         HttpServers.startServer(
-            config, builder -> routing.configureServer(builder, this::addRoutes));
+            config,
+            builder ->
+                routing.configureServer(
+                    builder.maxTcpConnections(maxConnectionCount), this::addRoutes));
     runtime.startAgent(gateway);
     new ResultSinks(endpointSettings, runtime, gateway).startSinks();
     NodeDrain.installShutdownHook(runtime, gateway.getMember(), server::stop);
@@ -61,7 +75,7 @@ public final class GatewayServer {
     IngestRoutes ingestRoutes =
         new IngestRoutes(runtime, endpointSettings, gateway.getIngestService());
     ResultRoutes resultRoutes =
-        new ResultRoutes(caller, gateway, runtime.getEnvironment().memory());
+        new ResultRoutes(caller, gateway, runtime.getEnvironment().memory(), getConnectionBytes());
     PrometheusRegistry.defaultRegistry.register(
         new GatewayMetrics(
             caller, gateway, ingestRoutes.getCounters(), resultRoutes::getSubscriberCount));
@@ -73,6 +87,10 @@ public final class GatewayServer {
             new JobRoutes(caller, gateway, runtime.getEnvironment().log()))
         .get("/v1/cluster", this::sendCluster)
         .register(new StaticRoutes());
+  }
+
+  private long getConnectionBytes() {
+    return CONNECTION_BYTES + (config.credentials() == null ? 0 : TLS_BUFFER_BYTES);
   }
 
   private void sendCluster(ServerRequest request, ServerResponse response) {

@@ -36,10 +36,13 @@ final class ResultRoutes implements HttpService {
   private static final int MAX_PAGE_RESULTS = 1_000;
   private static final Duration READ_TIMEOUT = RecordLoader.READ_TIMEOUT;
 
-  /** A blocked stream: its thread, the server's buffers, one chunk and one batch of versions. */
-  private static final RequestMemory STREAMS = new RequestMemory("result streams", 0.5, 96 << 10);
+  /**
+   * What a stream needs while it writes: one chunk, the server's copies, and a batch's versions.
+   */
+  private static final RequestMemory WRITES =
+      new RequestMemory("result stream writes", 0.25, 64 << 10);
 
-  /** The same with a page of versions. */
+  /** The same with a page's versions, and the connection. */
   private static final RequestMemory READS = new RequestMemory("result reads", 0.25, 160 << 10);
 
   private static final String KEEP_ALIVE = ": keep-alive\n\n";
@@ -52,13 +55,16 @@ final class ResultRoutes implements HttpService {
   private final GatewayNode gateway;
   private final ResultService results;
   private final MemoryPool pool;
+  private final RequestMemory streams;
   private final ResultStreamer streamer;
 
-  ResultRoutes(AgentCaller caller, GatewayNode gateway, MemoryPool pool) {
+  /** {@code connectionBytes} is the memory of a stream that waits for its next version. */
+  ResultRoutes(AgentCaller caller, GatewayNode gateway, MemoryPool pool, long connectionBytes) {
     this.caller = caller;
     this.gateway = gateway;
     this.results = gateway.getResultService();
     this.pool = pool;
+    this.streams = new RequestMemory("result streams", 0.5, connectionBytes);
     this.streamer = new ResultStreamer(pool, result -> new RecordLoader(caller, results, result));
   }
 
@@ -67,11 +73,11 @@ final class ResultRoutes implements HttpService {
     rules
         .get(PATH, READS.wrapHandler(pool, this::sendPage))
         .get(PATH + "/latest", READS.wrapHandler(pool, this::sendLatest))
-        .get(PATH + "/stream", STREAMS.wrapHandler(pool, this::sendStream));
+        .get(PATH + "/stream", streams.wrapHandler(pool, this::sendStream));
   }
 
   int getSubscriberCount() {
-    return STREAMS.countRequests(pool);
+    return streams.countRequests(pool);
   }
 
   private void sendPage(ServerRequest request, ServerResponse response) {
@@ -91,6 +97,7 @@ final class ResultRoutes implements HttpService {
             : '"' + PageCursor.encodeCursor(query, parameters, nextFromMillis) + '"';
     sendBody(
         response,
+        READS,
         "application/json",
         output -> {
           writeText(output, "{\"results\":[");
@@ -123,6 +130,7 @@ final class ResultRoutes implements HttpService {
     }
     sendBody(
         response,
+        READS,
         "application/json",
         output -> streamer.writeResult(output, latest.getFirst(), filter));
   }
@@ -148,6 +156,7 @@ final class ResultRoutes implements HttpService {
     boolean isHead = HeadFilter.isHeadRequest(request);
     sendBody(
         response,
+        WRITES,
         "text/event-stream",
         isHead ? _ -> {} : output -> writeEvents(output, subscription, filter));
   }
@@ -175,12 +184,16 @@ final class ResultRoutes implements HttpService {
             .dropRecords();
     if (batch.results().isEmpty()) {
       writeText(output, KEEP_ALIVE);
+      return batch.next();
     }
-    for (ServedResult result : batch.results()) {
-      String eventId = subscription.position().advanceTo(result.version()).formatEventId();
-      writeText(output, "id: " + eventId + "\ndata: ");
-      streamer.writeResult(output, result, filter);
-      writeText(output, "\n\n");
+    try (MemoryPool.Reservation _ = WRITES.awaitReservation(pool)) {
+      for (ServedResult result : batch.results()) {
+        String eventId = subscription.position().advanceTo(result.version()).formatEventId();
+        writeText(output, "id: " + eventId + "\ndata: ");
+        streamer.writeResult(output, result, filter);
+        writeText(output, "\n\n");
+      }
+      output.flush();
     }
     return batch.next();
   }
@@ -191,9 +204,12 @@ final class ResultRoutes implements HttpService {
     return caller.callAgent(callback -> gateway.findQuery(jobName, queryName, callback));
   }
 
-  private static void sendBody(ServerResponse response, String contentType, BodyWriter writer) {
+  private void sendBody(
+      ServerResponse response, RequestMemory memory, String contentType, BodyWriter writer) {
     response.header(HeaderNames.CONTENT_TYPE, contentType);
-    OutputStream output = new BufferedOutputStream(new TimedOutputStream(response.outputStream()));
+    OutputStream output =
+        new BufferedOutputStream(
+            new TimedOutputStream(response.outputStream(), () -> memory.isNearLimit(pool)));
     try {
       writer.writeBody(output);
       output.close();

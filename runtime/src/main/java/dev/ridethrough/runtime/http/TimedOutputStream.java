@@ -16,13 +16,22 @@ public final class TimedOutputStream extends OutputStream {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(50);
 
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
   private interface Write {
     void writeChunk() throws IOException;
   }
 
   private final OutputStream output;
+  private final BooleanSupplier isMemoryExhausted;
 
   public TimedOutputStream(OutputStream output) {
+    this(output, () -> false);
+  }
+
+  /** Disconnects a blocked client before the timeout if {@code isMemoryExhausted} returns true. */
+  TimedOutputStream(OutputStream output, BooleanSupplier isMemoryExhausted) {
+    this.isMemoryExhausted = isMemoryExhausted;
     this.output = output;
   }
 
@@ -51,9 +60,19 @@ public final class TimedOutputStream extends OutputStream {
   }
 
   private void runWithTimeout(Write write) throws IOException {
+    Thread thread = Thread.currentThread();
+    long startNanos = System.nanoTime();
+    Runnable check =
+        () -> {
+          if (System.nanoTime() - startNanos >= TIMEOUT.toNanos()
+              || isMemoryExhausted.getAsBoolean()) {
+            thread.interrupt();
+          }
+        };
+    long intervalMillis = CHECK_INTERVAL.toMillis();
     Future<?> timer =
         ForkJoinPool.commonPool()
-            .schedule(Thread.currentThread()::interrupt, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            .scheduleWithFixedDelay(check, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
     try {
       write.writeChunk();
     } finally {
