@@ -54,13 +54,15 @@ final class FaultInjector {
       Progress.printLine("recovered");
     } finally {
       run.getIngestHistory().setClockFaultInjected(false);
-      run.addFault(
-          new FaultPeriod(
-              fault.getName(),
-              startMillis,
-              repairedAtMillis,
-              System.currentTimeMillis(),
-              fault.stopsIngest()));
+      if (!fault.kind().isClientFault()) {
+        run.addFault(
+            new FaultPeriod(
+                fault.getName(),
+                startMillis,
+                repairedAtMillis,
+                System.currentTimeMillis(),
+                fault.stopsIngest()));
+      }
     }
   }
 
@@ -95,6 +97,10 @@ final class FaultInjector {
       case BIT_FLIP -> corruptInput(victims.getFirst(), duration);
       case CRASH_DURING_RECOVERY -> crashDuringRecovery(victims, duration);
       case ROLLING_RESTART -> victims.forEach(this::restartGracefully);
+      case STALLED_SUBSCRIBERS ->
+          StalledSubscribers.runWhileStalled(
+              cluster.getClient(victims.getFirst()), () -> Waits.sleepFor(duration));
+      case OVERSIZED_JOB -> holdOversizedJob(victims.getFirst(), duration);
     }
   }
 
@@ -102,6 +108,13 @@ final class FaultInjector {
     injection.run();
     Waits.sleepFor(duration);
     repair.run();
+  }
+
+  private void holdOversizedJob(Node gateway, Duration duration) {
+    try (NeighborJob _ = NeighborJob.submitOversizedJob(cluster.getClient(gateway))) {
+      Progress.printLine("the oversized job is suspended");
+      Waits.sleepFor(duration);
+    }
   }
 
   private void startVictims(Fault fault, List<Node> victims) {

@@ -16,7 +16,9 @@ enum FaultKind {
   OLD_DISK(Target.ROLES),
   BIT_FLIP(List.of(Target.BROKER)),
   CRASH_DURING_RECOVERY(List.of(Target.RACK_WORKERS)),
-  ROLLING_RESTART(List.of(Target.CLUSTER));
+  ROLLING_RESTART(List.of(Target.CLUSTER)),
+  STALLED_SUBSCRIBERS(List.of(Target.GATEWAY)),
+  OVERSIZED_JOB(List.of(Target.GATEWAY));
 
   /** The nodes that a fault strikes. CONTROLLER is the broker that is Kafka's active controller. */
   enum Target {
@@ -43,6 +45,11 @@ enum FaultKind {
     return targets.stream()
         .filter(target -> this != PARTITION || target != Target.CLUSTER)
         .toList();
+  }
+
+  /** Returns whether only a client misbehaves, so that the checked job keeps its normal delay. */
+  boolean isClientFault() {
+    return this == STALLED_SUBSCRIBERS || this == OVERSIZED_JOB;
   }
 
   boolean needsNetworkNamespace() {

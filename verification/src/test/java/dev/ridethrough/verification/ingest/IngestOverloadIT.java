@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.ClusterOptions;
 import dev.ridethrough.verification.cluster.LocalCluster;
+import dev.ridethrough.verification.faults.StalledSubscribers;
 import dev.ridethrough.verification.http.ApiResponse;
 import java.io.IOException;
 import java.net.Socket;
@@ -95,6 +96,37 @@ class IngestOverloadIT {
       socket.setSoTimeout(60_000);
       assertThat(socket.getInputStream().read()).as("end of the connection").isNegative();
       postUntilAccepted(job, body.getBytes(StandardCharsets.US_ASCII), "p");
+    }
+  }
+
+  @Test
+  void refusesOneChunkLargerThanTheHeap() throws IOException {
+    URI url = cluster.getGateway(0).getBaseUrl();
+    try (CountingJob job = CountingJob.submitJob(cluster.getGateway(0), "chunk");
+        Socket socket = new Socket(url.getHost(), url.getPort())) {
+      String head =
+          "POST %s HTTP/1.1\r\nHost: %s\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n"
+              .formatted(job.getPath("/records"), url.getAuthority(), 600 << 20);
+      socket.getOutputStream().write(head.getBytes(StandardCharsets.US_ASCII));
+      for (int index = 0; index < 600; index++) {
+        socket.getOutputStream().write(new byte[1 << 20]);
+      }
+
+      assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 413");
+      job.postCsv(formatCsv(HISTORY_MILLIS)).requireStatus(200);
+    }
+  }
+
+  @Test
+  void servesAnotherJobWhileSubscribersAreStalled() {
+    try (CountingJob job = CountingJob.submitJob(cluster.getGateway(0), "healthy")) {
+      StalledSubscribers.runWhileStalled(
+          job.gateway(),
+          () -> {
+            job.postCsv(formatCsv(HISTORY_MILLIS)).requireStatus(200);
+            job.closeWindows(HISTORY_MILLIS + 2_000);
+            assertThat(job.waitForRowCount(HISTORY_MILLIS)).isEqualTo(1);
+          });
     }
   }
 

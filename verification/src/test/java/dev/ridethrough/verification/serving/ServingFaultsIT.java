@@ -22,9 +22,13 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Results and the Kafka sink, which is read with kcat, while workers and gateways fail. */
@@ -151,17 +155,21 @@ class ServingFaultsIT {
     }
   }
 
-  @Test
-  void dividesALargeResultIntoParts() {
-    String settings = "results: {kafka: {topic: large}}";
-    try (SalesJob job = SalesJob.submitJob(cluster.getGateway(0), "large", settings)) {
+  @ParameterizedTest
+  @ValueSource(ints = {1_048_588, 30_000})
+  void dividesALargeResultIntoParts(int maxMessageBytes) throws Exception {
+    String topic = "large_" + maxMessageBytes;
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
+      Map<String, String> config = Map.of("max.message.bytes", String.valueOf(maxMessageBytes));
+      admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1).configs(config))).all().get();
+    }
+    String settings = "results: {kafka: {topic: %s}}".formatted(topic);
+    try (SalesJob job = SalesJob.submitJob(cluster.getGateway(0), topic, settings)) {
       JsonNode result = job.publishWindow(0, 30_000);
-      waitForMessage("large", job.publishWindow(1, 1));
+      waitForMessage(topic, job.publishWindow(1, 1));
 
       List<JsonNode> parts =
-          readMessages("large", "read_committed").stream()
-              .filter(part -> part.has("part"))
-              .toList();
+          readMessages(topic, "read_committed").stream().filter(part -> part.has("part")).toList();
       assertThat(parts.size())
           .isGreaterThan(1)
           .isEqualTo(parts.getFirst().get("part_count").asInt());
