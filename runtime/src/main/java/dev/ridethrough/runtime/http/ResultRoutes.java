@@ -39,8 +39,7 @@ final class ResultRoutes implements HttpService {
   /**
    * What a stream needs while it writes: one chunk, the server's copies, and a batch's versions.
    */
-  private static final RequestMemory WRITES =
-      new RequestMemory("result stream writes", 0.25, 64 << 10);
+  private static final long WRITE_BYTES = 64 << 10;
 
   /** The same with a page's versions, and the connection. */
   private static final RequestMemory READS = new RequestMemory("result reads", 0.25, 160 << 10);
@@ -156,7 +155,7 @@ final class ResultRoutes implements HttpService {
     boolean isHead = HeadFilter.isHeadRequest(request);
     sendBody(
         response,
-        WRITES,
+        getWriteMemory(query),
         "text/event-stream",
         isHead ? _ -> {} : output -> writeEvents(output, subscription, filter));
   }
@@ -186,7 +185,7 @@ final class ResultRoutes implements HttpService {
       writeText(output, KEEP_ALIVE);
       return batch.next();
     }
-    try (MemoryPool.Reservation _ = WRITES.awaitReservation(pool)) {
+    try (MemoryPool.Reservation _ = getWriteMemory(subscription.query()).awaitReservation(pool)) {
       for (ServedResult result : batch.results()) {
         String eventId = subscription.position().advanceTo(result.version()).formatEventId();
         writeText(output, "id: " + eventId + "\ndata: ");
@@ -196,6 +195,11 @@ final class ResultRoutes implements HttpService {
       output.flush();
     }
     return batch.next();
+  }
+
+  /** One owner for each job, so that its streams do not queue behind another job's. */
+  private static RequestMemory getWriteMemory(QueryHandle query) {
+    return new RequestMemory("stream writes of job=" + query.plan().name(), 0.25, WRITE_BYTES);
   }
 
   private QueryHandle findQuery(ServerRequest request) {

@@ -10,6 +10,9 @@ import java.util.function.Consumer;
 
 /** Starts a node's HTTP server on its listen address, with TLS if it has credentials. */
 public final class HttpServers {
+  /** Linux would otherwise buffer 4 MiB outside the heap for each client that stops reading. */
+  private static final int SEND_BUFFER_BYTES = 256 << 10;
+
   private HttpServers() {}
 
   /** Returns once the server is listening. {@code customizer} adds the routes. */
@@ -20,7 +23,8 @@ public final class HttpServers {
             .address(config.listen().resolveAddress().getAddress())
             .port(config.listen().port())
             // With Nagle's algorithm, a chunked response waits 40 ms for a delayed acknowledgement.
-            .connectionOptions(options -> options.tcpNoDelay(true))
+            .connectionOptions(
+                options -> options.tcpNoDelay(true).socketSendBufferSize(SEND_BUFFER_BYTES))
             // The node's own hook drains it first, and needs the server until then.
             .shutdownHook(false);
     Credentials credentials = config.credentials();
