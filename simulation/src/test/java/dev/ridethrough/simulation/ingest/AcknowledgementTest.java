@@ -8,6 +8,8 @@ import static dev.ridethrough.simulation.ingest.IngestFixture.JOB_ID;
 import static dev.ridethrough.simulation.ingest.IngestFixture.createHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.gateway.ingest.EndpointRole;
+import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.control.ControlRecord;
@@ -198,6 +200,23 @@ class AcknowledgementTest {
     assertThat(fixture.getStatus(2)).isEqualTo(fixture.getStatus(0));
     assertThat(fixture.postBatch(2, batches.get(305)).acceptedCount()).isEqualTo(2);
     assertThat(fixture.listCountedKeys()).hasSize(1_800).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void trimsAndRestoresLedgerWhoseSnapshotExceedsOneRecord() {
+    for (EndpointRole role : EndpointRole.values()) {
+      fixture.getGateway(0).getAgent().service().setEndpointError(JOB_ID, role, "x".repeat(Log.MAX_RECORD_BYTES * 2 / 3));
+    }
+    for (int index = 0; index < 900; index++) {
+      fixture.postHistory(createHeaders("a", index), index);
+      fixture.scheduler.runFor(990);
+    }
+    StoredPartition ledger = fixture.cluster.getBroker().findPartition(Topics.getLedger(JOB_ID));
+    assertThat(ledger.getOffsetRange().startOffset()).isPositive();
+    fixture.startGateway(2);
+    fixture.scheduler.runFor(1_000);
+    assertThat(fixture.getStatus(2)).isEqualTo(fixture.getStatus(0));
+    assertThat(fixture.getStatus(2).toString().length()).isGreaterThan(Log.MAX_RECORD_BYTES);
   }
 
   @Test

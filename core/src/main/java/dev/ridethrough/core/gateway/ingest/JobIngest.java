@@ -57,7 +57,7 @@ final class JobIngest implements LedgerReader.Listener {
   JobIngest(NodeEnvironment environment, ControlClient controlClient, JobState job) {
     this.environment = environment;
     jobName = job.getPlan().name();
-    reader = new LedgerReader(environment.log(), job.getId(), job.getPlan());
+    reader = new LedgerReader(environment, job.getId(), job.getPlan(), this);
     writer = new LedgerWriter(environment, job.getId());
     conditions = new ConditionQueue(environment.clock());
     admissions = new AdmissionTable(environment, job, reader, writer, conditions);
@@ -81,7 +81,7 @@ final class JobIngest implements LedgerReader.Listener {
       admissions.requireBarrier();
     }
     workTimeMillis = nowMillis;
-    int workCount = reader.foldRecords(this);
+    int workCount = reader.applyRecords();
     workCount += conditions.runContinuations();
     if (nowMillis >= slowCheckTimeMillis) {
       slowCheckTimeMillis = nowMillis + SLOW_CHECK_INTERVAL_MILLIS;

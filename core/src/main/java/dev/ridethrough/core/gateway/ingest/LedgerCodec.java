@@ -3,6 +3,7 @@ package dev.ridethrough.core.gateway.ingest;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.follower.SnapshotFragment;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.AnnounceSequence;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.Commit;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.CountRejections;
@@ -48,9 +49,10 @@ final class LedgerCodec {
         writer.writeVarLong(entry.drainedMillis());
         writer.writeList(entry.commands(), command -> writeCommand(writer, command));
       }
-      case Snapshot snapshot -> {
-        writer.writeByte(SNAPSHOT_TAG).writeVarLong(snapshot.nextOffset());
-        writer.writeVarLong(snapshot.activeMillis()).writeBytes(snapshot.state());
+      case Snapshot(SnapshotFragment fragment) -> {
+        writer.writeByte(SNAPSHOT_TAG).writeVarLong(fragment.baseOffset());
+        writer.writeLong(fragment.snapshotId()).writeVarLong(fragment.index());
+        writer.writeVarLong(fragment.count()).writeBytes(fragment.bytes());
       }
     }
     return writer.toByteArray();
@@ -71,7 +73,7 @@ final class LedgerCodec {
               reader.readVarLong(),
               reader.readList(() -> readCommand(reader, version)));
       case SNAPSHOT_TAG ->
-          new Snapshot(version, reader.readVarLong(), reader.readVarLong(), reader.readBytes());
+          new Snapshot(readFragment(reader, version));
       default -> throw new FormatException("ledger record has unknown tag=" + tag);
     };
   }
@@ -80,6 +82,18 @@ final class LedgerCodec {
     ByteWriter writer = new ByteWriter();
     writeCommand(writer, command);
     return writer.getLength();
+  }
+
+  private static SnapshotFragment readFragment(ByteReader reader, int version) {
+    long baseOffset = reader.readVarLong();
+    if (version > 1) {
+      return new SnapshotFragment(baseOffset, reader.readLong(), reader.readVarInt(), reader.readVarInt(), reader.readBytes());
+    }
+    // Version 1 stores the active time, and then the whole state without a version of its own.
+    reader.readVarLong();
+    byte[] state = reader.readBytes();
+    byte[] bytes = new ByteWriter().writeByte(version).writeRawBytes(state, 0, state.length).toByteArray();
+    return new SnapshotFragment(baseOffset, 0, 0, 1, bytes);
   }
 
   private static void writeCommand(ByteWriter writer, LedgerCommand command) {

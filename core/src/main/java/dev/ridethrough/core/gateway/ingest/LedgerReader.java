@@ -1,133 +1,88 @@
 package dev.ridethrough.core.gateway.ingest;
 
+import dev.ridethrough.core.follower.LogFollower;
+import dev.ridethrough.core.follower.LogFollower.RestorePoint;
+import dev.ridethrough.core.follower.SnapshotAssembler;
+import dev.ridethrough.core.follower.SnapshotFragment;
+import dev.ridethrough.core.follower.StateMachine;
 import dev.ridethrough.core.gateway.ingest.LedgerRecord.Entry;
 import dev.ridethrough.core.gateway.ingest.LedgerRecord.Snapshot;
-import dev.ridethrough.core.log.Log;
-import dev.ridethrough.core.log.LogCursor;
-import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.Topics;
-import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.UUID;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Folds a job's ledger, and snapshots and trims it. The ledger is trimmed to a snapshot that is
- * older than the batch table's retention, so folding from there rebuilds every retained answer.
+ * Applies a job's ledger to a {@link LedgerState}, and decides when to snapshot it. The ledger is
+ * trimmed to a snapshot that is older than the batch table's retention, so the entries from there
+ * on rebuild every retained answer.
  */
-final class LedgerReader {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LedgerReader.class);
+final class LedgerReader implements StateMachine<LedgerState> {
   private static final int MAX_RECORDS_PER_STEP = 64;
   private static final long SNAPSHOT_INTERVAL_MILLIS = 60_000;
   private static final long TRIM_AGE_MILLIS = BatchTable.RETENTION_MILLIS + 60_000;
 
-  /** Observes the fold. */
+  /** Observes the changes of the state. */
   interface Listener {
     /** Follows each entry that is not a duplicate; panes had closed up to the given time before. */
     void handleEntry(Entry entry, long appendTimeMillis, long previousClosedMillis);
 
-    /** Reports that records were trimmed before this gateway read them. */
+    /** Reports that a snapshot has replaced records that were trimmed before they were read. */
     void handleGap();
   }
 
+  /** The base of a snapshot, and the active time by which all its fragments were durable. */
   private record TrimPoint(long offset, long activeMillis) {}
 
-  private final Log log;
-  private final LogPartition partition;
   private final JobPlan plan;
-  private final LogCursor cursor;
+  private final Listener listener;
+  private final LogFollower<LedgerState> follower;
+  private final SnapshotAssembler assembler = new SnapshotAssembler(0);
   private final Deque<TrimPoint> trimPoints = new ArrayDeque<>();
-
-  /** The records since a gap, until a snapshot among them provides a state; otherwise empty. */
-  private final List<LogRecord> unfoldedRecords = new ArrayList<>();
-
   private LedgerState state;
-  private long nextOffset;
   private long snapshotActiveMillis;
+  private long trimOffset;
 
-  LedgerReader(Log log, UUID jobId, JobPlan plan) {
-    this.log = log;
-    this.partition = Topics.getLedger(jobId);
+  LedgerReader(NodeEnvironment environment, UUID jobId, JobPlan plan, Listener listener) {
     this.plan = plan;
-    this.cursor = log.openCursor(partition, 0, Log.ReadClass.CONTROL);
-    this.state = new LedgerState(plan);
+    this.listener = listener;
+    state = new LedgerState(plan);
+    follower = new LogFollower<>(environment, Topics.getLedger(jobId), RestorePoint.OLDEST_SNAPSHOT, this);
   }
 
-  /** Returns the fold of a prefix of the ledger. The object changes after a gap. */
+  /** Returns the state after a prefix of the ledger. The object changes after a gap. */
   LedgerState getState() {
     return state;
   }
 
-  int foldRecords(Listener listener) {
-    int recordCount = 0;
-    while (recordCount < MAX_RECORDS_PER_STEP) {
-      LogRecord record = cursor.pollRecord();
-      if (record == null) {
-        break;
-      }
-      boolean followsGap = record.offset() != nextOffset;
-      nextOffset = record.offset() + 1;
-      if (followsGap) {
-        unfoldedRecords.clear();
-        listener.handleGap();
-      }
-      if (followsGap || !unfoldedRecords.isEmpty()) {
-        restoreIfSnapshot(record, listener);
-      } else {
-        foldRecord(record, listener);
-      }
-      recordCount++;
-    }
-    return recordCount;
+  int applyRecords() {
+    return follower.applyRecords(MAX_RECORDS_PER_STEP);
   }
 
   /** Called by the gateway that wrote the latest entry, so that normally only one snapshots. */
   void writeSnapshotIfDue() {
     long activeMillis = state.getTime().getActiveMillis();
-    if (activeMillis - snapshotActiveMillis < SNAPSHOT_INTERVAL_MILLIS
-        || !unfoldedRecords.isEmpty()) {
+    if (activeMillis - snapshotActiveMillis < SNAPSHOT_INTERVAL_MILLIS || follower.isWritingSnapshot()) {
       return;
     }
     snapshotActiveMillis = activeMillis;
-    byte[] bytes =
-        LedgerCodec.encodeRecord(
-            new Snapshot(LedgerCodec.VERSION, nextOffset, activeMillis, state.encodeState()));
-    if (bytes.length > Log.MAX_RECORD_BYTES) {
-      LOGGER.warn("job={} skips a ledger snapshot of {} bytes", plan.name(), bytes.length);
-      return;
+    while (!trimPoints.isEmpty() && activeMillis - trimPoints.getFirst().activeMillis >= TRIM_AGE_MILLIS) {
+      trimOffset = trimPoints.removeFirst().offset;
     }
-    log.appendRecord(partition, 0, bytes, Log.AppendMode.IMMEDIATE, Callback.ignoreOutcome());
-    TrimPoint trimPoint = trimPoints.peekFirst();
-    if (trimPoint != null && activeMillis - trimPoint.activeMillis >= TRIM_AGE_MILLIS) {
-      log.trimBefore(partition, trimPoint.offset, Callback.ignoreOutcome());
-    }
+    follower.writeSnapshot(trimOffset);
   }
 
   void closeCursor() {
-    cursor.close();
+    follower.close();
   }
 
-  private void restoreIfSnapshot(LogRecord record, Listener listener) {
-    unfoldedRecords.add(record);
-    if (LedgerCodec.decodeRecord(record.value()) instanceof Snapshot snapshot
-        && snapshot.nextOffset() >= unfoldedRecords.getFirst().offset()) {
-      state = LedgerState.decodeState(plan, snapshot.version(), snapshot.state());
-      for (LogRecord unfolded : unfoldedRecords) {
-        if (unfolded.offset() >= snapshot.nextOffset()) {
-          foldRecord(unfolded, listener);
-        }
-      }
-      unfoldedRecords.clear();
-    }
-  }
-
-  private void foldRecord(LogRecord record, Listener listener) {
+  @Override
+  public void applyRecord(LogRecord record) {
     switch (LedgerCodec.decodeRecord(record.value())) {
       case Entry entry -> {
         long previousClosedMillis = state.getClosedMillis();
@@ -135,22 +90,39 @@ final class LedgerReader {
           listener.handleEntry(entry, record.timestampMillis(), previousClosedMillis);
         }
       }
-      case Snapshot snapshot -> addTrimPoint(snapshot);
+      case Snapshot(SnapshotFragment fragment) -> {
+        if (assembler.addFragment(fragment) != null) {
+          snapshotActiveMillis = state.getTime().getActiveMillis();
+          trimPoints.addLast(new TrimPoint(fragment.baseOffset(), snapshotActiveMillis));
+        }
+      }
     }
   }
 
-  /** Keeps the newest snapshot that is old enough to trim to, and all later ones. */
-  private void addTrimPoint(Snapshot snapshot) {
-    if (!trimPoints.isEmpty() && snapshot.nextOffset() <= trimPoints.getLast().offset) {
-      return;
-    }
-    snapshotActiveMillis = Math.max(snapshotActiveMillis, snapshot.activeMillis());
-    trimPoints.addLast(new TrimPoint(snapshot.nextOffset(), snapshot.activeMillis()));
-    TrimPoint oldest = trimPoints.removeFirst();
-    while (!trimPoints.isEmpty()
-        && snapshot.activeMillis() - trimPoints.getFirst().activeMillis >= TRIM_AGE_MILLIS) {
-      oldest = trimPoints.removeFirst();
-    }
-    trimPoints.addFirst(oldest);
+  @Override
+  public Supplier<byte[]> captureSnapshot() {
+    byte[] bytes = state.encodeState();
+    return () -> bytes;
+  }
+
+  @Override
+  public LedgerState decodeSnapshot(byte[] bytes) {
+    return LedgerState.decodeState(plan, bytes);
+  }
+
+  @Override
+  public void restoreSnapshot(LedgerState snapshot) {
+    state = snapshot;
+    listener.handleGap();
+  }
+
+  @Override
+  public byte[] encodeFragment(SnapshotFragment fragment) {
+    return LedgerCodec.encodeRecord(new Snapshot(fragment));
+  }
+
+  @Override
+  public @Nullable SnapshotFragment decodeFragment(LogRecord record) {
+    return LedgerCodec.decodeRecord(record.value()) instanceof Snapshot snapshot ? snapshot.fragment() : null;
   }
 }

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.gateway.ingest;
 
+import dev.ridethrough.core.follower.SnapshotFragment;
 import java.util.List;
 
 /** A record of a job's ledger topic. */
@@ -25,12 +26,6 @@ sealed interface LedgerRecord {
       List<LedgerCommand> commands)
       implements LedgerRecord {}
 
-  /**
-   * The {@link LedgerState} after the records before {@code nextOffset}, without the batch table.
-   *
-   * @param activeMillis the state's active time
-   */
-  @SuppressWarnings("ArrayRecordComponent")
-  record Snapshot(int version, long nextOffset, long activeMillis, byte[] state)
-      implements LedgerRecord {}
+  /** A part of an encoded {@link LedgerState}, which omits the batch table. */
+  record Snapshot(SnapshotFragment fragment) implements LedgerRecord {}
 }

@@ -51,8 +51,9 @@ final class LedgerState {
     manifests = new ManifestTable(plan.layout().logPartitionCount());
   }
 
-  static LedgerState decodeState(JobPlan plan, int version, byte[] bytes) {
+  static LedgerState decodeState(JobPlan plan, byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
+    int version = reader.readVersion("ledger snapshot", LedgerCodec.VERSION);
     LedgerState state = new LedgerState(plan);
     state.time.readFrom(reader);
     state.writers.readFrom(reader);
@@ -74,7 +75,7 @@ final class LedgerState {
   }
 
   byte[] encodeState() {
-    ByteWriter writer = new ByteWriter();
+    ByteWriter writer = new ByteWriter().writeByte(LedgerCodec.VERSION);
     time.writeTo(writer);
     writers.writeTo(writer);
     rejections.writeTo(writer);
