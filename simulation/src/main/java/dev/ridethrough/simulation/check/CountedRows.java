@@ -39,7 +39,7 @@ public final class CountedRows {
   private final long[] nextOffsets;
   private final TimeRanges[] sealedPanes;
   private final List<NavigableMap<Long, List<Block>>> blocksByPane = new ArrayList<>();
-  private final List<BlockSet> listedBlocks = new ArrayList<>();
+  private final List<BlockSet> manifestBlocks = new ArrayList<>();
   private final List<BlockSet> noticedBlocks = new ArrayList<>();
   private final List<Row> unsealedAcknowledgedRows = new ArrayList<>();
   private final BitSet storedIds = new BitSet();
@@ -48,6 +48,7 @@ public final class CountedRows {
   private final BitSet rejectedIds = new BitSet();
   private final NavigableMap<Long, List<Row>> rowsByTime = new TreeMap<>();
   private long storedRowCount;
+  private long lastTimeMillis;
 
   public CountedRows(SimulatedBroker broker, UUID jobId, JobPlan plan) {
     codec = new InputRecordCodec(plan);
@@ -59,7 +60,7 @@ public final class CountedRows {
       partitions.add(Objects.requireNonNull(partition));
       sealedPanes[index] = TimeRanges.EMPTY;
       blocksByPane.add(new TreeMap<>());
-      listedBlocks.add(new BlockSet());
+      manifestBlocks.add(new BlockSet());
       noticedBlocks.add(new BlockSet());
     }
   }
@@ -100,10 +101,10 @@ public final class CountedRows {
     return storedRowCount;
   }
 
-  /** Returns the largest event time, or 0 if there is no row. */
+  /** Returns the largest event time of a stored row, sealed or not, or 0 if there is none. */
   public long getLastTimeMillis() {
     readLog();
-    return rowsByTime.isEmpty() ? 0 : rowsByTime.lastKey();
+    return lastTimeMillis;
   }
 
   /** Returns the event times that have rows, in ascending order. */
@@ -124,18 +125,26 @@ public final class CountedRows {
       while (nextOffsets[index] < partition.getOffsetRange().endOffset()) {
         switch (codec.decodeRecord(partition.getRecord(nextOffsets[index]++).value())) {
           case Manifest manifest -> addManifest(index, manifest);
-          case CommitNotice notice -> noticedBlocks.get(index).addAll(notice.blocks());
-          case Block block -> {
-            storedRowCount += block.getRowCount();
-            streamRowIds(block).forEach(storedIds::set);
-            blocksByPane
-                .get(index)
-                .computeIfAbsent(block.getPaneStartMillis(), _ -> new ArrayList<>())
-                .add(block);
-          }
+          case CommitNotice notice -> addNotice(index, notice);
+          case Block block -> addBlock(index, block);
         }
       }
     }
+  }
+
+  private void addBlock(int index, Block block) {
+    storedRowCount += block.getRowCount();
+    for (int rowId : streamRowIds(block).toArray()) {
+      storedIds.set(rowId);
+      lastTimeMillis = Math.max(lastTimeMillis, sentRows.get(rowId).timeMillis());
+    }
+    blocksByPane.get(index).computeIfAbsent(block.getPaneStartMillis(), _ -> new ArrayList<>()).add(block);
+  }
+
+  private void addNotice(int index, CommitNotice notice) {
+    noticedBlocks.get(index).addAll(notice.blocks());
+    TimeRanges unlistedPanes = notice.blocks().findPanesMissingFrom(manifestBlocks.get(index));
+    checkPromise(!unlistedPanes.intersectRanges(sealedPanes[index]).hasAny(), "P1: %s lists a block that an earlier manifest omits", notice);
   }
 
   private void addManifest(int index, Manifest manifest) {
@@ -145,16 +154,16 @@ public final class CountedRows {
         boolean isListed = manifest.blocks().containsBlock(block);
         checkPromise(
             sealedPanes[index].containsTime(block.getPaneStartMillis())
-                ? isListed == listedBlocks.get(index).containsBlock(block)
+                ? isListed == manifestBlocks.get(index).containsBlock(block)
                 : isListed || !noticedBlocks.get(index).containsBlock(block),
             "P1: %s contradicts an earlier list of its blocks",
             manifest);
         if (isListed) {
-          listedBlocks.get(index).addBlock(block);
           streamRowIds(block).forEach(this::countRow);
         }
       }
     }
+    manifestBlocks.get(index).addAll(manifest.blocks());
     sealedPanes[index] =
         sealedPanes[index].addRanges(
             TimeRanges.of(manifest.startMillis(), manifest.getEndMillis()));

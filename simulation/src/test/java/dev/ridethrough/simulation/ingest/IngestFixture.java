@@ -33,7 +33,9 @@ import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -252,17 +254,18 @@ final class IngestFixture {
     List<Long> keys = new ArrayList<>();
     for (int partition = 0; partition < plan.layout().logPartitionCount(); partition++) {
       Map<Long, Long> countedUntilByBlockId = new HashMap<>();
-      BlockSet committed = new BlockSet();
+      BlockSet noticed = new BlockSet();
+      List<Manifest> manifests = new ArrayList<>();
       List<Block> blocks = new ArrayList<>();
       for (InputRecord record : listInputRecords(partition)) {
         switch (record) {
-          case Manifest manifest -> committed.addAll(manifest.blocks());
-          case CommitNotice notice -> committed.addAll(notice.blocks());
+          case Manifest manifest -> manifests.add(manifest);
+          case CommitNotice notice -> noticed.addAll(notice.blocks());
           case Block block -> blocks.add(block);
         }
       }
       for (Block block : blocks) {
-        if (committed.containsBlock(block)) {
+        if (isCommitted(block, manifests, noticed)) {
           long countedUntil = countedUntilByBlockId.getOrDefault(block.getBlockId(), 0L);
           IntStream.range(0, block.getRowCount())
               .filter(row -> block.getLong(1, row) > countedUntil)
@@ -273,5 +276,21 @@ final class IngestFixture {
       }
     }
     return keys;
+  }
+
+  /** Notices decide only in a pane without a manifest. Asserts that all lists of a pane agree. */
+  private static boolean isCommitted(Block block, List<Manifest> manifests, BlockSet noticed) {
+    long paneMillis = block.getPaneStartMillis();
+    Set<Boolean> verdicts = new HashSet<>();
+    for (Manifest manifest : manifests) {
+      if (manifest.startMillis() <= paneMillis && paneMillis < manifest.getEndMillis()) {
+        verdicts.add(manifest.blocks().containsBlock(block));
+      }
+    }
+    if (noticed.containsBlock(block)) {
+      verdicts.add(true);
+    }
+    assertThat(verdicts).as("sequence=%d of %s is listed", block.getSequence(), block.getSeries()).hasSizeLessThan(2);
+    return verdicts.contains(true);
   }
 }
