@@ -1,5 +1,6 @@
 package dev.ridethrough.core.worker;
 
+import dev.ridethrough.core.block.InputRecord;
 import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.Log;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a part of a log partition again, from one replica after another, for a scan that lacks
- * records.
+ * records. A damaged record can hide the intact ones after it, so a round of attempts that has read
+ * up to a later gap than the previous round is followed by a round that starts at that gap.
  */
 final class RepairReader {
   private static final int ATTEMPT_COUNT = 4;
@@ -29,6 +31,12 @@ final class RepairReader {
   private int attemptCount;
   private long nextAttemptMillis;
   private boolean exhausted;
+  private long roundStartOffset;
+
+  /** The first offset at which no attempt has read an intact record. */
+  private long gapOffset;
+
+  private boolean hasReachedEndWithoutGap;
 
   /** Each attempt reads from {@code start} to a manifest that reaches {@code endMillis}. */
   RepairReader(
@@ -42,6 +50,8 @@ final class RepairReader {
     this.readClass = readClass;
     this.start = start;
     this.endMillis = endMillis;
+    roundStartOffset = start.offset();
+    gapOffset = start.offset();
     // Repeated repairs thus reach every replica, however many there are.
     firstAttempt = 1 + environment.random().nextInt(60);
     nextAttemptMillis = environment.clock().getMonotonicMillis() + REORDERING_MILLIS;
@@ -69,8 +79,13 @@ final class RepairReader {
     if (record == null) {
       return false;
     }
-    if (filter.addRecord(record) instanceof Manifest manifest
-        && manifest.getEndMillis() >= endMillis) {
+    InputRecord decoded = filter.addRecord(record);
+    boolean isEnd = decoded instanceof Manifest manifest && manifest.getEndMillis() >= endMillis;
+    if (decoded != null && record.offset() == gapOffset) {
+      gapOffset++;
+      hasReachedEndWithoutGap |= isEnd;
+    }
+    if (isEnd) {
       nextAttemptMillis = Math.min(nextAttemptMillis, nowMillis + REORDERING_MILLIS);
     }
     return true;
@@ -86,13 +101,18 @@ final class RepairReader {
   private void startAttempt() {
     close();
     nextAttemptMillis = Long.MAX_VALUE;
+    if (attemptCount == ATTEMPT_COUNT && gapOffset > roundStartOffset && !hasReachedEndWithoutGap) {
+      roundStartOffset = gapOffset;
+      attemptCount = 0;
+    }
     exhausted = attemptCount == ATTEMPT_COUNT;
     if (!exhausted) {
+      InputPosition position = new InputPosition(roundStartOffset, start.timeMillis());
       cursor =
           new TimedCursor(
               environment
                   .log()
-                  .openInputCursor(logPartition, start, readClass, firstAttempt + attemptCount++),
+                  .openInputCursor(logPartition, position, readClass, firstAttempt + attemptCount++),
               environment.clock());
     }
   }
