@@ -112,7 +112,8 @@ final class RepairReader {
           new TimedCursor(
               environment
                   .log()
-                  .openInputCursor(logPartition, position, readClass, firstAttempt + attemptCount++),
+                  .openInputCursor(
+                      logPartition, position, readClass, firstAttempt + attemptCount++),
               environment.clock());
     }
   }

@@ -138,13 +138,19 @@ public final class CountedRows {
       storedIds.set(rowId);
       lastTimeMillis = Math.max(lastTimeMillis, sentRows.get(rowId).timeMillis());
     }
-    blocksByPane.get(index).computeIfAbsent(block.getPaneStartMillis(), _ -> new ArrayList<>()).add(block);
+    blocksByPane
+        .get(index)
+        .computeIfAbsent(block.getPaneStartMillis(), _ -> new ArrayList<>())
+        .add(block);
   }
 
   private void addNotice(int index, CommitNotice notice) {
     noticedBlocks.get(index).addAll(notice.blocks());
     TimeRanges unlistedPanes = notice.blocks().findPanesMissingFrom(manifestBlocks.get(index));
-    checkPromise(!unlistedPanes.intersectRanges(sealedPanes[index]).hasAny(), "P1: %s lists a block that an earlier manifest omits", notice);
+    checkPromise(
+        !unlistedPanes.intersectRanges(sealedPanes[index]).hasAny(),
+        "P1: %s lists a block that an earlier manifest omits",
+        notice);
   }
 
   private void addManifest(int index, Manifest manifest) {

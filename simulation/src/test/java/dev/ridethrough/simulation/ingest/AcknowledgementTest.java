@@ -8,11 +8,10 @@ import static dev.ridethrough.simulation.ingest.IngestFixture.JOB_ID;
 import static dev.ridethrough.simulation.ingest.IngestFixture.createHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.gateway.ingest.EndpointRole;
-import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.control.ControlRecord;
+import dev.ridethrough.core.gateway.ingest.EndpointRole;
 import dev.ridethrough.core.gateway.ingest.IngestRefusedException;
 import dev.ridethrough.core.gateway.ingest.IngestReply;
 import dev.ridethrough.core.gateway.ingest.IngestStatus;
@@ -205,7 +204,11 @@ class AcknowledgementTest {
   @Test
   void trimsAndRestoresLedgerWhoseSnapshotExceedsOneRecord() {
     for (EndpointRole role : EndpointRole.values()) {
-      fixture.getGateway(0).getAgent().service().setEndpointError(JOB_ID, role, "x".repeat(Log.MAX_RECORD_BYTES * 2 / 3));
+      fixture
+          .getGateway(0)
+          .getAgent()
+          .service()
+          .setEndpointError(JOB_ID, role, "x".repeat(Log.MAX_RECORD_BYTES * 2 / 3));
     }
     for (int index = 0; index < 900; index++) {
       fixture.postHistory(createHeaders("a", index), index);

@@ -35,8 +35,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -290,7 +290,9 @@ final class IngestFixture {
     if (noticed.containsBlock(block)) {
       verdicts.add(true);
     }
-    assertThat(verdicts).as("sequence=%d of %s is listed", block.getSequence(), block.getSeries()).hasSizeLessThan(2);
+    assertThat(verdicts)
+        .as("sequence=%d of %s is listed", block.getSequence(), block.getSeries())
+        .hasSizeLessThan(2);
     return verdicts.contains(true);
   }
 }

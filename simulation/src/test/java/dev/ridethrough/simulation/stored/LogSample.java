@@ -2,7 +2,10 @@ package dev.ridethrough.simulation.stored;
 
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.log.TopicSpec;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.simulation.environment.SimulatedBroker;
+import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.StoredPartition;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.UUID;
 
 /** A file with a line for each retained record: topic, partition, offset, timestamp and Base64. */
 final class LogSample {
@@ -35,8 +39,22 @@ final class LogSample {
     Files.write(file, lines);
   }
 
+  static SimulatedCluster loadCluster(Path file) throws IOException {
+    SimulatedCluster cluster = new SimulatedCluster(2);
+    UUID jobId =
+        Files.readAllLines(file).stream()
+            .flatMap(line -> Topics.findJobId(line.split(" ", -1)[0]).stream())
+            .findFirst()
+            .orElseThrow();
+    cluster.getBroker().createTopic(new TopicSpec(Topics.CONTROL.topic(), 1, true));
+    Topics.listJobTopics(jobId, 2).forEach(cluster.getBroker()::createTopic);
+    long latestMillis = loadSample(cluster.getBroker(), file);
+    cluster.getScheduler().runFor(latestMillis - cluster.getScheduler().getEpochMillis() + 60_000);
+    return cluster;
+  }
+
   /** Fills empty topics, and returns the latest timestamp. */
-  static long loadSample(SimulatedBroker broker, Path file) throws IOException {
+  private static long loadSample(SimulatedBroker broker, Path file) throws IOException {
     long latestMillis = 0;
     for (String line : Files.readAllLines(file)) {
       String[] fields = line.split(" ", -1);

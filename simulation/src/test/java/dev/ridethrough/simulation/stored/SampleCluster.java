@@ -10,8 +10,13 @@ import dev.ridethrough.core.gateway.ingest.BatchRequest;
 import dev.ridethrough.core.gateway.ingest.IngestReply;
 import dev.ridethrough.core.gateway.ingest.IngestStatus;
 import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
+import dev.ridethrough.core.gateway.serving.QueryHandle;
+import dev.ridethrough.core.gateway.serving.ResultPage;
+import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.worker.WorkerNode;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
@@ -103,5 +108,36 @@ final class SampleCluster {
                 Callback.of(outcome::complete, outcome::completeExceptionally)));
     assertThat(cluster.getScheduler().runUntil(outcome::isDone, 60_000)).isTrue();
     return outcome.join();
+  }
+
+  void assertExactWindows(int windowCount) {
+    List<WindowResult> totals = listResults(0);
+    List<WindowResult> topItems = listResults(1);
+    assertThat(totals).hasSize(windowCount).hasSameSizeAs(topItems);
+    for (int index = 0; index < windowCount; index++) {
+      assertThat(totals.get(index).windowEndMillis())
+          .isEqualTo(START_MILLIS + (index + 1) * WINDOW_MILLIS);
+      assertThat(formatGroups(totals.get(index)))
+          .containsExactly("[Oslo] [-14, 1]", "[Zürich] [%d, 2]".formatted(200 + 2 * index));
+      assertThat(formatGroups(topItems.get(index)))
+          .containsExactly("[] [1, %d]".formatted(100 + index));
+    }
+  }
+
+  List<WindowResult> listResults(int queryIndex) {
+    JobState job = findJob();
+    QueryHandle query = new QueryHandle(job.getId(), job.getPlan(), queryIndex);
+    ResultPage page =
+        callGateway(
+            (node, callback) ->
+                node.getResultService().listResults(query, 0, Long.MAX_VALUE, 10, callback));
+    return page.results().stream().map(ServedResult::decodeResult).toList();
+  }
+
+  private static List<String> formatGroups(WindowResult result) {
+    assertThat(result.status()).isEqualTo(ResultStatus.EXACT);
+    return result.groups().stream()
+        .map(group -> group.key() + " " + group.rows().getFirst().values())
+        .toList();
   }
 }

@@ -72,8 +72,7 @@ final class LedgerCodec {
               reader.readBoolean(),
               reader.readVarLong(),
               reader.readList(() -> readCommand(reader, version)));
-      case SNAPSHOT_TAG ->
-          new Snapshot(readFragment(reader, version));
+      case SNAPSHOT_TAG -> new Snapshot(readFragment(reader, version));
       default -> throw new FormatException("ledger record has unknown tag=" + tag);
     };
   }
@@ -87,12 +86,18 @@ final class LedgerCodec {
   private static SnapshotFragment readFragment(ByteReader reader, int version) {
     long baseOffset = reader.readVarLong();
     if (version > 1) {
-      return new SnapshotFragment(baseOffset, reader.readLong(), reader.readVarInt(), reader.readVarInt(), reader.readBytes());
+      return new SnapshotFragment(
+          baseOffset,
+          reader.readLong(),
+          reader.readVarInt(),
+          reader.readVarInt(),
+          reader.readBytes());
     }
     // Version 1 stores the active time, and then the whole state without a version of its own.
     reader.readVarLong();
     byte[] state = reader.readBytes();
-    byte[] bytes = new ByteWriter().writeByte(version).writeRawBytes(state, 0, state.length).toByteArray();
+    byte[] bytes =
+        new ByteWriter().writeByte(version).writeRawBytes(state, 0, state.length).toByteArray();
     return new SnapshotFragment(baseOffset, 0, 0, 1, bytes);
   }
 

@@ -52,7 +52,8 @@ final class LedgerReader implements StateMachine<LedgerState> {
     this.plan = plan;
     this.listener = listener;
     state = new LedgerState(plan);
-    follower = new LogFollower<>(environment, Topics.getLedger(jobId), RestorePoint.OLDEST_SNAPSHOT, this);
+    follower =
+        new LogFollower<>(environment, Topics.getLedger(jobId), RestorePoint.OLDEST_SNAPSHOT, this);
   }
 
   /** Returns the state after a prefix of the ledger. The object changes after a gap. */
@@ -67,11 +68,13 @@ final class LedgerReader implements StateMachine<LedgerState> {
   /** Called by the gateway that wrote the latest entry, so that normally only one snapshots. */
   void writeSnapshotIfDue() {
     long activeMillis = state.getTime().getActiveMillis();
-    if (activeMillis - snapshotActiveMillis < SNAPSHOT_INTERVAL_MILLIS || follower.isWritingSnapshot()) {
+    if (activeMillis - snapshotActiveMillis < SNAPSHOT_INTERVAL_MILLIS
+        || follower.isWritingSnapshot()) {
       return;
     }
     snapshotActiveMillis = activeMillis;
-    while (!trimPoints.isEmpty() && activeMillis - trimPoints.getFirst().activeMillis >= TRIM_AGE_MILLIS) {
+    while (!trimPoints.isEmpty()
+        && activeMillis - trimPoints.getFirst().activeMillis >= TRIM_AGE_MILLIS) {
       trimOffset = trimPoints.removeFirst().offset;
     }
     follower.writeSnapshot(trimOffset);
@@ -123,6 +126,8 @@ final class LedgerReader implements StateMachine<LedgerState> {
 
   @Override
   public @Nullable SnapshotFragment decodeFragment(LogRecord record) {
-    return LedgerCodec.decodeRecord(record.value()) instanceof Snapshot snapshot ? snapshot.fragment() : null;
+    return LedgerCodec.decodeRecord(record.value()) instanceof Snapshot snapshot
+        ? snapshot.fragment()
+        : null;
   }
 }
