@@ -183,7 +183,7 @@ public final class JobPlanner {
 
   private static KafkaEndpoint readSink(YamlValue value, SourcePlan source) {
     KafkaEndpoint sink = Settings.readKafkaEndpoint(value);
-    if (sink.equals(source.kafka())) {
+    if (sink.isSameTopic(source.kafka())) {
       throw value.createError("the topic '%s' is also the source".formatted(sink.topic()));
     }
     return sink;

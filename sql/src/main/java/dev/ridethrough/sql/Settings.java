@@ -91,7 +91,15 @@ final class Settings {
   }
 
   static KafkaEndpoint readKafkaEndpoint(YamlValue value) {
-    YamlValue topic = value.checkKeys("topic", "bootstrap_servers").getChild("topic");
+    return readKafkaKeys(value.checkKeys("topic", "bootstrap_servers"));
+  }
+
+  static KafkaEndpoint readKafkaSource(YamlValue value) {
+    return readKafkaKeys(value.checkKeys("topic", "bootstrap_servers", "idle_timeout"));
+  }
+
+  private static KafkaEndpoint readKafkaKeys(YamlValue value) {
+    YamlValue topic = value.getChild("topic");
     String name = topic.readText();
     if (!name.matches("(?!\\.{1,2}$)[\\w.-]{1,249}")) {
       throw topic.createError("'%s' is not a valid Kafka topic name".formatted(name));
@@ -105,7 +113,12 @@ final class Settings {
               .formatted(name));
     }
     return new KafkaEndpoint(
-        name, value.findChild("bootstrap_servers").map(Settings::readServers).orElse(null));
+        name,
+        value.findChild("bootstrap_servers").map(Settings::readServers).orElse(null),
+        value
+            .findChild("idle_timeout")
+            .map(timeout -> readMillis(timeout, 100, Limits.MAX_WINDOW_MILLIS))
+            .orElse(null));
   }
 
   private static String readServers(YamlValue value) {

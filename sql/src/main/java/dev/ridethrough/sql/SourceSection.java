@@ -76,7 +76,7 @@ final class SourceSection {
                 .orElse(TextFormat.DEFAULT.separator()),
             source.findChild("timestamp_format").map(SourceSection::readPattern).orElse(null),
             source.findChild("time_zone").map(SourceSection::readTimeZone).orElse(null)),
-        source.findChild("kafka").map(Settings::readKafkaEndpoint).orElse(null));
+        source.findChild("kafka").map(Settings::readKafkaSource).orElse(null));
   }
 
   private static List<Column> readColumns(YamlValue section) {

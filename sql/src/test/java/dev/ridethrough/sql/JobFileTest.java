@@ -61,7 +61,7 @@ class JobFileTest {
                     csv_separator: "\\t"
                     timestamp_format: dd/MM/yyyy HH:mm
                     time_zone: Europe/London
-                    kafka: {topic: input, bootstrap_servers: "a:1, b:2"}
+                    kafka: {topic: input, bootstrap_servers: "a:1, b:2", idle_timeout: 1h}
                     """)
                 + """
                     error_budget: {relative: 0.5%, absolute: 100}
@@ -77,7 +77,7 @@ class JobFileTest {
     assertThat(plan.source().maxLogBytes()).isEqualTo(300 << 20);
     assertThat(plan.source().textFormat())
         .isEqualTo(new TextFormat('\t', "dd/MM/yyyy HH:mm", "Europe/London"));
-    assertThat(plan.source().kafka()).isEqualTo(new KafkaEndpoint("input", "a:1,b:2"));
+    assertThat(plan.source().kafka()).isEqualTo(new KafkaEndpoint("input", "a:1,b:2", 3_600_000L));
     assertThat(plan.layout()).isEqualTo(new PartitionLayout(10, 2, 4));
     assertThat(plan.queries().getFirst().errorBudget())
         .isEqualTo(new ErrorBudget(new BigDecimal("0.005"), new BigDecimal("100")));

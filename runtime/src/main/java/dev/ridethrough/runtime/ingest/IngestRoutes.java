@@ -39,7 +39,7 @@ public final class IngestRoutes implements HttpService {
   public IngestRoutes(NodeRuntime runtime, EndpointSettings settings, IngestService service) {
     client = new IngestClient(runtime, service);
     pool = runtime.getEnvironment().memory();
-    sources = new SourceSupervisor(client, counters, settings);
+    sources = new SourceSupervisor(client, counters, settings, pool);
   }
 
   public IngestCounters getCounters() {

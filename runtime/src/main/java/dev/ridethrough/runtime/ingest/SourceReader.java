@@ -7,42 +7,43 @@ import dev.ridethrough.core.expression.DerivedColumnEvaluator;
 import dev.ridethrough.core.gateway.ingest.Admission;
 import dev.ridethrough.core.gateway.ingest.BatchExtent;
 import dev.ridethrough.core.gateway.ingest.BatchRequest;
-import dev.ridethrough.core.gateway.ingest.EventTimeSummary;
 import dev.ridethrough.core.gateway.ingest.IngestReply;
 import dev.ridethrough.core.gateway.ingest.PreparedBatch;
 import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
-import dev.ridethrough.core.gateway.ingest.SourceCheckpoint.OffsetRange;
 import dev.ridethrough.core.gateway.ingest.SourceProgress;
+import dev.ridethrough.core.gateway.ingest.SourceSnapshot;
 import dev.ridethrough.core.gateway.ingest.SourceWatermark;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.formats.BatchParser;
+import dev.ridethrough.runtime.ingest.SourceBatch.Message;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Ingests a job's Kafka source exactly once. Each cycle reads messages, fixes their offset ranges
- * in the ledger as the next checkpoint, and ingests them under a batch ID that is derived from the
- * checkpoint. A reader that takes over repeats the checkpoint's batch, which is deduplicated like
- * any retry. Of two concurrent readers, only one's checkpoint is accepted.
+ * Ingests a job's Kafka source exactly once. Each cycle reads messages, writes their offset ranges
+ * and their batch ID to the ledger as the next checkpoint, and ingests them. A reader that finds an
+ * uncommitted batch reads its ranges again. It repeats the batch if the ID is the same, and
+ * otherwise replaces it. Of two concurrent readers, only one's checkpoint is accepted.
  */
 final class SourceReader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SourceReader.class);
+  private static final Duration WARNING_INTERVAL = Duration.ofMinutes(1);
   private static final Duration PAUSE = Duration.ofMillis(100);
-  private static final byte[] EMPTY_MESSAGE = new byte[0];
 
-  /** {@code summaries} has an entry for each partition with valid messages. */
-  private record ParsedBatch(
-      List<ConsumerRecord<byte[], byte[]>> messages,
-      RowBatch rows,
-      Map<Integer, EventTimeSummary> summaries) {}
+  /** Without messages, a checkpoint at this interval updates the status and the idle timeouts. */
+  private static final long CHECKPOINT_INTERVAL_MILLIS = 1_000;
+
+  /** {@code watermark} is valid for the next cycle if the ledger then has {@code checkpoint}. */
+  private record Continuation(SourceCheckpoint checkpoint, SourceWatermark watermark) {}
 
   private final IngestClient client;
   private final IngestCounters counters;
@@ -50,13 +51,9 @@ final class SourceReader {
   private final JobPlan plan;
   private final KafkaEndpoint endpoint;
   private final SourceConsumer consumer;
-  private final SourceWatermark watermark;
-  private final String topicId;
-
-  /** The version of the last checkpoint whose batch this reader has seen answered. */
-  private long answeredVersion;
-
-  private @Nullable String lastGap;
+  private @Nullable Continuation continuation;
+  private long checkpointClockMillis;
+  private long nextWarningNanos = System.nanoTime();
 
   SourceReader(
       IngestClient client, IngestCounters counters, JobState job, SourceConsumer consumer) {
@@ -66,124 +63,164 @@ final class SourceReader {
     this.plan = job.getPlan();
     this.endpoint = Objects.requireNonNull(plan.source().kafka());
     this.consumer = consumer;
-    this.watermark = new SourceWatermark(plan.source());
-    this.topicId = consumer.fetchTopicId();
   }
 
-  /** Describes the last loss of messages, also if an earlier reader met it. */
-  @Nullable String findLastGap() {
-    return lastGap;
-  }
-
-  void runCycle() {
-    Optional<SourceProgress> found =
-        client.readService(
-            service ->
-                service
-                    .findSourceProgress(jobId)
-                    .filter(_ -> service.findSourceRefusal(jobId, endpoint).isEmpty()));
-    if (found.isEmpty()) {
+  /** Passes the source's error, or null for none, to {@code errorHandler} if the cycle shows it. */
+  void runCycle(Consumer<@Nullable String> errorHandler) {
+    SourceProgress progress =
+        client.readService(service -> service.findSourceProgress(jobId)).orElse(null);
+    Optional<String> refusal =
+        client.readService(service -> service.findSourceRefusal(jobId, endpoint));
+    if (progress == null || refusal.isPresent()) {
+      refusal.ifPresent(
+          cause ->
+              errorHandler.accept(
+                  "reading topic=%s is paused: %s".formatted(endpoint.topic(), cause)));
       LockSupport.parkNanos(PAUSE.toNanos());
       return;
     }
-    SourceProgress progress = found.get();
     SourceCheckpoint checkpoint = progress.checkpoint();
-    lastGap = checkpoint.lastGap();
-    watermark.addPartitions(consumer.updatePartitions(), progress.clockMillis());
     // The ranges of a deleted topic cannot be repeated.
-    if (checkpoint.version() == answeredVersion || !checkpoint.topicId().equals(topicId)) {
-      ingestNextBatch(progress);
-    } else {
-      ParsedBatch batch = parseMessages(consumer.readRanges(checkpoint.ranges()), progress);
-      requireSameTopic();
-      ingestBatch(checkpoint, batch, progress.clockMillis());
-    }
-  }
-
-  private void ingestNextBatch(SourceProgress progress) {
-    SourceCheckpoint previous = progress.checkpoint();
-    List<OffsetRange> previousRanges =
-        previous.topicId().equals(topicId) ? previous.ranges() : List.of();
-    List<Long> endOffsets = consumer.fetchEndOffsets();
-    SourceConsumer.Messages messages =
-        consumer.readAfter(previousRanges, partition -> watermark.shouldPause(partition, progress));
-    ParsedBatch batch = parseMessages(messages, progress);
-    for (int partition = 0; partition < endOffsets.size(); partition++) {
-      if (!batch.summaries.containsKey(partition)
-          && messages.ranges().get(partition).endOffset() >= endOffsets.get(partition)) {
-        watermark.markCaughtUp(partition, progress.clockMillis());
-      }
-    }
-    SourceCheckpoint next =
-        new SourceCheckpoint(
-            previous.version() + 1,
-            plan.getLastWindowEnd(watermark.computeWatermark(progress.isLive())),
-            topicId,
-            Optional.ofNullable(consumer.findLastGap()).orElse(previous.lastGap()),
-            messages.ranges());
-    requireSameTopic();
-    if (next.ranges().equals(previousRanges)
-        && next.watermarkMillis() == previous.watermarkMillis()) {
+    boolean isSameTopic = checkpoint.topicId().equals(consumer.getTopicId());
+    if (isSameTopic && checkpoint.pendingBatchId() != null) {
+      finishPendingBatch(checkpoint, checkpoint.pendingBatchId());
       return;
     }
+    if (isSameTopic && checkpoint.hasUnidentifiedBatch()) {
+      finishUnidentifiedBatch(checkpoint);
+      return;
+    }
+    SourceCheckpoint next = ingestNextBatch(progress, isSameTopic);
+    if (consumer.hasReadSucceeded()) {
+      errorHandler.accept(next.lastGap());
+    }
+  }
+
+  /** Returns the checkpoint that follows the read, whether or not the ledger has it. */
+  private SourceCheckpoint ingestNextBatch(SourceProgress progress, boolean isSameTopic) {
+    SourceCheckpoint previous = progress.checkpoint();
+    SourceCheckpoint start = isSameTopic ? previous : SourceCheckpoint.INITIAL;
+    SourceWatermark watermark =
+        continuation != null && continuation.checkpoint.equals(previous)
+            ? continuation.watermark
+            : new SourceWatermark(plan.source(), start.snapshot(), progress.clockMillis());
+    SourceBatch batch =
+        consumer.readAfter(
+            start.ranges(),
+            progress.isLogNearLimit() ? watermark.listLeadingPartitions() : List.of());
+    RowBatch rows = parseMessages(batch);
+    watermark.addReads(rows, batch.listReads(), progress);
+    long watermarkMillis = plan.getLastWindowEnd(watermark.computeWatermark());
+    long version = previous.version() + 1;
+    SourceCheckpoint next =
+        new SourceCheckpoint(
+            version,
+            watermarkMillis,
+            consumer.getTopicId(),
+            Optional.ofNullable(consumer.takeLastGap()).orElse(previous.lastGap()),
+            batch.listRanges(),
+            batch.computeBatchId(version),
+            watermark.completeReads());
+    if (isUnchanged(previous, next)
+        && Math.abs(progress.clockMillis() - checkpointClockMillis) < CHECKPOINT_INTERVAL_MILLIS) {
+      continuation = new Continuation(previous, watermark);
+    } else {
+      checkpointClockMillis = progress.clockMillis();
+      continuation =
+          proposeAndIngest(next, batch, rows)
+              ? new Continuation(next.completeBatch(), watermark)
+              : null;
+    }
+    return next;
+  }
+
+  private static boolean isUnchanged(SourceCheckpoint previous, SourceCheckpoint next) {
+    return next.pendingBatchId() == null
+        && next.ranges().equals(previous.ranges())
+        && next.watermarkMillis() == previous.watermarkMillis()
+        && Objects.equals(next.lastGap(), previous.lastGap());
+  }
+
+  /** Compaction, retention or truncation may have changed the ranges since they were first read. */
+  private void finishPendingBatch(SourceCheckpoint checkpoint, long batchId) {
+    SourceBatch batch = consumer.readRanges(checkpoint.ranges());
+    RowBatch rows = parseMessages(batch);
+    if (Objects.equals(batch.computeBatchId(checkpoint.version()), batchId)) {
+      ingestBatch(batchId, batch, rows);
+      return;
+    }
+    long version = checkpoint.version() + 1;
+    String gap =
+        ("compaction, retention or truncation changed messages of topic=%s before they were stored,"
+                + " so messages may be missing; continued with those that remain")
+            .formatted(endpoint.topic());
+    proposeAndIngest(
+        new SourceCheckpoint(
+            version,
+            checkpoint.watermarkMillis(),
+            checkpoint.topicId(),
+            Objects.requireNonNullElse(consumer.takeLastGap(), gap),
+            batch.listRanges(),
+            batch.computeBatchId(version),
+            checkpoint.snapshot()),
+        batch,
+        rows);
+  }
+
+  /** Repeats the batch of a format 1 checkpoint under that format's ID, and records its commit. */
+  private void finishUnidentifiedBatch(SourceCheckpoint checkpoint) {
+    SourceBatch batch = consumer.readRanges(checkpoint.ranges());
+    long batchId = Hashing.xxh3_64().hashLongLongToLong(jobId.hashCode(), checkpoint.version());
+    ingestBatch(batchId, batch, parseMessages(batch));
+    proposeCheckpoint(
+        new SourceCheckpoint(
+            checkpoint.version() + 1,
+            checkpoint.watermarkMillis(),
+            checkpoint.topicId(),
+            checkpoint.lastGap(),
+            checkpoint.ranges(),
+            null,
+            new SourceSnapshot(0, 0, null, List.of())));
+  }
+
+  /** Returns false if the ledger has another reader's checkpoint instead. */
+  private boolean proposeAndIngest(SourceCheckpoint next, SourceBatch batch, RowBatch rows) {
+    boolean isAccepted = proposeCheckpoint(next);
+    if (isAccepted && next.pendingBatchId() != null) {
+      ingestBatch(next.pendingBatchId(), batch, rows);
+    }
+    return isAccepted;
+  }
+
+  private boolean proposeCheckpoint(SourceCheckpoint next) {
     SourceProgress updated =
         client.callService((service, callback) -> service.updateSource(jobId, next, callback));
-    if (updated.checkpoint().equals(next)) {
-      ingestBatch(next, batch, updated.clockMillis());
-    }
+    return updated.checkpoint().equals(next);
   }
 
-  /** Follows each read, which may already have applied this topic's offsets to its successor. */
-  private void requireSameTopic() {
-    if (!consumer.fetchTopicId().equals(topicId)) {
-      throw new IllegalStateException("the topic was created again, and is read from its start");
-    }
-  }
-
-  private ParsedBatch parseMessages(SourceConsumer.Messages messages, SourceProgress progress) {
-    List<ConsumerRecord<byte[], byte[]>> records =
-        messages.records().stream().flatMap(List::stream).toList();
+  private RowBatch parseMessages(SourceBatch batch) {
     RowBatch rows =
         BatchParser.parseJsonMessages(
-            records.stream()
-                .map(record -> Objects.requireNonNullElse(record.value(), EMPTY_MESSAGE))
-                .toList(),
-            plan);
+            batch.listMessages().stream().map(Message::value).toList(), plan);
+    if (!rows.listWarnings().isEmpty() && System.nanoTime() - nextWarningNanos >= 0) {
+      nextWarningNanos = System.nanoTime() + WARNING_INTERVAL.toNanos();
+      rows.listWarnings().forEach(warning -> LOGGER.warn("job={}: {}", plan.name(), warning));
+    }
     new DerivedColumnEvaluator(plan).addDerivedColumns(rows);
-    long untilMillis = progress.clockMillis() + EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
-    Map<Integer, EventTimeSummary> summaries = new TreeMap<>();
-    int fromRow = 0;
-    for (int partition = 0; partition < messages.records().size(); partition++) {
-      int toRow = fromRow + messages.records().get(partition).size();
-      long fingerprint = messages.ranges().get(partition).endOffset();
-      EventTimeSummary summary =
-          EventTimeSummary.fromRows(rows, fromRow, toRow, untilMillis, fingerprint);
-      if (summary != null) {
-        summaries.put(partition, summary);
-        watermark.markActive(partition, progress);
-      }
-      fromRow = toRow;
-    }
-    return new ParsedBatch(records, rows, summaries);
+    return rows;
   }
 
-  private void ingestBatch(SourceCheckpoint checkpoint, ParsedBatch batch, long clockMillis) {
-    if (!batch.messages.isEmpty()) {
-      long batchId = Hashing.xxh3_64().hashLongLongToLong(jobId.hashCode(), checkpoint.version());
-      BatchRequest request = new BatchRequest(null, batchId, batchId);
-      Admission admission = client.admitBatch(jobId, request, BatchExtent.fromRows(batch.rows));
-      IngestReply reply =
-          client.commitBatch(
-              PreparedBatch.encodeBatch(
-                  admission, batch.rows, row -> formatOrigin(batch.messages.get(row))));
-      counters.countReply(admission, reply);
-    }
-    batch.summaries.forEach(
-        (partition, summary) -> watermark.addAnsweredMessages(partition, summary, clockMillis));
-    answeredVersion = checkpoint.version();
+  private void ingestBatch(long batchId, SourceBatch batch, RowBatch rows) {
+    List<Message> messages = batch.listMessages();
+    BatchRequest request = new BatchRequest(null, batchId, batchId);
+    Admission admission = client.admitBatch(jobId, request, BatchExtent.fromRows(rows));
+    IngestReply reply =
+        client.commitBatch(
+            PreparedBatch.encodeBatch(admission, rows, row -> formatOrigin(messages.get(row))));
+    counters.countReply(admission, reply);
   }
 
-  private static String formatOrigin(ConsumerRecord<byte[], byte[]> message) {
-    return "%s-%d@%d".formatted(message.topic(), message.partition(), message.offset());
+  private String formatOrigin(Message message) {
+    return "%s-%d@%d".formatted(endpoint.topic(), message.partition(), message.offset());
   }
 }

@@ -5,11 +5,16 @@ import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
@@ -21,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  * See {@code journal/kafka-log.md}.
  */
 public final class KafkaClientSettings {
+  private static final String REQUEST_TIMEOUT_KEY = "request.timeout.ms";
+  private static final String API_TIMEOUT_KEY = "default.api.timeout.ms";
+  private static final String DELIVERY_TIMEOUT_KEY = "delivery.timeout.ms";
+  private static final long MIN_DISTANT_API_TIMEOUT_MILLIS = 10_000;
+  private static final long KAFKA_LINGER_MILLIS = 5;
+
   private static final Map<String, Object> FAILOVER_PROPERTIES =
       Map.of(
           "request.timeout.ms", 1000,
@@ -97,6 +108,23 @@ public final class KafkaClientSettings {
     return addresses.isEmpty() ? servers : String.join(",", addresses);
   }
 
+  /**
+   * Returns settings for a cluster that may be distant: a request takes up to {@code
+   * minRequestTimeout} and a call at least 10 s, unless the connection properties allow more.
+   */
+  public KafkaClientSettings raiseTimeouts(Duration minRequestTimeout) {
+    Map<String, Object> properties = new HashMap<>(connectionProperties);
+    long timeoutMillis = minRequestTimeout.toMillis();
+    raiseProperty(properties, REQUEST_TIMEOUT_KEY, timeoutMillis);
+    raiseProperty(properties, "socket.connection.setup.timeout.max.ms", timeoutMillis);
+    raiseProperty(properties, API_TIMEOUT_KEY, MIN_DISTANT_API_TIMEOUT_MILLIS);
+    return new KafkaClientSettings(properties, external);
+  }
+
+  public Duration getRequestTimeout() {
+    return Duration.ofMillis(getNumber(mergeProperties(Map.of()), REQUEST_TIMEOUT_KEY, 0));
+  }
+
   public Map<String, Object> createAdminProperties() {
     return mergeProperties(Map.of());
   }
@@ -105,7 +133,8 @@ public final class KafkaClientSettings {
     return createProducerProperties(Map.of());
   }
 
-  Map<String, Object> createProducerProperties(Map<String, Object> tuningProperties) {
+  /** The connection properties override {@code tuningProperties}. */
+  public Map<String, Object> createProducerProperties(Map<String, Object> tuningProperties) {
     Map<String, Object> properties = mergeProperties(tuningProperties);
     properties.put("acks", "all");
     properties.put("enable.idempotence", true);
@@ -137,14 +166,51 @@ public final class KafkaClientSettings {
     properties.putAll(RESOURCE_PROPERTIES);
     properties.putAll(tuningProperties);
     properties.putAll(connectionProperties);
+    // Kafka refuses to create a client whose overall timeout is below its request timeout.
+    long requestTimeoutMillis = getNumber(properties, REQUEST_TIMEOUT_KEY, 0);
+    if (properties.containsKey(API_TIMEOUT_KEY)) {
+      raiseProperty(properties, API_TIMEOUT_KEY, requestTimeoutMillis);
+    }
+    if (properties.containsKey(DELIVERY_TIMEOUT_KEY)) {
+      long lingerMillis = getNumber(properties, "linger.ms", KAFKA_LINGER_MILLIS);
+      raiseProperty(properties, DELIVERY_TIMEOUT_KEY, requestTimeoutMillis + lingerMillis);
+    }
     return properties;
+  }
+
+  private static void raiseProperty(Map<String, Object> properties, String key, long minValue) {
+    long value = Math.max(getNumber(properties, key, 0), minValue);
+    properties.put(key, (int) Math.min(value, Integer.MAX_VALUE));
+  }
+
+  private static long getNumber(Map<String, Object> properties, String key, long defaultValue) {
+    return (Long)
+        ConfigDef.parseType(key, properties.getOrDefault(key, defaultValue), ConfigDef.Type.LONG);
   }
 
   static Map<String, Object> readProperties(Path file) {
     try {
-      return Utils.propsToMap(Utils.loadProps(file.toString()));
+      Map<String, Object> properties = Utils.propsToMap(Utils.loadProps(file.toString()));
+      checkProperties(properties);
+      return properties;
     } catch (IOException e) {
       throw new ConfigurationException("kafka-config=%s cannot be read: %s".formatted(file, e), e);
+    } catch (ConfigException e) {
+      throw new ConfigurationException("kafka-config=%s: %s".formatted(file, e.getMessage()), e);
     }
+  }
+
+  /** Clients are created later and repeatedly, when a bad property would only cause retries. */
+  private static void checkProperties(Map<String, Object> fileProperties) {
+    if (fileProperties.containsKey("transactional.id")) {
+      throw new ConfigException(
+          "transactional.id must not be set, because each writer has its own");
+    }
+    Map<String, Object> properties = new HashMap<>(fileProperties);
+    // The configuration classes require an address, but do not resolve it.
+    properties.putIfAbsent("bootstrap.servers", "unused.invalid:1");
+    KafkaClientSettings settings = new KafkaClientSettings(properties);
+    ProducerConfig _ = new ProducerConfig(settings.createProducerProperties());
+    ConsumerConfig _ = new ConsumerConfig(settings.createConsumerProperties());
   }
 }

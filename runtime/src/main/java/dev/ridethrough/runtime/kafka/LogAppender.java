@@ -17,6 +17,9 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Appends through one producer per {@link AppendMode}, each created at its first use. A send never
@@ -30,6 +33,8 @@ final class LogAppender implements AutoCloseable {
   private static final long RETRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long RETRY_INTERVAL_MILLIS = 10;
   private static final int BATCHED_LINGER_MILLIS = 50;
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogAppender.class);
 
   private record Append(
       ProducerRecord<byte[], byte[]> record,
@@ -46,6 +51,8 @@ final class LogAppender implements AutoCloseable {
   /** Confined to the executor's thread. */
   private final Map<AppendMode, Producer<byte[], byte[]>> producers =
       new EnumMap<>(AppendMode.class);
+
+  private @Nullable Long lastLogTimeNanos;
 
   LogAppender(KafkaClientSettings settings) {
     this(mode -> createProducer(settings, mode), System::nanoTime);
@@ -101,6 +108,7 @@ final class LogAppender implements AutoCloseable {
           });
     } catch (KafkaException | IllegalStateException e) {
       // An exception that send() throws, instead of reporting it, leaves the producer unusable.
+      logFailure(e);
       closeProducer(append.mode());
       append.offset().completeExceptionally(e);
     }
@@ -119,7 +127,17 @@ final class LogAppender implements AutoCloseable {
         && nowNanos - append.retryDeadlineNanos() < 0) {
       sendRecord(append);
     } else {
+      logFailure(failure);
       append.offset().completeExceptionally(failure);
+    }
+  }
+
+  /** Callers retry without logging, which would hide a permanent cause such as a wrong password. */
+  private void logFailure(Exception failure) {
+    long nowNanos = nanoClock.getAsLong();
+    if (lastLogTimeNanos == null || nowNanos - lastLogTimeNanos >= LOG_INTERVAL_NANOS) {
+      lastLogTimeNanos = nowNanos;
+      LOGGER.warn("An append to the log failed: {}", KafkaErrors.describeCauses(failure));
     }
   }
 

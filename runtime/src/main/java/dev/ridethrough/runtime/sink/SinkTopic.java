@@ -49,10 +49,6 @@ final class SinkTopic implements AutoCloseable {
           BUFFER_BYTES,
           "buffer.memory",
           BUFFER_BYTES,
-          "request.timeout.ms",
-          3_000,
-          "delivery.timeout.ms",
-          20_000,
           "max.block.ms",
           20_000,
           "transaction.timeout.ms",
@@ -66,12 +62,12 @@ final class SinkTopic implements AutoCloseable {
   SinkTopic(KafkaClientSettings settings, String topic, UUID jobId, int maxMessageBytes) {
     this.maxMessageBytes = maxMessageBytes;
     firstPartition = new TopicPartition(topic, 0);
-    Map<String, Object> properties = settings.createProducerProperties();
+    KafkaClientSettings distantSettings = settings.raiseTimeouts(Duration.ofSeconds(3));
+    Map<String, Object> properties =
+        distantSettings.createProducerProperties(Map.of("delivery.timeout.ms", 20_000));
     properties.putAll(PRODUCER_PROPERTIES);
     properties.put("transactional.id", "ridethrough." + jobId + ".sink");
-    Map<String, Object> adminProperties = settings.createAdminProperties();
-    adminProperties.put("default.api.timeout.ms", 10_000);
-    admin = Admin.create(adminProperties);
+    admin = Admin.create(distantSettings.createAdminProperties());
     try {
       producer = new KafkaProducer<>(properties);
     } catch (RuntimeException e) {

@@ -1,7 +1,13 @@
 package dev.ridethrough.runtime.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.runtime.config.ConfigurationException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.CommonClientConfigs;
@@ -11,6 +17,9 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KafkaClientSettingsTest {
   private final KafkaClientSettings settings =
@@ -35,6 +44,31 @@ class KafkaClientSettingsTest {
       assertThat(config.getLong("retry.backoff.max.ms") * (1 + jitter))
           .isLessThan(config.getLong("reconnect.backoff.ms") * (1 - jitter));
     }
+  }
+
+  @Test
+  void raisesOverallTimeoutsToAConfiguredRequestTimeout() {
+    KafkaClientSettings configured =
+        new KafkaClientSettings(Map.of("bootstrap.servers", "a:1", "request.timeout.ms", "30000 "));
+    assertThat(
+            configured.createProducerProperties(
+                Map.of("delivery.timeout.ms", 10_000, "linger.ms", 50)))
+        .containsEntry("delivery.timeout.ms", 30_050);
+    KafkaClientSettings raised = configured.raiseTimeouts(Duration.ofSeconds(3));
+    assertThat(raised.getRequestTimeout()).hasSeconds(30);
+    assertThat(raised.createAdminProperties()).containsEntry("default.api.timeout.ms", 30_000);
+    assertThat(settings.raiseTimeouts(Duration.ofSeconds(3)).getRequestTimeout()).hasSeconds(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"request.timeout.ms=30s", "retries=0", "fetch.min.bytes=-1", "transactional.id=a"})
+  void refusesAFileWithAnUnusableProperty(String property, @TempDir Path directory)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("kafka.properties"), property);
+    assertThatThrownBy(() -> KafkaClientSettings.fromConnection("a.invalid:1", null, file))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContainingAll(file.toString(), property.substring(0, property.indexOf('=')));
   }
 
   @Test

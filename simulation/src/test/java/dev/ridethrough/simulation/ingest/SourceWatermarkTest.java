@@ -4,70 +4,168 @@ import static dev.ridethrough.simulation.environment.Scheduler.START_EPOCH_MILLI
 import static dev.ridethrough.simulation.ingest.IngestFixture.HISTORY_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.gateway.ingest.EventTimeSummary;
-import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
-import dev.ridethrough.core.gateway.ingest.SourceProgress;
-import dev.ridethrough.core.gateway.ingest.SourceWatermark;
-import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
+import dev.ridethrough.core.gateway.ingest.SourceSnapshot.Hold;
+import dev.ridethrough.core.gateway.ingest.SourceStatus.HoldReason;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SourceWatermarkTest {
   private static final long DELAY_MILLIS = 500;
+  private static final long LONGEST_PAUSE_MILLIS = 599_000;
 
-  private final SourceWatermark watermark =
-      new SourceWatermark(IngestFixture.planJob("", 10).source());
+  /** The delay and two read intervals. */
+  private static final long NORMAL_LAG_MILLIS = 700;
 
-  @BeforeEach
-  void addPartitions() {
-    watermark.addPartitions(2, START_EPOCH_MILLIS);
+  private SourceTopicModel topic = new SourceTopicModel(3, "");
+
+  @ParameterizedTest
+  @CsvSource({"100, false", "1000, false", "1000, true"})
+  void holdsForAPausedBusyPartition(long intervalMillis, boolean restartsReader) {
+    topic.runProducers(6_000, intervalMillis, 100);
+    long pauseMillis = topic.getClockMillis();
+    for (int half = 0; half < 2; half++) {
+      topic.runProducers(LONGEST_PAUSE_MILLIS / 2, 0, 100);
+      if (restartsReader) {
+        topic.restartReader(0);
+      }
+    }
+    topic.readTopic();
+    assertThat(topic.findHold()).isEqualTo(new Hold(0, HoldReason.SILENT, pauseMillis + 100));
+    topic.writeMessages(0, pauseMillis, topic.getClockMillis(), intervalMillis);
+    topic.runProducers(2_000, 100, 100);
+    assertThat(topic.getLateCount()).isZero();
+    assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
+    assertThat(topic.findHold()).isNull();
   }
 
   @Test
-  void holdsForAPartitionWithAnUnreadBacklog() {
-    addMessages(0, HISTORY_MILLIS, createProgress(60_000, false));
-    assertThat(watermark.computeWatermark(true)).isZero();
+  void holdsForAPausedTopicOfRarePartitionsWhoseBacklogsArriveApart() {
+    topic.runProducers(60_000, 5_000, 6_000, 7_000);
+    long pauseMillis = topic.getClockMillis();
+    topic.runProducers(LONGEST_PAUSE_MILLIS);
+    assertThat(topic.findHold()).isEqualTo(new Hold(0, HoldReason.TOPIC_SILENT, pauseMillis + 100));
+    for (int partition = 0; partition < 3; partition++) {
+      topic.writeMessages(partition, pauseMillis, topic.getClockMillis(), 5_000);
+      topic.runProducers(400);
+    }
+    assertThat(topic.getLateCount()).isZero();
   }
 
   @Test
-  void passesAnIdlePartitionSoonerInALiveJob() {
-    addMessages(0, HISTORY_MILLIS, createProgress(0, false));
-    watermark.markCaughtUp(1, START_EPOCH_MILLIS + 1_000);
-    assertThat(watermark.computeWatermark(false)).isZero();
-    assertThat(watermark.computeWatermark(true)).isEqualTo(HISTORY_MILLIS - DELAY_MILLIS);
-    watermark.markCaughtUp(1, START_EPOCH_MILLIS + 10_000);
-    assertThat(watermark.computeWatermark(false)).isEqualTo(HISTORY_MILLIS - DELAY_MILLIS);
+  void recognizesRandomArrivalsOfOneMessageASecond() {
+    for (int seed = 0; seed < 50; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      topic = new SourceTopicModel(2, "");
+      for (int step = 0; step < 600; step++) {
+        topic.runProducers(100, random.nextInt(10) == 0 ? 100 : 0, 100);
+      }
+      topic.runProducers(30_000, 0, 100);
+      assertThat(topic.getLagMillis()).as("seed=%d", seed).isGreaterThan(30_000);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_000, 10_000, 60_000})
+  void passesRareAndEmptyPartitions(long intervalMillis) {
+    // Reading a long history at once does not make a partition busy.
+    topic.writeMessages(1, HISTORY_MILLIS, START_EPOCH_MILLIS, intervalMillis);
+    topic.runProducers(11_000, 100, intervalMillis);
+    for (int step = 0; step < 2_000; step++) {
+      topic.runProducers(100, 100, intervalMillis);
+      assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS + 1_000);
+    }
+  }
+
+  @Test
+  void passesABusyPartitionThatHasBecomeRare() {
+    topic.runProducers(60_000, 100, 100);
+    topic.runProducers(65_000, 100, 10_000);
+    assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS + 1_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 600000, 0", "'', 600000, 100", "'idle_timeout: 5s', 5000, 0"})
+  void stopsHoldingAtTheIdleTimeoutInSpiteOfARestart(
+      String setting, long timeoutMillis, long otherIntervalMillis) {
+    topic = new SourceTopicModel(2, setting);
+    topic.runProducers(6_000, 100, 100);
+    topic.runProducers(timeoutMillis - 500, 0, otherIntervalMillis);
+    assertThat(topic.getLagMillis()).isGreaterThanOrEqualTo(timeoutMillis - 500);
+    topic.restartReader(0);
+    topic.runProducers(1_000, 0, otherIntervalMillis);
+    assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotCountAnOutageAsSilence(boolean restartsReader) {
+    topic.runProducers(6_000, 100, 100);
+    topic.readTopic();
+    long outageMillis = topic.getClockMillis();
+    if (restartsReader) {
+      topic.restartReader(3_600_000);
+    } else {
+      topic.advanceClock(3_600_000);
+    }
+    topic.runProducers(30_000);
+    topic.writeMessages(0, outageMillis, topic.getClockMillis(), 1_000);
+    topic.readTopic();
+    assertThat(topic.getLateCount()).isZero();
+  }
+
+  @Test
+  void holdsForAnOpenTransactionInAnIdlePartitionBeyondTheTimeout() {
+    topic.runProducers(6_000, 100);
+    topic.setTransactionOpen(1, true);
+    topic.runProducers(100, 100, 100);
+    long startMillis = topic.getClockMillis();
+    topic.runProducers(900_000, 100);
+    assertThat(topic.findHold())
+        .isEqualTo(new Hold(1, HoldReason.OPEN_TRANSACTION, startMillis + 100));
+    topic.setTransactionOpen(1, false);
+    topic.runProducers(11_000, 100);
+    assertThat(topic.getLateCount()).isZero();
+    assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
+  }
+
+  @Test
+  void followsTheClockWhileTheTopicHasNeverHadAMessage() {
+    topic.runProducers(2_000);
+    assertThat(topic.getLagMillis()).isEqualTo(DELAY_MILLIS);
+  }
+
+  @Test
+  void holdsForAPausedReplayOfSparseEventTimes() {
+    topic.startBackfill();
+    for (int minute = 0; minute < 1_000; minute++) {
+      long timeMillis = HISTORY_MILLIS + minute * 60_000L;
+      IntStream.range(minute < 60 ? 0 : 1, 3)
+          .forEach(partition -> topic.writeMessages(partition, timeMillis, timeMillis + 1, 1));
+      topic.readTopic();
+    }
+    assertThat(topic.getWatermarkMillis()).isEqualTo(HISTORY_MILLIS + 58 * 60_000 - DELAY_MILLIS);
   }
 
   @Test
   void waitsForAllPartitionsWhenAnIdleBackfillResumes() {
-    List.of(0, 1).forEach(index -> watermark.markCaughtUp(index, START_EPOCH_MILLIS + 20_000));
-    addMessages(0, HISTORY_MILLIS, createProgress(20_000, false));
-    assertThat(watermark.computeWatermark(false)).isZero();
+    topic.startBackfill();
+    topic.runProducers(20_000);
+    topic.writeMessages(0, HISTORY_MILLIS, HISTORY_MILLIS + 2, 1);
+    topic.runProducers(9_000);
+    assertThat(topic.getWatermarkMillis()).isZero();
+    topic.runProducers(2_000);
+    assertThat(topic.getWatermarkMillis()).isEqualTo(HISTORY_MILLIS - DELAY_MILLIS);
   }
 
   @Test
-  void pausesAllButTheSlowestPartitionNearTheLogLimit() {
-    addMessages(0, HISTORY_MILLIS + 60_000, createProgress(0, false));
-    addMessages(1, HISTORY_MILLIS, createProgress(0, false));
-    assertThat(watermark.shouldPause(0, createProgress(0, false))).isFalse();
-    assertThat(watermark.shouldPause(0, createProgress(0, true))).isTrue();
-    assertThat(watermark.shouldPause(1, createProgress(0, true))).isFalse();
-  }
-
-  private void addMessages(int partition, long timeMillis, SourceProgress progress) {
-    watermark.markActive(partition, progress);
-    watermark.addAnsweredMessages(
-        partition,
-        new EventTimeSummary(timeMillis, timeMillis, timeMillis, 1),
-        progress.clockMillis());
-  }
-
-  private static SourceProgress createProgress(long elapsedMillis, boolean isLogNearLimit) {
-    return new SourceProgress(
-        new SourceCheckpoint(0, 0, "", null, List.of()),
-        false,
-        isLogNearLimit,
-        START_EPOCH_MILLIS + elapsedMillis);
+  void listsAllButTheSlowestPartitionAsLeading() {
+    topic.writeMessages(0, HISTORY_MILLIS, HISTORY_MILLIS + 60_000, 1_000);
+    topic.writeMessages(1, HISTORY_MILLIS, HISTORY_MILLIS + 30_000, 1_000);
+    topic.runProducers(2_000);
+    assertThat(topic.listLeadingPartitions()).containsExactly(0);
   }
 }

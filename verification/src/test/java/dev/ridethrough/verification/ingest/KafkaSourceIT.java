@@ -10,12 +10,14 @@ import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.cluster.Node;
 import dev.ridethrough.verification.cluster.Role;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -23,18 +25,25 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** A user's topic, written with kcat. Its last partition stays empty. */
+/** A user's topic, written with kcat and the Java producer. Its last partition stays empty. */
 class KafkaSourceIT {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static LocalCluster cluster;
@@ -43,7 +52,10 @@ class KafkaSourceIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = LocalCluster.startCluster(ClusterOptions.ofSize(1, 1, 2, 1));
+    cluster =
+        LocalCluster.startCluster(
+            ClusterOptions.ofSize(1, 1, 2, 1)
+                .withExtraArguments("--gateway-java-options=-Xmx512m"));
   }
 
   @AfterAll
@@ -65,7 +77,10 @@ class KafkaSourceIT {
         formatMessages(LongStream.range(0, 200).map(index -> HISTORY_MILLIS + index * 1_000)));
     try (CountingJob job =
         CountingJob.submitJob(
-            cluster.getGateway(0), "history", "kafka: {topic: history}", "producer_timeout: 2s")) {
+            cluster.getGateway(0),
+            "history",
+            "kafka: {topic: history, idle_timeout: 2s}",
+            "producer_timeout: 2s")) {
       Waits.waitUntil("99 closed windows", TIMEOUT, () -> job.sumRowCounts() >= 99 * 2_002);
       assertThat(job.sumRowCounts()).isEqualTo(99 * 2_002);
       List<JsonNode> rejected = job.listRejected();
@@ -78,9 +93,10 @@ class KafkaSourceIT {
   @Test
   void countsEachMessageOnceWhileGatewaysFail() throws Exception {
     String source =
-        "kafka: {topic: live, bootstrap_servers: \"%s\"}".formatted(cluster.getBootstrapServers());
+        "kafka: {topic: live, bootstrap_servers: \"%s\", idle_timeout: 1s}"
+            .formatted(cluster.getBootstrapServers());
     try (CountingJob job = CountingJob.submitJob(cluster.getGateway(0), "live", source)) {
-      Waits.waitUntil("a source error", TIMEOUT, () -> job.getStatus().hasNonNull("source_error"));
+      waitForSourceError(job, "the topic does not exist");
       createTopic("live");
       Waits.waitUntil(
           "no source error", TIMEOUT, () -> !job.getStatus().hasNonNull("source_error"));
@@ -124,8 +140,7 @@ class KafkaSourceIT {
   void countsNoMessageTwiceAfterAPartitionIsTruncated(boolean restartsReader) throws Exception {
     try (CountingJob job = startReadingJob("truncated_" + restartsReader, 100)) {
       Node broker = cluster.listNodes(Role.BROKER).getFirst();
-      Path segment =
-          broker.dataDirectory().resolve("log/" + job.name() + "-0/00000000000000000000.log");
+      Path segment = getFirstSegment(job.name());
       long retainedBytes = Files.size(segment);
       produceAndWait(job, 50);
       List<Node> victims = new ArrayList<>(List.of(broker));
@@ -160,6 +175,204 @@ class KafkaSourceIT {
       produceAndWait(job, 5);
       assertThat(closeAndCountRows(job)).isEqualTo(135);
     }
+  }
+
+  @Test
+  void countsATransactionThatCommitsAfterItsWindowsEnd() throws Exception {
+    createTopic("transactional");
+    try (CountingJob job = submitJob("transactional", "");
+        var plainProducer = createProducer(Map.of());
+        var transactionalProducer = createProducer(Map.of("transactional.id", "test"))) {
+      transactionalProducer.initTransactions();
+      transactionalProducer.beginTransaction();
+      sendCurrentMessages(transactionalProducer, job, 1, 1);
+      transactionalProducer.abortTransaction();
+      long messageCount = sendCurrentMessages(plainProducer, job, 30, 0);
+      transactionalProducer.beginTransaction();
+      messageCount += sendCurrentMessages(transactionalProducer, job, 2, 1);
+      messageCount += sendCurrentMessages(plainProducer, job, 40, 0);
+      waitForHold(job, 1, "open_transaction");
+      transactionalProducer.commitTransaction();
+      assertAllCounted(job, messageCount);
+    }
+  }
+
+  @Test
+  void countsTheBacklogOfAPausedPartitionAfterATakeover() throws Exception {
+    createTopic("paused");
+    try (CountingJob job = submitJob("paused", "");
+        var producer = createProducer(Map.of())) {
+      long messageCount = sendCurrentMessages(producer, job, 40, 0, 1);
+      long pauseMillis = System.currentTimeMillis();
+      messageCount += sendCurrentMessages(producer, job, 30, 0);
+      long topicPauseMillis = System.currentTimeMillis();
+      waitForHold(job, 1, "silent");
+      List<Node> gateways = cluster.listNodes(Role.GATEWAY);
+      cluster.killNodes(gateways);
+      cluster.startNodes(gateways);
+      Waits.sleepFor(Duration.ofSeconds(3));
+      waitForHold(job, 1, "silent");
+      long endMillis = System.currentTimeMillis();
+      produceMessages("paused", 0, formatMessages(LongStream.range(topicPauseMillis, endMillis)));
+      produceMessages("paused", 1, formatMessages(LongStream.range(pauseMillis, endMillis)));
+      assertAllCounted(job, messageCount + 2 * endMillis - pauseMillis - topicPauseMillis);
+    }
+  }
+
+  /** The input topic refuses the batch's large blocks until compaction has changed its range. */
+  @Test
+  void countsWhatRemainsOfABatchThatIsCompactedBeforeItsCommit() throws Exception {
+    try (CountingJob job = submitJob("compacted", "");
+        var producer = createProducer(Map.of())) {
+      String inputTopic = "ridethrough.%s.input".formatted(job.getStatus().get("id").asString());
+      setConfig(ConfigResource.Type.TOPIC, inputTopic, "max.message.bytes", "100");
+      createTopic("compacted");
+      List<String> messages = createHistory(1_000);
+      for (int index = 0; index < messages.size(); index++) {
+        producer.send(
+            new ProducerRecord<>("compacted", 0, "key" + index % 10, messages.get(index)));
+      }
+      producer.flush();
+      waitForSourceError(job, "the outcome is unknown");
+      setConfig(ConfigResource.Type.TOPIC, "compacted", "max.compaction.lag.ms", "1");
+      setConfig(ConfigResource.Type.TOPIC, "compacted", "cleanup.policy", "compact");
+      setConfig(ConfigResource.Type.BROKER, "", "log.cleaner.backoff.ms", "200");
+      Path segment = getFirstSegment("compacted");
+      Waits.waitUntil(
+          "the compaction",
+          TIMEOUT,
+          () -> {
+            // Only an append closes the active segment.
+            producer.send(new ProducerRecord<>("compacted", 0, "tombstone", null));
+            return segment.toFile().length() < 10_000;
+          });
+      setConfig(ConfigResource.Type.TOPIC, inputTopic, "max.message.bytes", "4000000");
+      waitForSourceError(job, "changed messages of topic=compacted before they were stored");
+      waitUntilRead(job);
+      assertThat(closeAndCountRows(job)).isEqualTo(10);
+    }
+  }
+
+  /** One fetch holds all the messages in compressed form. */
+  @ParameterizedTest
+  @CsvSource({"50000, 20000", "200, 900000"})
+  void readsHighlyCompressedMessagesWithinTheHeap(int messageCount, int paddingBytes)
+      throws Exception {
+    String topic = "compressed_" + messageCount;
+    producePaddedHistory(topic, messageCount, paddingBytes, "zstd");
+    try (CountingJob job = submitJob(topic, "")) {
+      assertAllCounted(job, messageCount);
+    }
+  }
+
+  @Test
+  void readsABacklogAt8MegabitsPerSecondAndReportsAnOutage() throws Exception {
+    producePaddedHistory("distant", 5_000, 1_000, "none");
+    int brokerPort = URI.create("kafka://" + cluster.getBootstrapServers()).getPort();
+    ThrottledKafkaProxy proxy = new ThrottledKafkaProxy(brokerPort, 1_000_000);
+    try (CountingJob job =
+        submitJob("distant", "bootstrap_servers: '%s'".formatted(proxy.getAddress()))) {
+      try (proxy) {
+        assertAllCounted(job, 5_000);
+      }
+      waitForSourceError(job, "cannot read topic=distant from " + proxy.getAddress());
+    }
+  }
+
+  /** The short {@code producer_timeout} only shortens the first wait for the empty partition. */
+  private static CountingJob submitJob(String topic, String kafkaSetting) {
+    String source = "kafka: {topic: %s, %s}".formatted(topic, kafkaSetting);
+    return CountingJob.submitJob(cluster.getGateway(0), topic, source, "producer_timeout: 1s");
+  }
+
+  private static void assertAllCounted(CountingJob job, long expectedCount) {
+    waitUntilRead(job);
+    assertThat(job.listRejected()).allMatch(row -> row.get("reason").asString().equals("invalid"));
+    Waits.waitUntil(
+        "all messages counted",
+        TIMEOUT,
+        () -> {
+          job.closeWindows(System.currentTimeMillis());
+          return job.sumRowCounts() >= expectedCount;
+        });
+    assertThat(job.sumRowCounts()).isEqualTo(expectedCount);
+  }
+
+  /** Appends an invalid message to the first two partitions, and waits for their rejections. */
+  private static void waitUntilRead(CountingJob job) {
+    String marker = UUID.randomUUID().toString();
+    try (var producer = createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>(job.name(), 0, marker, marker));
+      producer.send(new ProducerRecord<>(job.name(), 1, marker, marker));
+    }
+    Waits.waitUntil(
+        "the markers' rejections",
+        TIMEOUT,
+        () ->
+            job.listRejected().stream().filter(row -> row.toString().contains(marker)).count()
+                >= 2);
+  }
+
+  private static void waitForHold(CountingJob job, int partition, String reason) {
+    Waits.waitUntil(
+        "holding_partition=%d with hold_reason=%s".formatted(partition, reason),
+        TIMEOUT,
+        () -> {
+          JsonNode source = job.getStatus().path("kafka_source");
+          return source.path("holding_partition").asInt(-1) == partition
+              && source.path("hold_reason").asString("").equals(reason);
+        });
+  }
+
+  /** Sends one message to each partition every 100 ms, and returns the number of messages. */
+  private static long sendCurrentMessages(
+      KafkaProducer<String, String> producer, CountingJob job, int roundCount, int... partitions) {
+    for (int round = 0; round < roundCount; round++) {
+      String message = formatMessages(LongStream.of(System.currentTimeMillis())).getFirst();
+      for (int partition : partitions) {
+        producer.send(new ProducerRecord<>(job.name(), partition, null, message));
+      }
+      producer.flush();
+      Waits.sleepFor(Duration.ofMillis(100));
+    }
+    return (long) roundCount * partitions.length;
+  }
+
+  private static void producePaddedHistory(
+      String topic, int messageCount, int paddingBytes, String compression) throws Exception {
+    createTopic(topic);
+    String prefix = "{\"padding\": \"%s\", ".formatted("x".repeat(paddingBytes));
+    List<String> messages = createHistory(messageCount);
+    try (var producer =
+        createProducer(Map.of("compression.type", compression, "batch.size", 500_000))) {
+      for (int index = 0; index < messageCount; index++) {
+        String message = prefix + messages.get(index).substring(1);
+        producer.send(new ProducerRecord<>(topic, index % 2, null, message));
+      }
+    }
+  }
+
+  private static KafkaProducer<String, String> createProducer(Map<String, Object> settings) {
+    Map<String, Object> properties = new HashMap<>(settings);
+    properties.put("bootstrap.servers", cluster.getBootstrapServers());
+    properties.put("max.in.flight.requests.per.connection", 1);
+    return new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
+  }
+
+  private static void setConfig(ConfigResource.Type type, String name, String key, String value)
+      throws InterruptedException, ExecutionException {
+    var change = new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET);
+    try (Admin admin = createAdmin()) {
+      admin
+          .incrementalAlterConfigs(Map.of(new ConfigResource(type, name), List.of(change)))
+          .all()
+          .get();
+    }
+  }
+
+  private static Path getFirstSegment(String topic) {
+    Node broker = cluster.listNodes(Role.BROKER).getFirst();
+    return broker.dataDirectory().resolve("log/" + topic + "-0/00000000000000000000.log");
   }
 
   /** Returns a job that has read {@code messageCount} messages and a marker from a new topic. */

@@ -267,7 +267,10 @@ final class JobIngest implements LedgerReader.Listener {
   SourceProgress getSourceProgress() {
     JobWatermark watermark = getState().getWatermark();
     return new SourceProgress(
-        watermark.getSource(), watermark.isLive(), capacity.isNearLimit(), estimateClockMillis());
+        watermark.getSource().getCheckpoint(),
+        watermark.isLive(),
+        capacity.isNearLimit(),
+        estimateClockMillis());
   }
 
   IngestStatus getStatus() {

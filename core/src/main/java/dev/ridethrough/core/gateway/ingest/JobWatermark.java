@@ -3,6 +3,7 @@ package dev.ridethrough.core.gateway.ingest;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.KafkaEndpoint;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,7 @@ final class JobWatermark {
   private final ProducerTable producers;
   private final long delayMillis;
   private final EventTimeProgress progress;
-  private SourceCheckpoint source = SourceCheckpoint.INITIAL;
+  private final SourceState source = new SourceState();
   private long recordActiveMillis;
   private long forcedMillis;
   private boolean isLive;
@@ -29,9 +30,9 @@ final class JobWatermark {
     this.delayMillis = plan.source().watermarkDelayMillis();
   }
 
-  void readFrom(ByteReader reader) {
+  void readFrom(ByteReader reader, int formatVersion) {
     progress.readFrom(reader);
-    source = SourceCheckpoint.readFrom(reader);
+    source.readFrom(reader, formatVersion);
     recordActiveMillis = reader.readVarLong();
     forcedMillis = reader.readVarLong();
     isLive = reader.readBoolean();
@@ -47,7 +48,7 @@ final class JobWatermark {
     return isLive;
   }
 
-  SourceCheckpoint getSource() {
+  SourceState getSource() {
     return source;
   }
 
@@ -58,12 +59,6 @@ final class JobWatermark {
 
   void forceWatermark(long timeMillis) {
     forcedMillis = Math.max(forcedMillis, timeMillis);
-  }
-
-  void updateSource(SourceCheckpoint checkpoint) {
-    if (checkpoint.version() == source.version() + 1) {
-      source = checkpoint;
-    }
   }
 
   /** Applies the transitions that the passage of time causes in a backfill. */
@@ -126,14 +121,17 @@ final class JobWatermark {
 
   /** Returns null for a job without a Kafka source. */
   @Nullable SourceStatus findSourceStatus(long clockMillis) {
-    return plan.source().kafka() == null
+    KafkaEndpoint endpoint = plan.source().kafka();
+    return endpoint == null
         ? null
-        : new SourceStatus(null, null, null, null, null, source.lastGap());
+        : source.createStatus(
+            endpoint.formatProducerId().equals(findHolderName(clockMillis)), clockMillis);
   }
 
   /** The Kafka source never times out, because its messages remain readable. */
   private long getHoldMillis() {
-    long sourceMillis = plan.source().kafka() == null ? Long.MAX_VALUE : source.watermarkMillis();
+    long sourceMillis =
+        plan.source().kafka() == null ? Long.MAX_VALUE : source.getCheckpoint().watermarkMillis();
     ProducerState holder = producers.getHolder();
     return holder == null ? sourceMillis : Math.min(sourceMillis, holder.getWatermarkMillis());
   }

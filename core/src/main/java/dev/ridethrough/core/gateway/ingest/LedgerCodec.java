@@ -171,7 +171,7 @@ final class LedgerCodec {
       case SET_ENDPOINT_ERROR_TAG ->
           new SetEndpointError(
               EndpointRole.values()[reader.readByte()], reader.readOptional(reader::readString));
-      case UPDATE_SOURCE_TAG -> new UpdateSource(SourceCheckpoint.readFrom(reader));
+      case UPDATE_SOURCE_TAG -> new UpdateSource(SourceCheckpoint.readFrom(reader, version));
       default -> throw new FormatException("ledger command has unknown tag=" + tag);
     };
   }

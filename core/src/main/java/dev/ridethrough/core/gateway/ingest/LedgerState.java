@@ -61,7 +61,7 @@ final class LedgerState {
       state.rejections.readFrom(reader);
     }
     state.producers.readFrom(reader);
-    state.watermark.readFrom(reader);
+    state.watermark.readFrom(reader, version);
     state.closedInput = ClosedInput.readFrom(reader);
     state.formatVersion = version == 1 ? 1 : reader.readByte();
     state.needsInputUpgrade = version == 1 || reader.readBoolean();
@@ -233,7 +233,8 @@ final class LedgerState {
         }
       }
       case SetEndpointError error -> endpointErrors[error.role().ordinal()] = error.message();
-      case UpdateSource(SourceCheckpoint checkpoint) -> watermark.updateSource(checkpoint);
+      case UpdateSource(SourceCheckpoint checkpoint) ->
+          watermark.getSource().updateCheckpoint(checkpoint);
     }
   }
 
@@ -243,6 +244,9 @@ final class LedgerState {
   private void applyCommit(Commit commit) {
     if (formatVersion > 1
         && (commit.storedBefore(getClosedMillis()) || manifests.isTrimmed(commit.blocks()))) {
+      return;
+    }
+    if (!watermark.getSource().acceptCommit(commit.batchId())) {
       return;
     }
     manifests.addBlocks(commit.blocks());

@@ -44,7 +44,13 @@ class LedgerFormatTest {
               new LedgerCommand.SetEndpointError(EndpointRole.SINK, "c"),
               new LedgerCommand.UpdateSource(
                   new SourceCheckpoint(
-                      1, 2, "t", null, List.of(new SourceCheckpoint.OffsetRange(3, 4))))));
+                      1,
+                      2,
+                      "t",
+                      null,
+                      List.of(new SourceCheckpoint.OffsetRange(3, 4, null)),
+                      null,
+                      null))));
 
   @Test
   void readsTheEntrySample() {

@@ -1,0 +1,93 @@
+package dev.ridethrough.verification.ingest;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.ridethrough.verification.Waits;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * A slow link to one broker on loopback. All connections share the bandwidth of the responses, in
+ * which the broker's advertised port is replaced by the proxy's.
+ */
+final class ThrottledKafkaProxy implements AutoCloseable {
+  private static final String HOST = "127.0.0.1";
+  private static final int CHUNK_BYTES = 16_384;
+
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final Lock linkLock = new ReentrantLock(true);
+  private final ServerSocket listener;
+  private final int brokerPort;
+  private final long bytesPerSecond;
+
+  ThrottledKafkaProxy(int brokerPort, long bytesPerSecond) throws IOException {
+    this.listener = new ServerSocket(0, 0, InetAddress.ofLiteral(HOST));
+    this.brokerPort = brokerPort;
+    this.bytesPerSecond = bytesPerSecond;
+    Future<?> _ = executor.submit(this::acceptConnections);
+  }
+
+  String getAddress() {
+    return HOST + ":" + listener.getLocalPort();
+  }
+
+  @Override
+  public void close() throws IOException {
+    executor.shutdownNow();
+    listener.close();
+  }
+
+  private Void acceptConnections() throws IOException {
+    while (true) {
+      Socket client = listener.accept();
+      Future<?> _ = executor.submit(() -> relayConnection(client));
+    }
+  }
+
+  private Void relayConnection(Socket client) throws IOException {
+    try (client;
+        Socket broker = new Socket(listener.getInetAddress(), brokerPort)) {
+      Future<?> _ =
+          executor.submit(() -> client.getInputStream().transferTo(broker.getOutputStream()));
+      DataInputStream input = new DataInputStream(broker.getInputStream());
+      DataOutputStream output = new DataOutputStream(client.getOutputStream());
+      while (true) {
+        byte[] response =
+            new String(input.readNBytes(input.readInt()), ISO_8859_1)
+                .replace(encodeAddress(brokerPort), encodeAddress(listener.getLocalPort()))
+                .getBytes(ISO_8859_1);
+        output.writeInt(response.length);
+        for (int offset = 0; offset < response.length; offset += CHUNK_BYTES) {
+          int byteCount = Math.min(CHUNK_BYTES, response.length - offset);
+          waitForBandwidth(byteCount);
+          output.write(response, offset, byteCount);
+        }
+      }
+    }
+  }
+
+  private void waitForBandwidth(int byteCount) {
+    linkLock.lock();
+    try {
+      Waits.sleepFor(Duration.ofSeconds(byteCount).dividedBy(bytesPerSecond));
+    } finally {
+      linkLock.unlock();
+    }
+  }
+
+  /** In Kafka's protocol, a host name is followed by a 32-bit port. */
+  private static String encodeAddress(int port) {
+    return HOST + new String(ByteBuffer.allocate(4).putInt(port).array(), ISO_8859_1);
+  }
+}
