@@ -328,7 +328,7 @@ components:
     Time: {type: string, format: date-time}
     OptionalTime: {type: [string, "null"], format: date-time}
     Status: {type: string, enum: [unavailable, approximate, exact]}
-    JobState: {type: string, enum: [running, degraded, recovering, waiting]}
+    JobState: {type: string, enum: [running, degraded, recovering, suspended, waiting]}
     Columns:
       type: array
       items: {type: object, properties: {name: {type: string}, type: {type: string}}}
@@ -416,6 +416,7 @@ components:
         name: {type: string}
         id: {type: string, format: uuid}
         state: {$ref: "#/components/schemas/JobState"}
+        suspension_reason: {type: [string, "null"]}
         exact_until: {$ref: "#/components/schemas/OptionalTime"}
         rejections:
           type: [array, "null"]

@@ -34,6 +34,7 @@ function listResultAlerts(job, nowMillis) {
   const inexactCount = job.queries.reduce((sum, query) => sum + query.inexact_window_count, 0);
   const alerts = [
     job.state === "waiting" && ["unavailable", "No worker", `${formatCount(job.unassigned_partition_count, "partition")} without a worker.`],
+    job.state === "suspended" && ["unavailable", "Suspended", `Out of worker memory: ${job.suspension_reason}.`],
     listNames("unavailable") && ["unavailable", "Unavailable", `${listNames("unavailable")}: the newest window has no result within the error budget yet.`],
     listNames("stale") && ["stale", "Stale", `${listNames("stale")}: the next result is overdue. ${staleCause}`],
     listNames("approximate") && ["approximate", "Approximate", `${listNames("approximate")}: served within certain bounds while replay computes the exact values.`],

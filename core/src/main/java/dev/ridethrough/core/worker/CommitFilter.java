@@ -1,5 +1,6 @@
 package dev.ridethrough.core.worker;
 
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.BlockSet;
 import dev.ridethrough.core.block.CommitNotice;
@@ -32,6 +33,9 @@ final class CommitFilter {
   /** Beyond this, the oldest blocks are dropped; one that a manifest lists is then read again. */
   private static final long MAX_PENDING_BYTES = 64 << 20;
 
+/** A small memory pool lowers that limit to this share of its capacity. */
+private static final double MAX_POOL_SHARE = 0.125;
+
   /** A block that this many lists have omitted has probably lost its writer. */
   private static final int STALE_OMISSION_COUNT = 64;
 
@@ -49,14 +53,16 @@ final class CommitFilter {
   private final InputRecordCodec codec;
   private final LogPartition logPartition;
   private final Predicate<Block> isNeeded;
-  private final BlockSet committed = new BlockSet();
+  private final MemoryPool memory;
+private final BlockSet committed = new BlockSet();
   private final Deque<PendingBlock> pendingBlocks = new ArrayDeque<>();
   private final Deque<PendingBlock> committedBlocks = new ArrayDeque<>();
   private final NavigableMap<Long, Manifest> manifestsByEnd = new TreeMap<>();
   private long pendingBytes;
   private boolean hasLoggedDamage;
 
-  CommitFilter(InputRecordCodec codec, LogPartition logPartition, Predicate<Block> isNeeded) {
+  CommitFilter(InputRecordCodec codec, LogPartition logPartition, MemoryPool memory, Predicate<Block> isNeeded) {
+this.memory = memory;
     this.codec = codec;
     this.logPartition = logPartition;
     this.isNeeded = isNeeded;
@@ -89,7 +95,11 @@ final class CommitFilter {
     return decoded;
   }
 
-  /** Returns the next block that is known to be committed, or null. */
+  long getPendingBytes() {
+return pendingBytes;
+}
+
+/** Returns the next block that is known to be committed, or null. */
   @Nullable Block pollBlock() {
     PendingBlock next = committedBlocks.pollFirst();
     return next == null ? null : next.block;
@@ -136,7 +146,7 @@ final class CommitFilter {
     }
     pendingBlocks.addLast(pending);
     pendingBytes += pending.record.byteCount();
-    while (pendingBytes > MAX_PENDING_BYTES) {
+    while (pendingBytes > Math.min(MAX_PENDING_BYTES, (long) (MAX_POOL_SHARE * memory.getCapacityBytes()))) {
       removeOldestBlock();
     }
   }

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.worker;
 
+import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.Log;
@@ -19,7 +20,7 @@ import java.util.TreeMap;
  * catching up delays no other partition, and then join the cursor that is already at the log's end.
  */
 final class LiveReader {
-  private static final long STEP_NANOS = 4_000_000;
+  
 
   private final NodeEnvironment environment;
   private final JobState job;
@@ -40,7 +41,11 @@ final class LiveReader {
     return counters;
   }
 
-  void startPartitions(Collection<PartitionState> partitions) {
+  long getPendingBytes() {
+return scans.stream().mapToLong(LogScan::getPendingBytes).sum();
+}
+
+void startPartitions(Collection<PartitionState> partitions) {
     Map<Integer, List<PaneAssembler>> assemblersByLogPartition = new TreeMap<>();
     for (PartitionState partition : partitions) {
       assemblersByLogPartition
@@ -93,7 +98,7 @@ final class LiveReader {
 
   /** Reads the scans that have not sealed up to {@code pauseTimeMillis}, for a few milliseconds. */
   int readRecords(long pauseTimeMillis) {
-    long deadlineNanos = environment.clock().getNanos() + STEP_NANOS;
+    long deadlineNanos = StepDeadline.startStep(environment.clock()).deadlineNanos();
     int workCount = 0;
     for (int count = scans.size();
         count > 0 && environment.clock().getNanos() - deadlineNanos < 0;

@@ -71,7 +71,7 @@ final class LogScan {
     this.counters = counters;
     this.assemblers = new ArrayList<>(assemblers);
     logPartition = Topics.getInput(job.getId(), logPartitionIndex);
-    filter = new CommitFilter(codec, logPartition, this::isNeeded);
+    filter = new CommitFilter(codec, logPartition, environment.memory(), this::isNeeded);
     nextOffset =
         assemblers.stream()
             .mapToLong(
@@ -98,7 +98,12 @@ final class LogScan {
     return assemblers;
   }
 
-  long getFetchedBytes() {
+  /** Returns the size of the blocks that wait for their commit. */
+long getPendingBytes() {
+return filter.getPendingBytes();
+}
+
+long getFetchedBytes() {
     return fetchedBytes;
   }
 
@@ -198,7 +203,7 @@ final class LogScan {
     return true;
   }
 
-  /** Seals in one assembler only, as a seal takes far longer than a block. */
+  /** Runs one step of the seal in one assembler, as a seal takes far longer than a block. */
   private boolean applySeal() {
     if (!isSealCheckDue) {
       return false;
@@ -206,7 +211,9 @@ final class LogScan {
     for (PaneAssembler assembler : assemblers) {
       Manifest manifest = filter.findManifest(assembler.getNextPaneMillis());
       if (manifest != null && maySeal(assembler, manifest)) {
-        assembler.applyManifest(manifest);
+        if (!assembler.prepareSeal(manifest)) {
+assembler.applyManifest(manifest);
+}
         return true;
       }
     }

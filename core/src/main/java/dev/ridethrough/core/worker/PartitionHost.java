@@ -234,6 +234,7 @@ final class PartitionHost {
   }
 
   void stopAllPartitions() {
+List.copyOf(partitionsToRestore).forEach(this::stopPartition);
     List.copyOf(partitions.keySet()).forEach(this::stopPartition);
   }
 

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.worker;
 
+import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.Log;
@@ -32,7 +33,7 @@ final class ReplayScheduler {
   /** Bounds one worker's load on the brokers, and the memory of its replay cursors. */
   private static final int MAX_SCAN_COUNT = 3;
 
-  private static final long STEP_NANOS = 4_000_000;
+  
   private static final long PLANNING_INTERVAL_MILLIS = 500;
   private static final long MIN_MEASURED_BYTES = 32 << 20;
 
@@ -90,7 +91,11 @@ final class ReplayScheduler {
     return counters;
   }
 
-  boolean isActive() {
+  long getPendingBytes() {
+return runs.stream().mapToLong(run -> run.scan.getPendingBytes()).sum();
+}
+
+boolean isActive() {
     return !runs.isEmpty();
   }
 
@@ -153,7 +158,7 @@ final class ReplayScheduler {
       runIndex = (runIndex + 1) % runs.size();
       Run run = runs.get(runIndex);
       long startNanos = environment.clock().getNanos();
-      int workCount = run.scan.readRecords(startNanos + STEP_NANOS, () -> admitsRecord(run));
+      int workCount = run.scan.readRecords(StepDeadline.startStep(environment.clock()).deadlineNanos(), () -> admitsRecord(run));
       run.busyNanos += environment.clock().getNanos() - startNanos;
       if (isComplete(run)) {
         recordFetchSpeed(run);

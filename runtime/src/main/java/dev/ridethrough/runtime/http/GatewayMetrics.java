@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.http;
 
+import dev.ridethrough.core.status.JobStatusReport;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.NodeState;
@@ -94,7 +95,7 @@ final class GatewayMetrics implements MultiCollector {
             .name("ridethrough_job_rejected_records")
             .help("Records of the job that any gateway rejected");
     for (JobState job : state.listUserJobs()) {
-      JobView view = JobView.describeJob(gateway, job, List.of());
+      JobView view = JobView.describeJob(gateway, job, JobStatusReport.EMPTY);
       // Prometheus reserves the label `job` for the target.
       Labels jobLabels = Labels.of("job_name", view.name());
       addJobSamples(view, jobLabels);

@@ -1,5 +1,8 @@
 package dev.ridethrough.runtime.http;
 
+import java.util.function.Consumer;
+import java.util.HashMap;
+import dev.ridethrough.core.status.JobStatusReport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.control.ClusterState;
@@ -33,11 +36,11 @@ final class JobRoutes implements HttpService {
   private static final Duration TOPIC_CHANGE_TIMEOUT = Duration.ofSeconds(60);
 
   private record JobSummary(String name, UUID id, JobView.State state, List<String> queries) {
-    static JobSummary fromJob(GatewayNode gateway, JobState job) {
+    static JobSummary fromJob(GatewayNode gateway, JobState job, JobStatusReport report) {
       return new JobSummary(
           job.getPlan().name(),
           job.getId(),
-          JobView.getState(gateway, job),
+          JobView.getState(gateway, job, report),
           job.getPlan().queries().stream().map(QueryPlan::name).toList());
     }
   }
@@ -99,24 +102,20 @@ final class JobRoutes implements HttpService {
   }
 
   private void listJobs(ServerRequest request, ServerResponse response) {
-    List<JobSummary> jobs =
-        caller.callAndRead(
-            gateway::readClusterState,
-            state ->
-                state.listUserJobs().stream()
-                    .map(job -> JobSummary.fromJob(gateway, job))
-                    .toList());
+    List<JobState> states =
+        caller.callAndRead(gateway::readClusterState, state -> List.copyOf(state.listUserJobs()));
+    List<JobSummary> jobs = states.isEmpty() ? List.of() : readReports(states, (job, report) -> JobSummary.fromJob(gateway, job, report));
     JsonResponses.sendJson(response, Status.OK_200, Map.of("jobs", jobs));
   }
 
   private void sendStatus(ServerRequest request, ServerResponse response) {
     JobView view =
-        readReports(request, (job, partitions) -> JobView.describeJob(gateway, job, partitions));
+        readReport(request, (job, report) -> JobView.describeJob(gateway, job, report));
     JsonResponses.sendJson(response, Status.OK_200, view);
   }
 
   private void sendPartitions(ServerRequest request, ServerResponse response) {
-    List<PartitionStatus> reports = readReports(request, (_, partitions) -> partitions);
+    List<PartitionStatus> reports = readReport(request, (_, report) -> report.partitions());
     JsonResponses.sendJson(response, Status.OK_200, Map.of("partitions", reports));
   }
 
@@ -134,19 +133,27 @@ final class JobRoutes implements HttpService {
     response.status(Status.NO_CONTENT_204).send();
   }
 
-  /** Applies {@code reader} on the event loop; to no reports, if no worker answers. */
-  private <T> T readReports(
-      ServerRequest request, BiFunction<JobState, List<PartitionStatus>, T> reader) {
+private <T> T readReport(ServerRequest request, BiFunction<JobState, JobStatusReport, T> reader) {
     String jobName = request.path().pathParameters().get("job");
     JobState job = caller.callAgent(callback -> gateway.findJob(jobName, callback));
+    return readReports(List.of(job), reader).getFirst();
+  }
+
+  /** Applies {@code reader} on the event loop; to an empty report, if no worker answers. */
+  private <T> List<T> readReports(List<JobState> jobs, BiFunction<JobState, JobStatusReport, T> reader) {
     return caller.callAgent(
-        callback ->
-            gateway
-                .getStatusClient()
-                .fetchStatus(
-                    job.getId(),
-                    Callback.of(
-                        report -> callback.handleSuccess(reader.apply(job, report.partitions())),
-                        _ -> callback.handleSuccess(reader.apply(job, List.of())))));
+        callback -> {
+          Map<JobState, T> values = new HashMap<>();
+          for (JobState job : jobs) {
+            Consumer<JobStatusReport> reportHandler =
+                report -> {
+                  values.put(job, reader.apply(job, report));
+                  if (values.size() == jobs.size()) {
+                    callback.handleSuccess(jobs.stream().map(values::get).toList());
+                  }
+                };
+            gateway.getStatusClient().fetchStatus(job.getId(), Callback.of(reportHandler, _ -> reportHandler.accept(JobStatusReport.EMPTY)));
+          }
+        });
   }
 }

@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.http;
 
+import dev.ridethrough.core.status.JobStatusReport;
 import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.Recovery;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 record JobView(
     String name,
     UUID id,
-    State state,
+    State state, @Nullable String suspensionReason,
     IngestStatus.@Nullable Mode mode,
     @Nullable Instant watermark,
     @Nullable Instant closedUntil,
@@ -54,12 +55,11 @@ record JobView(
     List<PartitionView> partitions,
     String definition) {
 
-  /** DEGRADED means that a Kafka endpoint fails, and WAITING that some partition has no worker. */
+  /** DEGRADED means that a Kafka endpoint fails, and WAITING that some partition has no worker; SUSPENDED, that one lacks memory. */
   enum State {
     RUNNING,
     DEGRADED,
-    RECOVERING,
-    WAITING
+    RECOVERING, SUSPENDED, WAITING
   }
 
   /** {@code endedAt} is null while the recovery is in progress. */
@@ -117,8 +117,9 @@ record JobView(
     }
   }
 
-  /** Call it on the event loop. {@code partitions} are the workers' reports. */
-  static JobView describeJob(GatewayNode gateway, JobState job, List<PartitionStatus> partitions) {
+  /** Call it on the event loop.  */
+  static JobView describeJob(GatewayNode gateway, JobState job, JobStatusReport report) {
+List<PartitionStatus> partitions = report.partitions();
     JobPlan plan = job.getPlan();
     IngestStatus ingest = gateway.getIngestService().findStatus(job.getId()).orElse(null);
     RejectionTable rejections = gateway.getIngestService().findRejections(job.getId()).orElse(null);
@@ -126,7 +127,7 @@ record JobView(
     return new JobView(
         plan.name(),
         job.getId(),
-        getState(gateway, job),
+        getState(gateway, job, report), report.suspensionReason(),
         ingest == null ? null : ingest.mode(),
         ingest == null ? null : ingest.watermark(),
         ingest == null ? null : ingest.closedUntil(),
@@ -179,11 +180,14 @@ record JobView(
     return timeMillis > 0 ? Instant.ofEpochMilli(timeMillis) : null;
   }
 
-  static State getState(GatewayNode gateway, JobState job) {
+  static State getState(GatewayNode gateway, JobState job, JobStatusReport report) {
     if (countUnassignedPartitions(job) > 0) {
       return State.WAITING;
     }
-    boolean recovering =
+    if (report.suspensionReason() != null) {
+return State.SUSPENDED;
+}
+boolean recovering =
         job.listRecoveries().stream().anyMatch(recovery -> recovery.endMillis() == null);
     if (recovering) {
       return State.RECOVERING;

@@ -13,6 +13,10 @@ import java.util.concurrent.Future;
 
 /** Runs a {@link WorkerNode}, and serves its metrics and health probes. */
 public final class WorkerServer {
+  private static final long BASE_HEAP_BYTES = 12 << 20;
+  private static final double SERIAL_HEAP_SHARE = 0.93;
+  private static final double REGIONAL_HEAP_SHARE = 0.8;
+
   private WorkerServer() {}
 
   /**
@@ -21,7 +25,8 @@ public final class WorkerServer {
    */
   public static void startWorker(NodeConfig config, Duration minFailureTimeout, Future<?> warmUp) {
     NodeRuntime runtime = new NodeRuntime(config, NodeIdentity.Role.WORKER);
-    WorkerNode worker = new WorkerNode(runtime.getEnvironment());
+    runtime.getEnvironment().memory().setCapacityBytes(computePoolBytes());
+WorkerNode worker = new WorkerNode(runtime.getEnvironment());
     worker.getMember().setMinFailureTimeoutMillis(minFailureTimeout.toMillis());
     AgentCaller caller = new AgentCaller(runtime);
     PrometheusRegistry.defaultRegistry.register(
@@ -35,5 +40,12 @@ public final class WorkerServer {
     worker.getMember().recordStartup(ManagementFactory.getRuntimeMXBean().getUptime());
     runtime.startAgent(worker);
     NodeDrain.installShutdownHook(runtime, worker.getMember(), () -> {});
+  }
+
+/** A worker reserves nearly all that it holds, so its pool is larger than a gateway's. A collector with regions wastes part of a region on each large array. See {@code journal/worker-memory.md}. */
+  private static long computePoolBytes() {
+    boolean isSerial = ManagementFactory.getGarbageCollectorMXBeans().stream().anyMatch(collector -> collector.getName().equals("MarkSweepCompact"));
+    double share = isSerial ? SERIAL_HEAP_SHARE : REGIONAL_HEAP_SHARE;
+    return (long) (share * Runtime.getRuntime().maxMemory()) - BASE_HEAP_BYTES;
   }
 }

@@ -55,7 +55,10 @@ final class SimulatedCursor implements LogCursor {
     if (record != null && fetchedRecords.isEmpty() && !fetchInFlight) {
       scheduleFetch();
     }
-    return record;
+    if (record != null) {
+process.chargeRecord(partition, record);
+}
+return record;
   }
 
   @Override

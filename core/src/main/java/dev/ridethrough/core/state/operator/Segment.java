@@ -62,6 +62,15 @@ public final class Segment {
     return getSlots().getPresentSlots().countBits();
   }
 
+  /** Aggregates the segment's buffered rows, and returns whether there were any. */
+  public boolean flushRows() {
+    boolean hasBufferedRows = bufferedRowCount > 0;
+    if (hasBufferedRows) {
+      state.foldBufferedRows(this);
+    }
+    return hasBufferedRows;
+  }
+
   public long getRetainedBytes() {
     long omissionBytes = 96 + 2L * Long.BYTES * state.getSchema().getMeasureCount();
     return slots.getRetainedBytes() + omissionBytes * omissionsByGroupId.size();
@@ -85,9 +94,7 @@ public final class Segment {
   }
 
   KeySlots getSlots() {
-    if (bufferedRowCount > 0) {
-      state.foldBufferedRows(this);
-    }
+    flushRows();
     return slots;
   }
 

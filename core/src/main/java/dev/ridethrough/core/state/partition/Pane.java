@@ -69,7 +69,12 @@ public final class Pane {
     }
   }
 
-  long getRetainedBytes() {
+  /** Returns false if no segment has buffered rows. */
+boolean flushNextSegment() {
+return segments.stream().anyMatch(Segment::flushRows);
+}
+
+long getRetainedBytes() {
     return OVERHEAD_BYTES
         + (long) BYTES_PER_BLOCK_ID * deduplicator.getIdCount()
         + segments.stream().mapToLong(Segment::getRetainedBytes).sum();

@@ -149,6 +149,11 @@ public final class PaneAssembler {
         .intersectRanges(selectOpenPanes(manifest));
   }
 
+  /** Aggregates the buffered rows of one segment that {@code manifest} seals, or returns false. */
+  public boolean prepareSeal(Manifest manifest) {
+    return openPanes.headMap(manifest.getEndMillis(), false).reversed().values().stream().limit(ALWAYS_OPEN_PANE_COUNT).anyMatch(Pane::flushNextSegment);
+  }
+
   /**
    * Seals up to the end of {@code manifest}, which is after the sealed time. Incomplete panes are
    * discarded.
