@@ -172,6 +172,7 @@ paths:
                 type: object
                 properties:
                   rejected: {type: array, items: {$ref: "#/components/schemas/Rejection"}}
+        warnings: {type: array, items: {type: string}}
                   next: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
   /v1/jobs/{job}/queries/{query}/results:

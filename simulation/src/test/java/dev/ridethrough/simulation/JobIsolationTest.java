@@ -1,17 +1,18 @@
 package dev.ridethrough.simulation;
 
-import java.math.BigDecimal;
-import dev.ridethrough.core.result.ResultStatus;
-import dev.ridethrough.core.result.WindowResult;
-import dev.ridethrough.core.gateway.serving.ResultPage;
-import dev.ridethrough.core.gateway.serving.QueryHandle;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.gateway.ingest.BatchRequest;
+import dev.ridethrough.core.gateway.serving.QueryHandle;
+import dev.ridethrough.core.gateway.serving.ResultPage;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.status.JobStatusReport;
 import dev.ridethrough.core.worker.WorkerNode;
 import dev.ridethrough.simulation.environment.Scheduler;
@@ -19,6 +20,7 @@ import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +28,6 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A healthy live job beside one that needs too much memory or time. */
 class JobIsolationTest {
@@ -105,13 +106,17 @@ class JobIsolationTest {
       runHealthyJob(100);
     }
     assertThat(workers)
-        .allSatisfy(worker -> assertThat(worker.getAgent().getMetrics().busyNanos()).isGreaterThan(18_000_000_000L));
+        .allSatisfy(
+            worker ->
+                assertThat(worker.getAgent().getMetrics().busyNanos())
+                    .isGreaterThan(18_000_000_000L));
   }
 
   private void addWorkers(int workerCount) {
     for (int count = 0; count < workerCount; count++) {
       int index = workers.size();
-      workers.add(cluster.startProcess("worker-" + index, Role.WORKER, "rack-" + index, WorkerNode::new));
+      workers.add(
+          cluster.startProcess("worker-" + index, Role.WORKER, "rack-" + index, WorkerNode::new));
       workers.getLast().setHeapBytes(HEAP_BYTES);
     }
   }
@@ -119,7 +124,8 @@ class JobIsolationTest {
   private JobState submitLargeJob(String countedExpression) {
     String jobFile = LARGE_JOB_FILE.formatted(countedExpression);
     runHealthyJob(1_000);
-    gateway.submitJob(jobFile, JobPlanner.planJob(jobFile, new ClusterSize(1, 1)), Callback.ignoreOutcome());
+    gateway.submitJob(
+        jobFile, JobPlanner.planJob(jobFile, new ClusterSize(1, 1)), Callback.ignoreOutcome());
     runHealthyJob(3_000);
     return gateway.getMember().getControlClient().getState().findJob("large");
   }
@@ -139,16 +145,22 @@ class JobIsolationTest {
     RowBatch rows =
         RowBatch.fromRows(
             job.getPlan(),
-            LongStream.range(firstKey, endKey).mapToObj(key -> List.of(key * 1_000_003, key * 7_919, timeMillis)).toList());
-    gateway.getIngestService().ingestBatch(job.getId(), new BatchRequest(null, 0), rows, Callback.ignoreOutcome());
+            LongStream.range(firstKey, endKey)
+                .mapToObj(key -> List.of(key * 1_000_003, key * 7_919, timeMillis))
+                .toList());
+    gateway
+        .getIngestService()
+        .ingestBatch(job.getId(), new BatchRequest(null, 0), rows, Callback.ignoreOutcome());
   }
 
   private void runHealthyJob(long durationMillis) {
     for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
       CountingJob.postRows(gateway, healthyJob, scheduler.getEpochMillis());
       scheduler.runFor(100);
-      long pendingEndMillis = Math.ceilDiv(healthyJob.getFinishedEnds(0).findFirstAbsent(1), 1_000) * 1_000;
-      maxHealthyDelayMillis = Math.max(maxHealthyDelayMillis, scheduler.getEpochMillis() - pendingEndMillis);
+      long pendingEndMillis =
+          Math.ceilDiv(healthyJob.getFinishedEnds(0).findFirstAbsent(1), 1_000) * 1_000;
+      maxHealthyDelayMillis =
+          Math.max(maxHealthyDelayMillis, scheduler.getEpochMillis() - pendingEndMillis);
     }
   }
 
@@ -156,10 +168,12 @@ class JobIsolationTest {
     assertThat(fetchStatus(job).suspensionReason()).isNull();
     assertThat(job.getFinishedEnds(0).containsTime(60_000)).isTrue();
     QueryHandle query = new QueryHandle(job.getId(), job.getPlan(), 0);
-    ResultPage page = callGateway(callback -> gateway.getResultService().listResults(query, 0, 1, 1, callback));
+    ResultPage page =
+        callGateway(callback -> gateway.getResultService().listResults(query, 0, 1, 1, callback));
     WindowResult result = page.results().getFirst().decodeResult();
     assertThat(result.status()).isEqualTo(ResultStatus.EXACT);
-    assertThat(result.groups().getFirst().rows().getFirst().values()).containsExactly(BigDecimal.valueOf(KEY_COUNT));
+    assertThat(result.groups().getFirst().rows().getFirst().values())
+        .containsExactly(BigDecimal.valueOf(KEY_COUNT));
   }
 
   private JobStatusReport fetchStatus(JobState job) {

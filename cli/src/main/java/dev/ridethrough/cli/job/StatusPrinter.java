@@ -20,9 +20,9 @@ record StatusPrinter(PrintWriter output, JsonNode status) {
     printField("State", formatText(status, "state") + ", " + formatText(status, "mode"));
     printErrors();
     if (status.hasNonNull("suspension_reason")) {
-printField("Reason", formatText(status, "suspension_reason"));
-}
-printField("Watermark", formatText(status, "watermark"));
+      printField("Reason", formatText(status, "suspension_reason"));
+    }
+    printField("Watermark", formatText(status, "watermark"));
     printField("Held by", describeHolder());
     printField("Closed until", formatText(status, "closed_until"));
     printField("Exact until", formatText(status, "exact_until"));

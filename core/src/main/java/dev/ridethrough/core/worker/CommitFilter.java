@@ -1,6 +1,5 @@
 package dev.ridethrough.core.worker;
 
-import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.BlockSet;
 import dev.ridethrough.core.block.CommitNotice;
@@ -10,6 +9,7 @@ import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.node.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
@@ -33,8 +33,8 @@ final class CommitFilter {
   /** Beyond this, the oldest blocks are dropped; one that a manifest lists is then read again. */
   private static final long MAX_PENDING_BYTES = 64 << 20;
 
-/** A small memory pool lowers that limit to this share of its capacity. */
-private static final double MAX_POOL_SHARE = 0.125;
+  /** A small memory pool lowers that limit to this share of its capacity. */
+  private static final double MAX_POOL_SHARE = 0.125;
 
   /** A block that this many lists have omitted has probably lost its writer. */
   private static final int STALE_OMISSION_COUNT = 64;
@@ -54,15 +54,19 @@ private static final double MAX_POOL_SHARE = 0.125;
   private final LogPartition logPartition;
   private final Predicate<Block> isNeeded;
   private final MemoryPool memory;
-private final BlockSet committed = new BlockSet();
+  private final BlockSet committed = new BlockSet();
   private final Deque<PendingBlock> pendingBlocks = new ArrayDeque<>();
   private final Deque<PendingBlock> committedBlocks = new ArrayDeque<>();
   private final NavigableMap<Long, Manifest> manifestsByEnd = new TreeMap<>();
   private long pendingBytes;
   private boolean hasLoggedDamage;
 
-  CommitFilter(InputRecordCodec codec, LogPartition logPartition, MemoryPool memory, Predicate<Block> isNeeded) {
-this.memory = memory;
+  CommitFilter(
+      InputRecordCodec codec,
+      LogPartition logPartition,
+      MemoryPool memory,
+      Predicate<Block> isNeeded) {
+    this.memory = memory;
     this.codec = codec;
     this.logPartition = logPartition;
     this.isNeeded = isNeeded;
@@ -96,10 +100,10 @@ this.memory = memory;
   }
 
   long getPendingBytes() {
-return pendingBytes;
-}
+    return pendingBytes;
+  }
 
-/** Returns the next block that is known to be committed, or null. */
+  /** Returns the next block that is known to be committed, or null. */
   @Nullable Block pollBlock() {
     PendingBlock next = committedBlocks.pollFirst();
     return next == null ? null : next.block;
@@ -146,7 +150,8 @@ return pendingBytes;
     }
     pendingBlocks.addLast(pending);
     pendingBytes += pending.record.byteCount();
-    while (pendingBytes > Math.min(MAX_PENDING_BYTES, (long) (MAX_POOL_SHARE * memory.getCapacityBytes()))) {
+    while (pendingBytes
+        > Math.min(MAX_PENDING_BYTES, (long) (MAX_POOL_SHARE * memory.getCapacityBytes()))) {
       removeOldestBlock();
     }
   }

@@ -210,7 +210,11 @@ final class JobRunner {
     unmeasuredNanos = 0;
     LongSummaryStatistics partitionBytes = host.measurePartitions();
     memory.recordUsage(
-        partitionBytes.getSum() + Math.max(0, partitionBytes.getMax()) / 2 + getStandbyBytes() + live.getPendingBytes() + replay.getPendingBytes(),
+        partitionBytes.getSum()
+            + Math.max(0, partitionBytes.getMax()) / 2
+            + getStandbyBytes()
+            + live.getPendingBytes()
+            + replay.getPendingBytes(),
         mergeService.getRetainedBytes()
             + mergeService.getPendingBytes()
             + mergeService.getQueuedBytes());

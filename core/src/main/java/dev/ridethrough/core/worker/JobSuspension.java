@@ -40,13 +40,11 @@ record JobSuspension(long requiredBytes, Load load, long startMillis, long retry
   /** Doubles the retry delay of {@code previous}, unless the job has run well since. */
   static JobSuspension startSuspension(
       long requiredBytes, Load load, long nowMillis, @Nullable JobSuspension previous) {
-    boolean isRepeated =
-        previous != null && nowMillis - previous.startMillis < 2 * MAX_RETRY_DELAY_MILLIS;
     return new JobSuspension(
         requiredBytes,
         load,
         nowMillis,
-        isRepeated
+        previous != null && nowMillis - previous.startMillis < 2 * MAX_RETRY_DELAY_MILLIS
             ? Math.min(MAX_RETRY_DELAY_MILLIS, 2 * previous.retryDelayMillis)
             : FIRST_RETRY_DELAY_MILLIS);
   }

@@ -1,10 +1,10 @@
 package dev.ridethrough.core.worker;
 
-import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.state.partition.PaneAssembler;
 import dev.ridethrough.core.state.partition.PartitionState;
@@ -20,7 +20,6 @@ import java.util.TreeMap;
  * catching up delays no other partition, and then join the cursor that is already at the log's end.
  */
 final class LiveReader {
-  
 
   private final NodeEnvironment environment;
   private final JobState job;
@@ -42,10 +41,10 @@ final class LiveReader {
   }
 
   long getPendingBytes() {
-return scans.stream().mapToLong(LogScan::getPendingBytes).sum();
-}
+    return scans.stream().mapToLong(LogScan::getPendingBytes).sum();
+  }
 
-void startPartitions(Collection<PartitionState> partitions) {
+  void startPartitions(Collection<PartitionState> partitions) {
     Map<Integer, List<PaneAssembler>> assemblersByLogPartition = new TreeMap<>();
     for (PartitionState partition : partitions) {
       assemblersByLogPartition

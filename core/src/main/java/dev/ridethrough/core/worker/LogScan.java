@@ -99,11 +99,11 @@ final class LogScan {
   }
 
   /** Returns the size of the blocks that wait for their commit. */
-long getPendingBytes() {
-return filter.getPendingBytes();
-}
+  long getPendingBytes() {
+    return filter.getPendingBytes();
+  }
 
-long getFetchedBytes() {
+  long getFetchedBytes() {
     return fetchedBytes;
   }
 
@@ -212,8 +212,8 @@ long getFetchedBytes() {
       Manifest manifest = filter.findManifest(assembler.getNextPaneMillis());
       if (manifest != null && maySeal(assembler, manifest)) {
         if (!assembler.prepareSeal(manifest)) {
-assembler.applyManifest(manifest);
-}
+          assembler.applyManifest(manifest);
+        }
         return true;
       }
     }

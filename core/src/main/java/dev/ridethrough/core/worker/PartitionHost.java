@@ -234,7 +234,7 @@ final class PartitionHost {
   }
 
   void stopAllPartitions() {
-List.copyOf(partitionsToRestore).forEach(this::stopPartition);
+    List.copyOf(partitionsToRestore).forEach(this::stopPartition);
     List.copyOf(partitions.keySet()).forEach(this::stopPartition);
   }
 

@@ -1,10 +1,10 @@
 package dev.ridethrough.core.worker;
 
-import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.state.partition.PaneAssembler;
 import dev.ridethrough.core.state.partition.PartitionState;
@@ -33,7 +33,6 @@ final class ReplayScheduler {
   /** Bounds one worker's load on the brokers, and the memory of its replay cursors. */
   private static final int MAX_SCAN_COUNT = 3;
 
-  
   private static final long PLANNING_INTERVAL_MILLIS = 500;
   private static final long MIN_MEASURED_BYTES = 32 << 20;
 
@@ -92,10 +91,10 @@ final class ReplayScheduler {
   }
 
   long getPendingBytes() {
-return runs.stream().mapToLong(run -> run.scan.getPendingBytes()).sum();
-}
+    return runs.stream().mapToLong(run -> run.scan.getPendingBytes()).sum();
+  }
 
-boolean isActive() {
+  boolean isActive() {
     return !runs.isEmpty();
   }
 
@@ -158,7 +157,9 @@ boolean isActive() {
       runIndex = (runIndex + 1) % runs.size();
       Run run = runs.get(runIndex);
       long startNanos = environment.clock().getNanos();
-      int workCount = run.scan.readRecords(StepDeadline.startStep(environment.clock()).deadlineNanos(), () -> admitsRecord(run));
+      int workCount =
+          run.scan.readRecords(
+              StepDeadline.startStep(environment.clock()).deadlineNanos(), () -> admitsRecord(run));
       run.busyNanos += environment.clock().getNanos() - startNanos;
       if (isComplete(run)) {
         recordFetchSpeed(run);

@@ -1,6 +1,5 @@
 package dev.ridethrough.runtime.http;
 
-import dev.ridethrough.core.status.JobStatusReport;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.NodeState;
@@ -11,6 +10,7 @@ import dev.ridethrough.core.gateway.ingest.RejectionTable;
 import dev.ridethrough.core.gateway.ingest.SourceStatus;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.status.JobStatusReport;
 import dev.ridethrough.runtime.ingest.IngestCounters;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -19,7 +19,6 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.time.Instant;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntSupplier;

@@ -1,8 +1,5 @@
 package dev.ridethrough.runtime.http;
 
-import java.util.function.Consumer;
-import java.util.HashMap;
-import dev.ridethrough.core.status.JobStatusReport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.control.ClusterState;
@@ -13,6 +10,7 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.status.JobStatusReport;
 import dev.ridethrough.core.status.PartitionStatus;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobFileException;
@@ -25,10 +23,12 @@ import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /** Submits, lists, describes and deletes jobs, under {@code /v1/jobs}. */
 final class JobRoutes implements HttpService {
@@ -104,13 +104,15 @@ final class JobRoutes implements HttpService {
   private void listJobs(ServerRequest request, ServerResponse response) {
     List<JobState> states =
         caller.callAndRead(gateway::readClusterState, state -> List.copyOf(state.listUserJobs()));
-    List<JobSummary> jobs = states.isEmpty() ? List.of() : readReports(states, (job, report) -> JobSummary.fromJob(gateway, job, report));
+    List<JobSummary> jobs =
+        states.isEmpty()
+            ? List.of()
+            : readReports(states, (job, report) -> JobSummary.fromJob(gateway, job, report));
     JsonResponses.sendJson(response, Status.OK_200, Map.of("jobs", jobs));
   }
 
   private void sendStatus(ServerRequest request, ServerResponse response) {
-    JobView view =
-        readReport(request, (job, report) -> JobView.describeJob(gateway, job, report));
+    JobView view = readReport(request, (job, report) -> JobView.describeJob(gateway, job, report));
     JsonResponses.sendJson(response, Status.OK_200, view);
   }
 
@@ -133,14 +135,15 @@ final class JobRoutes implements HttpService {
     response.status(Status.NO_CONTENT_204).send();
   }
 
-private <T> T readReport(ServerRequest request, BiFunction<JobState, JobStatusReport, T> reader) {
+  private <T> T readReport(ServerRequest request, BiFunction<JobState, JobStatusReport, T> reader) {
     String jobName = request.path().pathParameters().get("job");
     JobState job = caller.callAgent(callback -> gateway.findJob(jobName, callback));
     return readReports(List.of(job), reader).getFirst();
   }
 
   /** Applies {@code reader} on the event loop; to an empty report, if no worker answers. */
-  private <T> List<T> readReports(List<JobState> jobs, BiFunction<JobState, JobStatusReport, T> reader) {
+  private <T> List<T> readReports(
+      List<JobState> jobs, BiFunction<JobState, JobStatusReport, T> reader) {
     return caller.callAgent(
         callback -> {
           Map<JobState, T> values = new HashMap<>();
@@ -152,7 +155,11 @@ private <T> T readReport(ServerRequest request, BiFunction<JobState, JobStatusRe
                     callback.handleSuccess(jobs.stream().map(values::get).toList());
                   }
                 };
-            gateway.getStatusClient().fetchStatus(job.getId(), Callback.of(reportHandler, _ -> reportHandler.accept(JobStatusReport.EMPTY)));
+            gateway
+                .getStatusClient()
+                .fetchStatus(
+                    job.getId(),
+                    Callback.of(reportHandler, _ -> reportHandler.accept(JobStatusReport.EMPTY)));
           }
         });
   }

@@ -1,6 +1,5 @@
 package dev.ridethrough.runtime.http;
 
-import dev.ridethrough.core.status.JobStatusReport;
 import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.Recovery;
@@ -13,6 +12,7 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.status.JobStatusReport;
 import dev.ridethrough.core.status.PartitionStatus;
 import dev.ridethrough.core.worker.merge.WindowEnds;
 import java.time.Instant;
@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 record JobView(
     String name,
     UUID id,
-    State state, @Nullable String suspensionReason,
+    State state,
+    @Nullable String suspensionReason,
     IngestStatus.@Nullable Mode mode,
     @Nullable Instant watermark,
     @Nullable Instant closedUntil,
@@ -55,11 +56,16 @@ record JobView(
     List<PartitionView> partitions,
     String definition) {
 
-  /** DEGRADED means that a Kafka endpoint fails, and WAITING that some partition has no worker; SUSPENDED, that one lacks memory. */
+  /**
+   * DEGRADED means that a Kafka endpoint fails, and WAITING that some partition has no worker;
+   * SUSPENDED, that one lacks memory.
+   */
   enum State {
     RUNNING,
     DEGRADED,
-    RECOVERING, SUSPENDED, WAITING
+    RECOVERING,
+    SUSPENDED,
+    WAITING
   }
 
   /** {@code endedAt} is null while the recovery is in progress. */
@@ -117,9 +123,9 @@ record JobView(
     }
   }
 
-  /** Call it on the event loop.  */
+  /** Call it on the event loop. */
   static JobView describeJob(GatewayNode gateway, JobState job, JobStatusReport report) {
-List<PartitionStatus> partitions = report.partitions();
+    List<PartitionStatus> partitions = report.partitions();
     JobPlan plan = job.getPlan();
     IngestStatus ingest = gateway.getIngestService().findStatus(job.getId()).orElse(null);
     RejectionTable rejections = gateway.getIngestService().findRejections(job.getId()).orElse(null);
@@ -127,7 +133,8 @@ List<PartitionStatus> partitions = report.partitions();
     return new JobView(
         plan.name(),
         job.getId(),
-        getState(gateway, job, report), report.suspensionReason(),
+        getState(gateway, job, report),
+        report.suspensionReason(),
         ingest == null ? null : ingest.mode(),
         ingest == null ? null : ingest.watermark(),
         ingest == null ? null : ingest.closedUntil(),
@@ -185,9 +192,9 @@ List<PartitionStatus> partitions = report.partitions();
       return State.WAITING;
     }
     if (report.suspensionReason() != null) {
-return State.SUSPENDED;
-}
-boolean recovering =
+      return State.SUSPENDED;
+    }
+    boolean recovering =
         job.listRecoveries().stream().anyMatch(recovery -> recovery.endMillis() == null);
     if (recovering) {
       return State.RECOVERING;

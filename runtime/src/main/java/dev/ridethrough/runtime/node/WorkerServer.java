@@ -26,7 +26,7 @@ public final class WorkerServer {
   public static void startWorker(NodeConfig config, Duration minFailureTimeout, Future<?> warmUp) {
     NodeRuntime runtime = new NodeRuntime(config, NodeIdentity.Role.WORKER);
     runtime.getEnvironment().memory().setCapacityBytes(computePoolBytes());
-WorkerNode worker = new WorkerNode(runtime.getEnvironment());
+    WorkerNode worker = new WorkerNode(runtime.getEnvironment());
     worker.getMember().setMinFailureTimeoutMillis(minFailureTimeout.toMillis());
     AgentCaller caller = new AgentCaller(runtime);
     PrometheusRegistry.defaultRegistry.register(
@@ -42,9 +42,14 @@ WorkerNode worker = new WorkerNode(runtime.getEnvironment());
     NodeDrain.installShutdownHook(runtime, worker.getMember(), () -> {});
   }
 
-/** A worker reserves nearly all that it holds, so its pool is larger than a gateway's. A collector with regions wastes part of a region on each large array. See {@code journal/worker-memory.md}. */
+  /**
+   * A worker reserves nearly all that it holds, so its pool is larger than a gateway's. A collector
+   * with regions wastes part of a region on each large array. See {@code journal/worker-memory.md}.
+   */
   private static long computePoolBytes() {
-    boolean isSerial = ManagementFactory.getGarbageCollectorMXBeans().stream().anyMatch(collector -> collector.getName().equals("MarkSweepCompact"));
+    boolean isSerial =
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .anyMatch(collector -> collector.getName().equals("MarkSweepCompact"));
     double share = isSerial ? SERIAL_HEAP_SHARE : REGIONAL_HEAP_SHARE;
     return (long) (share * Runtime.getRuntime().maxMemory()) - BASE_HEAP_BYTES;
   }

@@ -4,8 +4,8 @@ import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 
 /**
- * P4: how soon after its close a window of a live job must have a result. Work takes no simulated
- * time, so these limits test the protocols' timers and round trips.
+ * P4: how soon after its close a window of a live job must have a result. Simulated jobs are small,
+ * so these limits test the protocols' timers and round trips.
  */
 public enum DelayLimit {
   /** Any delay is permitted. */

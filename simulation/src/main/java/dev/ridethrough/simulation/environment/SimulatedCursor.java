@@ -56,9 +56,9 @@ final class SimulatedCursor implements LogCursor {
       scheduleFetch();
     }
     if (record != null) {
-process.chargeRecord(partition, record);
-}
-return record;
+      process.chargeRecord(partition, record);
+    }
+    return record;
   }
 
   @Override

@@ -124,6 +124,11 @@ public final class FaultInjector {
       case RESULTS_DISCONNECTION -> disconnectFromResults();
       case FULL_DISK -> fillDisk();
       case STALE_LEADER -> serveStaleReads();
+      case MEMORY_SHORTAGE ->
+          changeProcesses(
+              victims.stream().filter(fleet.listWorkers()::contains).toList(),
+              each -> each.getMemoryPool().setCapacityBytes(Draws.drawLogUniform(random, 1 << 20)),
+              each -> each.setHeapBytes(each.getHeapBytes()));
       case REPLAY_STALL -> blockLog(fleet.listWorkers(), false, Set.of(ReadClass.REPLAY));
       case CLOCK_JUMP ->
           changeProcesses(

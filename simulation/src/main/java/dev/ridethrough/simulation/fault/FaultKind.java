@@ -38,6 +38,8 @@ public enum FaultKind {
   FULL_DISK,
   /** Reads go to a deposed leader. */
   STALE_LEADER,
+  /** Workers have no memory left, so they suspend their jobs. */
+  MEMORY_SHORTAGE,
   /** No worker can replay. */
   REPLAY_STALL,
   /** The wall clocks of some nodes jump by up to a day. */

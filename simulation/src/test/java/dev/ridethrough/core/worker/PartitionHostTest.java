@@ -1,6 +1,7 @@
 package dev.ridethrough.core.worker;
 
-import dev.ridethrough.core.time.TimeRanges;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.ControlClient;
@@ -16,6 +17,7 @@ import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.node.Transport.Channel;
 import dev.ridethrough.core.result.ResultBuilder;
 import dev.ridethrough.core.state.operator.PartialMerger;
+import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.backup.BackupMessage;
 import dev.ridethrough.core.worker.backup.BackupScheduler;
 import dev.ridethrough.core.worker.backup.StandbyStore;
@@ -38,7 +40,6 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Restores one partition from every prefix of its primary's backup messages. */
 class PartitionHostTest {
@@ -69,7 +70,9 @@ class PartitionHostTest {
   private final List<BackupMessage> messages = new ArrayList<>();
   private final JobState job = recordBackups();
   private final List<OperatorPlan> operators = OperatorPlan.listOperators(job.getPlan());
-  private final FinishedWindows finished = new FinishedWindows(operators, List.of(TimeRanges.of(0, WINDOW_MILLIS - 999)));
+  private final FinishedWindows finished =
+      new FinishedWindows(
+          operators, List.of(TimeRanges.of(0, WINDOW_MILLIS - 999)), TimeRanges.EMPTY);
 
   /** A host with the primary's identity, whose steps all start after their deadline. */
   private final class RestoringAgent implements Agent, Transport {
@@ -82,12 +85,25 @@ class PartitionHostTest {
 
     RestoringAgent(NodeEnvironment base, int messageCount) {
       NodeEnvironment environment =
-          new NodeEnvironment(job.getAssignment(0).primary(), base.clock(), base.random(), base.log(), this, base.tasks(), base.memory());
+          new NodeEnvironment(
+              job.getAssignment(0).primary(),
+              base.clock(),
+              base.random(),
+              base.log(),
+              this,
+              base.tasks(),
+              base.memory());
       StandbyStore store = new StandbyStore(environment);
       messages.subList(0, messageCount).forEach(message -> store.handleEntries("primary", message));
       InputRecordCodec codec = new InputRecordCodec(job.getPlan());
       WorkerSpeed speed = new WorkerSpeed(base.clock(), 1 << 20);
-      merges = new MergeService(environment, new ControlClient(environment), new JobMemory(base.memory(), "job"), job, operators);
+      merges =
+          new MergeService(
+              environment,
+              new ControlClient(environment),
+              new JobMemory(base.memory(), "job"),
+              job,
+              operators);
       live = new LiveReader(environment, job, codec);
       replay = new ReplayScheduler(environment, job, codec, speed);
       BackupScheduler backups = new BackupScheduler(environment, job, merges, speed, () -> 0);
@@ -112,8 +128,11 @@ class PartitionHostTest {
 
     @Override
     public void sendMessage(String address, Channel channel, byte[] message) {
-      if (channel == Channel.MERGE && MergeMessage.decodeMessage(message) instanceof MergeMessage.Delivery delivery) {
-        delivery.batch().partials().stream().filter(partial -> partial.endMillis() == WINDOW_MILLIS).forEach(partials::add);
+      if (channel == Channel.MERGE
+          && MergeMessage.decodeMessage(message) instanceof MergeMessage.Delivery delivery) {
+        delivery.batch().partials().stream()
+            .filter(partial -> partial.endMillis() == WINDOW_MILLIS)
+            .forEach(partials::add);
       }
     }
   }
@@ -127,7 +146,8 @@ class PartitionHostTest {
       assertThat(scheduler.runUntil(() -> !agent.partials.isEmpty(), 5_000)).isTrue();
       assertThat(countKeysByRowCount(agent.partials.getFirst()))
           .as("messageCount=%d", messageCount)
-          .isEqualTo(Map.of("1", 2L * NEW_KEYS_PER_BATCH, "2", (BATCH_COUNT - 1L) * NEW_KEYS_PER_BATCH));
+          .isEqualTo(
+              Map.of("1", 2L * NEW_KEYS_PER_BATCH, "2", (BATCH_COUNT - 1L) * NEW_KEYS_PER_BATCH));
       readRowCounts.add(agent.live.getCounters().getRowCount());
       process.killProcess();
     }
@@ -152,7 +172,11 @@ class PartitionHostTest {
   }
 
   private SimulatedProcess<RestoringAgent> startAgent(int messageCount) {
-    return cluster.startProcess("restoring", Role.WORKER, "rack-2", environment -> new RestoringAgent(environment, messageCount));
+    return cluster.startProcess(
+        "restoring",
+        Role.WORKER,
+        "rack-2",
+        environment -> new RestoringAgent(environment, messageCount));
   }
 
   /** Runs a backfill whose windows cannot finish, so that the log keeps all its input. */
@@ -161,31 +185,50 @@ class PartitionHostTest {
     GatewayNode gateway = gatewayProcess.getAgent();
     List<SimulatedProcess<?>> processes = new ArrayList<>(List.of(gatewayProcess));
     for (int index = 0; index < 2; index++) {
-      processes.add(cluster.startProcess("worker-" + index, Role.WORKER, "rack-" + index, WorkerNode::new));
-      processes.getLast().setHandler(Channel.BACKUP, (_, bytes) -> messages.add(BackupMessage.decodeMessage(bytes)));
+      processes.add(
+          cluster.startProcess("worker-" + index, Role.WORKER, "rack-" + index, WorkerNode::new));
+      processes
+          .getLast()
+          .setHandler(
+              Channel.BACKUP, (_, bytes) -> messages.add(BackupMessage.decodeMessage(bytes)));
       processes.getLast().setHandler(Channel.MERGE, (_, _) -> {});
     }
     scheduler.runFor(500);
-    gateway.submitJob(JOB_FILE, JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1)), Callback.ignoreOutcome());
+    gateway.submitJob(
+        JOB_FILE, JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1)), Callback.ignoreOutcome());
     scheduler.runFor(3_000);
     JobState state = gateway.getMember().getControlClient().getState().findJob("job");
     for (long index = 0; index < BATCH_COUNT + 6; index++) {
       long timeMillis = index * WINDOW_MILLIS / BATCH_COUNT;
       List<List<Long>> rows =
-          LongStream.range(index * NEW_KEYS_PER_BATCH, (index + 2) * NEW_KEYS_PER_BATCH).mapToObj(key -> List.of(key * 1_000_003, timeMillis)).toList();
-      gateway.getIngestService().ingestBatch(state.getId(), new BatchRequest(null, 0), RowBatch.fromRows(state.getPlan(), rows), Callback.ignoreOutcome());
+          LongStream.range(index * NEW_KEYS_PER_BATCH, (index + 2) * NEW_KEYS_PER_BATCH)
+              .mapToObj(key -> List.of(key * 1_000_003, timeMillis))
+              .toList();
+      gateway
+          .getIngestService()
+          .ingestBatch(
+              state.getId(),
+              new BatchRequest(null, 0),
+              RowBatch.fromRows(state.getPlan(), rows),
+              Callback.ignoreOutcome());
       scheduler.runFor(400);
     }
-    assertThat(scheduler.runUntil(() -> state.getClosedTimeMillis() >= WINDOW_MILLIS, 20_000)).isTrue();
+    assertThat(scheduler.runUntil(() -> state.getClosedTimeMillis() >= WINDOW_MILLIS, 20_000))
+        .isTrue();
     processes.forEach(SimulatedProcess::cutPower);
     messages.sort(Comparator.comparingLong(BackupMessage::sequence));
     return state;
   }
 
   private Map<String, Long> countKeysByRowCount(WindowPartial partial) {
-    PartialMerger merger = new PartialMerger(job.getPlan(), operators.getFirst().reductions().getFirst());
+    PartialMerger merger =
+        new PartialMerger(job.getPlan(), operators.getFirst().reductions().getFirst());
     merger.addPartial(partial.reductions().getFirst());
-    return new ResultBuilder(job.getPlan(), 0).buildResult(WINDOW_MILLIS, 0, true, List.of(merger.buildTable())).groups().stream()
-        .collect(Collectors.groupingBy(group -> String.valueOf(group.rows().getFirst().values().getFirst()), Collectors.counting()));
+    return new ResultBuilder(job.getPlan(), 0)
+        .buildResult(WINDOW_MILLIS, 0, true, List.of(merger.buildTable())).groups().stream()
+            .collect(
+                Collectors.groupingBy(
+                    group -> String.valueOf(group.rows().getFirst().values().getFirst()),
+                    Collectors.counting()));
   }
 }

@@ -70,11 +70,11 @@ public final class Pane {
   }
 
   /** Returns false if no segment has buffered rows. */
-boolean flushNextSegment() {
-return segments.stream().anyMatch(Segment::flushRows);
-}
+  boolean flushNextSegment() {
+    return segments.stream().anyMatch(Segment::flushRows);
+  }
 
-long getRetainedBytes() {
+  long getRetainedBytes() {
     return OVERHEAD_BYTES
         + (long) BYTES_PER_BLOCK_ID * deduplicator.getIdCount()
         + segments.stream().mapToLong(Segment::getRetainedBytes).sum();

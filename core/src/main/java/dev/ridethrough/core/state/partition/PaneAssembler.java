@@ -151,7 +151,9 @@ public final class PaneAssembler {
 
   /** Aggregates the buffered rows of one segment that {@code manifest} seals, or returns false. */
   public boolean prepareSeal(Manifest manifest) {
-    return openPanes.headMap(manifest.getEndMillis(), false).reversed().values().stream().limit(ALWAYS_OPEN_PANE_COUNT).anyMatch(Pane::flushNextSegment);
+    return openPanes.headMap(manifest.getEndMillis(), false).reversed().values().stream()
+        .limit(ALWAYS_OPEN_PANE_COUNT)
+        .anyMatch(Pane::flushNextSegment);
   }
 
   /**

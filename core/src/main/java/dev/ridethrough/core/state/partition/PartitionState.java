@@ -215,10 +215,10 @@ public final class PartitionState {
     }
     for (WindowOperator operator : operators) {
       // The partial of a longer window takes another pass over the keys, and so a step of its own.
-if (source == live && operator.getPlan().window().sizeMillis() > plan.paneMillis()) {
-continue;
-}
-emitWindows(operator, true, Long.MAX_VALUE);
+      if (source == live && operator.getPlan().window().sizeMillis() > plan.paneMillis()) {
+        continue;
+      }
+      emitWindows(operator, true, Long.MAX_VALUE);
       if (source != live) {
         emitWindows(operator, false, Long.MAX_VALUE);
       }
