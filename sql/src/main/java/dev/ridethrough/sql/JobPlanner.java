@@ -3,6 +3,7 @@ package dev.ridethrough.sql;
 import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.plan.ErrorBudget;
+import dev.ridethrough.core.plan.JobLifetime;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.plan.PartitionLayout;
@@ -23,6 +24,7 @@ public final class JobPlanner {
   private static final int MIN_DEFAULT_PARTITION_COUNT = 48;
   private static final int DEFAULT_MERGE_FAN_IN = 64;
   private static final long DEFAULT_BACKUP_INTERVAL_MILLIS = 3000;
+  private static final long MAX_HIDDEN_MILLIS = Duration.ofHours(1).toMillis();
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
   private JobPlanner() {}
@@ -39,6 +41,8 @@ public final class JobPlanner {
         YamlValue.parseDocument(yaml)
             .checkKeys(
                 "name",
+                "time_to_live",
+                "hidden",
                 "source",
                 "error_budget",
                 "backup",
@@ -64,7 +68,8 @@ public final class JobPlanner {
             findSetting(results, "retention")
                 .map(value -> Settings.readMillis(value, 1000, 3650 * DAY_MILLIS))
                 .orElse(DAY_MILLIS),
-            findSetting(results, "kafka").map(value -> readSink(value, source)).orElse(null));
+            findSetting(results, "kafka").map(value -> readSink(value, source)).orElse(null),
+            readLifetime(root).orElse(null));
     checkLogSize(root.getChild("source"), plan);
     int planByteCount = JsonCodec.encodeValue(0, plan).length;
     if (planByteCount > Limits.MAX_PLAN_BYTES) {
@@ -118,6 +123,20 @@ public final class JobPlanner {
           }
         });
     return List.copyOf(queries);
+  }
+
+  private static Optional<JobLifetime> readLifetime(YamlValue root) {
+    boolean hidden = root.findChild("hidden").map(Settings::readBoolean).orElse(false);
+    Optional<Long> timeToLiveMillis =
+        root.findChild("time_to_live")
+            .map(value -> Settings.readMillis(value, 10_000, 3650 * DAY_MILLIS));
+    if (hidden && timeToLiveMillis.orElse(Long.MAX_VALUE) > MAX_HIDDEN_MILLIS) {
+      throw root.getChild("hidden")
+          .createError(
+              "a hidden job needs a time_to_live of at most %s, because no job list shows it"
+                  .formatted(Settings.formatMillis(MAX_HIDDEN_MILLIS)));
+    }
+    return timeToLiveMillis.map(millis -> new JobLifetime(millis, hidden));
   }
 
   private static ErrorBudget readErrorBudget(YamlValue parent, ErrorBudget defaultBudget) {

@@ -55,6 +55,13 @@ final class Settings {
     return Long.parseLong(text);
   }
 
+  static boolean readBoolean(YamlValue value) {
+    if (!value.readText().matches("true|false")) {
+      throw value.createError("'%s' is not true or false".formatted(value.readText()));
+    }
+    return Boolean.parseBoolean(value.readText());
+  }
+
   static long readMillis(YamlValue value, long minimumMillis, long maximumMillis) {
     return readQuantity(value, TIME_UNITS, minimumMillis, maximumMillis);
   }

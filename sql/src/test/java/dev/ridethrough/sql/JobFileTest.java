@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.core.plan.ErrorBudget;
+import dev.ridethrough.core.plan.JobLifetime;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.plan.PartitionLayout;
@@ -86,6 +87,24 @@ class JobFileTest {
             new RecoveryPlan(BackupMode.FIXED_INTERVAL, 250, 7L, List.of(ControllerInput.FAN_IN)));
     assertThat(plan.resultRetentionMillis()).isEqualTo(7_200_000);
     assertThat(plan.resultSink()).isEqualTo(new KafkaEndpoint("output", null));
+  }
+
+  @Test
+  void readsLifetime() {
+    assertThat(planFile(MINIMAL_FILE).lifetime()).isNull();
+    assertThat(planFile(MINIMAL_FILE + "time_to_live: 2d").lifetime())
+        .isEqualTo(new JobLifetime(172_800_000, false));
+    assertThat(planFile(MINIMAL_FILE + "time_to_live: 1h\nhidden: true").isHidden()).isTrue();
+  }
+
+  @Test
+  void refusesHiddenJobWithoutShortTimeToLive() {
+    for (String settings : List.of("hidden: true", "hidden: true\ntime_to_live: 2h")) {
+      assertThatThrownBy(() -> planFile(MINIMAL_FILE + settings))
+          .hasMessageContaining("time_to_live of at most 1h");
+    }
+    assertThatThrownBy(() -> planFile(MINIMAL_FILE + "hidden: 1"))
+        .hasMessageContaining("not true or false");
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.ridethrough.cli.cluster;
 import static dev.ridethrough.runtime.security.Credentials.CA_CERTIFICATE_FILE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.generator.BatchFormat;
 import dev.ridethrough.generator.Credentials;
 import dev.ridethrough.generator.Delivery;
@@ -59,7 +58,7 @@ final class ClusterWarmUp {
   private final Credentials credentials;
   private final HttpClient httpClient;
   private final URI localGatewayUrl;
-  private final String jobName = JobPlan.WARM_UP_NAME_PREFIX + UUID.randomUUID();
+  private final String jobName = "ridethrough.warm-up." + UUID.randomUUID();
   private final String jobPath = "/v1/jobs/" + jobName;
 
   private ClusterWarmUp(Credentials credentials, URI localGatewayUrl) {

@@ -1,4 +1,6 @@
 # The temporary job of ClusterWarmUp, which adds the name. Windows have one pane or several.
+time_to_live: 90s # Exceeds the timeout of the warm-up, and deletes the job if the command is interrupted.
+hidden: true
 source:
   name: readings
   columns: {meter_id: BIGINT, feeder_id: INT, district_id: INT, ts: TIMESTAMP, energy_wh: BIGINT}

@@ -34,7 +34,8 @@ record ClusterSnapshot(
       long closedTimeMillis,
       boolean live,
       @Nullable List<OffsetHints.Hint> startOffsets,
-      @Nullable Map<Integer, TimeRanges> lostPanes) {}
+      @Nullable Map<Integer, TimeRanges> lostPanes,
+      @Nullable Long timeToLiveMillis) {}
 
   /** An {@link Assignment} by node IDs, which suffice because only members are assigned. */
   record AssignmentSnapshot(

@@ -41,6 +41,9 @@ public final class ClusterState {
   /** A process that joins again this soon after its eviction was only slow. */
   private static final long QUICK_REJOIN_MILLIS = 2_000;
 
+  /** A longer gap between append times is an outage or a clock step, which must delete no job. */
+  private static final long MAX_ELAPSED_MILLIS_PER_RECORD = 5_000;
+
   private final Map<UUID, JobState> jobs = new LinkedHashMap<>();
   private final SequencedSet<UUID> retiredJobIds = new LinkedHashSet<>();
   private final RebalanceSchedule schedule = new RebalanceSchedule();
@@ -113,9 +116,9 @@ public final class ClusterState {
     return jobList;
   }
 
-  /** Omits warm-up jobs. */
+  /** Omits hidden jobs. */
   public List<JobState> listUserJobs() {
-    return listJobs().stream().filter(job -> !job.getPlan().isWarmUp()).toList();
+    return listJobs().stream().filter(job -> !job.getPlan().isHidden()).toList();
   }
 
   public @Nullable JobState findJob(String name) {
@@ -136,6 +139,7 @@ public final class ClusterState {
 
   /** Applies the record at {@code offset}, whose append time is {@code timeMillis}. */
   public void applyRecord(ControlRecord record, long offset, long timeMillis) {
+    expireJobs(timeMillis);
     schedule.advanceClock(timeMillis);
     Placement placement = new Placement(membership, jobList, schedule, offset, timeMillis);
     boolean changed = true;
@@ -245,6 +249,17 @@ public final class ClusterState {
     placement.rebalanceJob(job);
     jobs.put(jobId, job);
     jobList = List.copyOf(jobs.values());
+  }
+
+  private void expireJobs(long timeMillis) {
+    long elapsedMillis =
+        Math.clamp(timeMillis - schedule.getAppendTimeMillis(), 0, MAX_ELAPSED_MILLIS_PER_RECORD);
+    for (JobState job : jobList) {
+      if (job.applyElapsedTime(elapsedMillis)) {
+        retireJob(job.getId());
+        version++;
+      }
+    }
   }
 
   private void retireJob(UUID jobId) {

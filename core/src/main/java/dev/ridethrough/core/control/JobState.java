@@ -5,6 +5,7 @@ import dev.ridethrough.core.control.ClusterSnapshot.JobSnapshot;
 import dev.ridethrough.core.control.ControlRecord.JobSubmitted;
 import dev.ridethrough.core.log.OffsetHints;
 import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.JobLifetime;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One job in the control fold. The fold updates this object in place until the job is deleted. */
 public final class JobState {
@@ -44,10 +46,13 @@ public final class JobState {
   private long placementVersion = 1;
   private long closedTimeMillis;
   private boolean live;
+  private @Nullable Long timeToLiveMillis;
 
   JobState(JobSubmitted submission, long submittedOffset) {
     this.submission = submission;
     this.submittedOffset = submittedOffset;
+    JobLifetime lifetime = getPlan().lifetime();
+    timeToLiveMillis = lifetime == null ? null : lifetime.timeToLiveMillis();
     mergeTree = new MergeTree(getPlan().layout());
     assignments = new Assignment[getPlan().layout().partitionCount()];
     mergerAssignments = new Assignment[mergeTree.listMergers().size()];
@@ -68,6 +73,11 @@ public final class JobState {
 
   public String getSourceText() {
     return submission.sourceText();
+  }
+
+  /** Returns the time until the job is deleted, or null if it has no time to live. */
+  public @Nullable Long getTimeToLiveMillis() {
+    return timeToLiveMillis;
   }
 
   public MergeTree getMergeTree() {
@@ -200,6 +210,15 @@ public final class JobState {
     mergerAssignments[mergeTree.getOrdinal(merger)] = assignment;
   }
 
+  /** Reduces the time to live, and returns whether it has expired. */
+  boolean applyElapsedTime(long elapsedMillis) {
+    if (timeToLiveMillis == null) {
+      return false;
+    }
+    timeToLiveMillis -= elapsedMillis;
+    return timeToLiveMillis <= 0;
+  }
+
   void applyClose(ControlRecord.JobClosed close) {
     closedTimeMillis = Math.max(closedTimeMillis, close.closedTimeMillis());
     live |= close.live();
@@ -234,7 +253,8 @@ public final class JobState {
         closedTimeMillis,
         live,
         startOffsets.listHints(),
-        new TreeMap<>(lostPanes));
+        new TreeMap<>(lostPanes),
+        timeToLiveMillis);
   }
 
   void restoreSnapshot(JobSnapshot snapshot, Membership membership) {
@@ -247,6 +267,7 @@ public final class JobState {
     recoveryHistory = new RecoveryHistory(snapshot.recoveries());
     closedTimeMillis = snapshot.closedTimeMillis();
     live = snapshot.live();
+    timeToLiveMillis = snapshot.timeToLiveMillis();
     Objects.requireNonNullElse(snapshot.startOffsets(), List.<OffsetHints.Hint>of())
         .forEach(startOffsets::addHint);
     lostPanes.clear();

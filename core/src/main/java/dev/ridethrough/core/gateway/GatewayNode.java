@@ -42,7 +42,6 @@ public final class GatewayNode implements Agent {
   private final JobStatusClient statusClient;
   private final TopicCleaner topicCleaner;
   private final OrphanSweeper orphanSweeper;
-  private final WarmUpSweeper warmUpSweeper;
   private final List<JobSubmission> submissions = new ArrayList<>();
   private final Set<UUID> openJobIds = new TreeSet<>();
   private long openedStateVersion;
@@ -57,7 +56,6 @@ public final class GatewayNode implements Agent {
     statusClient = new JobStatusClient(environment, controlClient);
     topicCleaner = new TopicCleaner(environment);
     orphanSweeper = new OrphanSweeper(environment, controlClient);
-    warmUpSweeper = new WarmUpSweeper(environment.clock(), controlClient);
     // A gateway has no merger, and only relays for workers.
     MergeRelay.setHandler(environment, (_, _) -> {});
   }
@@ -156,7 +154,6 @@ public final class GatewayNode implements Agent {
     if (controlClient.isReady()) {
       openJobs();
       orphanSweeper.sweepIfDue();
-      warmUpSweeper.sweepIfDue();
     }
     workCount += ingestService.doWork() + resultService.doWork() + statusClient.doWork();
     List.copyOf(submissions).forEach(submission -> submission.doWork(this::hasStarted));

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A planned job. It is immutable, and is stored as JSON in the control topic.
  *
  * @param paneMillis the greatest common divisor of all window sizes and slides
+ * @param lifetime null for a job that runs until it is deleted
  */
 public record JobPlan(
     String name,
@@ -20,16 +21,12 @@ public record JobPlan(
     List<QueryPlan> queries,
     RecoveryPlan recovery,
     long resultRetentionMillis,
-    @Nullable KafkaEndpoint resultSink) {
-  public static final String WARM_UP_NAME_PREFIX = "ridethrough.warm-up.";
+    @Nullable KafkaEndpoint resultSink,
+    @Nullable JobLifetime lifetime) {
 
-  /**
-   * Returns whether this is a temporary job that warms up the cluster. Job lists and record
-   * counters omit it, and gateways delete it if its submitter does not.
-   */
   @JsonIgnore
-  public boolean isWarmUp() {
-    return name.startsWith(WARM_UP_NAME_PREFIX);
+  public boolean isHidden() {
+    return lifetime != null && lifetime.hidden();
   }
 
   public JobPlan withLayout(PartitionLayout newLayout) {
@@ -43,7 +40,8 @@ public record JobPlan(
         queries,
         recovery,
         resultRetentionMillis,
-        resultSink);
+        resultSink,
+        lifetime);
   }
 
   /** Returns the columns of a block: the source columns, then the derived columns. */

@@ -109,12 +109,12 @@ public final class WorkerNode implements Agent {
   }
 
   private JobRunner createRunner(JobState job) {
-    // A warm-up runs interpreted code, whose speed would distort the estimates of later jobs.
-    boolean isWarmUp = job.getPlan().isWarmUp();
+    // A hidden job may be a warm-up, whose interpreted code would distort other jobs' estimates.
+    boolean isHidden = job.getPlan().isHidden();
     return new JobRunner(
         context,
-        isWarmUp ? createSpeed(environment) : speed,
-        isWarmUp ? new WorkCounters() : counters,
+        isHidden ? createSpeed(environment) : speed,
+        isHidden ? new WorkCounters() : counters,
         job);
   }
 

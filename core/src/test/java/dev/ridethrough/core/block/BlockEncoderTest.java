@@ -172,7 +172,7 @@ class BlockEncoderTest {
             .toList();
     SourcePlan source = new SourcePlan("events", columns, 0, 1, 0, 0, 0, TextFormat.DEFAULT, null);
     return new JobPlan(
-        "job", source, List.of(), layout, PANE_MILLIS, List.of(), List.of(), null, 0, null);
+        "job", source, List.of(), layout, PANE_MILLIS, List.of(), List.of(), null, 0, null, null);
   }
 
   private static List<List<Object>> generateRows(

@@ -3,6 +3,7 @@ package dev.ridethrough.core.control;
 import dev.ridethrough.core.control.ControlRecord.JobSubmitted;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.JobLifetime;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.plan.RecoveryPlan;
@@ -20,6 +21,9 @@ final class ControlTopic {
   final List<LogRecord> records = new ArrayList<>();
   final ClusterState state = new ClusterState();
   long timeMillis = 1_000_000;
+
+  /** Applies to later submissions. */
+  JobLifetime lifetime;
 
   ControlTopic() {
     appendRecord(new ControlRecord.Barrier());
@@ -65,7 +69,8 @@ final class ControlTopic {
             List.of(),
             new RecoveryPlan(RecoveryPlan.BackupMode.ADAPTIVE, 0, null, List.of()),
             0,
-            null);
+            null,
+            lifetime);
     return new JobSubmitted(new UUID(name.hashCode(), records.size()), "name: " + name, plan);
   }
 

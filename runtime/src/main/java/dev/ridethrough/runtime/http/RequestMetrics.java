@@ -1,6 +1,5 @@
 package dev.ridethrough.runtime.http;
 
-import dev.ridethrough.core.plan.JobPlan;
 import io.helidon.webserver.http.Filter;
 import io.helidon.webserver.http.FilterChain;
 import io.helidon.webserver.http.RoutingRequest;
@@ -26,10 +25,6 @@ final class RequestMetrics implements Filter {
 
   @Override
   public void filter(FilterChain chain, RoutingRequest request, RoutingResponse response) {
-    if (request.path().path().startsWith("/v1/jobs/" + JobPlan.WARM_UP_NAME_PREFIX)) {
-      chain.proceed();
-      return;
-    }
     long startNanos = System.nanoTime();
     String kind = classifyPath(request.path().path());
     response.whenSent(

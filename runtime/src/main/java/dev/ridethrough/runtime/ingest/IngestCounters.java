@@ -31,7 +31,7 @@ public final class IngestCounters {
   }
 
   void countReply(Admission admission, IngestReply reply) {
-    if (!admission.isRepeat() && !admission.plan().isWarmUp()) {
+    if (!admission.isRepeat() && !admission.plan().isHidden()) {
       acceptedRecordCount.add(reply.acceptedCount());
       rejectedRecordCount.add(reply.rejections().size());
     }

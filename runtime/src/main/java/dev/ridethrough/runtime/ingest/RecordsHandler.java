@@ -107,7 +107,7 @@ final class RecordsHandler implements Handler {
       counters.countReply(batch.admission(), reply);
       sendReply(response, reply, prepared.warnings);
     } catch (ProblemException problem) {
-      if (!target.plan.isWarmUp()) {
+      if (!target.plan.isHidden()) {
         counters.countProblem(problem.getStatus());
       }
       if (producer != null) {

@@ -404,6 +404,7 @@ class AcknowledgementTest {
         plan.queries(),
         plan.recovery(),
         plan.resultRetentionMillis(),
-        plan.resultSink());
+        plan.resultSink(),
+        null);
   }
 }

@@ -155,24 +155,24 @@ class GatewayNodeTest {
   }
 
   @Test
-  void deletesAnAbandonedWarmUpJobAndNoOtherJob() {
+  void deletesAnExpiredJobAndNoOtherJob() {
     UUID jobId = awaitOutcome(submitJob(first));
-    String text = SOURCE_TEXT.replace("clicks", JobPlan.WARM_UP_NAME_PREFIX + "1");
+    String text = SOURCE_TEXT.replace("clicks", "temporary") + "time_to_live: 90s\nhidden: true\n";
     JobPlan plan = JobPlanner.planJob(text, new ClusterSize(1, 1));
-    UUID warmUpJobId =
+    UUID temporaryJobId =
         awaitOutcome(
             this.<UUID>startCall(
                 first, (gateway, callback) -> gateway.submitJob(text, plan, callback)));
     first.cutPower();
 
     cluster.getScheduler().runFor(44_000);
-    assertThat(hasTopics(warmUpJobId)).isTrue();
+    assertThat(hasTopics(temporaryJobId)).isTrue();
     assertThat(second.getAgent().getMember().getControlClient().getState().listUserJobs())
         .extracting(JobState::getId)
         .containsExactly(jobId);
 
     cluster.getScheduler().runFor(56_000);
-    assertThat(hasTopics(warmUpJobId)).isFalse();
+    assertThat(hasTopics(temporaryJobId)).isFalse();
     assertThat(hasTopics(jobId)).isTrue();
   }
 

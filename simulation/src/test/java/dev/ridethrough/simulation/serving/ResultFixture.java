@@ -59,6 +59,7 @@ final class ResultFixture {
             List.of(queryPlan),
             null,
             retentionMillis,
+            null,
             null);
     query = new QueryHandle(new UUID(1, 2), plan, 0);
     partition = Topics.getResults(query.jobId());

@@ -51,6 +51,7 @@ class ResultFoldTest {
           List.of(QUERY),
           null,
           RETENTION_MILLIS,
+          null,
           null);
 
   private final ResultRecordCodec codec = new ResultRecordCodec(PLAN);

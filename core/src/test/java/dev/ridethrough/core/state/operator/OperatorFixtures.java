@@ -65,6 +65,7 @@ public final class OperatorFixtures {
         List.of(),
         new RecoveryPlan(RecoveryPlan.BackupMode.ADAPTIVE, 0, null, List.of()),
         0,
+        null,
         null);
   }
 
