@@ -18,6 +18,7 @@
     <module>sql-oracle</module>
     <module>sql</module>
     <module>formats</module>
+    <module>broker</module>
     <module>runtime</module>
     <module>client</module>
     <module>generator</module>

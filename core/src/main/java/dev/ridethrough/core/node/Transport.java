@@ -7,7 +7,13 @@ public interface Transport {
     HEARTBEAT,
     BACKUP,
     MERGE,
-    STATUS
+    STATUS,
+    /** Raft and other small messages between the voters of the log. */
+    RAFT,
+    /** Small requests to ordered topics, their replies, and the tails of those topics. */
+    ORDERED,
+    /** Large records and catch-up reads of ordered topics. */
+    ORDERED_BULK
   }
 
   /** Receives one channel's events on the agent's thread. */

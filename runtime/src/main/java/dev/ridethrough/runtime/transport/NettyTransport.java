@@ -133,7 +133,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   private EventLoop getThread(Channel channel) {
-    return channel == Channel.HEARTBEAT ? heartbeatThread : bulkThread;
+    return switch (channel) {
+      case HEARTBEAT, RAFT, ORDERED -> heartbeatThread;
+      default -> bulkThread;
+    };
   }
 
   /** Returns the bound port. */

@@ -1,0 +1,65 @@
+package dev.ridethrough.broker.ordered;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The brokers and topics of a cluster, as Raft has committed them. A copy may be stale.
+ *
+ * @param version grows with every change
+ */
+public record BrokerMetadata(long version, List<Broker> brokers, List<Topic> topics) {
+  /** What a client knows before a broker has answered. */
+  public static final BrokerMetadata EMPTY = new BrokerMetadata(0, List.of(), List.of());
+
+  /** ACTIVE and DRAINING change into each other; both may become REMOVED. */
+  public enum BrokerState {
+    ACTIVE,
+    /** Is assigned no partition, but still serves the records that it holds. */
+    DRAINING,
+    REMOVED
+  }
+
+  /**
+   * A broker.
+   *
+   * @param address the {@code host:port} of its transport
+   */
+  public record Broker(
+      String id, String address, String rack, BrokerState state, boolean isVoter) {}
+
+  /**
+   * The stores of one input partition, by broker ID.
+   *
+   * @param currentStores those that receive appends: three in three racks, if there are as many
+   * @param earlierStores those that may still hold records of the partition
+   */
+  public record StoreSet(List<String> currentStores, List<String> earlierStores) {}
+
+  /**
+   * A topic.
+   *
+   * @param id the metadata version that created it, which no other topic ever has. So an ID up to
+   *     the version of a copy that lacks the topic belongs to a deleted topic.
+   * @param partitions the stores of each partition; empty for an ordered topic
+   * @param trimTimeMillis input records with an earlier timestamp may be deleted
+   */
+  public record Topic(String name, long id, List<StoreSet> partitions, long trimTimeMillis) {
+    public boolean isInput() {
+      return isInputTopic(name);
+    }
+  }
+
+  /** Returns whether the block store, and not Raft, holds the topic of this name. */
+  public static boolean isInputTopic(String name) {
+    return name.endsWith(".input");
+  }
+
+  public Optional<Broker> findBroker(String id) {
+    return brokers.stream().filter(broker -> broker.id().equals(id)).findFirst();
+  }
+
+  public Optional<Topic> findTopic(String name) {
+    return topics.stream().filter(topic -> topic.name().equals(name)).findFirst();
+  }
+}
