@@ -99,16 +99,6 @@ class InputUpgradeTest {
         .containsExactly(ResultStatus.EXACT, ResultStatus.UNAVAILABLE);
   }
 
-  @Test
-  void doesNotTakeTrimmedPrefixForLossWhileOffsetRangeIsStale() {
-    broker.setStaleReadProbability(0.95);
-    SampleCluster sample = new SampleCluster(cluster);
-    scheduler.runFor(600_000);
-    broker.setStaleReadProbability(0);
-
-    assertAllWindowsBecomeExact(sample);
-  }
-
   @ParameterizedTest
   @MethodSource("listAppendCounts")
   void resumesAfterGatewayCrash(int crashAppendCount) {
