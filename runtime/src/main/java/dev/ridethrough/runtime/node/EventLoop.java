@@ -12,17 +12,22 @@ import org.jspecify.annotations.Nullable;
  * The thread that runs a node's agent and all its callbacks. The task queue is bounded by its
  * sources: each task completes a call of the agent, or holds a message that the transport counts.
  */
-final class EventLoop implements Executor {
+public final class EventLoop implements Executor {
   /** Keeps a burst of callbacks from delaying the agent's timers. */
   private static final int MAX_TASKS_PER_CYCLE = 1024;
 
+  private final String threadName;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private volatile @Nullable Thread thread;
   private volatile boolean stopped;
 
+  public EventLoop(String threadName) {
+    this.threadName = threadName;
+  }
+
   /** Starts the thread. Tasks submitted earlier run before the first duty cycle. */
-  void startAgent(Agent agent) {
-    Thread loopThread = Thread.ofPlatform().name("event-loop").unstarted(() -> runCycles(agent));
+  public void startAgent(Agent agent) {
+    Thread loopThread = Thread.ofPlatform().name(threadName).unstarted(() -> runCycles(agent));
     loopThread.setUncaughtExceptionHandler((_, failure) -> ProcessExit.haltAfterFailure(failure));
     thread = loopThread;
     loopThread.start();
@@ -39,7 +44,7 @@ final class EventLoop implements Executor {
     LockSupport.unpark(thread);
   }
 
-  void stopAgent() {
+  public void stopAgent() {
     stopped = true;
     wakeUp();
   }

@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 
 /** Connects one agent to Kafka, TCP and the system clock, and runs it on an event loop. */
 public final class NodeRuntime implements AutoCloseable {
-  private final EventLoop eventLoop = new EventLoop();
+  private final EventLoop eventLoop = new EventLoop("event-loop");
   private final NettyTransport transport;
   private final KafkaLog log;
   private final NodeEnvironment environment;

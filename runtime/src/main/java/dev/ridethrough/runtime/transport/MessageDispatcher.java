@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 
-/** Passes events to the channels' handlers on the agent's thread. */
+/** Passes events to the channels' handlers on their agents' threads. */
 final class MessageDispatcher {
-  private static final Handler DISCARDING_HANDLER = (_, _) -> {};
+  private record Receiver(Handler handler, Executor executor) {}
 
   private static final Counter RECEIVED_BYTES =
       Counter.builder()
@@ -20,30 +20,37 @@ final class MessageDispatcher {
           .withoutExemplars()
           .register();
 
-  private final Executor agentExecutor;
-  private final Map<Channel, Handler> handlers = new ConcurrentHashMap<>();
+  private final Receiver discardingReceiver;
+  private final Map<Channel, Receiver> receivers = new ConcurrentHashMap<>();
 
-  MessageDispatcher(Executor agentExecutor) {
-    this.agentExecutor = agentExecutor;
+  MessageDispatcher(Executor defaultExecutor) {
+    discardingReceiver = new Receiver((_, _) -> {}, defaultExecutor);
   }
 
   void setHandler(Channel channel, Handler handler) {
-    handlers.put(channel, handler);
+    setHandler(channel, handler, discardingReceiver.executor());
+  }
+
+  void setHandler(Channel channel, Handler handler, Executor executor) {
+    receivers.put(channel, new Receiver(handler, executor));
   }
 
   /** Runs {@code dequeueListener} when the message leaves the agent's queue. */
   void dispatchMessage(
       Channel channel, String senderAddress, byte[] message, Runnable dequeueListener) {
     RECEIVED_BYTES.labelValues(channel.name().toLowerCase(Locale.ROOT)).inc(message.length);
-    agentExecutor.execute(
-        () -> {
-          dequeueListener.run();
-          handlers.getOrDefault(channel, DISCARDING_HANDLER).handleMessage(senderAddress, message);
-        });
+    Receiver receiver = receivers.getOrDefault(channel, discardingReceiver);
+    receiver
+        .executor()
+        .execute(
+            () -> {
+              dequeueListener.run();
+              receiver.handler().handleMessage(senderAddress, message);
+            });
   }
 
   void dispatchDisconnect(Channel channel, String address) {
-    agentExecutor.execute(
-        () -> handlers.getOrDefault(channel, DISCARDING_HANDLER).handleDisconnect(address));
+    Receiver receiver = receivers.getOrDefault(channel, discardingReceiver);
+    receiver.executor().execute(() -> receiver.handler().handleDisconnect(address));
   }
 }

@@ -102,6 +102,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
     dispatcher.setHandler(channel, handler);
   }
 
+  /** Sets a handler that runs on {@code executor}, for a process with several agents. */
+  public void setHandler(Channel channel, Handler handler, Executor executor) {
+    dispatcher.setHandler(channel, handler, executor);
+  }
+
   @Override
   public void sendMessage(String address, Channel channel, byte[] message) {
     if (message.length > WireFormat.MAX_MESSAGE_BYTES) {
