@@ -9,7 +9,7 @@ import dev.ridethrough.core.plan.JobLifetime;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
-import dev.ridethrough.core.worker.merge.WindowEnds;
+import dev.ridethrough.core.plan.WindowEnds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

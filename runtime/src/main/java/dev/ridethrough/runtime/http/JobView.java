@@ -14,7 +14,7 @@ import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.status.JobStatusReport;
 import dev.ridethrough.core.status.PartitionStatus;
-import dev.ridethrough.core.worker.merge.WindowEnds;
+import dev.ridethrough.core.plan.WindowEnds;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;

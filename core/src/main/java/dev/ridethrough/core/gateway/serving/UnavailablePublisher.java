@@ -9,7 +9,7 @@ import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
-import dev.ridethrough.core.worker.merge.WindowEnds;
+import dev.ridethrough.core.plan.WindowEnds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;

@@ -8,7 +8,7 @@ import dev.ridethrough.core.state.operator.Segment;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
 import dev.ridethrough.core.worker.merge.PartialBatch;
-import dev.ridethrough.core.worker.merge.WindowEnds;
+import dev.ridethrough.core.plan.WindowEnds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;

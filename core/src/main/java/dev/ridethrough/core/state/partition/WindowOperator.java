@@ -7,7 +7,7 @@ import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
 import dev.ridethrough.core.worker.merge.PartialBatch;
-import dev.ridethrough.core.worker.merge.WindowEnds;
+import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.worker.merge.WindowPartial;
 import java.util.ArrayList;
 import java.util.List;

@@ -15,7 +15,7 @@ import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.state.partition.SliceContent;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
-import dev.ridethrough.core.worker.merge.WindowEnds;
+import dev.ridethrough.core.plan.WindowEnds;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

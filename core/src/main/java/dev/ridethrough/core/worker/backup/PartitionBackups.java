@@ -13,7 +13,7 @@ import dev.ridethrough.core.state.partition.SliceContent;
 import dev.ridethrough.core.state.partition.WindowOperator;
 import dev.ridethrough.core.status.OperatorStatus;
 import dev.ridethrough.core.worker.merge.MergeService;
-import dev.ridethrough.core.worker.merge.WindowEnds;
+import dev.ridethrough.core.plan.WindowEnds;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.worker.merge;
 
+import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.state.operator.PartialMerger;
 import dev.ridethrough.core.time.TimeRanges;

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.worker.merge;
 
+import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.node.TaskRunner;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.QueryPlan;

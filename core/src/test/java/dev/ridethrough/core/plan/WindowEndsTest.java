@@ -1,8 +1,7 @@
-package dev.ridethrough.core.worker.merge;
+package dev.ridethrough.core.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;

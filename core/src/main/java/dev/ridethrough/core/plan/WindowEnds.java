@@ -1,6 +1,5 @@
-package dev.ridethrough.core.worker.merge;
+package dev.ridethrough.core.plan;
 
-import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.NavigableMap;
