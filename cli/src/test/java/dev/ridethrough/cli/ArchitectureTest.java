@@ -11,8 +11,6 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.Architectures;
-import dev.ridethrough.core.log.Log;
-import dev.ridethrough.core.node.Callback;
 import java.io.File;
 import java.io.RandomAccessFile;
 import java.util.Timer;
@@ -55,12 +53,7 @@ class ArchitectureTest {
 
   @Test
   void corePackagesHaveNoCycles() {
-    slices()
-        .matching("dev.ridethrough.core.(**)")
-        .should()
-        .beFreeOfCycles()
-        .ignoreDependency(Log.class, Callback.class)
-        .check(CLASSES);
+    slices().matching("dev.ridethrough.core.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

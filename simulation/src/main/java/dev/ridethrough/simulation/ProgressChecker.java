@@ -4,9 +4,9 @@ import static dev.ridethrough.simulation.check.ViolationException.checkPromise;
 
 import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.log.Log.OffsetRange;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Log.OffsetRange;
 import dev.ridethrough.simulation.client.JobDriver;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.StoredPartition;

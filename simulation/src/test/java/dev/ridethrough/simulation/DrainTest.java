@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
-import dev.ridethrough.core.log.Log.ReadClass;
+import dev.ridethrough.core.node.Log.ReadClass;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.worker.WorkerNode;
 import dev.ridethrough.simulation.environment.Scheduler;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.control.ClusterMember;
 import dev.ridethrough.core.control.NodeState;
-import dev.ridethrough.core.log.Log.ReadClass;
 import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Log.ReadClass;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport.Channel;
 import dev.ridethrough.simulation.environment.LinkConditions;

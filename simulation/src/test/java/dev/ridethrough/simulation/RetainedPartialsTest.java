@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
-import dev.ridethrough.core.log.Log.ReadClass;
 import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Log.ReadClass;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.node.Transport.Channel;

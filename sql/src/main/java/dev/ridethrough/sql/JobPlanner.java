@@ -1,7 +1,7 @@
 package dev.ridethrough.sql;
 
 import dev.ridethrough.core.codec.JsonCodec;
-import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobLifetime;
 import dev.ridethrough.core.plan.JobPlan;

@@ -1,6 +1,6 @@
 package dev.ridethrough.sql;
 
-import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.node.Log;
 import java.time.Duration;
 
 /** The limits of a job file. docs/job-file.md lists them. */

@@ -2,14 +2,14 @@ package dev.ridethrough.cli.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.log.Log.AppendMode;
-import dev.ridethrough.core.log.Log.OffsetRange;
-import dev.ridethrough.core.log.Log.ReadClass;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log.AppendMode;
+import dev.ridethrough.core.node.Log.OffsetRange;
+import dev.ridethrough.core.node.Log.ReadClass;
 import dev.ridethrough.runtime.config.Endpoint;
 import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;

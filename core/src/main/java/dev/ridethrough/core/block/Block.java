@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.FormatException;
-import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import java.util.List;

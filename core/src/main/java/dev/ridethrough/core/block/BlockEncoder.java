@@ -2,7 +2,7 @@ package dev.ridethrough.core.block;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PartitionLayout;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.ridethrough.core.block;
 
-import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.node.Log;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.LongStream;

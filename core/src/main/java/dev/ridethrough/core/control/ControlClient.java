@@ -1,10 +1,10 @@
 package dev.ridethrough.core.control;
 
-import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,6 +1,5 @@
 package dev.ridethrough.core.node;
 
-import dev.ridethrough.core.log.Log;
 import java.util.random.RandomGenerator;
 
 /** Everything through which a node's state machines reach the outside, real or simulated. */

@@ -2,7 +2,7 @@ package dev.ridethrough.core.worker;
 
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.plan.PartitionLayout;

@@ -3,9 +3,9 @@ package dev.ridethrough.core.worker;
 import dev.ridethrough.core.block.InputRecord;
 import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.log.InputPosition;
-import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import org.jspecify.annotations.Nullable;
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.core.codec.FormatException;
-import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.ColumnType.Kind;

@@ -2,7 +2,7 @@ package dev.ridethrough.core.block;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.node.Log;
 import org.junit.jupiter.api.Test;
 
 class ManifestTest {

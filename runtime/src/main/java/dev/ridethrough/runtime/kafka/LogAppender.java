@@ -1,8 +1,8 @@
 package dev.ridethrough.runtime.kafka;
 
-import dev.ridethrough.core.log.Log;
-import dev.ridethrough.core.log.Log.AppendMode;
 import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.Log.AppendMode;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;

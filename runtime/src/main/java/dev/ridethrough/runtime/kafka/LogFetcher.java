@@ -1,8 +1,8 @@
 package dev.ridethrough.runtime.kafka;
 
-import dev.ridethrough.core.log.Log.ReadClass;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.node.Log.ReadClass;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.ridethrough.runtime.kafka;
 
-import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.log.TopicSpec;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.util.Map;
 import java.util.TreeMap;

@@ -3,8 +3,8 @@ package dev.ridethrough.runtime.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ridethrough.core.log.Log.AppendMode;
 import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.node.Log.AppendMode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

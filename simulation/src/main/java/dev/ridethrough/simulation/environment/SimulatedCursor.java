@@ -1,9 +1,9 @@
 package dev.ridethrough.simulation.environment;
 
-import dev.ridethrough.core.log.Log.OffsetRange;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.node.Log.OffsetRange;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;

@@ -1,12 +1,12 @@
 package dev.ridethrough.simulation.environment;
 
 import dev.ridethrough.core.log.InputPosition;
-import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeIdentity;
 import java.io.IOException;
 import java.util.EnumSet;

@@ -1,7 +1,7 @@
 package dev.ridethrough.simulation.environment;
 
-import dev.ridethrough.core.log.Log.OffsetRange;
 import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.node.Log.OffsetRange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

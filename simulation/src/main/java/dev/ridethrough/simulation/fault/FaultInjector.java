@@ -1,8 +1,8 @@
 package dev.ridethrough.simulation.fault;
 
-import dev.ridethrough.core.log.Log.ReadClass;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.node.Log.ReadClass;
 import dev.ridethrough.simulation.check.RunReport;
 import dev.ridethrough.simulation.environment.LinkConditions;
 import dev.ridethrough.simulation.environment.Scheduler;

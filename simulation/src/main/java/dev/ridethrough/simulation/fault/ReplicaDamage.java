@@ -1,7 +1,7 @@
 package dev.ridethrough.simulation.fault;
 
-import dev.ridethrough.core.log.Log.OffsetRange;
 import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.node.Log.OffsetRange;
 import dev.ridethrough.simulation.environment.RecordDefect;
 import dev.ridethrough.simulation.environment.SimulatedBroker;
 import dev.ridethrough.simulation.environment.StoredPartition;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.gateway.ingest.IngestReply;
 import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
-import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.simulation.environment.LinkConditions;
 import dev.ridethrough.simulation.environment.SimulatedProcess;

@@ -12,7 +12,7 @@ import dev.ridethrough.core.gateway.serving.ResultService;
 import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.gateway.serving.StreamPosition;
 import dev.ridethrough.core.gateway.serving.Subscription;
-import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.simulation.environment.LinkConditions;

@@ -1,8 +1,8 @@
 package dev.ridethrough.core.gateway.ingest;
 
-import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
 import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;

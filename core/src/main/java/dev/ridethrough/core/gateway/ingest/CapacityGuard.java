@@ -1,8 +1,8 @@
 package dev.ridethrough.core.gateway.ingest;
 
-import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
 import java.util.UUID;

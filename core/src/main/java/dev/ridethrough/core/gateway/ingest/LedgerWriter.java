@@ -1,9 +1,9 @@
 package dev.ridethrough.core.gateway.ingest;
 
-import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

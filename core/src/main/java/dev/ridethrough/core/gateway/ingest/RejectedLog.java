@@ -1,11 +1,11 @@
 package dev.ridethrough.core.gateway.ingest;
 
-import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

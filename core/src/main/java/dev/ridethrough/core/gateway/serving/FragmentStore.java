@@ -1,10 +1,10 @@
 package dev.ridethrough.core.gateway.serving;
 
-import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.PooledCache;
 import java.util.ArrayDeque;

@@ -1,8 +1,8 @@
 package dev.ridethrough.core.gateway.serving;
 
-import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import java.util.ArrayDeque;
 import java.util.Queue;

@@ -5,7 +5,7 @@ import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.follower.SnapshotFragment;
 import dev.ridethrough.core.gateway.serving.ResultRecord.Fragment;
-import dev.ridethrough.core.log.Log;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;

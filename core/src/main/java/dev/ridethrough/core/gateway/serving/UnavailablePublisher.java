@@ -1,15 +1,15 @@
 package dev.ridethrough.core.gateway.serving;
 
-import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
-import dev.ridethrough.core.plan.WindowEnds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;

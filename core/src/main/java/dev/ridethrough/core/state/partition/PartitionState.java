@@ -2,13 +2,13 @@ package dev.ridethrough.core.state.partition;
 
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.operator.Segment;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
 import dev.ridethrough.core.worker.merge.PartialBatch;
-import dev.ridethrough.core.plan.WindowEnds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;

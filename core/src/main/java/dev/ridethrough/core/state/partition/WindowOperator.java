@@ -1,5 +1,6 @@
 package dev.ridethrough.core.state.partition;
 
+import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.operator.Segment;
@@ -7,7 +8,6 @@ import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
 import dev.ridethrough.core.worker.merge.PartialBatch;
-import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.worker.merge.WindowPartial;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.ridethrough.core.worker.merge;
 
-import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
 

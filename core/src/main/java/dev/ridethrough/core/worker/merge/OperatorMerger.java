@@ -1,7 +1,7 @@
 package dev.ridethrough.core.worker.merge;
 
-import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.state.operator.PartialMerger;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package dev.ridethrough.core.worker.merge;
 
-import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.node.TaskRunner;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.result.ReducedTable;
 import dev.ridethrough.core.result.ResultBuilder;
 import dev.ridethrough.core.result.ResultStatus;

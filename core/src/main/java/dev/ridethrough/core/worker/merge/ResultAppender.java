@@ -1,9 +1,9 @@
 package dev.ridethrough.core.worker.merge;
 
 import dev.ridethrough.core.control.ControlClient;
-import dev.ridethrough.core.log.Log;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import java.util.HashSet;

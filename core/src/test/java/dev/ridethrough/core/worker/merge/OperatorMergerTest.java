@@ -4,9 +4,9 @@ import static dev.ridethrough.core.state.operator.OperatorFixtures.ALL_KEYS;
 import static dev.ridethrough.core.state.operator.OperatorFixtures.GROUP_SUMS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.result.Interval;
 import dev.ridethrough.core.state.operator.AggregationState;

@@ -1,6 +1,9 @@
-package dev.ridethrough.core.log;
+package dev.ridethrough.core.node;
 
-import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.log.InputPosition;
+import dev.ridethrough.core.log.LogCursor;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.TopicSpec;
 import java.util.List;
 
 /** The replicated log. No method blocks; every callback completes within a bounded time. */
