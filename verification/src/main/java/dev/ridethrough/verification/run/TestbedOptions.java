@@ -45,8 +45,19 @@ public final class TestbedOptions {
   @Option(names = "--data-dir", description = "Where the cluster's temporary directory is created.")
   private Path parentDirectory = ClusterOptions.DEFAULT.parentDirectory();
 
+  @Option(names = "--worker-java-options", description = "Such as -Xmx1g.")
+  private @Nullable String workerJavaOptions;
+
   ClusterOptions createClusterOptions() {
     return new ClusterOptions(
-        workerCount, rackCount, gatewayCount, brokerCount, basePort, parentDirectory, List.of());
+        workerCount,
+        rackCount,
+        gatewayCount,
+        brokerCount,
+        basePort,
+        parentDirectory,
+        workerJavaOptions == null
+            ? List.of()
+            : List.of("--worker-java-options=" + workerJavaOptions));
   }
 }
