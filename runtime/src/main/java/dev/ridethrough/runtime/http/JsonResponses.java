@@ -3,6 +3,8 @@ package dev.ridethrough.runtime.http;
 import io.helidon.http.HeaderNames;
 import io.helidon.http.Status;
 import io.helidon.webserver.http.ServerResponse;
+import java.io.IOException;
+import java.io.OutputStream;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.EnumFeature;
@@ -26,6 +28,15 @@ public final class JsonResponses {
   public static void sendJson(ServerResponse response, Status status, Object body) {
     response.status(status).header(HeaderNames.CONTENT_TYPE, "application/json");
     response.send(MAPPER.writeValueAsBytes(body));
+  }
+
+  /** Sends a body that may be large without buffering it, and disconnects a stalled client. */
+  public static void streamJson(ServerResponse response, Status status, Object body)
+      throws IOException {
+    response.status(status).header(HeaderNames.CONTENT_TYPE, "application/json");
+    try (OutputStream output = new TimedOutputStream(response.outputStream())) {
+      MAPPER.writeValue(output, body);
+    }
   }
 
   /** Sends a problem document. The statuses 429 and 503 carry {@code Retry-After}. */

@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
  * Writes a response in small chunks, since the server copies each one, and disconnects a client
  * that accepts no chunk within the timeout: an interrupt closes the socket of a blocked thread.
  */
-public final class TimedOutputStream extends OutputStream {
+final class TimedOutputStream extends OutputStream {
   static final int MAX_CHUNK_BYTES = 16 << 10;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(50);
@@ -26,7 +26,7 @@ public final class TimedOutputStream extends OutputStream {
   private final OutputStream output;
   private final BooleanSupplier isMemoryExhausted;
 
-  public TimedOutputStream(OutputStream output) {
+  TimedOutputStream(OutputStream output) {
     this(output, () -> false);
   }
 

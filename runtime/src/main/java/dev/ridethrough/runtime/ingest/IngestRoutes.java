@@ -7,6 +7,7 @@ import dev.ridethrough.core.gateway.ingest.RejectedRecord;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
+import dev.ridethrough.runtime.http.RequestMemory;
 import dev.ridethrough.runtime.http.TimeParameters;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.node.NodeRuntime;
@@ -26,6 +27,8 @@ import tools.jackson.databind.JsonNode;
 
 /** The ingest routes under {@code /v1/jobs}. The Kafka sources run while the server does. */
 public final class IngestRoutes implements HttpService {
+  private static final RequestMemory REJECTED_READS =
+      new RequestMemory("reads of rejected records", 0.2, 4 << 20);
   private static final int MAX_WATERMARK_BODY_BYTES = 4_096;
   private static final Pattern CURSOR_PATTERN = Pattern.compile("([0-9a-f-]{36})_(\\d{1,18})");
 
@@ -52,7 +55,7 @@ public final class IngestRoutes implements HttpService {
         .post("/{job}/records", new RecordsHandler(client, counters, pool))
         .post("/{job}/watermark", this::closeWindows)
         .delete("/{job}/producers/{+id}", this::deleteProducer)
-        .get("/{job}/rejected", this::sendRejectedPage);
+        .get("/{job}/rejected", REJECTED_READS.wrapHandler(pool, this::sendRejectedPage));
   }
 
   @Override
@@ -83,14 +86,14 @@ public final class IngestRoutes implements HttpService {
     response.status(Status.NO_CONTENT_204).send();
   }
 
-  private void sendRejectedPage(ServerRequest request, ServerResponse response) {
+  private void sendRejectedPage(ServerRequest request, ServerResponse response) throws IOException {
     UUID jobId = resolveJobId(request);
     long startOffset = parseCursor(jobId, request.query().first("cursor").orElse(""));
     RejectedPage page =
         client.callService(
             (service, callback) -> service.readRejectedPage(jobId, startOffset, callback));
     String next = page.nextOffset() == null ? null : jobId + "_" + page.nextOffset();
-    JsonResponses.sendJson(response, Status.OK_200, new RejectedListBody(page.records(), next));
+    JsonResponses.streamJson(response, Status.OK_200, new RejectedListBody(page.records(), next));
   }
 
   private UUID resolveJobId(ServerRequest request) {

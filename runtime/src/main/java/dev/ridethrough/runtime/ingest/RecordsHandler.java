@@ -21,14 +21,12 @@ import dev.ridethrough.formats.MalformedBatchException;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.http.ReadBufferChain;
-import dev.ridethrough.runtime.http.TimedOutputStream;
 import io.helidon.http.HeaderNames;
 import io.helidon.http.Status;
 import io.helidon.webserver.http.Handler;
 import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -221,10 +219,9 @@ final class RecordsHandler implements Handler {
       return;
     }
     // Streamed, because the list of rejections can be much larger than the request.
-    response.status(422).header(HeaderNames.CONTENT_TYPE, "application/json");
-    try (OutputStream output = new TimedOutputStream(response.outputStream())) {
-      JsonResponses.MAPPER.writeValue(
-          output, new RejectedBody(reply.acceptedCount(), reply.rejections(), warnings));
-    }
+    JsonResponses.streamJson(
+        response,
+        Status.create(422),
+        new RejectedBody(reply.acceptedCount(), reply.rejections(), warnings));
   }
 }
