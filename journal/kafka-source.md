@@ -26,6 +26,7 @@ Which gateway reads is therefore only a matter of efficiency.
 
 The per-partition event times are not in the checkpoint. A new reader starts at 0, which holds
 everything until it has seen each partition or found it idle. That costs about a second after a takeover.
+[Longer idle timeouts](source-idleness.md) later moved them into the checkpoint.
 
 A partition is idle only against end offsets that were fetched after its silence began. Silence alone
 would treat a broker outage as idleness, and reject the backlog afterwards.
@@ -50,3 +51,27 @@ the reader restarts is not noticed; the messages in between are then skipped, an
 
 The first version kept the notice of a gap in the reader. Its test then failed: a second gateway that had just started took
 the source over and cleared `source_error`. The notice is now part of the checkpoint.
+
+## A range that reads differently
+
+A takeover repeated the checkpoint's ranges under the same batch ID. After compaction that is another batch, whose blocks
+workers would mix with the first one's. The ID now hashes every offset and value. A reader that computes another ID replaces the
+checkpoint, and the ledger then ignores the old ID's commit, so its blocks enter no manifest. A commit increments the checkpoint's
+version, so only one of commit and replacement applies, and a committed batch is never read again.
+
+One command that commits a batch together with its offsets would be simpler, and would save a ledger round trip. It was not built:
+manifests did not exist yet, and a format 1 checkpoint needs the repeated read anyway.
+
+The checkpoint also stores each position's leader epoch, so that Kafka can tell a new reader about a partition that was truncated
+and has grown again. No test covers that sequence.
+
+## Memory and slow links
+
+A poll of up to 50,000 messages decompressed a 585 kB topic to 1 GB. The consumer has no limit on decompressed bytes. Polling one
+message at a time would cost a poll for each, and a deserializer that throws makes the client log an error each time. So the
+deserializer reserves memory and returns null when a value does not fit, and the reader seeks back to that message. Polls of
+256 messages make that rare. The test of that topic, with its producer, takes 12 s with 512 MiB gateways.
+
+At 8 Mbit/s a full fetch outlasted the request timeout of 3.3 s, which the consumer retries silently for ever. A fixed timeout of
+30 s would only move the limit, and would slow the detection of a frozen broker. A reader now fails when unread stable offsets do not
+arrive, and the next one uses a quarter of the fetch size and three times the timeout.
