@@ -28,6 +28,7 @@ so a leaderless store can replace Kafka.
 
 - Trim offsets came from commits alone. An idle live job appends only manifests, so its log was never trimmed (simulation seed 57).
   The sealing gateway now reports its offsets, which also lowers them after a truncation.
+- With two closes 36 ms apart, the first manifest outlived its panes (seed 2324). The report now names the panes of its manifests.
 - An empty window whose manifest was lost was published as `unavailable`, and then exact with no groups. Only panes with rows are reported now.
 - Failed notices were dropped as a mere optimization. With a long pane, the blocks then stay in the workers' memory until the seal, so they are sent again.
 - Manifests were repeated for ever for a job with no workers. They now wait for a primary.

@@ -43,6 +43,10 @@ public final class OffsetHints {
     hints.headMap(Objects.requireNonNullElse(hints.floorKey(timeMillis), 0L)).clear();
   }
 
+  public void removeAfter(long timeMillis) {
+    hints.tailMap(timeMillis, false).clear();
+  }
+
   public List<Hint> listHints() {
     return List.copyOf(hints.values());
   }

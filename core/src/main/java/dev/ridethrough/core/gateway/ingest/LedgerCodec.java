@@ -17,7 +17,6 @@ import dev.ridethrough.core.gateway.ingest.LedgerCommand.UpdateSource;
 import dev.ridethrough.core.gateway.ingest.LedgerRecord.Entry;
 import dev.ridethrough.core.gateway.ingest.LedgerRecord.Snapshot;
 import dev.ridethrough.core.time.TimeRanges;
-import java.util.List;
 
 /** The stored form of a ledger record: a version, a tag, then the fields in declaration order. */
 final class LedgerCodec {
@@ -111,8 +110,12 @@ final class LedgerCodec {
         writer.writeOptional(commit.producer(), producer -> producer.writeTo(writer));
         commit.blocks().writeTo(writer.writeBoolean(commit.reusesSequence()));
       }
-      case LedgerCommand.ReportOffsets(List<Long> offsets) ->
-          writer.writeByte(REPORT_OFFSETS_TAG).writeList(offsets, writer::writeVarLong);
+      case LedgerCommand.ReportOffsets report ->
+          writer
+              .writeByte(REPORT_OFFSETS_TAG)
+              .writeVarLong(report.startMillis())
+              .writeVarLong(report.endMillis())
+              .writeList(report.offsets(), writer::writeVarLong);
       case LedgerCommand.ReleasePanes(long timeMillis) ->
           writer.writeByte(RELEASE_PANES_TAG).writeVarLong(timeMillis);
       case LedgerCommand.AdoptBlocks(BlockRanges blocks) ->
@@ -156,7 +159,8 @@ final class LedgerCodec {
               reader.readBoolean(),
               version == 1 ? new BlockRanges() : BlockRanges.readFrom(reader));
       case REPORT_OFFSETS_TAG ->
-          new LedgerCommand.ReportOffsets(reader.readList(reader::readVarLong));
+          new LedgerCommand.ReportOffsets(
+              reader.readVarLong(), reader.readVarLong(), reader.readList(reader::readVarLong));
       case RELEASE_PANES_TAG -> new LedgerCommand.ReleasePanes(reader.readVarLong());
       case ADOPT_BLOCKS_TAG -> new LedgerCommand.AdoptBlocks(BlockRanges.readFrom(reader));
       case RENEW_PRODUCER_TAG -> new RenewProducer(reader.readString());

@@ -43,8 +43,11 @@ sealed interface LedgerCommand {
   /** Records that a limit of the job made a gateway refuse a request or pause the Kafka source. */
   record ReportRefusal(String message) implements LedgerCommand {}
 
-  /** Reports, for each log partition, the offset at which a manifest has been appended. */
-  record ReportOffsets(List<Long> offsets) implements LedgerCommand {}
+  /**
+   * Reports, for each log partition, where the manifests of {@code [startMillis, endMillis)} start.
+   */
+  record ReportOffsets(long startMillis, long endMillis, List<Long> offsets)
+      implements LedgerCommand {}
 
   /** States that every window with a pane before {@code timeMillis} has a durable exact result. */
   record ReleasePanes(long timeMillis) implements LedgerCommand {}

@@ -15,7 +15,6 @@ import dev.ridethrough.core.gateway.ingest.LedgerCommand.SetEndpointError;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.UpdateSource;
 import dev.ridethrough.core.plan.JobPlan;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -196,8 +195,8 @@ final class LedgerState {
   private void applyCommand(LedgerCommand command, long clockMillis) {
     switch (command) {
       case Commit commit -> applyCommit(commit);
-      case LedgerCommand.ReportOffsets(List<Long> offsets) ->
-          manifests.setReachedOffsets(offsets, getClosedMillis());
+      case LedgerCommand.ReportOffsets report ->
+          manifests.setReachedOffsets(report, getClosedMillis());
       case LedgerCommand.ReleasePanes(long timeMillis) ->
           manifests.releasePanes(Math.min(timeMillis, getClosedMillis()));
       case LedgerCommand.AdoptBlocks(BlockRanges blocks) -> {

@@ -119,9 +119,12 @@ final class ManifestTable {
   /**
    * The offsets may be lower than the known ones, since a user's Kafka may have truncated its log.
    */
-  void setReachedOffsets(List<Long> offsets, long closedMillis) {
-    Arrays.setAll(endOffsets, offsets::get);
-    manifestOffsets.addHint(new OffsetHints.Hint(closedMillis, offsets));
+  void setReachedOffsets(LedgerCommand.ReportOffsets report, long closedMillis) {
+    Arrays.setAll(endOffsets, report.offsets()::get);
+    // After a later close, that close's manifests may precede the reported ones.
+    long startMillis = report.endMillis() == closedMillis ? report.startMillis() : closedMillis;
+    manifestOffsets.removeAfter(startMillis);
+    manifestOffsets.addHint(new OffsetHints.Hint(startMillis, report.offsets()));
   }
 
   /**

@@ -12,8 +12,11 @@ import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends a manifest to every input partition after a close, then tells the cluster with a {@code
@@ -33,7 +36,7 @@ final class Sealer {
   private final ControlClient controlClient;
   private final JobState job;
   private final LedgerWriter writer;
-  private final Long[] manifestOffsets;
+  private LedgerCommand.@Nullable ReportOffsets unreportedOffsets;
   private final long takeoverTimeoutMillis;
 
   /** The closed time up to which this gateway is responsible for sealing. */
@@ -60,8 +63,7 @@ final class Sealer {
     this.controlClient = controlClient;
     this.job = job;
     this.writer = writer;
-    manifestOffsets = new Long[job.getPlan().layout().logPartitionCount()];
-    Arrays.fill(manifestOffsets, 0L);
+
     // The jitter keeps the gateways from taking over together.
     this.takeoverTimeoutMillis = TAKEOVER_TIMEOUT_MILLIS + environment.random().nextLong(300);
   }
@@ -103,7 +105,10 @@ final class Sealer {
         && nowMillis >= nextReportTimeMillis) {
       nextReportTimeMillis = nowMillis + MIN_REPORT_INTERVAL_MILLIS;
       isReportInFlight = true;
-      writer.submitCommand(new LedgerCommand.ReportOffsets(List.of(manifestOffsets)));
+      if (unreportedOffsets != null) {
+        writer.submitCommand(unreportedOffsets);
+        unreportedOffsets = null;
+      }
       controlClient.appendRecord(
           new ControlRecord.JobClosed(
               job.getId(),
@@ -116,13 +121,26 @@ final class Sealer {
 
   private void appendSeals(LedgerState state) {
     Seal seal = state.getClosedInput().recentCloses().getLast();
-    unfinishedAppendCount = 1;
+    List<Manifest> manifests = state.getManifests().createManifests(getSealedMillis(), seal);
+    if (manifests.isEmpty()) {
+      sealedMillis = Math.max(sealedMillis, seal.timeMillis());
+      return;
+    }
+    List<Long> offsets = new ArrayList<>(Collections.nCopies(manifests.size(), Long.MAX_VALUE));
+    var report =
+        new LedgerCommand.ReportOffsets(
+            manifests.getFirst().startMillis(), seal.timeMillis(), offsets);
     hasFailedAppend = false;
-    unfinishedAppendCount +=
+    unfinishedAppendCount =
         appendManifests(
-            state.getManifests().createManifests(getSealedMillis(), seal),
-            Callback.of(_ -> finishAppend(seal, false), _ -> finishAppend(seal, true)));
-    finishAppend(seal, false);
+            manifests,
+            index ->
+                Callback.of(
+                    offset -> {
+                      offsets.set(index, Math.min(offset, offsets.get(index)));
+                      finishAppend(report, false);
+                    },
+                    _ -> finishAppend(report, true)));
   }
 
   /**
@@ -157,15 +175,15 @@ final class Sealer {
           new Seal(range.endMillis(), state.getClosedInput().getClosedAtMillis(range.endMillis()));
       appendManifests(
           state.getManifests().createManifests(range.startMillis(), seal),
-          Callback.ignoreOutcome());
+          _ -> Callback.ignoreOutcome());
     }
   }
 
   /** Returns the number of appends. {@code manifests} is indexed by log partition. */
-  private int appendManifests(List<Manifest> manifests, Callback<Long> callback) {
+  private int appendManifests(List<Manifest> manifests, IntFunction<Callback<Long>> callbacks) {
     int appendCount = 0;
     for (int index = 0; index < manifests.size(); index++) {
-      int logPartition = index;
+
       for (Manifest part : manifests.get(index).splitBySize()) {
         appendCount++;
         environment
@@ -175,21 +193,17 @@ final class Sealer {
                 part.getEndMillis() - 1,
                 InputRecordCodec.encodeManifest(part),
                 Log.AppendMode.IMMEDIATE,
-                Callback.of(
-                    offset -> {
-                      manifestOffsets[logPartition] = offset;
-                      callback.handleSuccess(offset);
-                    },
-                    callback::handleFailure));
+                callbacks.apply(index));
       }
     }
     return appendCount;
   }
 
-  private void finishAppend(Seal seal, boolean hasFailed) {
+  private void finishAppend(LedgerCommand.ReportOffsets report, boolean hasFailed) {
     hasFailedAppend |= hasFailed;
     if (--unfinishedAppendCount == 0 && !hasFailedAppend) {
-      sealedMillis = Math.max(sealedMillis, seal.timeMillis());
+      sealedMillis = Math.max(sealedMillis, report.endMillis());
+      unreportedOffsets = report;
     }
   }
 }
