@@ -25,6 +25,12 @@ groups:
         annotations:
           summary: "Windows of {{ $labels.job_name }} are not closing; `job status` names the producer that holds them"
 
+      - alert: RidethroughInputMissing
+        expr: max by (job_name) (ridethrough_job_missing_input_ranges) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Acknowledged records of {{ $labels.job_name }} are on no replica; `job status` names their event times"
+
       # A timestamp, unlike increase(), also covers rejections before a job's first scrape.
       - alert: RidethroughRecordsRejected
         expr: time() - max by (job_name, reason) (ridethrough_job_last_rejection_timestamp_seconds) < 300

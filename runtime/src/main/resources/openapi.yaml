@@ -428,6 +428,15 @@ components:
               reason: {type: string, enum: [late, future, invalid]}
               record_count: {type: integer, format: int64}
               last_rejected_at: {$ref: "#/components/schemas/OptionalTime"}
+        missing_input:
+          type: array
+          description: Event time ranges with acknowledged blocks that are on no replica.
+          items:
+            type: object
+            properties:
+              from: {$ref: "#/components/schemas/Time"}
+              to: {$ref: "#/components/schemas/Time"}
+              partitions: {type: array, items: {type: integer}}
         last_refusal:
           type: [object, "null"]
           description: The last limit of the job that caused a 429, or paused the Kafka source.

@@ -33,6 +33,7 @@ export function listInputAlerts(job, nowMillis) {
   const { last_gap: lastGap, hold_reason: holdReason, holding_since: holdingSince, holding_partition: holdingPartition } = job.kafka_source ?? {};
   const holdMillis = nowMillis - Date.parse(holdingSince);
   return [
+    findMissingInputAlert(job.missing_input),
     job.source_error && job.source_error !== lastGap && ["unavailable", "Source error", job.source_error],
     job.sink_error && ["unavailable", "Sink error", job.sink_error],
     job.last_refusal && nowMillis - Date.parse(job.last_refusal.refused_at) < RECENT_REFUSAL_MILLIS &&
@@ -43,6 +44,14 @@ export function listInputAlerts(job, nowMillis) {
       ["stale", "Held", `Source partition ${holdingPartition} has held windows open since ${formatInstant(holdingSince)} (${formatDuration(holdMillis)}): ${HOLD_REASON_TEXTS[holdReason] ?? holdReason}.`],
     job.rejections === null && ["neutral", "Starting", "This gateway is still reading the job's ledger, so rejections and endpoint errors are unknown."],
   ].filter(Boolean);
+}
+
+function findMissingInputAlert(ranges) {
+  if (ranges.length === 0) return null;
+  const partitionCount = new Set(ranges.flatMap((range) => range.partitions)).size;
+  const text = `Acknowledged records of ${formatCount(partitionCount, "partition")} are on no replica of the log, in ${formatCount(ranges.length, "time range")} ` +
+    `from ${formatInstant(ranges[0].from)} to ${formatInstant(ranges.at(-1).to)}. Their windows cannot become exact.`;
+  return ["unavailable", "Missing input", text];
 }
 
 function findRejectionAlert(job, nowMillis) {

@@ -40,7 +40,7 @@ function listResultAlerts(job, nowMillis) {
     listNames("approximate") && ["approximate", "Approximate", `${listNames("approximate")}: served within certain bounds while replay computes the exact values.`],
   ].filter(Boolean);
   if (alerts.length > 0) return alerts;
-  if (inexactCount > 0 || job.state === "recovering") {
+  if ((inexactCount > 0 && job.missing_input.length === 0) || job.state === "recovering") {
     return [["approximate", "Recovering", `The newest results are exact. Replay is running, with ${formatCount(inexactCount, "older result")} not exact yet.`]];
   }
   return [];

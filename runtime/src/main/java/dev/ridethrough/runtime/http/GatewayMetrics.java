@@ -34,6 +34,7 @@ final class GatewayMetrics implements MultiCollector {
     JOB_UNPROTECTED_PARTITIONS("Partitions without a standby"),
     JOB_LAST_REJECTION_TIMESTAMP_SECONDS("When a record was last rejected for the reason"),
     JOB_LAST_REFUSAL_TIMESTAMP_SECONDS("When a limit of the job last refused or paused input"),
+    JOB_MISSING_INPUT_RANGES("Event time ranges with acknowledged blocks that are on no replica"),
     JOB_SOURCE_FAILING("1 while the Kafka source cannot be read"),
     JOB_SOURCE_GAP("1 once the Kafka source has lost messages"),
     JOB_SOURCE_LAG_MESSAGES("Unread messages of the Kafka source; absent while unknown"),
@@ -152,6 +153,7 @@ final class GatewayMetrics implements MultiCollector {
     boolean recovering =
         view.state() == JobView.State.RECOVERING || view.state() == JobView.State.WAITING;
     addSample(Gauge.JOB_RECOVERING, jobLabels, recovering ? 1 : 0);
+    addSample(Gauge.JOB_MISSING_INPUT_RANGES, jobLabels, view.missingInput().size());
     addSample(Gauge.JOB_UNPROTECTED_PARTITIONS, jobLabels, view.unprotectedPartitionCount());
     for (QueryView query : view.queries()) {
       Labels labels = jobLabels.add("query", query.name());

@@ -37,6 +37,7 @@ record JobView(
     @Nullable String holdingProducer,
     @Nullable String sourceError,
     @Nullable String sinkError,
+    List<MissingInputView> missingInput,
     @Nullable SourceStatus kafkaSource,
     @Nullable List<RejectionTable.Total> rejections,
     RejectionTable.@Nullable Refusal lastRefusal,
@@ -57,7 +58,7 @@ record JobView(
     String definition) {
 
   /**
-   * DEGRADED means that a Kafka endpoint fails, and WAITING that some partition has no worker;
+   * DEGRADED means that input is missing or a Kafka endpoint fails, and WAITING that some partition has no worker;
    * SUSPENDED, that one lacks memory.
    */
   enum State {
@@ -142,6 +143,7 @@ record JobView(
         ingest == null ? null : ingest.holdingProducer(),
         ingest == null ? null : ingest.sourceError(),
         ingest == null ? null : ingest.sinkError(),
+ MissingInputView.listRanges(job),
         ingest == null ? null : describeKafkaSource(ingest),
         rejections == null ? null : rejections.listTotals(),
         rejections == null ? null : rejections.findLastRefusal(),
@@ -194,6 +196,7 @@ record JobView(
     if (report.suspensionReason() != null) {
       return State.SUSPENDED;
     }
+    if (job.findLostPanes().hasAny()) { return State.DEGRADED; }
     boolean recovering =
         job.listRecoveries().stream().anyMatch(recovery -> recovery.endMillis() == null);
     if (recovering) {

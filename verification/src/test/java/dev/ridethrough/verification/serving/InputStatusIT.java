@@ -1,5 +1,10 @@
 package dev.ridethrough.verification.serving;
 
+import dev.ridethrough.verification.cluster.LocalCluster;
+import dev.ridethrough.verification.cluster.ClusterOptions;
+import dev.ridethrough.verification.cluster.Role;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.verification.SharedCluster;
@@ -98,6 +103,34 @@ class InputStatusIT {
     }
   }
 
+  @Test
+  void showsInputThatIsOnNoReplica() throws Exception {
+    try (LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(1, 1, 1, 1));
+        SalesJob job = SalesJob.submitJob(cluster.getGateway(0), "missing", "");
+        Browser browser = new Browser(job.gateway().getBaseUrl().toString())) {
+      cluster.killNodes(cluster.listNodes(Role.WORKER));
+      job.postLines(SalesJob.formatItems(SalesJob.getStartMillis(0), 1));
+      deleteInput(cluster, job);
+      job.gateway().postWatermark(job.name(), SalesJob.getStartMillis(1)).requireStatus(200);
+      cluster.startNodes(cluster.listNodes(Role.WORKER));
+
+      browser.waitForText("#alerts", "from 2023-11-14 22:13:20 UTC to 2023-11-14 22:13:21 UTC");
+      assertThat(runJobStatus(job)).containsPattern("Missing input +2023-11-14T22:13:20Z to 2023-11-14T22:13:21Z");
+      assertThat(fetchJobMetrics(job)).contains("ridethrough_job_missing_input_ranges{} 1.0");
+      browser.waitForText("#job-state", "degraded");
+    }
+  }
+
+  private static void deleteInput(LocalCluster cluster, SalesJob job) throws Exception {
+    String topic = "ridethrough.%s.input".formatted(job.gateway().getJobStatus(job.name()).get("id").asString());
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
+      for (var partition : admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).partitions()) {
+        // Offset -1 selects the high watermark.
+        admin.deleteRecords(Map.of(new TopicPartition(topic, partition.partition()), RecordsToDelete.beforeOffset(-1))).all().get();
+      }
+    }
+  }
+
   private void assertDegraded(SalesJob job, Browser browser) {
     assertThat(runJobStatus(job))
         .contains("degraded", "cannot read topic", "cannot write topic", "unknown in the source")
@@ -149,16 +182,15 @@ class InputStatusIT {
         () -> condition.test(gateway.getJobStatus(job.name())));
   }
 
-  private String runJobStatus(SalesJob job) {
-    return Commands.runCli("job", "status", job.name(), "--url=" + gateway.getBaseUrl())
+  private static String runJobStatus(SalesJob job) {
+    return Commands.runCli("job", "status", job.name(), "--url=" + job.gateway().getBaseUrl())
         .requireSuccess()
         .stdout();
   }
 
   /** Returns the metrics with the {@code job_name} label of {@code job} removed. */
-  private String fetchJobMetrics(SalesJob job) {
-    return gateway
-        .sendGet("/metrics")
+  private static String fetchJobMetrics(SalesJob job) {
+    return job.gateway().sendGet("/metrics")
         .requireStatus(200)
         .body()
         .replaceAll("job_name=\"" + job.name() + "\",?", "");
