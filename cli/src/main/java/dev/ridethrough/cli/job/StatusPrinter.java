@@ -46,7 +46,13 @@ record StatusPrinter(PrintWriter output, JsonNode status) {
 
   private void printErrors() {
     for (JsonNode range : status.path("missing_input")) {
-      printField("Missing input", "%s to %s: no replica has some blocks of partitions %s".formatted(formatText(range, "from"), formatText(range, "to"), joinStrings(range.path("partitions"))));
+      printField(
+          "Missing input",
+          "%s to %s: no replica has some blocks of partitions %s"
+              .formatted(
+                  formatText(range, "from"),
+                  formatText(range, "to"),
+                  joinStrings(range.path("partitions"))));
     }
     JsonNode lastGap = status.at("/kafka_source/last_gap");
     if (!status.path("source_error").equals(lastGap)) {

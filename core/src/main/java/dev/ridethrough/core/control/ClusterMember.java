@@ -50,6 +50,15 @@ public final class ClusterMember implements Agent {
     return client;
   }
 
+  public PeerMonitor getPeerMonitor() {
+    return detector.getPeerMonitor();
+  }
+
+  /** Sets what peers get from {@link PeerMonitor#getOverdueMillis}. */
+  public void setOverdueMillis(long durationMillis) {
+    detector.setOverdueMillis(durationMillis);
+  }
+
   /** Returns whether this process is a member, as far as it has folded the control topic. */
   public boolean isReady() {
     return ownState != null;

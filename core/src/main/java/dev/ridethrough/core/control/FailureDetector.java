@@ -16,7 +16,7 @@ final class FailureDetector implements Agent, Transport.Handler {
   static final long HEARTBEAT_INTERVAL_MILLIS = 100;
 
   /** The most that one step adds to the running time, so that a pause is nobody else's silence. */
-  private static final long MAX_STEP_MILLIS = HEARTBEAT_INTERVAL_MILLIS;
+  private static final long MAX_STEP_MILLIS = 50;
 
   /** In a large fleet, a few false suspicions indicate one slow machine and no general overload. */
   private static final int MEMBERS_PER_FALSE_SUSPICION = 50;
@@ -27,8 +27,10 @@ final class FailureDetector implements Agent, Transport.Handler {
   private final NodeEnvironment environment;
   private final ControlClient client;
   private final AdaptiveTimeout timeout;
+  private final PeerMonitor peerMonitor;
   private List<Entry> entries = List.of();
   private long minTimeoutMillis;
+  private long overdueMillis;
   private boolean member;
   private long membershipVersion;
   private long updatedOffset;
@@ -45,7 +47,18 @@ final class FailureDetector implements Agent, Transport.Handler {
     this.client = client;
     lastStepMillis = environment.clock().getMonotonicMillis();
     timeout = new AdaptiveTimeout(lastStepMillis);
+    peerMonitor =
+        new PeerMonitor(
+            environment.identity(), address -> sendHeartbeat(address, encodeHeartbeat(false)));
     environment.transport().setHandler(Transport.Channel.HEARTBEAT, this);
+  }
+
+  PeerMonitor getPeerMonitor() {
+    return peerMonitor;
+  }
+
+  void setOverdueMillis(long durationMillis) {
+    overdueMillis = durationMillis;
   }
 
   void setMinTimeoutMillis(long minTimeoutMillis) {
@@ -97,6 +110,7 @@ final class FailureDetector implements Agent, Transport.Handler {
       byte[] request = encodeHeartbeat(false);
       entries.forEach(entry -> sendHeartbeat(getAddress(entry), request));
     }
+    peerMonitor.sendProbes(runningMillis);
     return member ? appendReports() : 0;
   }
 
@@ -107,6 +121,7 @@ final class FailureDetector implements Agent, Transport.Handler {
       sendHeartbeat(senderAddress, encodeHeartbeat(true));
       return;
     }
+    peerMonitor.handleResponse(senderAddress, heartbeat);
     for (Entry entry : entries) {
       if (getAddress(entry).equals(senderAddress)) {
         entry.watch().handleResponse(heartbeat, client.getNextOffset(), runningMillis);
@@ -116,6 +131,7 @@ final class FailureDetector implements Agent, Transport.Handler {
 
   @Override
   public void handleDisconnect(String address) {
+    peerMonitor.handleDisconnect(address);
     for (Entry entry : entries) {
       if (getAddress(entry).equals(address)) {
         entry.watch().handleDisconnect();
@@ -202,7 +218,8 @@ final class FailureDetector implements Agent, Transport.Handler {
             minTimeoutMillis, timeout.getTimeoutMillis(environment.clock().getMonotonicMillis()));
     long incarnation = environment.identity().incarnation();
     long foldOffset = Math.min(stallOffset, client.getNextOffset());
-    return new Heartbeat(response, incarnation, foldOffset, timeoutMillis).encodeHeartbeat();
+    return new Heartbeat(response, incarnation, foldOffset, timeoutMillis, overdueMillis)
+        .encodeHeartbeat();
   }
 
   private void sendHeartbeat(String address, byte[] message) {

@@ -10,8 +10,10 @@ import dev.ridethrough.core.codec.ByteWriter;
  * @param foldOffset the sender's next control offset, which shows whether it can read the log; it
  *     stands still while the sender cannot read its input
  * @param timeoutMillis the silence that the sender asks its watchers to tolerate
+ * @param overdueMillis for how long the sender has owed the partial of a live job's closed pane
  */
-record Heartbeat(boolean response, long incarnation, long foldOffset, long timeoutMillis) {
+record Heartbeat(
+    boolean response, long incarnation, long foldOffset, long timeoutMillis, long overdueMillis) {
   private static final int FORMAT_VERSION = 1;
 
   byte[] encodeHeartbeat() {
@@ -21,6 +23,7 @@ record Heartbeat(boolean response, long incarnation, long foldOffset, long timeo
         .writeLong(incarnation)
         .writeVarLong(foldOffset)
         .writeVarLong(timeoutMillis)
+        .writeVarLong(overdueMillis)
         .toByteArray();
   }
 
@@ -28,6 +31,10 @@ record Heartbeat(boolean response, long incarnation, long foldOffset, long timeo
     ByteReader reader = new ByteReader(message);
     reader.checkVersion("Heartbeat", FORMAT_VERSION);
     return new Heartbeat(
-        reader.readBoolean(), reader.readLong(), reader.readVarLong(), reader.readVarLong());
+        reader.readBoolean(),
+        reader.readLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.getRemainingBytes() > 0 ? reader.readVarLong() : 0);
   }
 }

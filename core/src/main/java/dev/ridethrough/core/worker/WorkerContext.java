@@ -1,6 +1,7 @@
 package dev.ridethrough.core.worker;
 
 import dev.ridethrough.core.control.ControlClient;
+import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.node.NodeEnvironment;
 import java.util.function.IntSupplier;
 
@@ -13,5 +14,6 @@ import java.util.function.IntSupplier;
 record WorkerContext(
     NodeEnvironment environment,
     ControlClient controlClient,
+    PeerMonitor peerMonitor,
     WorkScheduler scheduler,
     IntSupplier backupSessionNumbers) {}

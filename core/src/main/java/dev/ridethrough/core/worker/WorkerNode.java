@@ -41,6 +41,7 @@ public final class WorkerNode implements Agent {
         new WorkerContext(
             environment,
             member.getControlClient(),
+            member.getPeerMonitor(),
             new WorkScheduler(environment.clock()),
             () -> backupSessionCount++);
     MergeRelay.setHandler(environment, this::handleMergeMessage);

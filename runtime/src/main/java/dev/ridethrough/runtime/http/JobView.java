@@ -58,8 +58,8 @@ record JobView(
     String definition) {
 
   /**
-   * DEGRADED means that input is missing or a Kafka endpoint fails, and WAITING that some partition has no worker;
-   * SUSPENDED, that one lacks memory.
+   * DEGRADED means that input is missing or a Kafka endpoint fails, and WAITING that some partition
+   * has no worker; SUSPENDED, that one lacks memory.
    */
   enum State {
     RUNNING,
@@ -143,7 +143,7 @@ record JobView(
         ingest == null ? null : ingest.holdingProducer(),
         ingest == null ? null : ingest.sourceError(),
         ingest == null ? null : ingest.sinkError(),
- MissingInputView.listRanges(job),
+        MissingInputView.listRanges(job),
         ingest == null ? null : describeKafkaSource(ingest),
         rejections == null ? null : rejections.listTotals(),
         rejections == null ? null : rejections.findLastRefusal(),
@@ -196,7 +196,9 @@ record JobView(
     if (report.suspensionReason() != null) {
       return State.SUSPENDED;
     }
-    if (job.findLostPanes().hasAny()) { return State.DEGRADED; }
+    if (job.findLostPanes().hasAny()) {
+      return State.DEGRADED;
+    }
     boolean recovering =
         job.listRecoveries().stream().anyMatch(recovery -> recovery.endMillis() == null);
     if (recovering) {

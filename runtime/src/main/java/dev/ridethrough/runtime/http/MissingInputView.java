@@ -7,7 +7,10 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 
-/** Event times {@code [from, to)} in which acknowledged blocks of {@code partitions} are on no replica. */
+/**
+ * Event times {@code [from, to)} in which acknowledged blocks of {@code partitions} are on no
+ * replica.
+ */
 record MissingInputView(Instant from, Instant to, List<Integer> partitions) {
   static List<MissingInputView> listRanges(JobState job) {
     return job.findLostPanes().ranges().stream().map(range -> describeRange(job, range)).toList();

@@ -1,15 +1,13 @@
 package dev.ridethrough.verification.serving;
 
-import dev.ridethrough.verification.cluster.LocalCluster;
-import dev.ridethrough.verification.cluster.ClusterOptions;
-import dev.ridethrough.verification.cluster.Role;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.verification.SharedCluster;
 import dev.ridethrough.verification.Waits;
+import dev.ridethrough.verification.cluster.ClusterOptions;
 import dev.ridethrough.verification.cluster.Commands;
+import dev.ridethrough.verification.cluster.LocalCluster;
+import dev.ridethrough.verification.cluster.Role;
 import dev.ridethrough.verification.http.ApiClient;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +17,8 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -115,18 +115,28 @@ class InputStatusIT {
       cluster.startNodes(cluster.listNodes(Role.WORKER));
 
       browser.waitForText("#alerts", "from 2023-11-14 22:13:20 UTC to 2023-11-14 22:13:21 UTC");
-      assertThat(runJobStatus(job)).containsPattern("Missing input +2023-11-14T22:13:20Z to 2023-11-14T22:13:21Z");
+      assertThat(runJobStatus(job))
+          .containsPattern("Missing input +2023-11-14T22:13:20Z to 2023-11-14T22:13:21Z");
       assertThat(fetchJobMetrics(job)).contains("ridethrough_job_missing_input_ranges{} 1.0");
       browser.waitForText("#job-state", "degraded");
     }
   }
 
   private static void deleteInput(LocalCluster cluster, SalesJob job) throws Exception {
-    String topic = "ridethrough.%s.input".formatted(job.gateway().getJobStatus(job.name()).get("id").asString());
+    String topic =
+        "ridethrough.%s.input"
+            .formatted(job.gateway().getJobStatus(job.name()).get("id").asString());
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
-      for (var partition : admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).partitions()) {
+      for (var partition :
+          admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).partitions()) {
         // Offset -1 selects the high watermark.
-        admin.deleteRecords(Map.of(new TopicPartition(topic, partition.partition()), RecordsToDelete.beforeOffset(-1))).all().get();
+        admin
+            .deleteRecords(
+                Map.of(
+                    new TopicPartition(topic, partition.partition()),
+                    RecordsToDelete.beforeOffset(-1)))
+            .all()
+            .get();
       }
     }
   }
@@ -190,7 +200,8 @@ class InputStatusIT {
 
   /** Returns the metrics with the {@code job_name} label of {@code job} removed. */
   private static String fetchJobMetrics(SalesJob job) {
-    return job.gateway().sendGet("/metrics")
+    return job.gateway()
+        .sendGet("/metrics")
         .requireStatus(200)
         .body()
         .replaceAll("job_name=\"" + job.name() + "\",?", "");
