@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.ridethrough</groupId>
+      <artifactId>ridethrough-broker</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.ridethrough</groupId>
       <artifactId>ridethrough-core</artifactId>
       <version>${project.version}</version>
     </dependency>

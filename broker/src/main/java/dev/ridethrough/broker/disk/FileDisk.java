@@ -9,17 +9,19 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
-/** A directory of the file system. Thread-safe. A file stays open until it is deleted. */
+/** A directory of the file system. Thread-safe. No file stays open between calls. */
 public final class FileDisk implements Disk, AutoCloseable {
+  /** Small enough to stay in the processor's cache between the two copies of a write. */
+  private static final ThreadLocal<ByteBuffer> WRITE_BUFFER =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(256 << 10));
+
   private final Path directory;
-  private final Map<String, FileChannel> channels = new HashMap<>();
   private final Set<String> syncedEntries = ConcurrentHashMap.newKeySet();
 
   /** Creates {@code directory} if it does not exist. */
@@ -43,19 +45,6 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
-  private synchronized FileChannel openChannel(String name, boolean createsFile)
-      throws IOException {
-    FileChannel channel = channels.get(name);
-    if (channel == null) {
-      channel =
-          FileChannel.open(
-              directory.resolve(name),
-              createsFile ? Set.of(READ, WRITE, CREATE) : Set.of(READ, WRITE));
-      channels.put(name, channel);
-    }
-    return channel;
-  }
-
   @Override
   public List<String> listFiles() throws IOException {
     try (Stream<Path> paths = Files.list(directory)) {
@@ -65,31 +54,69 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public long getFileSize(String name) throws IOException {
-    return openChannel(name, false).size();
+    return Files.size(directory.resolve(name));
   }
 
   @Override
   public void readBytes(String name, long position, ByteBuffer target) throws IOException {
-    FileChannel channel = openChannel(name, false);
-    long origin = position - target.position();
-    int byteCount = 0;
-    while (target.hasRemaining() && byteCount >= 0) {
-      byteCount = channel.read(target, origin + target.position());
+    readRanges(name, Map.of(position, target));
+  }
+
+  @Override
+  public void readRanges(String name, Map<Long, ByteBuffer> targets) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory.resolve(name), READ)) {
+      for (Map.Entry<Long, ByteBuffer> range : targets.entrySet()) {
+        ByteBuffer target = range.getValue();
+        long origin = range.getKey() - target.position();
+        int byteCount = 0;
+        while (target.hasRemaining() && byteCount >= 0) {
+          byteCount = channel.read(target, origin + target.position());
+        }
+      }
     }
   }
 
   @Override
   public void writeBytes(String name, long position, ByteBuffer source) throws IOException {
-    FileChannel channel = openChannel(name, true);
-    long origin = position - source.position();
-    while (source.hasRemaining()) {
-      channel.write(source, origin + source.position());
+    writeBuffers(name, position, List.of(source));
+  }
+
+  @Override
+  public void writeBuffers(String name, long position, List<ByteBuffer> sources)
+      throws IOException {
+    try (FileChannel channel = FileChannel.open(directory.resolve(name), WRITE, CREATE)) {
+      ByteBuffer buffer = WRITE_BUFFER.get().clear();
+      long nextPosition = position;
+      for (ByteBuffer source : sources) {
+        while (source.hasRemaining()) {
+          int byteCount = Math.min(source.remaining(), buffer.remaining());
+          buffer.put(source.slice(source.position(), byteCount));
+          source.position(source.position() + byteCount);
+          if (!buffer.hasRemaining()) {
+            nextPosition = flushBuffer(channel, nextPosition, buffer);
+          }
+        }
+      }
+      flushBuffer(channel, nextPosition, buffer);
     }
+  }
+
+  /** Writes and clears {@code buffer}, and returns the position after it. */
+  private static long flushBuffer(FileChannel channel, long position, ByteBuffer buffer)
+      throws IOException {
+    int byteCount = buffer.flip().limit();
+    while (buffer.hasRemaining()) {
+      channel.write(buffer, position + buffer.position());
+    }
+    buffer.clear();
+    return position + byteCount;
   }
 
   @Override
   public void syncFile(String name) throws IOException {
-    openChannel(name, false).force(false);
+    try (FileChannel channel = FileChannel.open(directory.resolve(name), WRITE)) {
+      channel.force(false);
+    }
     if (!syncedEntries.contains(name)) {
       syncDirectory(directory);
       syncedEntries.add(name);
@@ -98,26 +125,17 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public void deleteFile(String name) throws IOException {
-    FileChannel channel;
-    synchronized (this) {
-      channel = channels.remove(name);
-      syncedEntries.remove(name);
-      Files.deleteIfExists(directory.resolve(name));
-    }
-    if (channel != null) {
-      channel.close();
-    }
+    syncedEntries.remove(name);
+    Files.deleteIfExists(directory.resolve(name));
   }
 
   @Override
-  public long getUsableBytes() throws IOException {
-    return Files.getFileStore(directory).getUsableSpace();
+  public long getUsableBytes() {
+    return directory.toFile().getUsableSpace();
   }
 
   @Override
-  public synchronized void close() throws IOException {
-    for (FileChannel channel : channels.values()) {
-      channel.close();
-    }
+  public void close() throws IOException {
+    syncedEntries.clear();
   }
 }

@@ -31,13 +31,23 @@ public final class SequenceRanges {
 
   /** Adds the non-empty range {@code [start, end)}. */
   public void addRange(long start, long end) {
+    replaceBounds(start, end, 0);
+  }
+
+  /** Removes the non-empty range {@code [start, end)}. */
+  public void removeRange(long start, long end) {
+    replaceBounds(start, end, 1);
+  }
+
+  /** An end of the range becomes a bound if the count of bounds before it has {@code parity}. */
+  private void replaceBounds(long start, long end, int parity) {
     int firstIndex = countBoundsUpTo(start - 1);
     int endIndex = countBoundsUpTo(end);
     bounds.removeElements(firstIndex, endIndex);
-    if (endIndex % 2 == 0) {
+    if (endIndex % 2 == parity) {
       bounds.add(firstIndex, end);
     }
-    if (firstIndex % 2 == 0) {
+    if (firstIndex % 2 == parity) {
       bounds.add(firstIndex, start);
     }
   }
@@ -46,6 +56,29 @@ public final class SequenceRanges {
     for (int index = 0; index < other.bounds.size(); index += 2) {
       addRange(other.bounds.getLong(index), other.bounds.getLong(index + 1));
     }
+  }
+
+  public void removeAll(SequenceRanges other) {
+    for (int index = other.bounds.size() - 2; index >= 0; index -= 2) {
+      removeRange(other.bounds.getLong(index), other.bounds.getLong(index + 1));
+    }
+  }
+
+  public boolean isEmpty() {
+    return bounds.isEmpty();
+  }
+
+  /** Returns the lowest sequence of a non-empty set. */
+  public long getFirstSequence() {
+    return bounds.getLong(0);
+  }
+
+  public long countSequences() {
+    long count = 0;
+    for (int index = 0; index < bounds.size(); index += 2) {
+      count += bounds.getLong(index + 1) - bounds.getLong(index);
+    }
+    return count;
   }
 
   public boolean containsRange(long start, long end) {

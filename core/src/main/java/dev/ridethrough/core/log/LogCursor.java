@@ -10,5 +10,13 @@ public interface LogCursor {
    */
   @Nullable LogRecord pollRecord();
 
+  /**
+   * Returns whether it has returned every record that was durable when it opened. A log whose end
+   * offset tells that may always return false.
+   */
+  default boolean hasReachedEnd() {
+    return false;
+  }
+
   void close();
 }

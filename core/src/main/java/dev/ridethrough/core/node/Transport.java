@@ -8,6 +8,18 @@ public interface Transport {
     BACKUP,
     MERGE,
     STATUS,
+    /** Input records, to a block store. */
+    STORE_APPEND,
+    /** Small requests to a block store. */
+    STORE_REQUEST,
+    /** Inventories and copies between block stores. */
+    STORE_REPAIR,
+    /** Acknowledgements and other small messages from a block store. */
+    STORE_REPLY,
+    /** Input records, to live readers. */
+    STORE_LIVE,
+    /** Input records, to replay readers. */
+    STORE_REPLAY,
     /** Raft and other small messages between the voters of the log. */
     RAFT,
     /** Small requests to ordered topics, their replies, and the tails of those topics. */

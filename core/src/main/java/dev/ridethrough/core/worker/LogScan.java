@@ -284,7 +284,9 @@ final class LogScan {
   private void handleIdleCursor() {
     hasFoundNoRecord = true;
     if (!caughtUp
-        && (nextOffset >= initialEndOffset || cursor.getIdleMillis() >= END_TIMEOUT_MILLIS)) {
+        && (nextOffset >= initialEndOffset
+            || cursor.hasReachedEnd()
+            || cursor.getIdleMillis() >= END_TIMEOUT_MILLIS)) {
       caughtUp = true;
       isSealCheckDue |= isIncomplete;
     }

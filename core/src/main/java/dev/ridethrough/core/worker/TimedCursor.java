@@ -36,6 +36,10 @@ final class TimedCursor {
     return idleMillis;
   }
 
+  boolean hasReachedEnd() {
+    return cursor.hasReachedEnd();
+  }
+
   void close() {
     cursor.close();
   }
