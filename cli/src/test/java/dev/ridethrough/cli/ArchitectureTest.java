@@ -39,7 +39,8 @@ class ArchitectureTest {
         Architectures.layeredArchitecture()
             .consideringOnlyDependenciesInLayers()
             .withOptionalLayers(true);
-    for (String module : "core sql formats runtime client generator cli".split(" ")) {
+    for (String module :
+        "core sql formats broker runtime migration client generator cli".split(" ")) {
       architecture.layer(module).definedBy("dev.ridethrough." + module + "..");
     }
     architecture.whereLayer("core").mayNotAccessAnyLayer();
@@ -47,7 +48,9 @@ class ArchitectureTest {
     architecture.whereLayer("generator").mayOnlyAccessLayers("client");
     architecture.whereLayer("sql").mayOnlyAccessLayers("core");
     architecture.whereLayer("formats").mayOnlyAccessLayers("core");
-    architecture.whereLayer("runtime").mayOnlyAccessLayers("core", "sql", "formats");
+    architecture.whereLayer("broker").mayOnlyAccessLayers("core");
+    architecture.whereLayer("runtime").mayOnlyAccessLayers("core", "sql", "formats", "broker");
+    architecture.whereLayer("migration").mayOnlyAccessLayers("core", "broker", "runtime");
     architecture.check(CLASSES);
   }
 

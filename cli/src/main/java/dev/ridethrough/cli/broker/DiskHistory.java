@@ -2,8 +2,8 @@ package dev.ridethrough.cli.broker;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.ridethrough.cli.config.JsonFiles;
 import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.config.JsonFiles;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;

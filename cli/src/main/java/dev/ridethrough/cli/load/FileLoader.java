@@ -1,10 +1,10 @@
 package dev.ridethrough.cli.load;
 
-import dev.ridethrough.cli.config.JsonFiles;
 import dev.ridethrough.client.BatchReply;
 import dev.ridethrough.client.EncodedBatch;
 import dev.ridethrough.client.RidethroughClient;
 import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.config.JsonFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

@@ -2,8 +2,8 @@ package dev.ridethrough.cli.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.cli.config.JsonFiles;
 import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.runtime.config.JsonFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -1,14 +1,18 @@
 package dev.ridethrough.core.gateway;
 
-import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /** Deletes the topics of job IDs that the control fold will never accept, until that succeeds. */
 final class TopicCleaner implements Agent {
@@ -25,17 +29,25 @@ final class TopicCleaner implements Agent {
 
   /** Reports the outcome of the first attempt. */
   void deleteTopics(UUID jobId, Callback<Integer> callback) {
-    List<String> topics = Topics.listJobTopics(jobId, 1).stream().map(TopicSpec::name).toList();
-    environment
-        .log()
-        .deleteTopics(
-            topics,
-            Callback.of(
-                callback::handleSuccess,
-                cause -> {
-                  scheduleDeletion(jobId);
-                  callback.handleFailure(cause);
-                }));
+    Callback<Integer> outcome =
+        Callback.of(
+            callback::handleSuccess,
+            cause -> {
+              scheduleDeletion(jobId);
+              callback.handleFailure(cause);
+            });
+    Log log = environment.log();
+    Predicate<String> belongsToJob = topic -> Topics.findJobId(topic).equals(Optional.of(jobId));
+    log.listTopics(
+        Callback.of(
+            listedTopics -> {
+              // A stale listing may lack the topics of a new job.
+              Set<String> topics =
+                  new TreeSet<>(listedTopics.stream().filter(belongsToJob).toList());
+              Topics.listJobTopics(jobId, 1).forEach(topic -> topics.add(topic.name()));
+              log.deleteTopics(List.copyOf(topics), outcome);
+            },
+            outcome::handleFailure));
   }
 
   void scheduleDeletion(UUID jobId) {

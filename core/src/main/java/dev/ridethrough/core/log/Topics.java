@@ -12,7 +12,7 @@ public final class Topics {
 
   private static final Pattern JOB_TOPIC =
       Pattern.compile(
-          "ridethrough\\.([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})\\.(?:input|ledger|results|rejected)");
+          "ridethrough\\.([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})\\.(?:input|input-v1-\\d+|ledger|results|rejected)");
 
   private Topics() {}
 
@@ -24,6 +24,13 @@ public final class Topics {
 
   public static LogPartition getInput(UUID jobId, int logPartition) {
     return new LogPartition(formatName(jobId, "input"), logPartition);
+  }
+
+  /**
+   * Returns the ordered topic in which a migration has left one log partition's input of version 1.
+   */
+  public static LogPartition getMigratedInput(UUID jobId, int logPartition) {
+    return new LogPartition(formatName(jobId, "input-v1-" + logPartition), 0);
   }
 
   public static LogPartition getLedger(UUID jobId) {

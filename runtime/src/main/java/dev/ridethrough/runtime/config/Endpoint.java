@@ -1,6 +1,7 @@
 package dev.ridethrough.runtime.config;
 
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.utils.Utils;
@@ -23,6 +24,11 @@ public record Endpoint(String host, int port) {
       throw new ConfigurationException("address=%s is not of the form HOST:PORT".formatted(text));
     }
     return new Endpoint(host, port);
+  }
+
+  /** Parses a comma-separated list. */
+  public static List<Endpoint> parseEndpoints(String text) {
+    return Arrays.stream(text.split(",")).map(Endpoint::parseEndpoint).toList();
   }
 
   /** Formats a list as Kafka's {@code bootstrap.servers}. */

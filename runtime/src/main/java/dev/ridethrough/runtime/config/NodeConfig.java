@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of one node.
  *
- * @param listen where the node serves HTTP, or Kafka clients if it is a broker
+ * @param listen where the node serves HTTP
  * @param advertise that endpoint as other machines reach it
  * @param transportPort the port for messages from other nodes, or 0 for any free port
  * @param credentials enables TLS and authentication; required off loopback
@@ -39,6 +39,16 @@ public record NodeConfig(
 
   /** Returns the base URL of the node's HTTP server. */
   public String getUrl() {
-    return (credentials == null ? "http://" : "https://") + advertise;
+    return formatUrl(advertise);
+  }
+
+  /** Returns the base URL of any node of this cluster. */
+  public String formatUrl(Endpoint endpoint) {
+    return (credentials == null ? "http://" : "https://") + endpoint;
+  }
+
+  public NodeConfig withTransportPort(int port) {
+    return new NodeConfig(
+        id, rack, listen, advertise, port, bootstrapServers, credentials, kafkaConfigFile);
   }
 }

@@ -1,7 +1,11 @@
 package dev.ridethrough.core.gateway.ingest;
 
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +20,7 @@ final class InputMaintenance {
   private @Nullable InputUpgrade upgrade;
   private boolean isEnabled;
   private boolean isAdoptionInFlight;
+  private boolean mayHaveMigratedInput;
 
   InputMaintenance(NodeEnvironment environment, JobState job, CommandSubmitter commandSubmitter) {
     this.environment = environment;
@@ -32,6 +37,11 @@ final class InputMaintenance {
   }
 
   int maintainInput(LedgerState state) {
+    if (state.needsInputUpgrade()) {
+      mayHaveMigratedInput = true;
+    } else if (mayHaveMigratedInput) {
+      deleteMigratedInput();
+    }
     if (!isEnabled) {
       return 0;
     }
@@ -55,6 +65,15 @@ final class InputMaintenance {
           _ -> isAdoptionInFlight = false);
     }
     return 0;
+  }
+
+  private void deleteMigratedInput() {
+    mayHaveMigratedInput = false;
+    List<String> topics =
+        IntStream.range(0, job.getPlan().layout().logPartitionCount())
+            .mapToObj(logPartition -> Topics.getMigratedInput(job.getId(), logPartition).topic())
+            .toList();
+    environment.log().deleteTopics(topics, Callback.of(_ -> {}, _ -> mayHaveMigratedInput = true));
   }
 
   private void stopUpgrade() {

@@ -119,12 +119,22 @@ final class InputUpgrade {
     return logPartition == job.getPlan().layout().logPartitionCount();
   }
 
-  /** The end is the offset of an appended marker, since a deposed leader may report a stale one. */
   private void openCursor() {
     closeCursor();
     openTimeMillis = Long.MAX_VALUE;
+    LogPartition migrated = Topics.getMigratedInput(job.getId(), logPartition);
+    LogPartition original = Topics.getInput(job.getId(), logPartition);
+    environment
+        .log()
+        .listTopics(
+            Callback.of(
+                topics -> readPartition(topics.contains(migrated.topic()) ? migrated : original),
+                _ -> scheduleOpening(RETRY_DELAY_MILLIS)));
+  }
+
+  /** The end is the offset of an appended marker, since a deposed leader may report a stale one. */
+  private void readPartition(LogPartition partition) {
     Log log = environment.log();
-    LogPartition partition = Topics.getInput(job.getId(), logPartition);
     Consumer<Exception> failureHandler = _ -> scheduleOpening(RETRY_DELAY_MILLIS);
     Consumer<Log.OffsetRange> rangeHandler =
         range -> {

@@ -1,11 +1,10 @@
-package dev.ridethrough.cli.config;
+package dev.ridethrough.runtime.config;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.ridethrough.runtime.config.ConfigurationException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,18 +30,18 @@ public final class JsonFiles {
 
   private JsonFiles() {}
 
-  /** Returns nothing if the file does not exist. */
-  public static <T> Optional<T> readFile(Path file, int expectedVersion, Class<T> type) {
+  /** Returns nothing if the file does not exist. Fields that an earlier version lacks are null. */
+  public static <T> Optional<T> readFile(Path file, int latestVersion, Class<T> type) {
     if (Files.notExists(file)) {
       return Optional.empty();
     }
     try {
       JsonNode json = MAPPER.readTree(file);
       int version = json.path(VERSION_FIELD).asInt(0);
-      if (version != expectedVersion) {
+      if (version < 1 || version > latestVersion) {
         throw new ConfigurationException(
             "%s has %s=%d, but this release reads %d"
-                .formatted(file, VERSION_FIELD, version, expectedVersion));
+                .formatted(file, VERSION_FIELD, version, latestVersion));
       }
       return Optional.of(MAPPER.treeToValue(json, type));
     } catch (JacksonException e) {

@@ -1,0 +1,37 @@
+package dev.ridethrough.runtime.config;
+
+import java.util.List;
+
+/** Derives a broker's other endpoints from its HTTP endpoint, which the bootstrap servers list. */
+public final class BrokerPorts {
+  /** The distance between a broker's ports, which lets three brokers take consecutive ones. */
+  private static final int PORT_STRIDE = 3;
+
+  private BrokerPorts() {}
+
+  /** Returns where the broker receives the log's messages. */
+  public static Endpoint getTransportEndpoint(Endpoint broker) {
+    return broker.withPort(broker.port() + 2 * PORT_STRIDE);
+  }
+
+  /** The inverse of {@link #getTransportEndpoint}. */
+  public static Endpoint getHttpEndpoint(Endpoint transport) {
+    return transport.withPort(transport.port() - 2 * PORT_STRIDE);
+  }
+
+  /** Returns the endpoint that is bound only while a Kafka log is migrated. */
+  public static Endpoint getMigrationEndpoint(Endpoint broker) {
+    return broker.withPort(broker.port() + PORT_STRIDE);
+  }
+
+  public static List<Endpoint> listEndpoints(Endpoint broker) {
+    return List.of(broker, getMigrationEndpoint(broker), getTransportEndpoint(broker));
+  }
+
+  /** Returns the transport addresses of the bootstrap servers, in their order. */
+  public static List<String> listTransportAddresses(NodeConfig config) {
+    return Endpoint.parseEndpoints(config.bootstrapServers()).stream()
+        .map(broker -> getTransportEndpoint(broker).toString())
+        .toList();
+  }
+}
