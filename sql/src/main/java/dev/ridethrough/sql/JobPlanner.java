@@ -45,6 +45,7 @@ public final class JobPlanner {
                 "hidden",
                 "source",
                 "error_budget",
+                "recovery",
                 "backup",
                 "replay",
                 "merge",
@@ -64,7 +65,7 @@ public final class JobPlanner {
             computePaneMillis(queries),
             catalog.listAggregations(),
             queries,
-            readRecovery(root),
+            readRecovery(root, source),
             findSetting(results, "retention")
                 .map(value -> Settings.readMillis(value, 1000, 3650 * DAY_MILLIS))
                 .orElse(DAY_MILLIS),
@@ -180,7 +181,7 @@ public final class JobPlanner {
     return Math.max(2 * size.brokerCount(), countForWorkers);
   }
 
-  private static RecoveryPlan readRecovery(YamlValue root) {
+  private static RecoveryPlan readRecovery(YamlValue root, SourcePlan source) {
     Optional<YamlValue> backup = findSection(root, "backup", "mode", "interval", "ignored_inputs");
     return new RecoveryPlan(
         findSetting(backup, "mode")
@@ -197,7 +198,20 @@ public final class JobPlanner {
             .orElse(List.of())
             .stream()
             .map(value -> Settings.readChoice(value, ControllerInput.values()))
-            .toList());
+            .toList(),
+        findSetting(findSection(root, "recovery", "delay_target"), "delay_target")
+            .map(value -> readDelayTarget(value, source))
+            .orElse(null));
+  }
+
+  private static long readDelayTarget(YamlValue value, SourcePlan source) {
+    long targetMillis = Settings.readMillis(value, 1, DAY_MILLIS);
+    if (targetMillis <= source.watermarkDelayMillis()) {
+      throw value.createError(
+          "the target includes watermark_delay=%s, and must exceed it"
+              .formatted(Settings.formatMillis(source.watermarkDelayMillis())));
+    }
+    return targetMillis;
   }
 
   private static KafkaEndpoint readSink(YamlValue value, SourcePlan source) {

@@ -43,7 +43,7 @@ class JobFileTest {
     assertThat(plan.layout()).isEqualTo(new PartitionLayout(1200, 120, 64));
     assertThat(plan.queries().getFirst().errorBudget()).isEqualTo(ErrorBudget.ZERO);
     assertThat(plan.recovery())
-        .isEqualTo(new RecoveryPlan(BackupMode.ADAPTIVE, 3000, null, List.of()));
+        .isEqualTo(new RecoveryPlan(BackupMode.ADAPTIVE, 3000, null, List.of(), null));
     assertThat(plan.source().maxLogBytes()).isEqualTo(64L << 30);
     assertThat(plan.resultRetentionMillis()).isEqualTo(86_400_000);
   }
@@ -68,6 +68,7 @@ class JobFileTest {
                     error_budget: {relative: 0.5%, absolute: 100}
                 error_budget: 2%
                 backup: {mode: fixed_interval, interval: 250ms, ignored_inputs: [fan_in]}
+                recovery: {delay_target: 4s}
                 replay: {max_records_per_second: 7}
                 merge: {fan_in: 4}
                 results: {retention: 2h, kafka: {topic: output}}
@@ -84,9 +85,20 @@ class JobFileTest {
         .isEqualTo(new ErrorBudget(new BigDecimal("0.005"), new BigDecimal("100")));
     assertThat(plan.recovery())
         .isEqualTo(
-            new RecoveryPlan(BackupMode.FIXED_INTERVAL, 250, 7L, List.of(ControllerInput.FAN_IN)));
+            new RecoveryPlan(
+                BackupMode.FIXED_INTERVAL, 250, 7L, List.of(ControllerInput.FAN_IN), 4_000L));
     assertThat(plan.resultRetentionMillis()).isEqualTo(7_200_000);
     assertThat(plan.resultSink()).isEqualTo(new KafkaEndpoint("output", null));
+  }
+
+  @Test
+  void keepsDelayTargetAboveWatermarkDelay() {
+    RecoveryPlan defaults = planFile(MINIMAL_FILE).recovery();
+
+    assertThat(defaults.computeDelayTargetMillis(100)).isEqualTo(1_000);
+    assertThat(defaults.computeDelayTargetMillis(5_000)).isEqualTo(5_500);
+    assertThatThrownBy(() -> planFile(MINIMAL_FILE + "recovery: {delay_target: 300ms}"))
+        .hasMessageContaining("includes watermark_delay=");
   }
 
   @Test

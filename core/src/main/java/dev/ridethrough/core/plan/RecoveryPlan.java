@@ -9,19 +9,36 @@ import org.jspecify.annotations.Nullable;
  * @param backupIntervalMillis the interval of the modes FULL and FIXED_INTERVAL
  * @param maxReplayRowsPerSecond the replay limit of each worker, or null for none
  * @param ignoredInputs controller inputs that are replaced by constants, to measure their gain
+ * @param delayTargetMillis the delay from a window's end to a usable result that backups aim at if
+ *     a rack fails, or null for the default
  */
 public record RecoveryPlan(
     BackupMode backupMode,
     long backupIntervalMillis,
     @Nullable Long maxReplayRowsPerSecond,
-    List<ControllerInput> ignoredInputs) {
+    List<ControllerInput> ignoredInputs,
+    @Nullable Long delayTargetMillis) {
+  private static final long DEFAULT_DELAY_TARGET_MILLIS = 1_000;
+
+  /** The default target exceeds a long watermark delay by this much. */
+  private static final long MIN_DEFAULT_MARGIN_MILLIS = 500;
+
+  /** Returns the delay target, which includes {@code watermarkDelayMillis}. */
+  public long computeDelayTargetMillis(long watermarkDelayMillis) {
+    return delayTargetMillis == null
+        ? Math.max(DEFAULT_DELAY_TARGET_MILLIS, watermarkDelayMillis + MIN_DEFAULT_MARGIN_MILLIS)
+        : delayTargetMillis;
+  }
+
   /** ADAPTIVE is the default. The others are baselines; see journal/backup-controller.md. */
   public enum BackupMode {
     ADAPTIVE,
     FULL,
     NONE,
     FIXED_INTERVAL,
-    FIXED_DIVERGENCE
+    FIXED_DIVERGENCE,
+    /** No backups; the standby runs a second live copy of the partition. */
+    DUPLICATE
   }
 
   /** An input of the backup controller. */

@@ -102,7 +102,7 @@ final class PartitionBackups {
     List<BackupTask> tasks =
         switch (mode) {
           case ADAPTIVE -> planAdaptiveTasks(job, stream);
-          case NONE -> List.of();
+          case NONE, DUPLICATE -> List.of();
           case FULL, FIXED_INTERVAL, FIXED_DIVERGENCE ->
               isFixedBackupDue()
                   ? List.of(new BackupTask(1, () -> sendFixedBackup(job)))
@@ -123,6 +123,7 @@ final class PartitionBackups {
     long nowMillis = environment.clock().getMonotonicMillis();
     if (stream == null
         || mode == BackupMode.NONE
+        || mode == BackupMode.DUPLICATE
         || nowMillis < nextPositionMillis
         || !isCurrent(stream)) {
       return 0;

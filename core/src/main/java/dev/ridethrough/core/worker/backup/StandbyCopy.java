@@ -2,22 +2,15 @@ package dev.ridethrough.core.worker.backup;
 
 import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.operator.Segment;
-import dev.ridethrough.core.state.partition.Pane;
-import dev.ridethrough.core.state.partition.PaneAssembler;
 import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.state.partition.WindowOperator;
 import dev.ridethrough.core.time.TimeRanges;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A standby's copy of one partition. It stays encoded until a takeover, so it costs no CPU. */
@@ -25,8 +18,7 @@ public final class StandbyCopy {
   private final BackupSession session;
   private final List<BackupEntry.Keys> keys = new ArrayList<>();
   private final List<BackupEntry.Window> windows = new ArrayList<>();
-  private final Map<Long, List<Long>> blockIdsByPane = new TreeMap<>();
-  private BackupEntry.@Nullable Checkpoint checkpoint;
+  private final CheckpointCopy checkpoint = new CheckpointCopy();
   private BackupEntry.@Nullable Position position;
   private long nextSequence;
 
@@ -72,7 +64,7 @@ public final class StandbyCopy {
       switch (entry) {
         case BackupEntry.Keys added -> keys.add(added);
         case BackupEntry.Window window -> addWindow(window);
-        case BackupEntry.Checkpoint newer -> replaceCheckpoint(newer);
+        case BackupEntry.Checkpoint newer -> checkpoint.applyCheckpoint(newer);
         case BackupEntry.InputBaseline _ -> {}
         case BackupEntry.Position newer -> position = newer;
       }
@@ -86,11 +78,7 @@ public final class StandbyCopy {
   }
 
   long getRetainedBytes() {
-    Stream<byte[]> paneSegments =
-        Stream.ofNullable(checkpoint)
-            .flatMap(c -> c.panes().stream())
-            .flatMap(p -> p.segments().stream());
-    return paneSegments.mapToLong(segment -> segment.length).sum()
+    return checkpoint.getRetainedBytes()
         + keys.stream().mapToLong(entry -> entry.keys().length).sum()
         + windows.stream().mapToLong(entry -> entry.segment().length).sum();
   }
@@ -114,13 +102,7 @@ public final class StandbyCopy {
   }
 
   private void restoreLivePosition(PartitionState state) {
-    List<AggregationState> aggregations = state.listAggregations();
-    PaneAssembler live = state.getLiveAssembler();
-    if (checkpoint != null && checkpoint.sealedTimeMillis() == live.getSealedTimeMillis()) {
-      List<Pane> panes =
-          checkpoint.panes().stream().map(pane -> decodePane(aggregations, pane)).toList();
-      live.restoreCheckpoint(checkpoint.blocks(), checkpoint.resumeOffset(), panes);
-    }
+    checkpoint.restorePanes(state);
     if (position != null) {
       state.getInputRate().addSample(position.rowsPerMilli(), 0);
     }
@@ -134,38 +116,5 @@ public final class StandbyCopy {
                   && old.endMillis() == window.endMillis());
     }
     windows.add(window);
-  }
-
-  private void replaceCheckpoint(BackupEntry.Checkpoint newer) {
-    Map<Long, List<Long>> previousIds = new TreeMap<>(blockIdsByPane);
-    blockIdsByPane.clear();
-    for (BackupEntry.OpenPane pane : newer.panes()) {
-      List<Long> blockIds =
-          pane.knownIdCount() == 0
-              ? new LongArrayList()
-              : Objects.requireNonNull(previousIds.get(pane.startMillis()));
-      blockIds.addAll(pane.blockIds());
-      blockIdsByPane.put(pane.startMillis(), blockIds);
-    }
-    checkpoint = newer;
-  }
-
-  private Pane decodePane(List<AggregationState> aggregations, BackupEntry.OpenPane entry) {
-    List<Segment> segments = new ArrayList<>();
-    for (int index = 0; index < aggregations.size(); index++) {
-      segments.add(aggregations.get(index).decodeBackup(entry.segments().get(index)));
-    }
-    Pane pane =
-        new Pane(
-            entry.startMillis(),
-            segments,
-            entry.rowCount(),
-            entry.lossCount(),
-            entry.omitsLightKeys());
-    pane.getDeduplicator()
-        .restoreState(
-            Objects.requireNonNull(blockIdsByPane.get(entry.startMillis())),
-            entry.admittedLimits());
-    return pane;
   }
 }

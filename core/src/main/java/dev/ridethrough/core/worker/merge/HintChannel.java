@@ -99,6 +99,7 @@ final class HintChannel {
     RecoveryPlan.BackupMode mode = plan.recovery().backupMode();
     return mode != RecoveryPlan.BackupMode.NONE
         && mode != RecoveryPlan.BackupMode.FULL
+        && mode != RecoveryPlan.BackupMode.DUPLICATE
         && operators.stream()
             .anyMatch(
                 other -> other.errorBudget().allowsError() && findSource(other).equals(source));

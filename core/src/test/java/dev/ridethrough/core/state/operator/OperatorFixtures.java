@@ -63,7 +63,7 @@ public final class OperatorFixtures {
         1000,
         List.of(aggregation),
         List.of(),
-        new RecoveryPlan(RecoveryPlan.BackupMode.ADAPTIVE, 0, null, List.of()),
+        new RecoveryPlan(RecoveryPlan.BackupMode.ADAPTIVE, 0, null, List.of(), null),
         0,
         null,
         null);

@@ -1,0 +1,89 @@
+package dev.ridethrough.core.worker.backup;
+
+import dev.ridethrough.core.state.operator.AggregationState;
+import dev.ridethrough.core.state.operator.Segment;
+import dev.ridethrough.core.state.partition.Pane;
+import dev.ridethrough.core.state.partition.PaneAssembler;
+import dev.ridethrough.core.state.partition.PartitionState;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A standby's copy of one partition's open panes. It stays encoded until a takeover. */
+final class CheckpointCopy {
+  /** {@code backups} has, for each aggregation, a whole backup and then its increments. */
+  private record PaneCopy(List<Long> blockIds, List<List<byte[]>> backups) {}
+
+  private Map<Long, PaneCopy> panesByStart = Map.of();
+  private BackupEntry.@Nullable Checkpoint latest;
+
+  void applyCheckpoint(BackupEntry.Checkpoint checkpoint) {
+    Map<Long, PaneCopy> panes = new TreeMap<>();
+    for (BackupEntry.OpenPane entry : checkpoint.panes()) {
+      PaneCopy pane = entry.knownIdCount() == 0 ? createPaneCopy(entry) : getPaneCopy(entry);
+      pane.blockIds().addAll(entry.blockIds());
+      for (int index = 0; index < entry.segments().size(); index++) {
+        byte[] backup = entry.segments().get(index);
+        pane.backups().get(index).clear();
+        pane.backups().get(index).add(backup);
+      }
+      panes.put(entry.startMillis(), pane);
+    }
+    panesByStart = panes;
+    latest = checkpoint;
+  }
+
+  /** Opens the panes in {@code state}, unless its live assembler starts at another pane. */
+  void restorePanes(PartitionState state) {
+    PaneAssembler live = state.getLiveAssembler();
+    if (latest != null && latest.sealedTimeMillis() == live.getSealedTimeMillis()) {
+      List<Pane> panes =
+          latest.panes().stream().map(pane -> decodePane(state.listAggregations(), pane)).toList();
+      live.restoreCheckpoint(latest.blocks(), latest.resumeOffset(), panes);
+    }
+  }
+
+  long getRetainedBytes() {
+    long byteCount = 0;
+    for (PaneCopy pane : panesByStart.values()) {
+      byteCount += (long) Long.BYTES * pane.blockIds().size();
+      for (List<byte[]> backups : pane.backups()) {
+        for (byte[] backup : backups) {
+          byteCount += backup.length;
+        }
+      }
+    }
+    return byteCount;
+  }
+
+  private static PaneCopy createPaneCopy(BackupEntry.OpenPane entry) {
+    return new PaneCopy(
+        new LongArrayList(),
+        entry.segments().stream().<List<byte[]>>map(_ -> new ArrayList<>()).toList());
+  }
+
+  private PaneCopy getPaneCopy(BackupEntry.OpenPane entry) {
+    return Objects.requireNonNull(panesByStart.get(entry.startMillis()));
+  }
+
+  private Pane decodePane(List<AggregationState> aggregations, BackupEntry.OpenPane entry) {
+    PaneCopy copy = getPaneCopy(entry);
+    List<Segment> segments = new ArrayList<>();
+    for (int index = 0; index < aggregations.size(); index++) {
+      segments.add(aggregations.get(index).decodeBackup(copy.backups().get(index).getFirst()));
+    }
+    Pane pane =
+        new Pane(
+            entry.startMillis(),
+            segments,
+            entry.rowCount(),
+            entry.lossCount(),
+            entry.omitsLightKeys());
+    pane.getDeduplicator().restoreState(copy.blockIds(), entry.admittedLimits());
+    return pane;
+  }
+}
