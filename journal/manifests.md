@@ -35,4 +35,8 @@ so a leaderless store can replace Kafka.
 
 ## Left
 
+The ledger is the reference, so it is not itself verified. If a user's Kafka truncates acknowledged ledger records, a running gateway
+stops at the truncation, and a worker refuses a manifest that omits a noticed block. Only the loss of a commit, its notices
+and every gateway's memory together goes unseen.
+
 A block that is lost on every replica keeps the log from being trimmed past it, so the job reaches `max_log_size` in the end.

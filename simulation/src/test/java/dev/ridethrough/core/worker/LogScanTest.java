@@ -122,6 +122,14 @@ class LogScanTest {
   }
 
   @Test
+  void reportsPaneAsLostIfItsManifestOmitsNoticedBlock() {
+    appendRecords(List.of(encodeNotice(UNCOMMITTED)));
+    appendRecords(RECORDS);
+
+    assertSealed(16 + 32, TimeRanges.of(0, PANE_MILLIS));
+  }
+
+  @Test
   void aggregatesOnlyNoticedBlocksBeforeManifest() {
     appendRecords(RECORDS.subList(0, RECORDS.indexOf(RETRY_OF_FIRST)));
     scheduler.runFor(1_000);

@@ -139,12 +139,13 @@ public final class PaneAssembler {
 
   /**
    * Returns the selected open panes up to the end of {@code manifest} that it does not prove
-   * complete.
+   * complete. An applied block that it does not list shows that the ledger has lost a commit.
    */
   public TimeRanges findIncompletePanes(Manifest manifest) {
     return manifest
         .blocks()
         .findPanesMissingFrom(appliedBlocks)
+        .addRanges(appliedBlocks.findPanesMissingFrom(manifest.blocks()))
         .addRanges(TimeRanges.of(sealedTimeMillis, manifest.startMillis()))
         .intersectRanges(selectOpenPanes(manifest));
   }
