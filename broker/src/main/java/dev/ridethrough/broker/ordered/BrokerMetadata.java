@@ -12,7 +12,7 @@ public record BrokerMetadata(long version, List<Broker> brokers, List<Topic> top
   /** What a client knows before a broker has answered. */
   public static final BrokerMetadata EMPTY = new BrokerMetadata(0, List.of(), List.of());
 
-  /** ACTIVE and DRAINING change into each other; both may become REMOVED. */
+  /** A broker registers as ACTIVE. An operator may then set any state. */
   public enum BrokerState {
     ACTIVE,
     /** Is assigned no partition, but still serves the records that it holds. */
@@ -34,7 +34,11 @@ public record BrokerMetadata(long version, List<Broker> brokers, List<Topic> top
    * @param currentStores those that receive appends: three in three racks, if there are as many
    * @param earlierStores those that may still hold records of the partition
    */
-  public record StoreSet(List<String> currentStores, List<String> earlierStores) {}
+  public record StoreSet(List<String> currentStores, List<String> earlierStores) {
+    public boolean hasStore(String brokerId) {
+      return currentStores.contains(brokerId) || earlierStores.contains(brokerId);
+    }
+  }
 
   /**
    * A topic.
@@ -45,6 +49,10 @@ public record BrokerMetadata(long version, List<Broker> brokers, List<Topic> top
    * @param trimTimeMillis input records with an earlier timestamp may be deleted
    */
   public record Topic(String name, long id, List<StoreSet> partitions, long trimTimeMillis) {
+    Topic withPartitions(List<StoreSet> newPartitions) {
+      return new Topic(name, id, List.copyOf(newPartitions), trimTimeMillis);
+    }
+
     public boolean isInput() {
       return isInputTopic(name);
     }
@@ -57,6 +65,16 @@ public record BrokerMetadata(long version, List<Broker> brokers, List<Topic> top
 
   public Optional<Broker> findBroker(String id) {
     return brokers.stream().filter(broker -> broker.id().equals(id)).findFirst();
+  }
+
+  /** Returns whether the broker holds nothing that the cluster needs, and will be given nothing. */
+  public boolean isDrained(String brokerId) {
+    return findBroker(brokerId)
+            .map(broker -> broker.state() != BrokerState.ACTIVE && !broker.isVoter())
+            .orElse(true)
+        && topics.stream()
+            .flatMap(topic -> topic.partitions().stream())
+            .noneMatch(stores -> stores.hasStore(brokerId));
   }
 
   public Optional<Topic> findTopic(String name) {

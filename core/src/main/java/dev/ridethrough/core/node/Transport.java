@@ -22,10 +22,16 @@ public interface Transport {
     STORE_REPLAY,
     /** Raft and other small messages between the voters of the log. */
     RAFT,
-    /** Small requests to ordered topics, their replies, and the tails of those topics. */
+    /** Raft snapshots, to a voter that has fallen behind. */
+    RAFT_SNAPSHOT,
+    /** Small requests about ordered topics, to a voter. */
     ORDERED,
-    /** Large records and catch-up reads of ordered topics. */
-    ORDERED_BULK
+    /** Large records of ordered topics, to a voter. */
+    ORDERED_BULK,
+    /** Small replies and records from a voter. */
+    ORDERED_REPLY,
+    /** Large records from a voter. */
+    ORDERED_BULK_REPLY
   }
 
   /** Receives one channel's events on the agent's thread. */

@@ -1,0 +1,186 @@
+package dev.ridethrough.broker.ordered;
+
+import dev.ridethrough.core.node.Agent;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * Makes a member's blob files match the replicated state: writes new chunks, copies what is missing
+ * or corrupt from other brokers, scrubs, and deletes what no record can refer to any more.
+ */
+final class BlobRepair {
+  private static final long SWEEP_INTERVAL_MILLIS = 500;
+  private static final int MAX_DELETIONS_PER_SWEEP = 128;
+  private static final int MAX_BACKGROUND_COPIES = 2;
+  private static final int MAX_COPIES = 8;
+  private static final long MIN_COPY_TIMEOUT_MILLIS = 250;
+  private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+  private static final long SCRUB_INTERVAL_MILLIS = 30_000;
+  private static final long SCRUB_BYTES_PER_MILLI = 2 << 10;
+
+  private static final class Copy {
+    int attemptCount;
+    long retryMillis = Long.MIN_VALUE;
+    boolean hasReader;
+  }
+
+  private final ServerContext context;
+  private final BlobStore blobs;
+  private final Queue<BlobId> missingBlobs = new ArrayDeque<>();
+  private final Map<BlobId, Copy> copies = new LinkedHashMap<>();
+  private final Queue<BlobId> unscrubbedBlobs = new ArrayDeque<>();
+  private String lastSourceAddress = "";
+  private long sweepMillis = Long.MIN_VALUE;
+  private long scrubMillis = Long.MIN_VALUE;
+  private long scrubPassMillis = Long.MIN_VALUE;
+  private long completeIndex;
+  private int missingCount;
+  private long repairedCount;
+
+  BlobRepair(ServerContext context, BlobStore blobs) {
+    this.context = context;
+    this.blobs = blobs;
+  }
+
+  /** Returns the last commit index at which no blob was missing. */
+  long getCompleteIndex() {
+    return completeIndex;
+  }
+
+  int getMissingCount() {
+    return missingCount;
+  }
+
+  long getRepairedCount() {
+    return repairedCount;
+  }
+
+  /** Copies a blob for which a reader is waiting, ahead of the background copies. */
+  void requestBlob(BlobId id) {
+    if (copies.size() < MAX_COPIES || copies.containsKey(id)) {
+      copies.computeIfAbsent(id, _ -> new Copy()).hasReader = true;
+    }
+  }
+
+  void repairBlobs(long nowMillis) {
+    if (!blobs.isOpen()) {
+      return;
+    }
+    boolean isSweepDue = nowMillis >= sweepMillis;
+    if (isSweepDue || !blobs.hasFailed()) {
+      context.state().getUnreleasedChunks().forEach(this::writeChunk);
+    }
+    if (isSweepDue) {
+      sweepMillis = nowMillis + SWEEP_INTERVAL_MILLIS;
+      sweepBlobs();
+    }
+    while (copies.size() < MAX_BACKGROUND_COPIES && !missingBlobs.isEmpty()) {
+      copies.putIfAbsent(missingBlobs.remove(), new Copy());
+    }
+    // A blob that nobody supplies makes way for the others, until the next sweep.
+    copies
+        .entrySet()
+        .removeIf(
+            entry ->
+                blobs.getPresentBlobs().contains(entry.getKey())
+                    || !continueCopy(entry.getKey(), entry.getValue(), nowMillis));
+    scrubNextBlob(nowMillis);
+  }
+
+  private void writeChunk(BlobId id, byte[] content) {
+    if (!blobs.isSynced(id) && !blobs.isWriting(id)) {
+      blobs.writeBlob(id, content, () -> {});
+      blobs.cacheContent(id, content);
+    }
+  }
+
+  private void sweepBlobs() {
+    blobs.measureUsableBytes();
+    Set<BlobId> referenced = context.state().collectReferencedBlobs();
+    blobs.deleteBlobs(
+        id -> context.state().isExpired(id) && !referenced.contains(id), MAX_DELETIONS_PER_SWEEP);
+    boolean isMember = context.raft().getMembers().hasMember(context.address());
+    referenced.removeIf(
+        id ->
+            !isMember
+                || blobs.getPresentBlobs().contains(id)
+                || context.state().getUnreleasedChunks().containsKey(id));
+    missingCount = referenced.size();
+    if (referenced.isEmpty()) {
+      completeIndex = context.raft().getCommitIndex();
+    }
+    missingBlobs.retainAll(referenced);
+    if (missingBlobs.isEmpty()) {
+      missingBlobs.addAll(referenced);
+    }
+  }
+
+  /** Asks the next broker if that is due. Returns false once each has been asked twice. */
+  private boolean continueCopy(BlobId id, Copy copy, long nowMillis) {
+    if (nowMillis < copy.retryMillis || blobs.isWriting(id)) {
+      return true;
+    }
+    List<String> voters = context.raft().getMembers().voters();
+    List<String> sources =
+        context.raft().getPeers().listLiveAddresses().stream()
+            .sorted(
+                Comparator.comparing((String address) -> !address.equals(lastSourceAddress))
+                    .thenComparing(address -> !voters.contains(address)))
+            .toList();
+    if (copy.attemptCount >= 2 * sources.size()) {
+      return false;
+    }
+    context
+        .link()
+        .sendMessage(sources.get(copy.attemptCount % sources.size()), new Message.BlobRequest(id));
+    copy.retryMillis =
+        nowMillis
+            + (MIN_COPY_TIMEOUT_MILLIS << Math.min(copy.attemptCount++, MAX_TIMEOUT_DOUBLINGS));
+    return true;
+  }
+
+  void handleRequest(String address, BlobId id) {
+    blobs.readFile(
+        id,
+        content ->
+            context
+                .link()
+                .sendMessage(address, new Message.BlobCopy(id, content.orElse(new byte[0]))));
+  }
+
+  void handleCopy(String address, BlobId id, byte[] content) {
+    Copy copy = copies.get(id);
+    if (!id.matchesContent(content)) {
+      if (copy != null) {
+        copy.retryMillis = Long.MIN_VALUE;
+      }
+    } else if (!blobs.getPresentBlobs().contains(id) && !blobs.isWriting(id)) {
+      lastSourceAddress = address;
+      blobs.writeBlob(id, content, () -> repairedCount++);
+      if (copy != null && copy.hasReader) {
+        blobs.cacheContent(id, content);
+      }
+    }
+  }
+
+  private void scrubNextBlob(long nowMillis) {
+    if (unscrubbedBlobs.isEmpty() && nowMillis >= scrubPassMillis) {
+      scrubPassMillis = nowMillis + SCRUB_INTERVAL_MILLIS;
+      unscrubbedBlobs.addAll(blobs.getPresentBlobs());
+    }
+    if (!unscrubbedBlobs.isEmpty() && nowMillis >= scrubMillis) {
+      BlobId id = unscrubbedBlobs.remove();
+      scrubMillis = Long.MAX_VALUE;
+      blobs.readFile(
+          id,
+          _ ->
+              scrubMillis =
+                  nowMillis + Agent.IDLE_INTERVAL_MILLIS + id.byteCount() / SCRUB_BYTES_PER_MILLI);
+    }
+  }
+}

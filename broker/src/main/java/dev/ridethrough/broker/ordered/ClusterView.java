@@ -1,0 +1,102 @@
+package dev.ridethrough.broker.ordered;
+
+import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
+import dev.ridethrough.broker.raft.Members;
+import dev.ridethrough.core.node.Clock;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A client's cached knowledge of the voters and the metadata, which it polls and is pushed. */
+final class ClusterView {
+  private static final long POLL_INTERVAL_MILLIS = 500;
+  private static final long MIN_POLL_INTERVAL_MILLIS = 100;
+  private static final long SILENCE_TIMEOUT_MILLIS = 1_800;
+
+  private final List<String> bootstrapAddresses;
+  private final Clock clock;
+  private final MessageLink link;
+  private Members members;
+  private BrokerMetadata metadata = BrokerMetadata.EMPTY;
+  private Message.@Nullable Status status;
+  private long epoch;
+  private long pollMillis = Long.MIN_VALUE;
+  private long statusMillis = Long.MIN_VALUE;
+  private int pollCount;
+  private boolean isRefreshRequested;
+
+  ClusterView(List<String> bootstrapAddresses, Clock clock, MessageLink link) {
+    if (bootstrapAddresses.isEmpty()) {
+      throw new IllegalArgumentException("bootstrapAddresses is empty");
+    }
+    this.bootstrapAddresses = bootstrapAddresses;
+    this.clock = clock;
+    this.link = link;
+    members =
+        new Members(
+            0, bootstrapAddresses.stream().limit(Members.MAX_VOTER_COUNT).toList(), List.of());
+  }
+
+  /** Returns a guess until {@link #findStatus} is present. */
+  List<String> listVoters() {
+    return members.voters();
+  }
+
+  BrokerMetadata getMetadata() {
+    return metadata;
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  /** Returns the latest status from a voter that knew a leader. */
+  Optional<Message.Status> findStatus() {
+    return Optional.ofNullable(status);
+  }
+
+  boolean isStatusRecent() {
+    return clock.getMonotonicMillis() < statusMillis + SILENCE_TIMEOUT_MILLIS;
+  }
+
+  void requestRefresh() {
+    isRefreshRequested = true;
+  }
+
+  void handleStatus(String address, Message.Status received) {
+    received
+        .metadata()
+        .filter(latest -> latest.version() > metadata.version())
+        .ifPresent(latest -> metadata = latest);
+    epoch = Math.max(epoch, received.epoch());
+    if (received.leaderAddress().isPresent() && received.members().index() >= members.index()) {
+      members = received.members();
+      if (members.voters().contains(address)) {
+        status = received;
+        statusMillis = clock.getMonotonicMillis();
+      }
+    }
+  }
+
+  void pollStatus(long nowMillis) {
+    boolean isUrgent = isRefreshRequested || status == null || metadata.version() == 0;
+    if (nowMillis < pollMillis + (isUrgent ? MIN_POLL_INTERVAL_MILLIS : POLL_INTERVAL_MILLIS)) {
+      return;
+    }
+    pollMillis = nowMillis;
+    isRefreshRequested = false;
+    List<String> voters = listVoters();
+    Set<String> addresses = new LinkedHashSet<>(voters);
+    if (!isStatusRecent()) {
+      addresses.addAll(bootstrapAddresses);
+      metadata.brokers().stream()
+          .filter(broker -> broker.state() != BrokerState.REMOVED)
+          .forEach(broker -> addresses.add(broker.address()));
+    } else if (!isUrgent) {
+      addresses.retainAll(List.of(voters.get(Math.floorMod(pollCount++, voters.size()))));
+    }
+    link.sendMessage(addresses, new Message.StatusRequest(metadata.version()));
+  }
+}

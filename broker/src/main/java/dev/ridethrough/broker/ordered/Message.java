@@ -1,0 +1,59 @@
+package dev.ridethrough.broker.ordered;
+
+import dev.ridethrough.broker.raft.Members;
+import java.util.List;
+import java.util.Optional;
+
+/** What clients and brokers exchange about ordered topics. Any message may be lost or repeated. */
+@SuppressWarnings("ArrayRecordComponent")
+sealed interface Message {
+  /** A message from a broker to a client. */
+  sealed interface Response extends Message {}
+
+  /** Asks a voter to have the request committed, and to reply when it applies the request. */
+  record Submit(Request request) implements Message {}
+
+  /** A request that a follower passes to the leader. */
+  record Forward(Request request) implements Message {}
+
+  /** Has a {@code status} after a {@link Command.MetadataCommand}. */
+  record Reply(Request.Id id, Outcome outcome, boolean isFromLeader, Optional<Status> status)
+      implements Response {}
+
+  record StatusRequest(long metadataVersion) implements Message {}
+
+  /** One broker's view of the cluster. Has {@code metadata} if the client's may be older. */
+  record Status(
+      Members members,
+      Optional<String> leaderAddress,
+      long epoch,
+      long usableBytes,
+      List<String> liveBrokerIds,
+      Optional<BrokerMetadata> metadata)
+      implements Response {}
+
+  record StorePayload(BlobId id, byte[] content) implements Message {}
+
+  record PayloadSynced(BlobId id) implements Response {}
+
+  record BlobRequest(BlobId id) implements Message {}
+
+  /** The {@code content} is empty if the sender lacks the blob. */
+  record BlobCopy(BlobId id, byte[] content) implements Message {}
+
+  /** Is answered once the topic has a record at or after {@code offset}. */
+  record Fetch(long cursorId, String topic, long offset, int maxBytes) implements Message {}
+
+  /**
+   * Consecutive records with inline values. None means that the first exceeds the fetch's limit.
+   *
+   * @param readerCount how many cursors were waiting for the topic
+   */
+  record Records(
+      long cursorId,
+      long fetchOffset,
+      long firstOffset,
+      int readerCount,
+      List<StoredRecord> records)
+      implements Response {}
+}

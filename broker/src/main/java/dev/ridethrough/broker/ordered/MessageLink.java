@@ -1,0 +1,84 @@
+package dev.ridethrough.broker.ordered;
+
+import dev.ridethrough.broker.raft.RecordCodec;
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.node.Transport;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Encodes messages, and sends large ones on channels of their own. */
+final class MessageLink {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MessageLink.class);
+  private static final int VERSION = 1;
+  private static final int MIN_BULK_BYTES = 128 << 10;
+
+  private record Envelope(int version, Message message) {}
+
+  private static final RecordCodec<Envelope> ENVELOPES = new RecordCodec<>(Envelope.class);
+
+  private final Transport transport;
+
+  MessageLink(Transport transport) {
+    this.transport = transport;
+  }
+
+  void sendMessage(String address, Message message) {
+    sendMessage(List.of(address), message);
+  }
+
+  void sendMessage(Collection<String> addresses, Message message) {
+    if (addresses.isEmpty()) {
+      return;
+    }
+    byte[] bytes = ENVELOPES.encodeValue(new Envelope(VERSION, message));
+    Transport.Channel channel =
+        switch (message) {
+          case Message.Response _ ->
+              bytes.length >= MIN_BULK_BYTES
+                  ? Transport.Channel.ORDERED_BULK_REPLY
+                  : Transport.Channel.ORDERED_REPLY;
+          case Message.StorePayload _, Message.BlobCopy _ -> Transport.Channel.ORDERED_BULK;
+          default -> Transport.Channel.ORDERED;
+        };
+    addresses.forEach(address -> transport.sendMessage(address, channel, bytes));
+  }
+
+  void setHandler(
+      Transport.Channel channel,
+      BiConsumer<String, Message> messageHandler,
+      Consumer<String> disconnectHandler) {
+    transport.setHandler(
+        channel,
+        new Transport.Handler() {
+          @Override
+          public void handleMessage(String senderAddress, byte[] bytes) {
+            decodeMessage(senderAddress, bytes)
+                .ifPresent(message -> messageHandler.accept(senderAddress, message));
+          }
+
+          @Override
+          public void handleDisconnect(String address) {
+            disconnectHandler.accept(address);
+          }
+        });
+  }
+
+  private static Optional<Message> decodeMessage(String senderAddress, byte[] bytes) {
+    try {
+      long version = new ByteReader(bytes).readSignedVarLong();
+      if (version != VERSION) {
+        throw new FormatException("version=%d, expected %d".formatted(version, VERSION));
+      }
+      return Optional.of(ENVELOPES.decodeValue(bytes).message());
+    } catch (FormatException cause) {
+      LOGGER.warn("Ignoring a message from {}: {}", senderAddress, cause.getMessage());
+      return Optional.empty();
+    }
+  }
+}

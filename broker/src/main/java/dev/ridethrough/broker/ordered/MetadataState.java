@@ -1,0 +1,188 @@
+package dev.ridethrough.broker.ordered;
+
+import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
+import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
+import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
+import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** The replicated brokers and topics. */
+final class MetadataState {
+  private static final int MAX_PARTITION_COUNT = 1 << 16;
+
+  private BrokerMetadata metadata = BrokerMetadata.EMPTY;
+  private List<String> absentAddresses = List.of();
+
+  BrokerMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Returns the brokers that have been silent for so long that others replace them. */
+  List<String> listAbsentAddresses() {
+    return absentAddresses;
+  }
+
+  void restoreSnapshot(BrokerMetadata restoredMetadata, List<String> restoredAbsentAddresses) {
+    metadata = restoredMetadata;
+    absentAddresses = restoredAbsentAddresses;
+  }
+
+  Outcome applyCommand(Command.MetadataCommand command) {
+    return switch (command) {
+      case Command.ReadMetadata _ -> Outcome.fromValues(metadata.version());
+      case Command.CreateTopics creation -> createTopics(creation.topics());
+      case Command.DeleteTopics deletion -> deleteTopics(deletion.names());
+      case Command.TrimInput trim -> trimInput(trim);
+      case Command.ReleaseStores release -> releaseStores(release);
+      case Command.SetBrokerState change -> setBrokerState(change.brokerId(), change.state());
+      case Command.RegisterBroker registration -> registerBroker(registration);
+      case Command.SetAbsentBrokers(List<String> addresses) -> {
+        absentAddresses = addresses;
+        yield reassignStores(metadata.brokers(), metadata.topics());
+      }
+      case Command.SetVoters(List<String> addresses) ->
+          updateMetadata(
+              metadata.brokers().stream()
+                  .map(
+                      broker ->
+                          new Broker(
+                              broker.id(),
+                              broker.address(),
+                              broker.rack(),
+                              broker.state(),
+                              addresses.contains(broker.address())))
+                  .toList(),
+              metadata.topics());
+    };
+  }
+
+  private Outcome updateMetadata(List<Broker> brokers, List<Topic> topics) {
+    if (!brokers.equals(metadata.brokers()) || !topics.equals(metadata.topics())) {
+      metadata =
+          new BrokerMetadata(metadata.version() + 1, List.copyOf(brokers), List.copyOf(topics));
+    }
+    return Outcome.fromValues(metadata.version());
+  }
+
+  private Outcome reassignStores(List<Broker> brokers, List<Topic> topics) {
+    return updateMetadata(brokers, StoreAssigner.assignStores(topics, brokers, absentAddresses));
+  }
+
+  private Outcome replaceTopic(Topic replacement) {
+    return updateMetadata(
+        metadata.brokers(),
+        metadata.topics().stream()
+            .map(topic -> topic.id() == replacement.id() ? replacement : topic)
+            .toList());
+  }
+
+  private Outcome createTopics(List<Command.NewTopic> newTopics) {
+    for (Command.NewTopic topic : newTopics) {
+      int maxCount = BrokerMetadata.isInputTopic(topic.name()) ? MAX_PARTITION_COUNT : 1;
+      if (topic.partitionCount() < 1 || topic.partitionCount() > maxCount) {
+        return Outcome.fromError(
+            "topic %s has partitionCount=%d, expected 1 to %d",
+            topic.name(), topic.partitionCount(), maxCount);
+      }
+    }
+    long previousCount = metadata.topics().size();
+    for (Command.NewTopic topic : newTopics) {
+      if (metadata.findTopic(topic.name()).isEmpty()) {
+        int storeSetCount = BrokerMetadata.isInputTopic(topic.name()) ? topic.partitionCount() : 0;
+        List<Topic> topics = new ArrayList<>(metadata.topics());
+        topics.add(
+            new Topic(
+                topic.name(),
+                metadata.version() + 1,
+                Collections.nCopies(storeSetCount, new StoreSet(List.of(), List.of())),
+                0));
+        reassignStores(metadata.brokers(), topics);
+      }
+    }
+    return Outcome.fromValues(metadata.topics().size() - previousCount);
+  }
+
+  private Outcome deleteTopics(List<String> names) {
+    long previousCount = metadata.topics().size();
+    updateMetadata(
+        metadata.brokers(),
+        metadata.topics().stream().filter(topic -> !names.contains(topic.name())).toList());
+    return Outcome.fromValues(previousCount - metadata.topics().size());
+  }
+
+  private Outcome trimInput(Command.TrimInput trim) {
+    Topic topic = metadata.findTopic(trim.topic()).orElse(null);
+    if (topic == null) {
+      return Outcome.fromUnknownTopic(trim.topic());
+    }
+    long timeMillis = Math.max(topic.trimTimeMillis(), trim.timeMillis());
+    replaceTopic(new Topic(topic.name(), topic.id(), topic.partitions(), timeMillis));
+    return Outcome.fromValues(timeMillis);
+  }
+
+  private Outcome releaseStores(Command.ReleaseStores release) {
+    Topic topic = metadata.findTopic(release.topic()).orElse(null);
+    if (topic == null) {
+      return Outcome.fromUnknownTopic(release.topic());
+    }
+    int index = release.partitionIndex();
+    List<StoreSet> partitions = new ArrayList<>(topic.partitions());
+    if (index < 0
+        || index >= partitions.size()
+        || !partitions.get(index).equals(release.expectedStores())) {
+      return Outcome.fromError(
+          "partitionIndex=%d of topic %s does not have %s",
+          index, topic.name(), release.expectedStores());
+    }
+    partitions.set(index, new StoreSet(release.expectedStores().currentStores(), List.of()));
+    return replaceTopic(topic.withPartitions(partitions));
+  }
+
+  private Outcome setBrokerState(String brokerId, BrokerState state) {
+    Broker broker = metadata.findBroker(brokerId).orElse(null);
+    if (broker == null) {
+      return Outcome.fromError(
+          "broker %s does not exist; the brokers are %s",
+          brokerId, metadata.brokers().stream().map(Broker::id).toList());
+    }
+    long otherCount =
+        metadata.brokers().stream()
+            .filter(other -> !other.equals(broker) && other.state() == BrokerState.ACTIVE)
+            .count();
+    // Removing a dead broker lowers no redundancy, but Raft cannot go back to one voter.
+    int requiredCount = state == BrokerState.DRAINING ? StoreAssigner.COPY_COUNT : 2;
+    if (state != BrokerState.ACTIVE && state != broker.state() && otherCount < requiredCount) {
+      return Outcome.fromError(
+          "%d other brokers are active, but %d are required; add a broker before %s leaves",
+          otherCount, requiredCount, brokerId);
+    }
+    List<Broker> brokers = new ArrayList<>(metadata.brokers());
+    brokers.set(
+        brokers.indexOf(broker),
+        new Broker(brokerId, broker.address(), broker.rack(), state, broker.isVoter()));
+    return reassignStores(brokers, metadata.topics());
+  }
+
+  /** A broker keeps its state at a new address, and replaces any other broker at that address. */
+  private Outcome registerBroker(Command.RegisterBroker registration) {
+    Optional<Broker> previous = metadata.findBroker(registration.brokerId());
+    List<Broker> brokers = new ArrayList<>(metadata.brokers());
+    brokers.removeIf(
+        broker ->
+            broker.id().equals(registration.brokerId())
+                || broker.address().equals(registration.address()));
+    brokers.add(
+        new Broker(
+            registration.brokerId(),
+            registration.address(),
+            registration.rack(),
+            previous.map(Broker::state).orElse(BrokerState.ACTIVE),
+            false));
+    brokers.sort(Comparator.comparing(Broker::id));
+    return reassignStores(brokers, metadata.topics());
+  }
+}

@@ -1,0 +1,234 @@
+package dev.ridethrough.broker.ordered;
+
+import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
+import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
+import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
+import dev.ridethrough.core.log.LogCursor;
+import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.log.TopicSpec;
+import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.Transport;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client of the ordered topics and the metadata, confined to one event loop. Methods with the
+ * names of {@link Log}'s have its contracts. Each call takes effect at most once unless a message
+ * is delayed for half a minute, and all calls with a callback are linearizable.
+ */
+public final class OrderedClient implements Agent {
+  private final Clock clock;
+  private final RandomGenerator random;
+  private final MessageLink link;
+  private final ClusterView view;
+  private final RequestSender sender;
+  private final PayloadUploader uploader;
+  private final AppendWindow window;
+  private final Map<Long, OrderedCursor> cursors = new LinkedHashMap<>();
+
+  public OrderedClient(
+      List<String> bootstrapAddresses, Clock clock, RandomGenerator random, Transport transport) {
+    this.clock = clock;
+    this.random = random;
+    long clientId = random.nextLong(1, Long.MAX_VALUE);
+    link = new MessageLink(transport);
+    view = new ClusterView(bootstrapAddresses, clock, link);
+    sender = new RequestSender(clientId, clock, link, view);
+    uploader = new PayloadUploader(clientId, clock, link, view);
+    window = new AppendWindow(clock, view);
+    link.setHandler(Transport.Channel.ORDERED_REPLY, this::handleMessage, sender::handleDisconnect);
+    link.setHandler(Transport.Channel.ORDERED_BULK_REPLY, this::handleMessage, _ -> {});
+  }
+
+  @Override
+  public int doWork() {
+    long nowMillis = clock.getMonotonicMillis();
+    view.pollStatus(nowMillis);
+    sender.retryRequests(nowMillis);
+    uploader.retryUploads(nowMillis);
+    window.advanceQueues(nowMillis);
+    cursors.values().removeIf(OrderedCursor::isClosed);
+    cursors.values().forEach(cursor -> cursor.retryFetch(nowMillis));
+    return 0;
+  }
+
+  private void handleMessage(String address, Message message) {
+    switch (message) {
+      case Message.Reply reply -> {
+        reply.status().ifPresent(status -> view.handleStatus(address, status));
+        sender.handleReply(address, reply);
+      }
+      case Message.Records records -> {
+        OrderedCursor cursor = cursors.get(records.cursorId());
+        if (cursor != null) {
+          cursor.handleRecords(address, records);
+        }
+      }
+      case Message.Status status -> {
+        view.handleStatus(address, status);
+        uploader.resetIdleVoter(address);
+        status.leaderAddress().filter(address::equals).ifPresent(sender::handleLeaderContact);
+      }
+      case Message.PayloadSynced synced -> uploader.handleSync(address, synced.id());
+      default -> {}
+    }
+  }
+
+  /** Returns the cached metadata. It includes this client's own changes in their callbacks. */
+  public BrokerMetadata getMetadata() {
+    return view.getMetadata();
+  }
+
+  /** Asks the voters for newer metadata soon. Frequent calls are cheap. */
+  public void refreshMetadata() {
+    view.requestRefresh();
+  }
+
+  /** Returns null if no voter has recently named a leader. */
+  public @Nullable String getLeaderAddress() {
+    return view.findStatus()
+        .filter(_ -> view.isStatusRecent())
+        .flatMap(Message.Status::leaderAddress)
+        .orElse(null);
+  }
+
+  /** Returns the IDs of the brokers from which a voter last received reports. */
+  public List<String> listLiveBrokers() {
+    return view.findStatus().map(Message.Status::liveBrokerIds).orElse(List.of());
+  }
+
+  /** Returns the least free disk space of any live broker, or Long.MAX_VALUE if it is unknown. */
+  public long getUsableBytes() {
+    return view.findStatus().map(Message.Status::usableBytes).orElse(Long.MAX_VALUE);
+  }
+
+  public void appendRecord(
+      String topic, long timestampMillis, byte[] value, Callback<Long> callback) {
+    if (value.length > Log.MAX_RECORD_BYTES) {
+      throw new IllegalArgumentException(
+          "length=%d exceeds MAX_RECORD_BYTES=%d".formatted(value.length, Log.MAX_RECORD_BYTES));
+    }
+    window.addAppend(
+        topic,
+        value.length,
+        completion ->
+            uploader.prepareRecord(
+                timestampMillis,
+                value,
+                Callback.of(
+                    record ->
+                        submitCommand(
+                            new Command.Append(topic, record), List::getFirst, completion),
+                    completion::handleFailure)),
+        callback);
+  }
+
+  /**
+   * Appends consecutive records with their offsets and timestamps, and reports the end offset. An
+   * empty topic starts at the first offset, records before the end are skipped, and a gap fails.
+   */
+  public void importRecords(String topic, List<LogRecord> records, Callback<Long> callback) {
+    if (records.isEmpty()
+        || IntStream.range(0, records.size())
+            .anyMatch(
+                index -> records.get(index).offset() != records.getFirst().offset() + index)) {
+      throw new IllegalArgumentException(
+          "records for topic %s are empty or not consecutive".formatted(topic));
+    }
+    List<LogRecord> copy = List.copyOf(records);
+    window.addAppend(
+        topic,
+        0,
+        completion -> new RecordImport(topic, copy, sender, completion).startImport(uploader),
+        callback);
+  }
+
+  /** Makes an empty topic continue at {@code offset} or later, and reports the end offset. */
+  public void importEndOffset(String topic, long offset, Callback<Long> callback) {
+    submitCommand(new Command.Import(topic, offset, List.of()), List::getFirst, callback);
+  }
+
+  public LogCursor openCursor(String topic, long offset) {
+    long cursorId = random.nextLong();
+    OrderedCursor cursor = new OrderedCursor(cursorId, topic, offset, clock, link, view);
+    cursors.put(cursorId, cursor);
+    return cursor;
+  }
+
+  public void getOffsetRange(String topic, Callback<Log.OffsetRange> callback) {
+    submitCommand(
+        new Command.Describe(topic),
+        values -> new Log.OffsetRange(values.get(0), values.get(1)),
+        callback);
+  }
+
+  public void getTopicBytes(String topic, Callback<Long> callback) {
+    submitCommand(new Command.Describe(topic), List::getLast, callback);
+  }
+
+  public void trimBefore(String topic, long offset, Callback<Long> callback) {
+    submitCommand(new Command.Trim(topic, offset), List::getFirst, callback);
+  }
+
+  public void createTopics(List<TopicSpec> topics, Callback<Integer> callback) {
+    List<Command.NewTopic> newTopics =
+        topics.stream()
+            .map(
+                topic ->
+                    new Command.NewTopic(
+                        topic.name(), topic.partitionCount(), topic.usesAppendTime()))
+            .toList();
+    submitCommand(
+        new Command.CreateTopics(newTopics), values -> values.getFirst().intValue(), callback);
+  }
+
+  public void deleteTopics(List<String> topics, Callback<Integer> callback) {
+    submitCommand(
+        new Command.DeleteTopics(List.copyOf(topics)),
+        values -> values.getFirst().intValue(),
+        callback);
+  }
+
+  public void listTopics(Callback<List<String>> callback) {
+    submitCommand(
+        new Command.ReadMetadata(),
+        _ -> getMetadata().topics().stream().map(Topic::name).toList(),
+        callback);
+  }
+
+  /** Raises the trim time of an input topic, and reports the resulting one. */
+  public void trimInput(String topic, long timeMillis, Callback<Long> callback) {
+    submitCommand(new Command.TrimInput(topic, timeMillis), List::getFirst, callback);
+  }
+
+  /** Clears a partition's earlier stores. Fails unless it still has {@code expectedStores}. */
+  public void releaseEarlierStores(
+      String topic, int partitionIndex, StoreSet expectedStores, Callback<Long> callback) {
+    submitCommand(
+        new Command.ReleaseStores(topic, partitionIndex, expectedStores), List::getFirst, callback);
+  }
+
+  /**
+   * Changes a broker's state, and reports the metadata version. Its partitions and its vote then
+   * move by themselves. Fails if too few active brokers would remain.
+   */
+  public void setBrokerState(String brokerId, BrokerState state, Callback<Long> callback) {
+    submitCommand(new Command.SetBrokerState(brokerId, state), List::getFirst, callback);
+  }
+
+  private <T> void submitCommand(
+      Command command, Function<List<Long>, T> decoder, Callback<T> callback) {
+    sender.submitCommand(
+        command,
+        Callback.of(
+            values -> callback.handleSuccess(decoder.apply(values)), callback::handleFailure));
+  }
+}

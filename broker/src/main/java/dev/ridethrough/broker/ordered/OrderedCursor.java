@@ -1,0 +1,159 @@
+package dev.ridethrough.broker.ordered;
+
+import dev.ridethrough.core.log.LogCursor;
+import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.node.Clock;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads an ordered topic by long polls. If its voter has no answer for a moment, it polls the other
+ * voters too, and stays with whichever answers first. So no failure needs to be detected.
+ */
+final class OrderedCursor implements LogCursor {
+  private static final int FETCH_BYTES = 4 << 20;
+
+  /** The other voters only offer a larger record, so that it normally crosses the network once. */
+  private static final int HEDGE_FETCH_BYTES = 16 << 10;
+
+  private static final long HEDGE_DELAY_MILLIS = 50;
+
+  /** Further readers of a topic delay the hedge, which bounds the voters' load. */
+  private static final int READERS_PER_HEDGE_MILLI = 5;
+
+  private static final long MIN_RETRY_DELAY_MILLIS = 400;
+  private static final long MAX_RETRY_DELAY_MILLIS = 1_600;
+  private static final long MIN_OFFER_DELAY_MILLIS = 80;
+  private static final long MAX_OFFER_DELAY_MILLIS = 640;
+
+  private final long cursorId;
+  private final String topic;
+  private final Clock clock;
+  private final MessageLink link;
+  private final ClusterView view;
+  private final Queue<LogRecord> records = new ArrayDeque<>();
+  private final Queue<String> offerAddresses = new ArrayDeque<>();
+  private String sourceAddress = "";
+  private long nextOffset;
+  private long bufferedBytes;
+  private long hedgeDelayMillis = HEDGE_DELAY_MILLIS;
+  private long offerDelayMillis = MIN_OFFER_DELAY_MILLIS;
+  private long retryDelayMillis;
+  private long hedgeMillis;
+  private long retryMillis;
+  private long switchMillis;
+  private boolean isFetching;
+  private boolean isClosed;
+
+  OrderedCursor(
+      long cursorId, String topic, long offset, Clock clock, MessageLink link, ClusterView view) {
+    this.cursorId = cursorId;
+    this.topic = topic;
+    this.clock = clock;
+    this.link = link;
+    this.view = view;
+    nextOffset = offset;
+    startFetch();
+  }
+
+  @Override
+  public @Nullable LogRecord pollRecord() {
+    LogRecord record = records.poll();
+    if (record != null) {
+      bufferedBytes -= record.byteCount();
+      startFetch();
+    }
+    return record;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    records.clear();
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  private void startFetch() {
+    if (!isFetching && bufferedBytes < FETCH_BYTES) {
+      long nowMillis = clock.getMonotonicMillis();
+      isFetching = true;
+      hedgeMillis = nowMillis + hedgeDelayMillis;
+      retryDelayMillis = Math.max(MIN_RETRY_DELAY_MILLIS, 2 * offerDelayMillis);
+      fetchFromSource(nowMillis);
+    }
+  }
+
+  private void fetchFromSource(long nowMillis) {
+    List<String> voters = view.listVoters();
+    if (!voters.contains(sourceAddress)) {
+      sourceAddress = voters.get(Math.floorMod(cursorId, voters.size()));
+    }
+    retryMillis = nowMillis + retryDelayMillis;
+    link.sendMessage(sourceAddress, new Message.Fetch(cursorId, topic, nextOffset, FETCH_BYTES));
+  }
+
+  void retryFetch(long nowMillis) {
+    if (!isFetching) {
+      return;
+    }
+    if (!offerAddresses.isEmpty() && nowMillis >= switchMillis) {
+      sourceAddress = offerAddresses.remove();
+      switchMillis = nowMillis + 2 * offerDelayMillis;
+      fetchFromSource(nowMillis);
+    } else if (nowMillis >= retryMillis) {
+      retryDelayMillis = Math.min(MAX_RETRY_DELAY_MILLIS, 2 * retryDelayMillis);
+      hedgeMillis = nowMillis;
+      fetchFromSource(nowMillis);
+    }
+    if (nowMillis >= hedgeMillis) {
+      hedgeMillis = Long.MAX_VALUE;
+      link.sendMessage(
+          view.listVoters().stream().filter(address -> !address.equals(sourceAddress)).toList(),
+          new Message.Fetch(cursorId, topic, nextOffset, HEDGE_FETCH_BYTES));
+    }
+  }
+
+  void handleRecords(String address, Message.Records reply) {
+    if (isClosed) {
+      return;
+    }
+    if (reply.records().isEmpty()) {
+      if (reply.fetchOffset() == nextOffset && !offerAddresses.contains(address)) {
+        switchMillis =
+            offerAddresses.isEmpty() ? clock.getMonotonicMillis() + offerDelayMillis : switchMillis;
+        offerAddresses.add(address);
+      }
+    } else if (reply.firstOffset() + reply.records().size() > nextOffset) {
+      if (reply.records().getFirst().measureInlineBytes() > HEDGE_FETCH_BYTES) {
+        // A large record from a former source shows that the switch was premature.
+        long delayMillis =
+            address.equals(sourceAddress) ? offerDelayMillis * 7 / 8 : 2 * offerDelayMillis;
+        offerDelayMillis = Math.clamp(delayMillis, MIN_OFFER_DELAY_MILLIS, MAX_OFFER_DELAY_MILLIS);
+      }
+      addRecords(reply);
+      sourceAddress = address;
+      hedgeDelayMillis = HEDGE_DELAY_MILLIS + reply.readerCount() / READERS_PER_HEDGE_MILLI;
+      offerAddresses.clear();
+      isFetching = false;
+      startFetch();
+    }
+  }
+
+  /** No fetch is beyond {@code nextOffset}, so a later first offset means that a trim passed it. */
+  private void addRecords(Message.Records reply) {
+    long offset = reply.firstOffset();
+    for (StoredRecord record : reply.records()) {
+      if (offset >= nextOffset) {
+        records.add(new LogRecord(offset, record.timestampMillis(), record.value()));
+        bufferedBytes += record.value().length;
+      }
+      offset++;
+    }
+    nextOffset = offset;
+  }
+}

@@ -1,0 +1,202 @@
+package dev.ridethrough.broker.ordered;
+
+import dev.ridethrough.broker.disk.Disk;
+import dev.ridethrough.broker.disk.DiskQueue;
+import dev.ridethrough.broker.raft.RaftReplica;
+import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.Transport;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A broker's part in the ordered topics and the metadata. Every broker runs one, on an event loop
+ * of its own; the leader decides which of them vote. See {@code docs/log.md}.
+ */
+public final class OrderedServer implements Agent {
+  /**
+   * The settings of one broker.
+   *
+   * @param bootstrapAddresses other brokers to contact; the first three found a new cluster
+   * @param trustsDisk starts without the other voters' confirmation that the disk is current. That
+   *     recovers a cluster which has lost two voters for good, but can lose acknowledged records,
+   *     so it is off by default. See {@code journal/voter-recovery.md}.
+   */
+  public record Config(
+      String id,
+      String address,
+      String rack,
+      List<String> bootstrapAddresses,
+      boolean trustsDisk) {}
+
+  /**
+   * Where the server stores its files. Separate queues keep large writes from delaying commits.
+   *
+   * @param witness a directory in volatile memory, which must survive neither a reboot nor a
+   *     restore of the disk. With it, a voter whose process crashed needs no confirmation.
+   */
+  public record Storage(DiskQueue journal, DiskQueue blobs, @Nullable Disk witness) {}
+
+  /**
+   * The state of a server.
+   *
+   * @param isReady whether it knows a leader and, if it is a voter, has caught up
+   */
+  public record ServerStatus(
+      boolean isVoter,
+      boolean isLeader,
+      boolean isReady,
+      int term,
+      long commitIndex,
+      int missingBlobCount,
+      long repairedBlobCount) {}
+
+  private final Config config;
+  private final Clock clock;
+  private final MessageLink link;
+  private final OrderedState state;
+  private final RaftReplica raft;
+  private final MedianClock appendClock;
+  private final BlobStore blobs;
+  private final BlobRepair repair;
+  private final FetchService fetches;
+  private final StatusService statuses;
+  private final RequestRouter router;
+  private final LeaderDuties duties;
+  private final Map<String, BrokerReport> peerReports = new HashMap<>();
+
+  public OrderedServer(
+      Config config, Clock clock, RandomGenerator random, Transport transport, Storage storage) {
+    this.config = config;
+    this.clock = clock;
+    link = new MessageLink(transport);
+    state = new OrderedState(new StateListener());
+    appendClock = new MedianClock(clock);
+    RaftReplica.Config raftConfig =
+        new RaftReplica.Config(
+            config.address(),
+            config.bootstrapAddresses(),
+            storage.journal(),
+            storage.witness(),
+            config.trustsDisk());
+    raft = new RaftReplica(raftConfig, clock, random, transport, state, new ReportExchange());
+    ServerContext context = new ServerContext(config.address(), clock, link, raft, state);
+    blobs = new BlobStore(storage.blobs(), this::recheckFetches);
+    repair = new BlobRepair(context, blobs);
+    fetches = new FetchService(context, blobs, repair);
+    statuses = new StatusService(context, this::collectLiveReports);
+    router = new RequestRouter(context, () -> statuses.createStatus(0));
+    duties = new LeaderDuties(context, random, this::collectLiveReports);
+    link.setHandler(Transport.Channel.ORDERED, this::handleMessage, _ -> {});
+    link.setHandler(Transport.Channel.ORDERED_BULK, this::handleMessage, _ -> {});
+  }
+
+  @Override
+  public int doWork() {
+    long nowMillis = clock.getMonotonicMillis();
+    raft.checkTimers(nowMillis);
+    duties.runDuties();
+    router.routeRequests(nowMillis, appendClock);
+    raft.writeJournal();
+    int remainingCount = fetches.answerFetches(nowMillis);
+    repair.repairBlobs(nowMillis);
+    statuses.pushChanges(nowMillis);
+    return remainingCount;
+  }
+
+  /** Must be called on the server's event loop. */
+  public ServerStatus getStatus() {
+    boolean isVoter = raft.getMembers().voters().contains(config.address());
+    boolean isReady =
+        raft.findLeaderAddress().isPresent()
+            && (!isVoter || (raft.isCurrent() && state.getClusterId() != 0));
+    return new ServerStatus(
+        isVoter,
+        raft.isLeader(),
+        isReady,
+        raft.getTerm(),
+        raft.getCommitIndex(),
+        repair.getMissingCount(),
+        repair.getRepairedCount());
+  }
+
+  private void recheckFetches() {
+    fetches.markAllChanged();
+  }
+
+  private void handleMessage(String address, Message message) {
+    switch (message) {
+      case Message.Submit submit -> router.handleRequest(submit.request(), address);
+      case Message.Forward forward -> router.handleRequest(forward.request(), null);
+      case Message.Fetch fetch -> fetches.handleFetch(address, fetch);
+      case Message.StatusRequest request ->
+          statuses.handleRequest(address, request.metadataVersion());
+      case Message.StorePayload payload -> storePayload(address, payload.id(), payload.content());
+      case Message.BlobRequest request -> repair.handleRequest(address, request.id());
+      case Message.BlobCopy copy -> repair.handleCopy(address, copy.id(), copy.content());
+      case Message.Response _ -> {}
+    }
+  }
+
+  private void storePayload(String address, BlobId id, byte[] content) {
+    if (raft.getMembers().hasMember(config.address()) && id.matchesContent(content)) {
+      blobs.writeBlob(id, content, () -> link.sendMessage(address, new Message.PayloadSynced(id)));
+      blobs.cacheContent(id, content);
+    }
+  }
+
+  private BrokerReport createReport() {
+    return new BrokerReport(
+        config.id(),
+        config.rack(),
+        clock.getEpochMillis(),
+        blobs.getUsableBytes(),
+        repair.getCompleteIndex(),
+        state.getUnreleasedChunks().keySet().stream().filter(blobs::isSynced).toList(),
+        raft.getPeers().listLiveAddresses());
+  }
+
+  private Map<String, BrokerReport> collectLiveReports() {
+    BrokerReport own = createReport();
+    Map<String, BrokerReport> reports = new TreeMap<>(peerReports);
+    reports.keySet().retainAll(own.liveAddresses());
+    reports.put(config.address(), own);
+    return reports;
+  }
+
+  private final class ReportExchange implements RaftReplica.Attachments {
+    @Override
+    public byte[] createAttachment() {
+      return BrokerReport.CODEC.encodeValue(createReport());
+    }
+
+    @Override
+    public void handleAttachment(String address, byte[] attachment) {
+      BrokerReport report = BrokerReport.CODEC.decodeValue(attachment);
+      peerReports.put(address, report);
+      appendClock.recordPeerTime(address, report.epochMillis());
+      appendClock.retainPeers(raft.getMembers().voters());
+    }
+  }
+
+  private final class StateListener implements OrderedState.Listener {
+    @Override
+    public void handleOutcome(Request request, Outcome outcome) {
+      router.handleOutcome(request, outcome);
+      if (request.command() instanceof Command.TopicCommand command) {
+        fetches.markChanged(command.topic());
+      } else if (request.id().clientId() == Request.LEADER_CLIENT_ID) {
+        duties.handleOwnCommit();
+      }
+    }
+
+    @Override
+    public void handleRestore() {
+      recheckFetches();
+    }
+  }
+}

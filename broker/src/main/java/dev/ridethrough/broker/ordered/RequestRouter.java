@@ -1,0 +1,164 @@
+package dev.ridethrough.broker.ordered;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes clients' requests to the leader, which batches them into entries. Any voter accepts a
+ * request and replies when it applies it, so a client need not find or even reach the leader.
+ */
+final class RequestRouter {
+  private static final int ENTRY_BYTES = 32 << 10;
+  private static final int MAX_PENDING_BYTES = 32 << 20;
+  private static final long RETENTION_MILLIS = 3_000;
+
+  /** Bounds the replicated state while no majority can write chunk files. */
+  private static final int MAX_UNRELEASED_CHUNKS = 64;
+
+  private static final class PendingRequest {
+    final Request request;
+    final long expiryMillis;
+    @Nullable String clientAddress;
+
+    PendingRequest(Request request, long expiryMillis) {
+      this.request = request;
+      this.expiryMillis = expiryMillis;
+    }
+  }
+
+  private record Route(int term, Optional<String> leaderAddress) {}
+
+  private final ServerContext context;
+  private final Supplier<Message.Status> statusSupplier;
+  private final SequencedMap<Request.Id, PendingRequest> pendingRequests = new LinkedHashMap<>();
+
+  /** The pending requests that have yet to be proposed or forwarded on the present route. */
+  private final Map<Request.Id, Request> unsentRequests = new LinkedHashMap<>();
+
+  private Route route = new Route(0, Optional.empty());
+  private long pendingBytes;
+
+  RequestRouter(ServerContext context, Supplier<Message.Status> statusSupplier) {
+    this.context = context;
+    this.statusSupplier = statusSupplier;
+  }
+
+  /** {@code clientAddress} is null for a forwarded request, which is never forwarded again. */
+  void handleRequest(Request request, @Nullable String clientAddress) {
+    Outcome outcome = context.state().findOutcome(request.id());
+    if (outcome != null) {
+      sendReply(clientAddress, request, outcome);
+      return;
+    }
+    PendingRequest pending = pendingRequests.get(request.id());
+    if (pending == null) {
+      if (pendingBytes >= MAX_PENDING_BYTES) {
+        return;
+      }
+      pending =
+          new PendingRequest(request, context.clock().getMonotonicMillis() + RETENTION_MILLIS);
+      pendingRequests.put(request.id(), pending);
+      pendingBytes += request.command().measureBytes();
+      unsentRequests.put(request.id(), request);
+    } else if (!context.raft().isLeader()) {
+      unsentRequests.put(request.id(), request);
+    }
+    if (clientAddress != null) {
+      pending.clientAddress = clientAddress;
+    }
+  }
+
+  void handleOutcome(Request request, Outcome outcome) {
+    PendingRequest pending = removeRequest(request.id());
+    if (pending != null) {
+      sendReply(pending.clientAddress, request, outcome);
+    }
+  }
+
+  private @Nullable PendingRequest removeRequest(Request.Id id) {
+    unsentRequests.remove(id);
+    PendingRequest pending = pendingRequests.remove(id);
+    pendingBytes -= pending == null ? 0 : pending.request.command().measureBytes();
+    return pending;
+  }
+
+  private void sendReply(@Nullable String clientAddress, Request request, Outcome outcome) {
+    if (clientAddress != null) {
+      Optional<Message.Status> status =
+          request.command() instanceof Command.MetadataCommand
+              ? Optional.of(statusSupplier.get())
+              : Optional.empty();
+      context
+          .link()
+          .sendMessage(
+              clientAddress,
+              new Message.Reply(request.id(), outcome, context.raft().isLeader(), status));
+    }
+  }
+
+  void routeRequests(long nowMillis, MedianClock appendClock) {
+    while (!pendingRequests.isEmpty()
+        && pendingRequests.firstEntry().getValue().expiryMillis <= nowMillis) {
+      removeRequest(pendingRequests.firstEntry().getKey());
+    }
+    Route latestRoute = new Route(context.raft().getTerm(), context.raft().findLeaderAddress());
+    if (!latestRoute.equals(route)) {
+      route = latestRoute;
+      unsentRequests.clear();
+      pendingRequests.forEach((id, pending) -> unsentRequests.put(id, pending.request));
+    }
+    String leaderAddress = route.leaderAddress().orElse(null);
+    if (context.address().equals(leaderAddress)) {
+      proposeRequests(appendClock);
+    } else if (leaderAddress != null) {
+      for (Request request : unsentRequests.values()) {
+        if (Objects.requireNonNull(pendingRequests.get(request.id())).clientAddress != null) {
+          context.link().sendMessage(leaderAddress, new Message.Forward(request));
+        }
+      }
+      unsentRequests.clear();
+    }
+  }
+
+  private void proposeRequests(MedianClock appendClock) {
+    // The entry that sets the cluster's ID also registers the first brokers.
+    while (!unsentRequests.isEmpty()
+        && context.raft().canPropose()
+        && context.state().getClusterId() != 0) {
+      List<Request> batch = takeBatch();
+      if (batch.isEmpty()) {
+        return;
+      }
+      context
+          .raft()
+          .proposeEntry(
+              OrderedState.encodeEntry(
+                  new OrderedState.Entry(appendClock.getEpochMillis(), batch)));
+    }
+  }
+
+  private List<Request> takeBatch() {
+    boolean acceptsRecords = context.state().getUnreleasedChunks().size() < MAX_UNRELEASED_CHUNKS;
+    List<Request> batch = new ArrayList<>();
+    Iterator<Request> requests = unsentRequests.values().iterator();
+    for (int byteCount = 0; byteCount < ENTRY_BYTES && requests.hasNext(); ) {
+      Request request = requests.next();
+      if (acceptsRecords
+          || !(request.command() instanceof Command.Append
+              || request.command() instanceof Command.Import)) {
+        requests.remove();
+        batch.add(request);
+        byteCount += request.command().measureBytes();
+      }
+    }
+    return batch;
+  }
+}

@@ -1,0 +1,77 @@
+package dev.ridethrough.broker.ordered;
+
+import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
+import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
+import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Tells clients the voters and the metadata: on request, and when brokers or topics change. */
+final class StatusService {
+  private static final long SUBSCRIPTION_MILLIS = 2_000;
+
+  private final ServerContext context;
+  private final Supplier<Map<String, BrokerReport>> liveReportSupplier;
+  private final SequencedMap<String, Long> expiryMillisByClient = new LinkedHashMap<>();
+  private BrokerMetadata checkedMetadata = BrokerMetadata.EMPTY;
+
+  StatusService(ServerContext context, Supplier<Map<String, BrokerReport>> liveReportSupplier) {
+    this.context = context;
+    this.liveReportSupplier = liveReportSupplier;
+  }
+
+  Message.Status createStatus(long knownMetadataVersion) {
+    Collection<BrokerReport> reports = liveReportSupplier.get().values();
+    BrokerMetadata metadata = context.state().getMetadata();
+    long usableBytes =
+        reports.stream()
+            .filter(
+                report ->
+                    metadata
+                        .findBroker(report.brokerId())
+                        .filter(broker -> broker.state() == BrokerState.ACTIVE)
+                        .isPresent())
+            .mapToLong(BrokerReport::usableBytes)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return new Message.Status(
+        context.raft().getMembers(),
+        context.raft().findLeaderAddress(),
+        context.state().getEpoch(),
+        usableBytes,
+        reports.stream().map(BrokerReport::brokerId).toList(),
+        metadata.version() > knownMetadataVersion ? Optional.of(metadata) : Optional.empty());
+  }
+
+  void handleRequest(String address, long knownMetadataVersion) {
+    expiryMillisByClient.putLast(
+        address, context.clock().getMonotonicMillis() + SUBSCRIPTION_MILLIS);
+    context.link().sendMessage(address, createStatus(knownMetadataVersion));
+  }
+
+  /** Trim times change often and are not urgent, so they wait for a client's next request. */
+  void pushChanges(long nowMillis) {
+    while (!expiryMillisByClient.isEmpty()
+        && expiryMillisByClient.firstEntry().getValue() <= nowMillis) {
+      expiryMillisByClient.pollFirstEntry();
+    }
+    BrokerMetadata metadata = context.state().getMetadata();
+    if (metadata.version() != checkedMetadata.version()) {
+      if (!metadata.brokers().equals(checkedMetadata.brokers())
+          || !mapPartitions(metadata).equals(mapPartitions(checkedMetadata))) {
+        context.link().sendMessage(expiryMillisByClient.keySet(), createStatus(0));
+      }
+      checkedMetadata = metadata;
+    }
+  }
+
+  private static Map<Long, List<StoreSet>> mapPartitions(BrokerMetadata metadata) {
+    return metadata.topics().stream().collect(Collectors.toMap(Topic::id, Topic::partitions));
+  }
+}

@@ -1,0 +1,29 @@
+package dev.ridethrough.broker.ordered;
+
+import java.util.Optional;
+
+/** A record of an ordered topic. If it has a {@code payload}, that blob holds its value. */
+@SuppressWarnings("ArrayRecordComponent")
+record StoredRecord(long timestampMillis, Optional<BlobId> payload, byte[] value) {
+  /** Larger values bypass Raft. */
+  static final int MAX_INLINE_BYTES = 32 << 10;
+
+  private static final int OVERHEAD_BYTES = 32;
+
+  static StoredRecord fromValue(long timestampMillis, byte[] value) {
+    return new StoredRecord(timestampMillis, Optional.empty(), value);
+  }
+
+  static StoredRecord fromPayload(long timestampMillis, BlobId payload) {
+    return new StoredRecord(timestampMillis, Optional.of(payload), new byte[0]);
+  }
+
+  /** Returns the approximate size without the payload. */
+  int measureInlineBytes() {
+    return OVERHEAD_BYTES + value.length;
+  }
+
+  int measureTotalBytes() {
+    return measureInlineBytes() + payload.map(BlobId::byteCount).orElse(0);
+  }
+}

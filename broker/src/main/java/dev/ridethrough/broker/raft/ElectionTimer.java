@@ -1,0 +1,157 @@
+package dev.ridethrough.broker.raft;
+
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Decides when a member suspects its leader, starts a pre-vote, or steps down. MicroRaft decides
+ * every vote, so nothing here affects safety. Times are {@link PeerTable#getActiveMillis active}.
+ */
+final class ElectionTimer {
+  private static final long MIN_LEADER_TIMEOUT_MILLIS = 150;
+
+  /** Each recent term after the first adds this much to the timeout, which ends a storm. */
+  private static final long TIMEOUT_STEP_MILLIS = 100;
+
+  private static final int MAX_RECENT_TERMS = 20;
+  private static final long TERM_DECAY_MILLIS = 3_000;
+  private static final long QUORUM_TIMEOUT_MARGIN_MILLIS = 350;
+  private static final long PRE_VOTE_INTERVAL_MILLIS = 60;
+  private static final long TIE_BREAK_MILLIS = 300;
+  private static final long RESIGNATION_MILLIS = 2_000;
+
+  private final PeerTable peers;
+  private final RandomGenerator random;
+  private long libraryMillis = TimeUnit.DAYS.toMillis(1);
+  private long contactMillis;
+  private long suspicionMillis;
+  private long preVoteMillis;
+  private long abstentionEndMillis;
+  private long decayMillis;
+  private int recentTermCount;
+  private int term;
+
+  ElectionTimer(PeerTable peers, RandomGenerator random, int term) {
+    this.peers = peers;
+    this.random = random;
+    this.term = term;
+    suspicionMillis = peers.getActiveMillis();
+  }
+
+  /**
+   * Returns the library's clock. It refuses pre-votes until that clock has passed its heartbeat
+   * timeout, so the clock stands still, and jumps when the leader is suspected.
+   */
+  java.time.Clock getLibraryClock() {
+    InstantSource source = () -> Instant.ofEpochMilli(libraryMillis);
+    return source.withZone(ZoneOffset.UTC);
+  }
+
+  private long getLeaderTimeoutMillis() {
+    return MIN_LEADER_TIMEOUT_MILLIS + TIMEOUT_STEP_MILLIS * Math.max(0, recentTermCount - 1);
+  }
+
+  void recordLeaderContact() {
+    contactMillis = peers.getActiveMillis();
+    abstentionEndMillis = 0;
+  }
+
+  void suspectLeader(RaftNodeImpl node) {
+    expireHeartbeat(node);
+    node.leader(null);
+    suspicionMillis = peers.getActiveMillis();
+    preVoteMillis = 0;
+  }
+
+  private void expireHeartbeat(RaftNodeImpl node) {
+    libraryMillis += TimeUnit.SECONDS.toMillis(node.getConfig().getLeaderHeartbeatTimeoutSecs());
+  }
+
+  void resignLeadership(RaftNodeImpl node) {
+    node.toFollower(node.state().term());
+    abstentionEndMillis = peers.getActiveMillis() + RESIGNATION_MILLIS;
+  }
+
+  /**
+   * Answers the pre-vote of a rival that ranks lower with an own pre-vote. Returns whether to
+   * ignore the rival's, since two members that grant each other's would split the vote.
+   */
+  boolean preemptRival(RaftNodeImpl node) {
+    if (node.state().leader() != null
+        || peers.getActiveMillis() >= suspicionMillis + TIE_BREAK_MILLIS) {
+      return false;
+    }
+    preVoteMillis = 0;
+    return true;
+  }
+
+  void checkTimeouts(RaftNodeImpl node, BooleanSupplier mayCampaign) {
+    RaftState state = node.state();
+    long nowMillis = peers.getActiveMillis();
+    if (state.term() > term) {
+      term = state.term();
+      expireHeartbeatIfLeaderless(node);
+      recentTermCount = Math.min(MAX_RECENT_TERMS, recentTermCount + 1);
+      decayMillis = nowMillis + TERM_DECAY_MILLIS;
+      contactMillis = nowMillis;
+      // A pre-vote during an election would be granted, and would start the next one.
+      abstentionEndMillis =
+          nowMillis + random.nextLong(2 * getLeaderTimeoutMillis(), 3 * getLeaderTimeoutMillis());
+    } else if (recentTermCount > 0 && nowMillis >= decayMillis) {
+      recentTermCount--;
+      decayMillis = nowMillis + TERM_DECAY_MILLIS;
+    }
+    if (state.role() == RaftRole.LEADER) {
+      checkQuorum(node, nowMillis);
+      return;
+    }
+    if (state.leader() != null && nowMillis - contactMillis >= getLeaderTimeoutMillis()) {
+      suspectLeader(node);
+    }
+    if (state.leader() == null
+        && nowMillis >= Math.max(preVoteMillis, abstentionEndMillis)
+        && mayCampaign.getAsBoolean()) {
+      preVoteMillis =
+          nowMillis + random.nextLong(PRE_VOTE_INTERVAL_MILLIS, 2 * PRE_VOTE_INTERVAL_MILLIS);
+      startCampaign(node);
+    }
+  }
+
+  private void expireHeartbeatIfLeaderless(RaftNodeImpl node) {
+    if (node.state().leader() == null) {
+      expireHeartbeat(node);
+    }
+  }
+
+  private void checkQuorum(RaftNodeImpl node, long nowMillis) {
+    long timeoutMillis = getLeaderTimeoutMillis() + QUORUM_TIMEOUT_MARGIN_MILLIS;
+    int liveVoterCount = 1;
+    for (RaftEndpoint voter : node.state().remoteVotingMembers()) {
+      liveVoterCount +=
+          peers.hasReportedWithin(MemberEndpoint.getAddress(voter), timeoutMillis) ? 1 : 0;
+    }
+    if (liveVoterCount < node.state().leaderElectionQuorumSize()
+        && nowMillis - contactMillis >= timeoutMillis) {
+      node.toFollower(term);
+    }
+  }
+
+  private void startCampaign(RaftNodeImpl node) {
+    if (node.state().role() == RaftRole.CANDIDATE) {
+      node.toFollower(term);
+    }
+    if (node.state().leaderElectionQuorumSize() == 1) {
+      node.toSingletonLeader();
+    } else {
+      node.runPreVote();
+    }
+  }
+}

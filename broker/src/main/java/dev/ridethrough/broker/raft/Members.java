@@ -1,0 +1,54 @@
+package dev.ridethrough.broker.raft;
+
+import io.microraft.RaftEndpoint;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.report.RaftGroupMembers;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The addresses of a Raft configuration, and the index of the entry that set it. */
+public record Members(long index, List<String> voters, List<String> learners) {
+  /** MicroRaft commits on two of four voters, which is unsafe during a change of members. */
+  public static final int MAX_VOTER_COUNT = 3;
+
+  static Members fromEndpoints(
+      long index, Collection<RaftEndpoint> members, Collection<RaftEndpoint> voters) {
+    return new Members(
+        index,
+        voters.stream().map(MemberEndpoint::getAddress).toList(),
+        members.stream()
+            .filter(member -> !voters.contains(member))
+            .map(MemberEndpoint::getAddress)
+            .toList());
+  }
+
+  static Members fromGroup(RaftGroupMembers group) {
+    return fromEndpoints(group.getLogIndex(), group.getMembers(), group.getVotingMembers());
+  }
+
+  static Members fromView(RaftGroupMembersView view) {
+    return fromEndpoints(view.getLogIndex(), view.getMembers(), view.getVotingMembers());
+  }
+
+  public List<String> listAddresses() {
+    return Stream.concat(voters.stream(), learners.stream()).toList();
+  }
+
+  public boolean hasMember(String address) {
+    return voters.contains(address) || learners.contains(address);
+  }
+
+  Members withIndex(long newIndex) {
+    return new Members(newIndex, voters, learners);
+  }
+
+  RaftGroupMembersView toView() {
+    return RaftCodec.MODELS
+        .createRaftGroupMembersViewBuilder()
+        .setLogIndex(index)
+        .setMembers(listAddresses().stream().<RaftEndpoint>map(MemberEndpoint::new).toList())
+        .setVotingMembers(voters.stream().<RaftEndpoint>map(MemberEndpoint::new).toList())
+        .build();
+  }
+}

@@ -1,0 +1,107 @@
+package dev.ridethrough.broker.raft;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.node.Transport;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.RaftMessage;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries reports and Raft messages between brokers. Every message names the process that it is
+ * for, so what a process accepts was sent after its start, and by its own cluster.
+ */
+final class PeerLink {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerLink.class);
+  private static final RecordCodec<PeerReport> REPORTS = new RecordCodec<>(PeerReport.class);
+  private static final int VERSION = 1;
+
+  interface Receiver {
+    /** Reports a process that has not heard of this one, or that this one has not heard of. */
+    void handleNewPeer(String address);
+
+    void handleReport(String address, long incarnation, PeerReport report);
+
+    void handleRaftMessage(RaftMessage message);
+  }
+
+  private final Transport transport;
+  private final ReplicatedState state;
+  private final long incarnation;
+  private final Map<String, Long> peerIncarnations = new HashMap<>();
+  private final Set<String> foreignAddresses = new HashSet<>();
+
+  PeerLink(Transport transport, ReplicatedState state, long incarnation) {
+    this.transport = transport;
+    this.state = state;
+    this.incarnation = incarnation;
+  }
+
+  void sendReport(String address, PeerReport report) {
+    ByteWriter writer = startMessage(address).writeBoolean(true);
+    REPORTS.writeValue(writer, report);
+    transport.sendMessage(address, Transport.Channel.RAFT, writer.toByteArray());
+  }
+
+  /** Addresses {@code message} to the present process at {@code address}, and returns its send. */
+  Runnable prepareSend(String address, RaftMessage message, long commitIndex) {
+    ByteWriter writer = startMessage(address).writeBoolean(false);
+    RaftCodec.writeMessage(writer, message, commitIndex);
+    Transport.Channel channel =
+        message instanceof InstallSnapshotRequest request && request.getSnapshotChunk() != null
+            ? Transport.Channel.RAFT_SNAPSHOT
+            : Transport.Channel.RAFT;
+    return () -> transport.sendMessage(address, channel, writer.toByteArray());
+  }
+
+  private ByteWriter startMessage(String address) {
+    return new ByteWriter(512)
+        .writeByte(VERSION)
+        .writeLong(state.getClusterId())
+        .writeLong(incarnation)
+        .writeLong(peerIncarnations.getOrDefault(address, 0L));
+  }
+
+  void receiveMessage(String address, byte[] message, Receiver receiver) {
+    ByteReader reader = new ByteReader(message);
+    try {
+      reader.checkVersion("Raft message", VERSION);
+      if (isForeign(address, reader.readLong())) {
+        return;
+      }
+      long peerIncarnation = reader.readLong();
+      if (!Objects.equals(peerIncarnations.put(address, peerIncarnation), peerIncarnation)) {
+        receiver.handleNewPeer(address);
+      }
+      if (reader.readLong() != incarnation) {
+        receiver.handleNewPeer(address);
+      } else if (reader.readBoolean()) {
+        receiver.handleReport(address, peerIncarnation, REPORTS.readValue(reader));
+      } else {
+        receiver.handleRaftMessage(RaftCodec.readMessage(reader, new MemberEndpoint(address)));
+      }
+    } catch (FormatException cause) {
+      LOGGER.warn("Ignoring a message from {}: {}", address, cause.getMessage());
+    }
+  }
+
+  private boolean isForeign(String address, long clusterId) {
+    boolean isForeign =
+        clusterId != 0 && state.getClusterId() != 0 && clusterId != state.getClusterId();
+    if (isForeign && foreignAddresses.add(address)) {
+      LOGGER.error(
+          "Ignoring the broker at {}: its data directory has clusterId={}, expected {}",
+          address,
+          clusterId,
+          state.getClusterId());
+    }
+    return isForeign;
+  }
+}

@@ -1,0 +1,73 @@
+package dev.ridethrough.broker.raft;
+
+import dev.ridethrough.core.node.Agent;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The latest reports of the other brokers. Their age is measured in active time, which leaves out
+ * this process's own pauses, so that a starved broker does not blame its peers.
+ */
+public final class PeerTable {
+  private static final long MAX_STEP_MILLIS = 2 * Agent.IDLE_INTERVAL_MILLIS;
+  private static final long LIVENESS_TIMEOUT_MILLIS = 2_000;
+
+  private record Receipt(long incarnation, PeerReport report, long activeMillis) {}
+
+  private final Map<String, Receipt> receipts = new TreeMap<>();
+  private long stepMillis;
+  private long activeMillis;
+
+  void advanceTime(long nowMillis) {
+    activeMillis += Math.clamp(nowMillis - stepMillis, 0, MAX_STEP_MILLIS);
+    stepMillis = nowMillis;
+  }
+
+  public long getActiveMillis() {
+    return activeMillis;
+  }
+
+  /** Records a report that was created after this process started. Returns false if it is stale. */
+  boolean recordReport(String address, long incarnation, PeerReport report) {
+    Receipt previous = receipts.get(address);
+    if (previous != null
+        && previous.incarnation == incarnation
+        && previous.report.sequence() >= report.sequence()) {
+      return false;
+    }
+    receipts.put(address, new Receipt(incarnation, report, activeMillis));
+    return true;
+  }
+
+  public Optional<PeerReport> findReport(String address) {
+    return Optional.ofNullable(receipts.get(address)).map(Receipt::report);
+  }
+
+  List<PeerReport> listReports() {
+    return receipts.values().stream().map(Receipt::report).toList();
+  }
+
+  boolean hasReportedWithin(String address, long durationMillis) {
+    Receipt receipt = receipts.get(address);
+    return receipt != null && activeMillis - receipt.activeMillis < durationMillis;
+  }
+
+  public List<String> listLiveAddresses() {
+    return receipts.keySet().stream()
+        .filter(address -> hasReportedWithin(address, LIVENESS_TIMEOUT_MILLIS))
+        .toList();
+  }
+
+  /** Returns the latest committed configuration of any peer, or {@code own} if none is later. */
+  Members findLatestMembers(Members own) {
+    Members latest = own;
+    for (Receipt receipt : receipts.values()) {
+      if (receipt.report.committedMembers().index() > latest.index()) {
+        latest = receipt.report.committedMembers();
+      }
+    }
+    return latest;
+  }
+}

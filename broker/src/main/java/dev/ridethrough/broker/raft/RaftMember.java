@@ -1,0 +1,306 @@
+package dev.ridethrough.broker.raft;
+
+import dev.ridethrough.broker.disk.DiskQueue;
+import dev.ridethrough.core.node.Clock;
+import io.microraft.MembershipChangeMode;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.BaseLogEntry;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.InstallSnapshotResponse;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.random.RandomGenerator;
+
+/**
+ * One MicroRaft node on an event loop. The library decides every vote, append and commit; this
+ * class only delays or drops its messages, and tells it how far the journal is synced. See {@code
+ * journal/raft-library.md} for each use of the library's implementation classes.
+ */
+final class RaftMember implements io.microraft.transport.Transport {
+  private static final long COMMIT_BROADCAST_INTERVAL_MILLIS = 200;
+  private static final long SNAPSHOT_SEND_INTERVAL_MILLIS = 500;
+  private static final int MAX_UNCOMMITTED_ENTRIES = 256;
+  private static final RaftConfig CONFIG =
+      RaftConfig.newBuilder()
+          .setCommitCountToTakeSnapshot(1024)
+          .setTransferSnapshotsFromFollowersEnabled(false)
+          .build();
+
+  /** What a member shares with its {@link RaftReplica}. */
+  record Context(
+      String address,
+      Clock clock,
+      RandomGenerator random,
+      PeerTable peers,
+      PeerLink link,
+      DiskQueue disk,
+      JournalFiles files,
+      ReplicatedState state) {}
+
+  private final Context context;
+  private final RecoveryFence fence;
+  private final RaftJournal journal;
+  private final InlineExecutor executor;
+  private final ElectionTimer timer;
+  private final StateMachineAdapter machine;
+  private final RaftNodeImpl node;
+  private final RaftState state;
+  private final Map<RaftEndpoint, Long> nextSnapshotSendMillis = new HashMap<>();
+  private long broadcastMillis = Long.MIN_VALUE;
+
+  RaftMember(Context context, RecoveryFence fence, JournalFrame restored) {
+    this.context = context;
+    this.fence = fence;
+    long diskId = fence.isCurrent() ? restored.diskId() : context.random().nextLong();
+    journal =
+        new RaftJournal(
+            context.disk(),
+            context.files(),
+            context.clock(),
+            diskId,
+            restored.sequence(),
+            this::handleSync);
+    executor = new InlineExecutor(context.clock());
+    timer = new ElectionTimer(context.peers(), context.random(), restored.term());
+    machine = new StateMachineAdapter(context.state());
+    node =
+        (RaftNodeImpl)
+            RaftNode.newBuilder()
+                .setGroupId(RaftCodec.GROUP_ID)
+                .setRestoredState(restored.toRestoredState(context.address()))
+                .setConfig(CONFIG)
+                .setExecutor(executor)
+                .setTransport(this)
+                .setStateMachine(machine)
+                .setStore(journal)
+                .setRandom(Random.from(context.random()))
+                .setClock(timer.getLibraryClock())
+                .build();
+    state = node.state();
+    node.start().join();
+    if (restored.commitIndex() > state.commitIndex()) {
+      state.commitIndex(restored.commitIndex());
+      node.applyLogEntries();
+    }
+  }
+
+  RaftState getState() {
+    return state;
+  }
+
+  LogPosition getPosition() {
+    return new LogPosition(
+        state.log().lastLogOrSnapshotTerm(), state.log().lastLogOrSnapshotIndex());
+  }
+
+  /** Gives up the vote in every term up to {@code term}, in which the member may have voted. */
+  void forfeitVotes(int term) {
+    if (term > state.term()) {
+      node.toFollower(term);
+    }
+    if (state.votedEndpoint() == null) {
+      state.grantVote(state.term(), state.localEndpoint());
+    }
+  }
+
+  /** Returns whether this member leads, and has applied the entries of all earlier terms. */
+  boolean isEstablishedLeader() {
+    if (state.role() != RaftRole.LEADER || !fence.isAdmitted()) {
+      return false;
+    }
+    RaftLog log = state.log();
+    BaseLogEntry committed =
+        state.commitIndex() == log.snapshotIndex()
+            ? log.snapshotEntry()
+            : log.getLogEntry(state.commitIndex());
+    return committed.getTerm() == state.term();
+  }
+
+  boolean canPropose() {
+    return isEstablishedLeader()
+        && getPosition().index() - state.commitIndex() < MAX_UNCOMMITTED_ENTRIES;
+  }
+
+  void proposeEntry(byte[] entry) {
+    node.replicate(entry);
+  }
+
+  void changeMembers(String address, MembershipChangeMode mode) {
+    node.changeMembership(
+        new MemberEndpoint(address), mode, state.committedGroupMembers().getLogIndex());
+  }
+
+  void resignLeadership() {
+    timer.resignLeadership(node);
+  }
+
+  void checkTimers(long nowMillis) {
+    machine.checkFailure();
+    if (!fence.isAdmitted()) {
+      return;
+    }
+    if (fence.tryRelease(getPosition())) {
+      journal.markChanged();
+    }
+    executor.runDueTimer(nowMillis);
+    timer.checkTimeouts(node, () -> journal.isDurable() && isEligible());
+    if (state.role() == RaftRole.LEADER && nowMillis >= broadcastMillis) {
+      broadcastMillis = nowMillis + COMMIT_BROADCAST_INTERVAL_MILLIS;
+      node.broadcastAppendEntriesRequest();
+    }
+  }
+
+  void writeJournal() {
+    machine.checkFailure();
+    if (fence.isAdmitted()) {
+      journal.writeChanges(state, fence.isCurrent());
+    }
+  }
+
+  /** A leader only appends, so a frame of its own term holds a prefix of its log. */
+  private void handleSync(JournalFrame frame) {
+    LeaderState leader = state.leaderState();
+    long lastIndex = frame.firstIndex() + frame.entries().size() - 1;
+    if (leader != null && frame.term() == state.term() && lastIndex > leader.flushedLogIndex()) {
+      leader.flushedLogIndex(lastIndex);
+      node.tryAdvanceCommitIndex();
+    }
+  }
+
+  /** The library would count the own vote of a candidate that is no longer a voter. */
+  private boolean isEligible() {
+    Members own = Members.fromGroup(state.effectiveGroupMembers());
+    return own.voters().contains(context.address())
+        && context.peers().findLatestMembers(own).voters().contains(context.address())
+        && fence.permitsCandidate(getPosition());
+  }
+
+  private boolean isFollowing(String address) {
+    return state.role() != RaftRole.LEADER && new MemberEndpoint(address).equals(state.leader());
+  }
+
+  void handleReport(String address, PeerReport report) {
+    if (isFollowing(address) && report.term() >= state.term()) {
+      if (report.role() == RaftRole.LEADER) {
+        timer.recordLeaderContact();
+      } else if (report.role() != RaftRole.CANDIDATE) {
+        timer.suspectLeader(node);
+      }
+    }
+  }
+
+  void handleDisconnect(String address) {
+    if (isFollowing(address)) {
+      timer.suspectLeader(node);
+    }
+  }
+
+  void handleMessage(RaftMessage message) {
+    if (!fence.isAdmitted() || !isPermitted(message)) {
+      return;
+    }
+    if (message instanceof AppendEntriesFailureResponse rejection
+        && state.role() == RaftRole.LEADER
+        && message.getTerm() == state.term()) {
+      rewindFollower(rejection);
+      return;
+    }
+    node.handle(message);
+    if (message instanceof InstallSnapshotRequest request
+        && request.getSnapshotIndex() < state.commitIndex()) {
+      // The library does not answer, so the leader would repeat the request for ever.
+      send(
+          message.getSender(),
+          RaftCodec.createRejection(state.localEndpoint(), state.term(), state.commitIndex()));
+    }
+    if ((message instanceof AppendEntriesRequest || message instanceof InstallSnapshotRequest)
+        && message.getSender().equals(state.leader())) {
+      timer.recordLeaderContact();
+    }
+  }
+
+  private boolean isPermitted(RaftMessage message) {
+    if (message instanceof VoteRequest request) {
+      return fence.permitsCandidate(
+          new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+    }
+    if (message instanceof PreVoteRequest request) {
+      LogPosition position = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
+      int order = position.compareTo(getPosition());
+      boolean ranksLower =
+          order < 0
+              || (order == 0
+                  && MemberEndpoint.getAddress(message.getSender()).compareTo(context.address())
+                      > 0);
+      return fence.permitsCandidate(position)
+          && !(ranksLower && isEligible() && timer.preemptRival(node));
+    }
+    return !(message instanceof PreVoteResponse) || isEligible();
+  }
+
+  /**
+   * Continues after the follower's commit index. The library would go back by one entry for each
+   * round trip, and never behind an acknowledgement that the follower's disk has lost.
+   */
+  private void rewindFollower(AppendEntriesFailureResponse rejection) {
+    FollowerState follower = state.leaderState().getFollowerStateOrNull(rejection.getSender());
+    if (follower != null) {
+      follower.matchIndex(0);
+      follower.nextIndex(Math.min(rejection.getExpectedNextIndex(), getPosition().index() + 1));
+      follower.resetRequestBackoff();
+      node.sendAppendEntriesRequest(rejection.getSender());
+    }
+  }
+
+  @Override
+  public void send(RaftEndpoint target, RaftMessage message) {
+    if (!fence.isAdmitted() || isRepeatedSnapshot(target, message)) {
+      return;
+    }
+    Runnable send =
+        context.link().prepareSend(MemberEndpoint.getAddress(target), message, state.commitIndex());
+    boolean dependsOnJournal =
+        switch (message) {
+          case PreVoteRequest _, PreVoteResponse _, InstallSnapshotResponse _ -> false;
+          case AppendEntriesRequest _, InstallSnapshotRequest _ ->
+              journal.getDurableTerm() < message.getTerm();
+          default -> true;
+        };
+    if (dependsOnJournal) {
+      journal.runWhenDurable(send);
+    } else {
+      send.run();
+    }
+  }
+
+  private boolean isRepeatedSnapshot(RaftEndpoint target, RaftMessage message) {
+    if (message instanceof InstallSnapshotRequest request && request.getSnapshotChunk() != null) {
+      long nowMillis = context.clock().getMonotonicMillis();
+      if (nowMillis < nextSnapshotSendMillis.getOrDefault(target, Long.MIN_VALUE)) {
+        return true;
+      }
+      nextSnapshotSendMillis.put(target, nowMillis + SNAPSHOT_SEND_INTERVAL_MILLIS);
+    }
+    return false;
+  }
+
+  @Override
+  public boolean isReachable(RaftEndpoint endpoint) {
+    return true;
+  }
+}

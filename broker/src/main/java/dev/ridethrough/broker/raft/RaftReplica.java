@@ -1,0 +1,333 @@
+package dev.ridethrough.broker.raft;
+
+import dev.ridethrough.broker.disk.Disk;
+import dev.ridethrough.broker.disk.DiskQueue;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.Transport;
+import io.microraft.MembershipChangeMode;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftRole;
+import io.microraft.model.message.RaftMessage;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A broker's part in the Raft group, whether it is a voter, a learner or neither. It recovers the
+ * journal, exchanges reports with the other brokers, and runs the {@link RaftMember}.
+ */
+public final class RaftReplica {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
+  private static final long HEARTBEAT_INTERVAL_MILLIS = 35;
+  private static final long VOTER_REPORT_INTERVAL_MILLIS = 100;
+  private static final long REPORT_INTERVAL_MILLIS = 500;
+
+  /**
+   * The settings of one broker.
+   *
+   * @param bootstrapAddresses the first three are the voters of a new cluster
+   * @param witness a directory in volatile memory; see {@link WitnessRecord}
+   * @param trustsDisk lets a member start without the reports that {@link RecoveryFence} requires
+   */
+  public record Config(
+      String address,
+      List<String> bootstrapAddresses,
+      DiskQueue disk,
+      @Nullable Disk witness,
+      boolean trustsDisk) {}
+
+  /** Lets the application exchange its own data in the reports. */
+  public interface Attachments {
+    byte[] createAttachment();
+
+    void handleAttachment(String address, byte[] attachment);
+  }
+
+  private final Config config;
+  private final RaftMember.Context context;
+  private final PeerTable peers = new PeerTable();
+  private final Attachments attachments;
+  private final Members foundingMembers;
+  private final Map<String, Long> nextReportMillis = new TreeMap<>();
+
+  /** Null until the journal is read. */
+  private @Nullable RecoveryFence fence;
+
+  /** With an empty log, null until the fence has admitted it. */
+  private @Nullable RaftMember member;
+
+  private int restoredTerm;
+  private long reportSequence;
+  private long discoveryMillis = Long.MIN_VALUE;
+  private boolean wasLeader;
+
+  public RaftReplica(
+      Config config,
+      Clock clock,
+      RandomGenerator random,
+      Transport transport,
+      ReplicatedState state,
+      Attachments attachments) {
+    this.config = config;
+    this.attachments = attachments;
+    foundingMembers =
+        new Members(
+            0,
+            config.bootstrapAddresses().stream().limit(Members.MAX_VOTER_COUNT).toList(),
+            List.of());
+    PeerLink link = new PeerLink(transport, state, random.nextLong());
+    JournalFiles files = new JournalFiles(config.witness());
+    context =
+        new RaftMember.Context(
+            config.address(), clock, random, peers, link, config.disk(), files, state);
+    PeerHandler handler = new PeerHandler();
+    transport.setHandler(Transport.Channel.RAFT, handler);
+    transport.setHandler(Transport.Channel.RAFT_SNAPSHOT, handler::handleMessage);
+    config
+        .disk()
+        .submitOperation(
+            files::recoverState,
+            Callback.of(
+                this::handleRecovery,
+                cause -> {
+                  throw new IllegalStateException(
+                      "cannot read the Raft journal: " + cause.getMessage(), cause);
+                }));
+  }
+
+  private void handleRecovery(JournalFiles.Recovery recovery) {
+    fence = new RecoveryFence(config.address(), peers, recovery.diskState(), config.trustsDisk());
+    JournalFrame restored = recovery.state();
+    if (restored != null) {
+      restoredTerm = restored.term();
+      member = restored.hasEmptyLog() ? null : new RaftMember(context, fence, restored);
+    }
+  }
+
+  /** Runs the timers. Call it at the start of every step. */
+  public void checkTimers(long nowMillis) {
+    peers.advanceTime(nowMillis);
+    if (fence == null) {
+      return;
+    }
+    RecoveryFence.Admission admission =
+        fence.isAdmitted() ? null : fence.tryAdmission(createReport(fence));
+    if (admission != null) {
+      if (member == null) {
+        member =
+            new RaftMember(
+                context,
+                fence,
+                new JournalFrame(
+                    0, 0, admission.term(), null, 0, admission.members(), null, 1, List.of()));
+      }
+      member.forfeitVotes(admission.term());
+    }
+    if (member != null) {
+      member.checkTimers(nowMillis);
+    }
+    sendReports(fence, nowMillis);
+  }
+
+  /** Starts to sync what this step has changed. Call it at the end of every step. */
+  public void writeJournal() {
+    if (member != null) {
+      member.writeJournal();
+    }
+  }
+
+  private void sendReports(RecoveryFence recoveryFence, long nowMillis) {
+    boolean isLeader = member != null && member.getState().role() == RaftRole.LEADER;
+    if (isLeader != wasLeader) {
+      wasLeader = isLeader;
+      nextReportMillis.replaceAll((_, _) -> nowMillis);
+      LOGGER.info("{} the Raft leader in term={}", isLeader ? "Became" : "Ceased to be", getTerm());
+    }
+    if (nowMillis >= discoveryMillis) {
+      discoveryMillis = nowMillis + VOTER_REPORT_INTERVAL_MILLIS;
+      discoverPeers(nowMillis);
+    }
+    PeerReport report = null;
+    for (Map.Entry<String, Long> entry : nextReportMillis.entrySet()) {
+      if (nowMillis >= entry.getValue()) {
+        report = report == null ? createReport(recoveryFence) : report;
+        Members members = report.effectiveMembers();
+        boolean areMembers =
+            members.hasMember(config.address()) && members.hasMember(entry.getKey());
+        long memberIntervalMillis =
+            isLeader ? HEARTBEAT_INTERVAL_MILLIS : VOTER_REPORT_INTERVAL_MILLIS;
+        entry.setValue(nowMillis + (areMembers ? memberIntervalMillis : REPORT_INTERVAL_MILLIS));
+        context.link().sendReport(entry.getKey(), report);
+      }
+    }
+  }
+
+  private void discoverPeers(long nowMillis) {
+    Set<String> addresses = new HashSet<>(config.bootstrapAddresses());
+    addresses.addAll(getOwnMembers().listAddresses());
+    addresses.addAll(getEffectiveMembers().listAddresses());
+    for (String address : peers.listLiveAddresses()) {
+      addresses.add(address);
+      PeerReport report = peers.findReport(address).orElseThrow();
+      addresses.addAll(report.committedMembers().listAddresses());
+      addresses.addAll(report.effectiveMembers().listAddresses());
+    }
+    addresses.remove(config.address());
+    nextReportMillis
+        .entrySet()
+        .removeIf(entry -> !addresses.contains(entry.getKey()) && entry.getValue() > nowMillis);
+    addresses.forEach(address -> nextReportMillis.putIfAbsent(address, nowMillis));
+  }
+
+  private PeerReport createReport(RecoveryFence recoveryFence) {
+    return new PeerReport(
+        ++reportSequence,
+        getTerm(),
+        member == null ? RaftRole.LEARNER : member.getState().role(),
+        member == null ? LogPosition.EMPTY : member.getPosition(),
+        getCommitIndex() > 0,
+        getOwnMembers(),
+        getEffectiveMembers(),
+        recoveryFence.getDiskState(),
+        attachments.createAttachment());
+  }
+
+  private Members getOwnMembers() {
+    return member == null
+        ? foundingMembers
+        : Members.fromGroup(member.getState().committedGroupMembers());
+  }
+
+  private Members getEffectiveMembers() {
+    return member == null
+        ? foundingMembers
+        : Members.fromGroup(member.getState().effectiveGroupMembers());
+  }
+
+  public PeerTable getPeers() {
+    return peers;
+  }
+
+  /** Returns the latest committed configuration that this broker has heard of. */
+  public Members getMembers() {
+    return peers.findLatestMembers(getOwnMembers());
+  }
+
+  public boolean isChangingMembers() {
+    return getOwnMembers().index() != getEffectiveMembers().index();
+  }
+
+  public int getTerm() {
+    return member == null ? restoredTerm : member.getState().term();
+  }
+
+  /** Returns the index of the last entry that was applied. */
+  public long getCommitIndex() {
+    return member == null ? 0 : member.getState().lastApplied();
+  }
+
+  /** Returns whether the log is known to hold all that this broker ever acknowledged. */
+  public boolean isCurrent() {
+    return fence != null && fence.isCurrent();
+  }
+
+  /** Returns the leader that this member follows, or else the latest live one that reports so. */
+  public Optional<String> findLeaderAddress() {
+    RaftEndpoint leader = member == null ? null : member.getState().leader();
+    if (leader != null) {
+      return Optional.of(MemberEndpoint.getAddress(leader));
+    }
+    Function<String, PeerReport> reports = address -> peers.findReport(address).orElseThrow();
+    return peers.listLiveAddresses().stream()
+        .filter(
+            address ->
+                reports.apply(address).role() == RaftRole.LEADER
+                    && reports.apply(address).term() >= getTerm())
+        .max(Comparator.comparing(reports.andThen(PeerReport::term)));
+  }
+
+  /** Returns whether this broker leads, and has applied the entries of all earlier terms. */
+  public boolean isLeader() {
+    return member != null && member.isEstablishedLeader();
+  }
+
+  public boolean canPropose() {
+    return member != null && member.canPropose();
+  }
+
+  /** Appends a non-empty entry, if {@link #canPropose}. It commits unless the leader changes. */
+  public void proposeEntry(byte[] entry) {
+    Objects.requireNonNull(member).proposeEntry(entry);
+  }
+
+  /** Proposes a change of another member, if {@link #canPropose}. */
+  public void changeMembers(String address, MembershipChangeMode mode) {
+    LOGGER.info("Changing the Raft members: {} {}", mode, address);
+    Objects.requireNonNull(member).changeMembers(address, mode);
+  }
+
+  /** Makes this leader a follower, and lets another voter win the election. */
+  public void resignLeadership() {
+    Objects.requireNonNull(member).resignLeadership();
+  }
+
+  private final class PeerHandler implements Transport.Handler, PeerLink.Receiver {
+    @Override
+    public void handleMessage(String senderAddress, byte[] message) {
+      if (!senderAddress.equals(config.address())) {
+        context.link().receiveMessage(senderAddress, message, this);
+      }
+    }
+
+    @Override
+    public void handleDisconnect(String address) {
+      if (member != null) {
+        member.handleDisconnect(address);
+      }
+    }
+
+    @Override
+    public void handleNewPeer(String address) {
+      nextReportMillis.put(address, Long.MIN_VALUE);
+    }
+
+    @Override
+    public void handleReport(String address, long incarnation, PeerReport report) {
+      if (!peers.recordReport(address, incarnation, report)) {
+        return;
+      }
+      attachments.handleAttachment(address, report.attachment());
+      if (fence == null || member == null) {
+        return;
+      }
+      // The only voter commits every configuration itself, so no peer can know a later one.
+      if (isLeader()
+          && member.getState().votingMemberCount() == 1
+          && report.committedMembers().index() > getEffectiveMembers().index()) {
+        throw new IllegalStateException(
+            "the data directory is older than the voters %s; delete it, and list those in --bootstrap-servers"
+                .formatted(report.committedMembers().voters()));
+      }
+      fence.recordPosition(address, report.position());
+      member.handleReport(address, report);
+    }
+
+    @Override
+    public void handleRaftMessage(RaftMessage message) {
+      if (member != null) {
+        member.handleMessage(message);
+      }
+    }
+  }
+}

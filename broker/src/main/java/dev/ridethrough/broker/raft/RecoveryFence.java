@@ -1,0 +1,163 @@
+package dev.ridethrough.broker.raft;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes Raft safe on a disk that may be empty, old or corrupt, which a member cannot always detect.
+ *
+ * <p>Whatever the member acknowledged or voted for is also known to another member. So it takes no
+ * part until all others have reported, and then adopts their highest term without a vote. Until its
+ * own log has reached all of theirs, it votes only for a candidate whose log has. See {@code
+ * journal/voter-recovery.md}.
+ */
+final class RecoveryFence {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryFence.class);
+  private static final long REPORT_TIMEOUT_MILLIS = 5_000;
+
+  /** The term and, for an empty log, the configuration with which the member starts. */
+  record Admission(int term, Members members) {}
+
+  private final String address;
+  private final PeerTable peers;
+  private final boolean trustsDisk;
+
+  /** The lowest position that each other voter has reported since the admission. */
+  private final Map<String, LogPosition> positions = new HashMap<>();
+
+  private PeerReport.DiskState diskState;
+  private boolean isAdmitted;
+  private String loggedReason = "";
+
+  RecoveryFence(
+      String address, PeerTable peers, PeerReport.DiskState diskState, boolean trustsDisk) {
+    this.address = address;
+    this.peers = peers;
+    this.diskState = diskState;
+    this.trustsDisk = trustsDisk;
+    isAdmitted = isCurrent();
+  }
+
+  PeerReport.DiskState getDiskState() {
+    return diskState;
+  }
+
+  boolean isCurrent() {
+    return diskState == PeerReport.DiskState.CURRENT;
+  }
+
+  /** Returns whether the member may exchange Raft messages and write its journal. */
+  boolean isAdmitted() {
+    return isAdmitted;
+  }
+
+  /** Admits the member if the reports suffice. Throws if they never can. */
+  @Nullable Admission tryAdmission(PeerReport own) {
+    PeerReport best = own;
+    for (PeerReport report : peers.listReports()) {
+      best = best.position().isBefore(report.position()) ? report : best;
+    }
+    Set<String> silentAddresses = new TreeSet<>(best.committedMembers().listAddresses());
+    silentAddresses.addAll(best.effectiveMembers().listAddresses());
+    Map<String, PeerReport> reports = new TreeMap<>(Map.of(address, own));
+    silentAddresses.forEach(
+        member -> peers.findReport(member).ifPresent(report -> reports.put(member, report)));
+    silentAddresses.removeAll(reports.keySet());
+    String reason =
+        silentAddresses.isEmpty()
+            ? describeLostMajority(best, reports)
+            : "the brokers %s have yet to confirm that this disk is current"
+                .formatted(silentAddresses);
+    if (reason != null && !overridesWait(reason)) {
+      return null;
+    }
+    for (Members members : List.of(best.committedMembers(), best.effectiveMembers())) {
+      members
+          .voters()
+          .forEach(
+              voter ->
+                  peers
+                      .findReport(voter)
+                      .ifPresent(report -> positions.put(voter, report.position())));
+    }
+    if (diskState == PeerReport.DiskState.DAMAGED) {
+      LOGGER.warn(
+          "The Raft journal is old or corrupt; continuing from {} with the other voters' entries",
+          own.position());
+    }
+    isAdmitted = true;
+    return new Admission(
+        reports.values().stream().mapToInt(PeerReport::term).max().orElseThrow(),
+        best.committedMembers());
+  }
+
+  private boolean overridesWait(String reason) {
+    if (peers.getActiveMillis() < REPORT_TIMEOUT_MILLIS) {
+      return false;
+    }
+    if (!reason.equals(loggedReason)) {
+      LOGGER.warn("{}: {}", trustsDisk ? "Ignored because of --trust-disk" : "Waiting", reason);
+      loggedReason = reason;
+    }
+    return trustsDisk;
+  }
+
+  private @Nullable String describeLostMajority(PeerReport best, Map<String, PeerReport> reports) {
+    List<String> voters = best.effectiveMembers().voters();
+    List<String> damagedVoters = listVoters(voters, reports, PeerReport.DiskState.DAMAGED);
+    List<String> lostVoters = new ArrayList<>(damagedVoters);
+    // Empty disks are normal until the first commit.
+    if (best.hasCommitted() || !damagedVoters.isEmpty()) {
+      lostVoters.addAll(listVoters(voters, reports, PeerReport.DiskState.EMPTY));
+    }
+    if (lostVoters.size() <= voters.size() / 2) {
+      return null;
+    }
+    String reason =
+        ("the disks of the voters %s are empty, old or corrupt, so acknowledged records may be"
+                + " lost; restore a disk, or accept the loss by starting the brokers with"
+                + " --trust-disk")
+            .formatted(lostVoters);
+    if (voters.equals(List.of(address)) && !trustsDisk) {
+      throw new IllegalStateException(reason);
+    }
+    return reason;
+  }
+
+  private static List<String> listVoters(
+      List<String> voters, Map<String, PeerReport> reports, PeerReport.DiskState state) {
+    return voters.stream()
+        .filter(voter -> Objects.requireNonNull(reports.get(voter)).diskState() == state)
+        .toList();
+  }
+
+  /** A peer's log shrinks when it drops uncommitted entries, which no candidate may ever reach. */
+  void recordPosition(String peerAddress, LogPosition position) {
+    positions.computeIfPresent(
+        peerAddress, (_, lowest) -> position.isBefore(lowest) ? position : lowest);
+  }
+
+  /** Returns whether the member may vote for a log that ends at {@code position}, also its own. */
+  boolean permitsCandidate(LogPosition position) {
+    return isAdmitted && positions.values().stream().noneMatch(position::isBefore);
+  }
+
+  /** Lifts the fence once the member's own log has caught up, and returns whether it just did. */
+  boolean tryRelease(LogPosition ownPosition) {
+    if (isCurrent() || !permitsCandidate(ownPosition)) {
+      return false;
+    }
+    diskState = PeerReport.DiskState.CURRENT;
+    positions.clear();
+    return true;
+  }
+}
