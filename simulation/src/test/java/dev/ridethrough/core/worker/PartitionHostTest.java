@@ -1,5 +1,6 @@
 package dev.ridethrough.core.worker;
 
+import dev.ridethrough.core.control.ClusterMember;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.block.InputRecordCodec;
@@ -97,10 +98,8 @@ class PartitionHostTest {
       messages.subList(0, messageCount).forEach(message -> store.handleEntries("primary", message));
       InputRecordCodec codec = new InputRecordCodec(job.getPlan());
       WorkerSpeed speed = new WorkerSpeed(base.clock(), 1 << 20);
-      merges =
-          new MergeService(
-              environment,
-              new ControlClient(environment),
+      ClusterMember member = new ClusterMember(base);
+merges = new MergeService( environment, member.getControlClient(), member.getPeerMonitor(),
               new JobMemory(base.memory(), "job"),
               job,
               operators);

@@ -25,10 +25,13 @@ enum BatchPriority {
     if (batch.ends().containsTime(finished.findFirstUnfinishedEnd(operator))) {
       return OLDEST;
     }
-    long nextEndMillis =
-        batch.ends().ranges().getLast().endMillis() + operator.window().slideMillis();
-    return job.isLive() && nextEndMillis > job.getClosedTimeMillis() - CURRENT_PERIOD_MILLIS
-        ? CURRENT
-        : BACKLOG;
-  }
+    return isCurrent(batch, job, finished) ? CURRENT : BACKLOG;
+}
+
+/** Returns whether the batch meets the condition of {@link #CURRENT}, even if it is the oldest. */
+static boolean isCurrent(PartialBatch batch, JobState job, FinishedWindows finished) {
+OperatorPlan operator = finished.operators().get(batch.operatorIndex());
+long nextEndMillis = batch.getLastEndMillis() + operator.window().slideMillis();
+return job.isLive() && nextEndMillis >= job.getClosedTimeMillis() - CURRENT_PERIOD_MILLIS;
+}
 }

@@ -50,7 +50,10 @@ public sealed interface MergeMessage {
   /** Confirms that the record of a request is durable. A failed append has no response. */
   record AppendResponse(UUID jobId, long sequence) implements MergeMessage {}
 
-  static MergeMessage decodeMessage(byte[] bytes) {
+  /** Opens a connection or keeps it open. The receiver ignores it. */
+record KeepAlive(UUID jobId) implements MergeMessage {}
+
+static MergeMessage decodeMessage(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     reader.checkVersion("merge message", VERSION);
     UUID jobId = reader.readUuid();
@@ -81,7 +84,8 @@ public sealed interface MergeMessage {
               jobId, reader.readString(), reader.readString(), decodeMessage(reader.readBytes()));
       case 4 -> new AppendRequest(jobId, reader.readLong(), reader.readBytes());
       case 5 -> new AppendResponse(jobId, reader.readLong());
-      default -> throw new FormatException("merge message has unknown kind=" + kind);
+      case 6 -> new KeepAlive(jobId);
+default -> throw new FormatException("merge message has unknown kind=" + kind);
     };
   }
 
@@ -117,6 +121,7 @@ public sealed interface MergeMessage {
       case AppendRequest request ->
           writer.writeByte(4).writeLong(request.sequence()).writeBytes(request.record());
       case AppendResponse response -> writer.writeByte(5).writeLong(response.sequence());
+case KeepAlive _ -> writer.writeByte(6);
     }
     return writer.toByteArray();
   }

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.worker.merge;
 
+import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.JobState;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's part in one job's merge tree. A merger is created by the first delivery to it, even
- * before this worker has read its assignment, because any worker may compute any merge.
+ * before this worker has read its assignment, or as an alternate, because any worker may compute any merge.
  */
 public final class MergeService {
   /** The memory that merging a batch may allocate, as a multiple of its encoded size. */
@@ -82,9 +83,7 @@ public final class MergeService {
 
   public MergeService(
       NodeEnvironment environment,
-      ControlClient controlClient,
-      JobMemory memory,
-      JobState job,
+      ControlClient controlClient, PeerMonitor peers, JobMemory memory, JobState job,
       List<OperatorPlan> operators) {
     this.environment = environment;
     this.controlClient = controlClient;
@@ -94,7 +93,7 @@ public final class MergeService {
     tree = job.getMergeTree();
     this.operators = operators;
     finished = FinishedWindows.fromJob(job, operators);
-    outbox = new PartialOutbox(environment, controlClient, memory);
+    outbox = new PartialOutbox(environment, controlClient, peers, memory);
     hintChannel = new HintChannel(environment, job.getPlan(), tree, operators);
   }
 
@@ -129,7 +128,7 @@ public final class MergeService {
 
   public void handleJobChange(JobState changedJob, FinishedWindows finishedWindows) {
     job = changedJob;
-    outbox.handleJobChange(finishedWindows, !finishedWindows.equals(finished));
+    outbox.handleJobChange(job, finishedWindows, !finishedWindows.equals(finished));
     finished = finishedWindows;
     // Senders repeat their batches for each new epoch, so state of older epochs is not needed.
     mergers
@@ -157,6 +156,7 @@ public final class MergeService {
       }
       // MergeRelay serves these, also on a node that does not run the job.
       case MergeMessage.AppendRequest _ -> {}
+case MergeMessage.KeepAlive _ -> {}
     }
   }
 
@@ -200,7 +200,8 @@ public final class MergeService {
     merger.highestEpoch = Math.max(merger.highestEpoch, delivery.epoch());
     OperatorMerger operatorMerger = merger.operatorMergers.get(delivery.batch().operatorIndex());
     compactWindowsIfNeeded();
-    boolean accepted = admitsBatch(operatorMerger, delivery.batch());
+    boolean isHedge = assignment.epoch() == delivery.epoch() && !isLocal(assignment);
+boolean accepted = admitsBatch(operatorMerger, delivery.batch(), isHedge);
     if (accepted) {
       operatorMerger.addBatch(delivery.batch());
     }
@@ -220,15 +221,18 @@ public final class MergeService {
   }
 
   /** A refused batch stays with its sender, which stops reading once it keeps too many. */
-  private boolean admitsBatch(OperatorMerger merger, PartialBatch batch) {
+  private boolean admitsBatch(OperatorMerger merger, PartialBatch batch, boolean isHedge) {
     List<Long> growingEnds = merger.listGrowingEnds(batch);
     if (growingEnds.isEmpty()) {
       return true;
     }
-    // A table that grows copies its arrays one at a time.
+    long encodedBytes = batch.countBytes() + growingEnds.stream().mapToLong(merger::countCompactedBytes).sum();
+// A table that grows copies its arrays one at a time.
     long requiredBytes =
-        BATCH_EXPANSION_FACTOR * batch.countBytes() + merger.getRetainedBytes() / 2;
-    return switch (BatchPriority.classifyBatch(batch, job, finished)) {
+        BATCH_EXPANSION_FACTOR * encodedBytes + merger.getRetainedBytes() / 2;
+    // No window depends on a hedge, so it never takes memory from another job.
+BatchPriority priority = isHedge ? BatchPriority.CURRENT : BatchPriority.classifyBatch(batch, job, finished);
+return switch (priority) {
       case OLDEST -> memory.requestRoom(requiredBytes);
       case CURRENT -> hasRoom(BufferLimit.CURRENT_WINDOWS, requiredBytes);
       case BACKLOG ->

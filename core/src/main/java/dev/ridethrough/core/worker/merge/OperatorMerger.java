@@ -114,7 +114,13 @@ final class OperatorMerger {
         .toList();
   }
 
-  boolean isPending(long endMillis) {
+  /** Returns the encoded bytes that a further partial of the window may cause to be expanded. */
+long countCompactedBytes(long endMillis) {
+PendingWindow window = windows.get(endMillis);
+return window == null ? 0 : window.countCompactedBytes();
+}
+
+boolean isPending(long endMillis) {
     return windows.containsKey(endMillis);
   }
 

@@ -44,7 +44,11 @@ public record PartialBatch(
                 .writeList(partial.reductions(), writer::writeBytes));
   }
 
-  int countBytes() {
+  long getLastEndMillis() {
+ return ends.ranges().getLast().endMillis() - 1;
+}
+
+int countBytes() {
     return partials.stream().mapToInt(WindowPartial::countBytes).sum();
   }
 }

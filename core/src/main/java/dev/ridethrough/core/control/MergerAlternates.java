@@ -1,0 +1,52 @@
+package dev.ridethrough.core.control;
+
+import dev.ridethrough.core.node.NodeIdentity;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The workers that duplicate a merger while its primary is silent or late. They are the primary's
+ * nearest successors on the {@link WatchRing}, so all inputs derive the same ones without a record.
+ */
+public final class MergerAlternates {
+  private static final int ALTERNATE_COUNT = 2;
+
+  private final ClusterState state;
+  private final Map<NodeIdentity, List<NodeIdentity>> alternatesByPrimary = new HashMap<>();
+  private long membershipVersion;
+
+  public MergerAlternates(ClusterState state) {
+    this.state = state;
+  }
+
+  /** Returns workers of distinct other racks by preference, or any one worker if none exists. */
+  public List<NodeIdentity> listAlternates(NodeIdentity primary) {
+    if (membershipVersion != state.getMembershipVersion()) {
+      membershipVersion = state.getMembershipVersion();
+      alternatesByPrimary.clear();
+    }
+    return alternatesByPrimary.computeIfAbsent(primary, this::selectAlternates);
+  }
+
+  private List<NodeIdentity> selectAlternates(NodeIdentity primary) {
+    WatchRing ring = state.getMembership().getRing();
+    List<NodeIdentity> members = ring.listMembers();
+    int position = ring.findPosition(primary);
+    List<NodeIdentity> alternates = new ArrayList<>();
+    List<NodeIdentity> fallback = List.of();
+    for (int offset = 0; offset < members.size() && alternates.size() < ALTERNATE_COUNT; offset++) {
+      NodeIdentity node = members.get((position + offset) % members.size());
+      if (node.role() != NodeIdentity.Role.WORKER || node.equals(primary)) {
+        continue;
+      }
+      if (node.rack().equals(primary.rack())) {
+        fallback = fallback.isEmpty() ? List.of(node) : fallback;
+      } else if (alternates.stream().noneMatch(other -> other.rack().equals(node.rack()))) {
+        alternates.add(node);
+      }
+    }
+    return alternates.isEmpty() ? fallback : List.copyOf(alternates);
+  }
+}

@@ -1,0 +1,89 @@
+package dev.ridethrough.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.control.MergeTree;
+import dev.ridethrough.core.control.MergerId;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.node.Transport.Channel;
+import dev.ridethrough.core.worker.WorkerNode;
+import dev.ridethrough.simulation.environment.SimulatedProcess;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Mergers that stop or lag around a close, before any eviction. */
+class HedgedMergingTest {
+  private static final long MAX_DELAY_MILLIS = 300;
+
+  private final LiveJobFixture fixture = new LiveJobFixture(1);
+  private final MergeTree tree = fixture.job.getMergeTree();
+
+  /** The steps of 2 ms include the time between a merger's acknowledgement and its output. */
+  @ParameterizedTest
+  @ValueSource(longs = {300, 3_000})
+  void publishesOnTimeWhileAnyMergerPauses(long pauseMillis) {
+    for (int offsetMillis :
+        IntStream.concat(IntStream.of(-250), IntStream.range(0, 25).map(step -> 2 * step))
+            .toArray()) {
+      for (MergerId merger : new MergerId[] {tree.getLeafMerger(0), tree.getRoot()}) {
+        long endMillis = fixture.selectWindowEnd();
+        fixture.scheduleAtClose(
+            endMillis, offsetMillis, () -> getWorker(merger).pauseProcess(pauseMillis));
+
+        assertThat(fixture.measureDelayMillis(endMillis))
+            .as("delay with %s paused at offsetMillis=%d", merger, offsetMillis)
+            .isLessThan(MAX_DELAY_MILLIS);
+        fixture.scheduler.runFor(pauseMillis);
+      }
+    }
+  }
+
+  @Test
+  void bypassesRootThatIsAlreadySilentWithoutAnyTimeout() {
+    long endMillis = fixture.selectWindowEnd();
+    fixture.scheduleAtClose(endMillis, -400, getWorker(tree.getRoot())::cutPower);
+
+    assertThat(fixture.measureDelayMillis(endMillis)).isLessThan(100);
+  }
+
+  @Test
+  void publishesThroughAlternateWhileRootAnswersOnlyHeartbeats() {
+    long endMillis = fixture.selectWindowEnd();
+    fixture.scheduleAtClose(
+        endMillis, -100, () -> getWorker(tree.getRoot()).setHandler(Channel.MERGE, (_, _) -> {}));
+
+    assertThat(fixture.measureDelayMillis(endMillis)).isLessThan(400);
+  }
+
+  @Test
+  void stopsHedgingWhileRootStallsAtEveryCloseAndResumesAfterwards() {
+    long normalBytes = measureMergeBytes(5, 0);
+
+    assertThat(measureMergeBytes(5, 400)).isGreaterThan(normalBytes * 11 / 10);
+    measureMergeBytes(10, 400);
+    assertThat(measureMergeBytes(40, 400)).isLessThan(8 * normalBytes * 11 / 10);
+    measureMergeBytes(10, 0);
+    assertThat(measureMergeBytes(5, 400)).isGreaterThan(normalBytes * 11 / 10);
+  }
+
+  /** Returns the traffic of {@code closeCount} closes, at each of which the root pauses. */
+  private long measureMergeBytes(int closeCount, long pauseMillis) {
+    long delayMillis = fixture.job.getPlan().source().watermarkDelayMillis();
+    fixture.scheduler.runFor(
+        Math.floorMod(
+            delayMillis - fixture.scheduler.getEpochMillis(), LiveJobFixture.WINDOW_MILLIS));
+    long startBytes = fixture.cluster.getNetwork().getSentBytes(Channel.MERGE);
+    for (int index = 0; index < closeCount; index++) {
+      getWorker(tree.getRoot()).pauseProcess(pauseMillis);
+      fixture.scheduler.runFor(LiveJobFixture.WINDOW_MILLIS);
+    }
+    return fixture.cluster.getNetwork().getSentBytes(Channel.MERGE) - startBytes;
+  }
+
+  private SimulatedProcess<WorkerNode> getWorker(MergerId merger) {
+    NodeIdentity primary = fixture.job.getMergerAssignment(merger).primary();
+    return fixture.getWorker(primary);
+  }
+}

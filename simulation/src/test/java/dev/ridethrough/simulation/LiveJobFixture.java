@@ -1,0 +1,97 @@
+package dev.ridethrough.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.gateway.serving.QueryHandle;
+import dev.ridethrough.core.gateway.serving.ResultVersion;
+import dev.ridethrough.core.gateway.serving.ServedResult;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.worker.WorkerNode;
+import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.simulation.environment.SimulatedProcess;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A live {@link CountingJob} whose four partitions and three mergers each have their own worker. */
+final class LiveJobFixture {
+  static final long WINDOW_MILLIS = 1_000;
+
+  final SimulatedCluster cluster;
+  final Scheduler scheduler;
+  final GatewayNode gateway;
+  final List<SimulatedProcess<WorkerNode>> workers = new ArrayList<>();
+  final JobState job;
+
+  LiveJobFixture(long seed) {
+    cluster = new SimulatedCluster(seed);
+    scheduler = cluster.getScheduler();
+    gateway = cluster.startProcess("gateway", Role.GATEWAY, "rack-3", GatewayNode::new).getAgent();
+    for (int index = 0; index < 9; index++) {
+      workers.add(
+          cluster.startProcess(
+              "worker-" + index, Role.WORKER, "rack-" + index % 3, WorkerNode::new));
+    }
+    job = CountingJob.submitJob(scheduler, gateway, 4, "merge: {fan_in: 2}\n");
+    postRowsRepeatedly();
+    scheduler.runFor(10_000);
+  }
+
+  SimulatedProcess<WorkerNode> getWorker(NodeIdentity identity) {
+    return workers.stream().filter(worker -> worker.getIdentity().equals(identity)).findAny().get();
+  }
+
+  /** Returns the end of a window whose close is due in 2 to 3 s. */
+  long selectWindowEnd() {
+    long closableMillis = scheduler.getEpochMillis() - getWatermarkDelayMillis();
+    return Math.ceilDiv(closableMillis + 2_000, WINDOW_MILLIS) * WINDOW_MILLIS;
+  }
+
+  /** Runs {@code action} at {@code offsetMillis} from the time at which the close is due. */
+  void scheduleAtClose(long endMillis, long offsetMillis, Runnable action) {
+    long timeMillis = endMillis + getWatermarkDelayMillis() + offsetMillis;
+    scheduler.scheduleMillis(timeMillis - scheduler.getEpochMillis(), action);
+  }
+
+  /** Checks the window's result, and returns its delay from the time at which the close is due. */
+  long measureDelayMillis(long endMillis) {
+    assertThat(scheduler.runUntil(() -> findLatestEndMillis() >= endMillis, 30_000)).isTrue();
+    long delayMillis = scheduler.getEpochMillis() - endMillis - getWatermarkDelayMillis();
+    CompletableFuture<List<ServedResult>> page = new CompletableFuture<>();
+    gateway
+        .getResultService()
+        .listLatestResults(
+            new QueryHandle(job.getId(), job.getPlan(), 0),
+            1,
+            Callback.of(page::complete, page::completeExceptionally));
+    scheduler.runUntil(page::isDone, 5_000);
+    WindowResult result = page.resultNow().getFirst().decodeResult();
+    assertThat(result.status()).isEqualTo(ResultStatus.EXACT);
+    assertThat((BigDecimal) result.groups().getFirst().rows().getFirst().values().getLast())
+        .isEqualByComparingTo("4");
+    return delayMillis;
+  }
+
+  private long findLatestEndMillis() {
+    ResultVersion latest =
+        gateway.getResultService().summarizeQueries(job.getId()).getFirst().latest();
+    return latest == null ? 0 : latest.windowEndMillis();
+  }
+
+  private long getWatermarkDelayMillis() {
+    return job.getPlan().source().watermarkDelayMillis();
+  }
+
+  private void postRowsRepeatedly() {
+    CountingJob.postRows(gateway, job, scheduler.getEpochMillis());
+    scheduler.scheduleMillis(WINDOW_MILLIS, this::postRowsRepeatedly);
+  }
+}
