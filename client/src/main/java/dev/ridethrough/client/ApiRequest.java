@@ -4,9 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
 import java.util.Map;
+import java.util.function.Supplier;
 
-/** An HTTP request that may be sent to any gateway. */
-record ApiRequest(String method, String path, Map<String, String> headers, byte[] body) {
+/**
+ * An HTTP request that may be sent to any gateway.
+ *
+ * @param headers is called for each attempt
+ * @param hedged whether two attempts may be open at once
+ */
+record ApiRequest(
+    String method,
+    String path,
+    Supplier<Map<String, String>> headers,
+    byte[] body,
+    boolean hedged) {
+  ApiRequest(String method, String path, Map<String, String> headers, byte[] body) {
+    this(method, path, () -> headers, body, false);
+  }
+
   static ApiRequest withoutBody(String method, String path) {
     return new ApiRequest(method, path, Map.of(), new byte[0]);
   }

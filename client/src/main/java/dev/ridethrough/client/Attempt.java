@@ -53,6 +53,10 @@ final class Attempt<T> {
     return gatewayIndex;
   }
 
+  long getStartNanos() {
+    return startNanos;
+  }
+
   long getElapsedMillis() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }

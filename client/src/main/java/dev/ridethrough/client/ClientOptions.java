@@ -14,7 +14,7 @@ public final class ClientOptions {
   Duration requestTimeout = Duration.ofSeconds(4);
   Duration retryTimeout = Duration.ofMinutes(9);
   Duration maxRetryAfter = Duration.ofMinutes(1);
-  @Nullable Duration hedgeDelay;
+  Duration hedgeDelay = Duration.ofMillis(200);
 
   /** {@code gatewayUrls} are the base URLs of one or more gateways of one cluster. */
   public ClientOptions(List<URI> gatewayUrls) {
@@ -65,10 +65,8 @@ public final class ClientOptions {
   }
 
   /**
-   * Sends a request to a second gateway as well, if the first has not answered in {@code
-   * hedgeDelay}. A frozen gateway then costs this delay instead of the request timeout. It is off
-   * by default, because on a slow link it would upload every batch twice. Set it if requests
-   * normally take far less than the delay. See journal/one-gateway-client.md.
+   * Sets how long a gateway may answer nothing before a request with producer headers also goes to
+   * another. The client extends it to twice the mean latency.
    */
   public ClientOptions setHedgeDelay(Duration hedgeDelay) {
     if (hedgeDelay.toMillis() <= 0) {

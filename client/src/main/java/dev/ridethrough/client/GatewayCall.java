@@ -12,15 +12,23 @@ import java.util.concurrent.CompletableFuture;
 
 /** Sends one request, on the calling thread, until a gateway answers it definitively. */
 final class GatewayCall {
+  private static final long HEDGE_CHECK_INTERVAL_MILLIS = 20;
+
+  /** When all gateways stall, each further copy of a request adds to their backlog. */
+  private static final int LATER_HEDGE_FACTOR = 7;
+
   private final GatewayPool pool;
+  private final HedgePolicy hedges;
   private final ApiRequest request;
   private final RetrySchedule schedule;
   private final List<Attempt<Response>> openAttempts = new ArrayList<>();
   private boolean hasUnknownAttempt;
+  private boolean isRetryDue = true;
   private long nextAttemptDelayMillis;
 
   GatewayCall(GatewayPool pool, int preferredIndex, ApiRequest request) {
     this.pool = pool;
+    hedges = pool.getHedgePolicy();
     this.request = request;
     schedule = new RetrySchedule(pool, preferredIndex);
   }
@@ -33,7 +41,7 @@ final class GatewayCall {
             openAttempts.size() < pool.getGatewayCount() ? nextAttemptDelayMillis : Long.MAX_VALUE;
         Optional<Attempt<Response>> ended = Attempt.awaitAnyAttempt(openAttempts, waitMillis);
         if (ended.isEmpty()) {
-          addAttempt();
+          addAttemptIfDue();
           continue;
         }
         openAttempts.remove(ended.get());
@@ -41,9 +49,13 @@ final class GatewayCall {
         if (response.isPresent()) {
           return response.get();
         }
+        isRetryDue = true;
       }
     } finally {
       openAttempts.forEach(Attempt::cancelIfPending);
+      if (!openAttempts.isEmpty()) {
+        hedges.recordAbandonedAttempt();
+      }
     }
   }
 
@@ -61,12 +73,28 @@ final class GatewayCall {
     }
   }
 
-  private void addAttempt() {
-    openAttempts.stream()
-        .filter(attempt -> attempt.getElapsedMillis() >= pool.getPolicy().getHedgeDelayMillis(1))
-        .forEach(attempt -> pool.suspectGateway(attempt.getGatewayIndex()));
-    openAttempts.add(startAttempt());
-    nextAttemptDelayMillis = pool.getPolicy().getHedgeDelayMillis(openAttempts.size());
+  private void addAttemptIfDue() {
+    if (isRetryDue || requestHedge()) {
+      openAttempts.add(startAttempt());
+      isRetryDue = false;
+    }
+    long remainingMillis = hedges.getDelayMillis() - hedges.getSilenceMillis(getNewestAttempt());
+    nextAttemptDelayMillis =
+        request.hedged() ? Math.max(HEDGE_CHECK_INTERVAL_MILLIS, remainingMillis) : Long.MAX_VALUE;
+  }
+
+  private boolean requestHedge() {
+    Attempt<Response> attempt = getNewestAttempt();
+    if (hedges.isSilent(attempt)) {
+      pool.suspectGateway(attempt.getGatewayIndex());
+    }
+    return (openAttempts.size() == 1
+            || attempt.getElapsedMillis() / LATER_HEDGE_FACTOR >= hedges.getDelayMillis())
+        && hedges.requestHedge(attempt);
+  }
+
+  private Attempt<Response> getNewestAttempt() {
+    return openAttempts.get(openAttempts.size() - 1);
   }
 
   private Attempt<Response> startAttempt() {
@@ -86,6 +114,9 @@ final class GatewayCall {
   private Optional<Response> finishAttempt(Attempt<Response> attempt) {
     try {
       Response response = attempt.awaitResult();
+      if (request.hedged()) {
+        hedges.recordResponse(attempt, response);
+      }
       if (!response.isRetriable()) {
         pool.clearSuspicion(attempt.getGatewayIndex());
         boolean followsUnknownAttempt = hasUnknownAttempt || !openAttempts.isEmpty();

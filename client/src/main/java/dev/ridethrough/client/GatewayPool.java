@@ -32,23 +32,24 @@ final class GatewayPool {
   private final List<URI> urls;
   private final @Nullable String token;
   private final RetryPolicy policy;
+  private final HedgePolicy hedgePolicy;
   private final HttpClient httpClient;
   private final Map<Integer, Suspicion> suspicionsByIndex = new HashMap<>();
 
   GatewayPool(ClientOptions options) {
     urls = options.gatewayUrls;
     token = options.token;
-    policy =
-        new RetryPolicy(
-            options.requestTimeout,
-            options.retryTimeout,
-            options.maxRetryAfter,
-            options.hedgeDelay);
+    policy = new RetryPolicy(options.requestTimeout, options.retryTimeout, options.maxRetryAfter);
+    hedgePolicy = new HedgePolicy(options.hedgeDelay, urls.size());
     httpClient = HttpClients.createBuilder(options.caFile).build();
   }
 
   RetryPolicy getPolicy() {
     return policy;
+  }
+
+  HedgePolicy getHedgePolicy() {
+    return hedgePolicy;
   }
 
   int getGatewayCount() {
@@ -92,7 +93,7 @@ final class GatewayPool {
     HttpRequest.Builder builder =
         HttpRequest.newBuilder(URI.create(baseUrl + request.path()))
             .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()));
-    request.headers().forEach(builder::header);
+    request.headers().get().forEach(builder::header);
     return token == null ? builder : builder.header("Authorization", "Bearer " + token);
   }
 

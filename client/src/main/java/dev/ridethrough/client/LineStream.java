@@ -29,11 +29,15 @@ final class LineStream implements Flow.Subscriber<List<ByteBuffer>> {
 
   private final BufferedReader reader =
       new BufferedReader(new InputStreamReader(new ChunkInput(), StandardCharsets.UTF_8));
-  private final Duration idleTimeout;
+  private Duration idleTimeout;
   private volatile Flow.@Nullable Subscription subscription;
   private volatile boolean closed;
 
   LineStream(Duration idleTimeout) {
+    this.idleTimeout = idleTimeout;
+  }
+
+  void setIdleTimeout(Duration idleTimeout) {
     this.idleTimeout = idleTimeout;
   }
 

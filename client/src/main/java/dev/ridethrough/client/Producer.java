@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
@@ -155,17 +156,22 @@ public final class Producer implements AutoCloseable {
 
   private void sendOpenBatch() {
     long sequence = openSequence++;
-    long oldestSequence = watermarksBySequence.firstKey();
-    Optional<Instant> watermark =
-        oldestSequence == sequence
-            ? declaredWatermark
-            : watermarksBySequence.firstEntry().getValue();
+    Optional<Instant> watermark = findWatermark(sequence);
     EncodedBatch batch =
         new EncodedBatch(
             producerId, sequence, watermark.orElse(null), CONTENT_TYPE, openBatch.toByteArray());
     openBatch.reset();
     startRequest(watermark, () -> deliverBatch(batch));
     notifyAll();
+  }
+
+  /** Returns the watermark of the undelivered records outside batch {@code sequence}. */
+  private synchronized Optional<Instant> findWatermark(long sequence) {
+    return watermarksBySequence.entrySet().stream()
+        .filter(entry -> entry.getKey() != sequence)
+        .findFirst()
+        .map(Map.Entry::getValue)
+        .orElse(declaredWatermark);
   }
 
   /** Requires that no record is undelivered. */
@@ -191,7 +197,8 @@ public final class Producer implements AutoCloseable {
 
   private void deliverBatch(EncodedBatch batch) {
     long startNanos = System.nanoTime();
-    BatchReply reply = client.sendBatch(job, batch);
+    BatchReply reply =
+        client.sendBatch(job, batch, () -> findWatermark(batch.sequence()).orElse(null));
     updateInFlightLimit(batch, System.nanoTime() - startNanos);
     if (!reply.rejections().isEmpty()) {
       String[] records = new String(batch.body(), UTF_8).split("\n");

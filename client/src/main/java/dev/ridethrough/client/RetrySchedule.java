@@ -69,6 +69,15 @@ final class RetrySchedule {
     timeoutCount = 0;
   }
 
+  /** Makes the next failure the first, after which another gateway is tried at once. */
+  void resetBackoff() {
+    failureCount = 0;
+  }
+
+  boolean hasSeveralGateways() {
+    return attemptCounts.length > 1;
+  }
+
   /** Honors Retry-After for a 429. After another status the next gateway may do better at once. */
   long recordRefusal(int gatewayIndex, Response response) {
     long delayMillis = 0;

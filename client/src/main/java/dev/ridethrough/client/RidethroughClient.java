@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -86,10 +87,22 @@ public final class RidethroughClient {
 
   /** Sends one batch. However often it is sent, each record is counted at most once. */
   public BatchReply sendBatch(String job, EncodedBatch batch) {
-    Map<String, String> headers = createProducerHeaders(batch.producerId(), batch.watermark());
-    headers.put("Producer-Sequence", Long.toString(batch.sequence()));
-    headers.put("Content-Type", batch.contentType());
-    return BatchReply.fromResponse(sendRequest(createRecordsRequest(job, headers, batch.body())));
+    return sendBatch(job, batch, batch::watermark);
+  }
+
+  /**
+   * Calls {@code watermarks} for each attempt, so that a retry holds no window longer than needed.
+   */
+  public BatchReply sendBatch(
+      String job, EncodedBatch batch, Supplier<@Nullable Instant> watermarks) {
+    Supplier<Map<String, String>> headerSupplier =
+        () -> {
+          Map<String, String> headers = createProducerHeaders(batch.producerId(), watermarks.get());
+          headers.put("Producer-Sequence", Long.toString(batch.sequence()));
+          headers.put("Content-Type", batch.contentType());
+          return headers;
+        };
+    return BatchReply.fromResponse(sendProducerRequest(job, headerSupplier, batch.body()));
   }
 
   /**
@@ -98,7 +111,8 @@ public final class RidethroughClient {
    * elsewhere, use {@link #withPreferredGateway}.
    */
   public Optional<BatchReply> sendAnonymousBatch(String job, String contentType, byte[] body) {
-    ApiRequest request = createRecordsRequest(job, Map.of("Content-Type", contentType), body);
+    ApiRequest request =
+        new ApiRequest("POST", formatRecordsPath(job), Map.of("Content-Type", contentType), body);
     return new GatewayCall(gateways, preferredIndex, request)
         .sendAtMostOnce()
         .map(BatchReply::fromResponse);
@@ -106,8 +120,8 @@ public final class RidethroughClient {
 
   /** Registers a producer that calls {@link #sendBatch}, or advances its watermark. */
   public void sendHeartbeat(String job, String producerId, Instant watermark) {
-    Map<String, String> headers = createProducerHeaders(producerId, watermark);
-    sendRequest(createRecordsRequest(job, headers, new byte[0])).requireSuccess();
+    sendProducerRequest(job, () -> createProducerHeaders(producerId, watermark), new byte[0])
+        .requireSuccess();
   }
 
   /** Closes the windows that end by {@code time}, whichever producer holds them. */
@@ -119,6 +133,8 @@ public final class RidethroughClient {
 
   /** Stops a producer from holding windows open. An unknown producer is not an error. */
   public void deleteProducer(String job, String producerId) {
+    // A duplicate that is committed after the deletion would register the producer again.
+    RetrySchedule.sleepMillis(gateways.getHedgePolicy().getAbandonedAttemptMillis());
     String path =
         ApiRequest.formatJobPath(job) + "/producers/" + ApiRequest.encodeComponent(producerId);
     Response response = sendRequest(ApiRequest.withoutBody("DELETE", path));
@@ -170,9 +186,13 @@ public final class RidethroughClient {
     return new GatewayCall(gateways, preferredIndex, request).sendUntilAnswered();
   }
 
-  private static ApiRequest createRecordsRequest(
-      String job, Map<String, String> headers, byte[] body) {
-    return new ApiRequest("POST", ApiRequest.formatJobPath(job) + "/records", headers, body);
+  private Response sendProducerRequest(
+      String job, Supplier<Map<String, String>> headers, byte[] body) {
+    return sendRequest(new ApiRequest("POST", formatRecordsPath(job), headers, body, true));
+  }
+
+  private static String formatRecordsPath(String job) {
+    return ApiRequest.formatJobPath(job) + "/records";
   }
 
   private static Map<String, String> createProducerHeaders(

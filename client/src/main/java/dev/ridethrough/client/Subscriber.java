@@ -5,11 +5,13 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,15 @@ public final class Subscriber implements AutoCloseable {
   /** Gateways send a keep-alive comment several times in this interval. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(6);
 
+  /** With several gateways, the subscriber asks for frequent comments, and has a short timeout. */
+  private static final String KEEP_ALIVE_HEADER = "Keep-Alive-Millis";
+
+  private static final long KEEP_ALIVE_MILLIS = 75;
+  private static final long MIN_IDLE_TIMEOUT_MILLIS = 250;
+
+  /** Each failure doubles the short timeout, until a stream has lasted for this long. */
+  private static final long STABLE_STREAM_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final int MAX_TRACKED_WINDOWS = 10_000;
   private static final int MAX_PROBLEM_LINES = 100;
 
@@ -33,6 +44,10 @@ public final class Subscriber implements AutoCloseable {
   private volatile boolean closed;
   private @Nullable String lastEventId;
   private int gatewayIndex;
+  private List<Integer> failedIndexes = List.of();
+  private boolean hasFrequentKeepAlives;
+  private long shortTimeoutMillis = MIN_IDLE_TIMEOUT_MILLIS;
+  private long connectTimeNanos;
 
   Subscriber(RetrySchedule schedule, ResultSelection selection) {
     this.selection = selection;
@@ -78,6 +93,10 @@ public final class Subscriber implements AutoCloseable {
       } else if (line.isEmpty()) {
         lastEventId = eventId;
         schedule.restartRetryTimeout();
+        if (System.nanoTime() - connectTimeNanos >= STABLE_STREAM_NANOS) {
+          schedule.resetBackoff();
+          setShortTimeout(MIN_IDLE_TIMEOUT_MILLIS);
+        }
         if (data != null) {
           return Optional.of(QueryResult.fromJson(Json.parseResponse(data)));
         }
@@ -88,6 +107,13 @@ public final class Subscriber implements AutoCloseable {
 
   private Optional<String> readLine() {
     return lines.readLine();
+  }
+
+  private void setShortTimeout(long timeoutMillis) {
+    shortTimeoutMillis = Math.min(timeoutMillis, IDLE_TIMEOUT.toMillis());
+    if (hasFrequentKeepAlives) {
+      lines.setIdleTimeout(Duration.ofMillis(shortTimeoutMillis));
+    }
   }
 
   private boolean recordVersion(QueryResult result) {
@@ -108,6 +134,9 @@ public final class Subscriber implements AutoCloseable {
       try {
         HttpResponse.ResponseInfo response = openStream(lines);
         if (response.statusCode() == 200 && !closed) {
+          connectTimeNanos = System.nanoTime();
+          hasFrequentKeepAlives = response.headers().firstValue(KEEP_ALIVE_HEADER).isPresent();
+          setShortTimeout(shortTimeoutMillis);
           if (lastEventId == null) {
             lastEventId = response.headers().firstValue("Start-Event-ID").orElse(null);
           }
@@ -121,27 +150,34 @@ public final class Subscriber implements AutoCloseable {
   }
 
   private HttpResponse.ResponseInfo openStream(LineStream target) throws IOException {
+    Map<String, String> requestHeaders = new HashMap<>();
+    if (lastEventId != null) {
+      requestHeaders.put("Last-Event-ID", lastEventId);
+    }
+    if (schedule.hasSeveralGateways()) {
+      requestHeaders.put(KEEP_ALIVE_HEADER, Long.toString(KEEP_ALIVE_MILLIS));
+    }
     ApiRequest request =
         new ApiRequest(
-            "GET",
-            selection.formatPath("/stream", Map.of()),
-            lastEventId == null ? Map.of() : Map.of("Last-Event-ID", lastEventId),
-            new byte[0]);
+            "GET", selection.formatPath("/stream", Map.of()), requestHeaders, new byte[0]);
     CompletableFuture<HttpResponse.ResponseInfo> headers = new CompletableFuture<>();
     Attempt<HttpResponse.ResponseInfo> attempt =
         schedule.startAttempt(
             request,
-            List.of(),
+            failedIndexes,
             response -> {
               headers.complete(response);
               return HttpResponse.BodySubscribers.fromSubscriber(target);
             },
             headers);
     gatewayIndex = attempt.getGatewayIndex();
+    // There is a next attempt only if this gateway fails.
+    failedIndexes = schedule.hasSeveralGateways() ? List.of(gatewayIndex) : List.of();
     return attempt.awaitResult();
   }
 
   private void handleFailure(IOException cause) {
+    setShortTimeout(2 * shortTimeoutMillis);
     lines.closeStream();
     RetrySchedule.sleepMillis(schedule.recordFailure(gatewayIndex, cause));
   }

@@ -4,9 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -23,6 +31,61 @@ class GatewayCallTest {
       RidethroughClient client = createClient(first, second, Duration.ofMillis(50));
 
       assertThat(client.sendBatch("job", BATCH)).isEqualTo(new BatchReply(1, List.of(), true));
+    }
+  }
+
+  @Test
+  void hedgesMoreRequestsThanItsBudgetByDefaultAndThenAvoidsFrozenGateway() throws Exception {
+    ExecutorService senders = Executors.newCachedThreadPool();
+    try (FakeGateway first = new FakeGateway((request, exchange) -> FakeGateway.freezeThread());
+        FakeGateway second = new FakeGateway(FakeGateway::acceptRecords)) {
+      ClientOptions options =
+          new ClientOptions(List.of(first.getUrl(), second.getUrl()))
+              .setRequestTimeout(Duration.ofHours(2));
+      RidethroughClient client = new RidethroughClient(options).withPreferredGateway(0);
+      Callable<BatchReply> sender = () -> client.sendBatch("job", BATCH);
+
+      for (Future<BatchReply> reply : senders.invokeAll(Collections.nCopies(32, sender))) {
+        assertThat(reply.get().acceptedCount()).isEqualTo(1);
+      }
+      // A request without producer headers is never hedged, so it would block on the first gateway.
+      assertThat(client.sendAnonymousBatch("job", CONTENT_TYPE, BODY)).isPresent();
+    } finally {
+      senders.shutdownNow();
+    }
+  }
+
+  @Test
+  void hedgesFewRequestsWhileAllGatewaysAreSlow() throws Exception {
+    FakeGateway.Handler handler =
+        (request, exchange) -> {
+          Thread.sleep(30);
+          FakeGateway.acceptRecords(request, exchange);
+        };
+    try (FakeGateway first = new FakeGateway(handler);
+        FakeGateway second = new FakeGateway(handler)) {
+      RidethroughClient client = createClient(first, second, Duration.ofMillis(1));
+      for (int index = 0; index < 20; index++) {
+        client.sendBatch("job", BATCH);
+      }
+
+      assertThat(Stream.concat(first.requests.stream(), second.requests.stream()))
+          .filteredOn(request -> request.method().equals("POST"))
+          .hasSizeBetween(20, 24);
+    }
+  }
+
+  @Test
+  void sendsCurrentWatermarkWithEachAttempt() throws Exception {
+    AtomicLong watermarkSeconds = new AtomicLong();
+    try (FakeGateway first =
+            new FakeGateway((request, exchange) -> FakeGateway.sendText(exchange, 503, "{}"));
+        FakeGateway second = new FakeGateway(FakeGateway::acceptRecords)) {
+      createClient(first, second, Duration.ofHours(1))
+          .sendBatch("job", BATCH, () -> Instant.ofEpochSecond(watermarkSeconds.incrementAndGet()));
+
+      assertThat(second.requests.get(0).getHeader("Producer-Watermark"))
+          .isEqualTo("1970-01-01T00:00:02Z");
     }
   }
 

@@ -40,6 +40,34 @@ class RidethroughClientTest {
   }
 
   @Test
+  void subscriberLeavesGatewayThatOmitsItsAgreedKeepAlives() throws Exception {
+    try (FakeGateway first =
+            new FakeGateway(
+                (request, exchange) -> {
+                  exchange
+                      .getResponseHeaders()
+                      .set("Keep-Alive-Millis", request.getHeader("Keep-Alive-Millis"));
+                  FakeGateway.sendText(exchange, 200, formatEvent(1));
+                  while (true) {
+                    Thread.sleep(2_000);
+                    exchange.getResponseBody().write('\n');
+                    exchange.getResponseBody().flush();
+                  }
+                });
+        FakeGateway second =
+            new FakeGateway(
+                (request, exchange) -> FakeGateway.sendText(exchange, 200, formatEvent(2)));
+        Subscriber subscriber =
+            new RidethroughClient(new ClientOptions(List.of(first.getUrl(), second.getUrl())))
+                .withPreferredGateway(0)
+                .createSubscriber(SELECTION)) {
+      assertThat(subscriber.takeResult().orElseThrow().version()).isEqualTo(1);
+      assertThat(subscriber.takeResult().orElseThrow().version()).isEqualTo(2);
+      assertThat(second.requests.get(0).getHeader("Last-Event-ID")).isEqualTo("e1");
+    }
+  }
+
+  @Test
   void subscriberReceivesLargeResultWithoutReconnecting() throws Exception {
     String text = "\u20ac".repeat(8_000_000);
     String event = formatEvent(1).replaceFirst("\\{", "{\"text\":\"" + text + "\",");

@@ -19,8 +19,6 @@ final class Producer {
   /** One acknowledged batch in this many is sent again, as if the reply had been lost. */
   private static final int REPEAT_PERIOD = 200;
 
-  private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration ANONYMOUS_REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
   private final Workload workload;
@@ -45,10 +43,11 @@ final class Producer {
         delivery
             .credentials()
             .createClientOptions(delivery.gatewayUrls())
-            .setHedgeDelay(HEDGE_DELAY)
-            .setRequestTimeout(anonymous ? ANONYMOUS_REQUEST_TIMEOUT : REQUEST_TIMEOUT)
             .setRetryTimeout(ChronoUnit.FOREVER.getDuration())
             .setMaxRetryAfter(Duration.ZERO);
+    if (anonymous) {
+      options.setRequestTimeout(ANONYMOUS_REQUEST_TIMEOUT);
+    }
     client = new RidethroughClient(options).withPreferredGateway(index);
   }
 
@@ -107,12 +106,13 @@ final class Producer {
 
   private BatchOutcome exchangeBatch(long sequence, byte[] body, int rowCount, boolean repeated) {
     long sentAtMillis = System.currentTimeMillis();
-    Instant watermark = Instant.ofEpochMilli(computeWatermarkMillis(sequence));
+
     BatchReply answer =
         (repeated ? client.withPreferredGateway(index + 1) : client)
             .sendBatch(
                 job,
-                new EncodedBatch(producerId, sequence, watermark, format.getContentType(), body));
+                new EncodedBatch(producerId, sequence, null, format.getContentType(), body),
+                () -> Instant.ofEpochMilli(computeWatermarkMillis(sequence)));
     return createOutcome(answer, sequence, rowCount, repeated, sentAtMillis);
   }
 

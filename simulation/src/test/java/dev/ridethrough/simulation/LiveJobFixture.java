@@ -21,7 +21,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** A live {@link CountingJob} whose four partitions and three mergers each have their own worker. */
+/**
+ * A live {@link CountingJob} whose four partitions and three mergers each have their own worker.
+ */
 final class LiveJobFixture {
   static final long WINDOW_MILLIS = 1_000;
 

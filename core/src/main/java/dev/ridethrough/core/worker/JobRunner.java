@@ -81,7 +81,8 @@ final class JobRunner {
     operators = OperatorPlan.listOperators(job.getPlan());
     finished = FinishedWindows.fromJob(job, operators);
     InputRecordCodec codec = new InputRecordCodec(job.getPlan());
-    mergeService = new MergeService(environment, controlClient, context.peerMonitor(), memory, job, operators);
+    mergeService =
+        new MergeService(environment, controlClient, context.peerMonitor(), memory, job, operators);
     standbyStore = new StandbyStore(environment);
     backups =
         new BackupScheduler(environment, job, mergeService, speed, context.backupSessionNumbers());

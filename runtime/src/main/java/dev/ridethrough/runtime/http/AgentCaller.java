@@ -5,6 +5,7 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -27,8 +28,22 @@ public final class AgentCaller {
   }
 
   public <T> T callAgent(Duration timeout, Consumer<Callback<T>> call) {
+    return callAgent(timeout, call, timeout, () -> {});
+  }
+
+  /** Runs {@code idleAction} on this thread after each {@code idleInterval} of the wait. */
+  public <T> T callAgent(
+      Duration timeout, Consumer<Callback<T>> call, Duration idleInterval, Runnable idleAction) {
     try {
-      return runtime.callAsync(call).get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      Future<T> outcome = runtime.callAsync(call);
+      for (long count = timeout.dividedBy(idleInterval); count > 1; count--) {
+        try {
+          return outcome.get(idleInterval.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException _) {
+          idleAction.run();
+        }
+      }
+      return outcome.get(idleInterval.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException e) {
       throw ServingException.fromCause(e.getCause() == null ? e : e.getCause());
     } catch (TimeoutException e) {

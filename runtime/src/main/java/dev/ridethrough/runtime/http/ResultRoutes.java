@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,9 @@ final class ResultRoutes implements HttpService {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResultRoutes.class);
   private static final String PATH = "/{job}/queries/{query}/results";
   private static final HeaderName LAST_EVENT_ID = HeaderNames.create("Last-Event-ID");
+  private static final HeaderName KEEP_ALIVE_MILLIS = HeaderNames.create("Keep-Alive-Millis");
+  private static final long MIN_KEEP_ALIVE_MILLIS = 50;
+  private static final long MAX_KEEP_ALIVE_MILLIS = 2_000;
   private static final int MAX_PAGE_RESULTS = 1_000;
   private static final Duration READ_TIMEOUT = RecordLoader.READ_TIMEOUT;
 
@@ -146,9 +150,13 @@ final class ResultRoutes implements HttpService {
             .filter(eventId -> !eventId.isEmpty())
             .map(StreamPosition::parseEventId)
             .orElse(null);
+    Optional<Duration> keepAliveInterval =
+        request.headers().first(KEEP_ALIVE_MILLIS).map(ResultRoutes::parseKeepAliveInterval);
     Subscription subscription =
         caller.callAgent(
             callback -> results.openSubscription(query, fromMillis, lastPosition, callback));
+    keepAliveInterval.ifPresent(
+        interval -> response.header(KEEP_ALIVE_MILLIS, Long.toString(interval.toMillis())));
     // Lets a client resume without a gap when it is disconnected before the first event.
     response.header("Start-Event-ID", subscription.position().formatEventId());
     response.header("X-Accel-Buffering", "no");
@@ -157,29 +165,48 @@ final class ResultRoutes implements HttpService {
         response,
         getWriteMemory(query),
         "text/event-stream",
-        isHead ? _ -> {} : output -> writeEvents(output, subscription, filter));
+        isHead
+            ? _ -> {}
+            : output ->
+                writeEvents(output, subscription, filter, keepAliveInterval.orElse(READ_TIMEOUT)));
+  }
+
+  private static Duration parseKeepAliveInterval(String text) {
+    long intervalMillis = text.matches("\\d{1,9}") ? Long.parseLong(text) : 0;
+    if (intervalMillis < MIN_KEEP_ALIVE_MILLIS || intervalMillis > MAX_KEEP_ALIVE_MILLIS) {
+      throw new ProblemException(
+          Status.BAD_REQUEST_400,
+          "Keep-Alive-Millis=%s is outside %d..%d"
+              .formatted(text, MIN_KEEP_ALIVE_MILLIS, MAX_KEEP_ALIVE_MILLIS));
+    }
+    return Duration.ofMillis(intervalMillis);
   }
 
   /** Fetches the next versions only after the client has accepted the previous ones. */
-  private void writeEvents(OutputStream output, Subscription start, KeyFilter filter)
+  private void writeEvents(
+      OutputStream output, Subscription start, KeyFilter filter, Duration keepAliveInterval)
       throws IOException {
     writeText(output, KEEP_ALIVE);
     try {
       for (Subscription subscription = start; ; ) {
         output.flush();
-        subscription = writeBatch(output, subscription, filter);
+        subscription = writeBatch(output, subscription, filter, keepAliveInterval);
       }
     } catch (ServingException cause) {
       LOGGER.debug("Ending a stream of job={}: {}", start.query().jobId(), cause.getMessage());
     }
   }
 
-  private Subscription writeBatch(OutputStream output, Subscription subscription, KeyFilter filter)
+  private Subscription writeBatch(
+      OutputStream output, Subscription subscription, KeyFilter filter, Duration keepAliveInterval)
       throws IOException {
     Subscription.Batch batch =
         caller
             .<Subscription.Batch>callAgent(
-                READ_TIMEOUT, callback -> results.pollSubscription(subscription, callback))
+                READ_TIMEOUT,
+                callback -> results.pollSubscription(subscription, callback),
+                keepAliveInterval,
+                () -> sendKeepAlive(output))
             .dropRecords();
     if (batch.results().isEmpty()) {
       writeText(output, KEEP_ALIVE);
@@ -195,6 +222,15 @@ final class ResultRoutes implements HttpService {
       output.flush();
     }
     return batch.next();
+  }
+
+  private static void sendKeepAlive(OutputStream output) {
+    try {
+      writeText(output, KEEP_ALIVE);
+      output.flush();
+    } catch (IOException e) {
+      throw new CloseConnectionException("the subscriber has disconnected", e);
+    }
   }
 
   /** One owner for each job, so that its streams do not queue behind another job's. */

@@ -1,11 +1,10 @@
 package dev.ridethrough.core.worker;
 
-import dev.ridethrough.core.control.ClusterMember;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.block.RowBatch;
-import dev.ridethrough.core.control.ControlClient;
+import dev.ridethrough.core.control.ClusterMember;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.gateway.ingest.BatchRequest;
@@ -99,7 +98,11 @@ class PartitionHostTest {
       InputRecordCodec codec = new InputRecordCodec(job.getPlan());
       WorkerSpeed speed = new WorkerSpeed(base.clock(), 1 << 20);
       ClusterMember member = new ClusterMember(base);
-merges = new MergeService( environment, member.getControlClient(), member.getPeerMonitor(),
+      merges =
+          new MergeService(
+              environment,
+              member.getControlClient(),
+              member.getPeerMonitor(),
               new JobMemory(base.memory(), "job"),
               job,
               operators);

@@ -26,12 +26,14 @@ enum BatchPriority {
       return OLDEST;
     }
     return isCurrent(batch, job, finished) ? CURRENT : BACKLOG;
-}
+  }
 
-/** Returns whether the batch meets the condition of {@link #CURRENT}, even if it is the oldest. */
-static boolean isCurrent(PartialBatch batch, JobState job, FinishedWindows finished) {
-OperatorPlan operator = finished.operators().get(batch.operatorIndex());
-long nextEndMillis = batch.getLastEndMillis() + operator.window().slideMillis();
-return job.isLive() && nextEndMillis >= job.getClosedTimeMillis() - CURRENT_PERIOD_MILLIS;
-}
+  /**
+   * Returns whether the batch meets the condition of {@link #CURRENT}, even if it is the oldest.
+   */
+  static boolean isCurrent(PartialBatch batch, JobState job, FinishedWindows finished) {
+    OperatorPlan operator = finished.operators().get(batch.operatorIndex());
+    long nextEndMillis = batch.getLastEndMillis() + operator.window().slideMillis();
+    return job.isLive() && nextEndMillis >= job.getClosedTimeMillis() - CURRENT_PERIOD_MILLIS;
+  }
 }

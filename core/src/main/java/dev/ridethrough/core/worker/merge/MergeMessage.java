@@ -51,9 +51,9 @@ public sealed interface MergeMessage {
   record AppendResponse(UUID jobId, long sequence) implements MergeMessage {}
 
   /** Opens a connection or keeps it open. The receiver ignores it. */
-record KeepAlive(UUID jobId) implements MergeMessage {}
+  record KeepAlive(UUID jobId) implements MergeMessage {}
 
-static MergeMessage decodeMessage(byte[] bytes) {
+  static MergeMessage decodeMessage(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     reader.checkVersion("merge message", VERSION);
     UUID jobId = reader.readUuid();
@@ -85,7 +85,7 @@ static MergeMessage decodeMessage(byte[] bytes) {
       case 4 -> new AppendRequest(jobId, reader.readLong(), reader.readBytes());
       case 5 -> new AppendResponse(jobId, reader.readLong());
       case 6 -> new KeepAlive(jobId);
-default -> throw new FormatException("merge message has unknown kind=" + kind);
+      default -> throw new FormatException("merge message has unknown kind=" + kind);
     };
   }
 
@@ -121,7 +121,7 @@ default -> throw new FormatException("merge message has unknown kind=" + kind);
       case AppendRequest request ->
           writer.writeByte(4).writeLong(request.sequence()).writeBytes(request.record());
       case AppendResponse response -> writer.writeByte(5).writeLong(response.sequence());
-case KeepAlive _ -> writer.writeByte(6);
+      case KeepAlive _ -> writer.writeByte(6);
     }
     return writer.toByteArray();
   }

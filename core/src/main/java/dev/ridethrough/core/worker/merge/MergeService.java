@@ -1,11 +1,11 @@
 package dev.ridethrough.core.worker.merge;
 
-import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.MergeTree;
 import dev.ridethrough.core.control.MergerId;
+import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.state.operator.PartialMerger;
@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's part in one job's merge tree. A merger is created by the first delivery to it, even
- * before this worker has read its assignment, or as an alternate, because any worker may compute any merge.
+ * before this worker has read its assignment, or as an alternate, because any worker may compute
+ * any merge.
  */
 public final class MergeService {
   /** The memory that merging a batch may allocate, as a multiple of its encoded size. */
@@ -83,7 +84,10 @@ public final class MergeService {
 
   public MergeService(
       NodeEnvironment environment,
-      ControlClient controlClient, PeerMonitor peers, JobMemory memory, JobState job,
+      ControlClient controlClient,
+      PeerMonitor peers,
+      JobMemory memory,
+      JobState job,
       List<OperatorPlan> operators) {
     this.environment = environment;
     this.controlClient = controlClient;
@@ -156,7 +160,7 @@ public final class MergeService {
       }
       // MergeRelay serves these, also on a node that does not run the job.
       case MergeMessage.AppendRequest _ -> {}
-case MergeMessage.KeepAlive _ -> {}
+      case MergeMessage.KeepAlive _ -> {}
     }
   }
 
@@ -201,7 +205,7 @@ case MergeMessage.KeepAlive _ -> {}
     OperatorMerger operatorMerger = merger.operatorMergers.get(delivery.batch().operatorIndex());
     compactWindowsIfNeeded();
     boolean isHedge = assignment.epoch() == delivery.epoch() && !isLocal(assignment);
-boolean accepted = admitsBatch(operatorMerger, delivery.batch(), isHedge);
+    boolean accepted = admitsBatch(operatorMerger, delivery.batch(), isHedge);
     if (accepted) {
       operatorMerger.addBatch(delivery.batch());
     }
@@ -226,13 +230,14 @@ boolean accepted = admitsBatch(operatorMerger, delivery.batch(), isHedge);
     if (growingEnds.isEmpty()) {
       return true;
     }
-    long encodedBytes = batch.countBytes() + growingEnds.stream().mapToLong(merger::countCompactedBytes).sum();
-// A table that grows copies its arrays one at a time.
-    long requiredBytes =
-        BATCH_EXPANSION_FACTOR * encodedBytes + merger.getRetainedBytes() / 2;
+    long encodedBytes =
+        batch.countBytes() + growingEnds.stream().mapToLong(merger::countCompactedBytes).sum();
+    // A table that grows copies its arrays one at a time.
+    long requiredBytes = BATCH_EXPANSION_FACTOR * encodedBytes + merger.getRetainedBytes() / 2;
     // No window depends on a hedge, so it never takes memory from another job.
-BatchPriority priority = isHedge ? BatchPriority.CURRENT : BatchPriority.classifyBatch(batch, job, finished);
-return switch (priority) {
+    BatchPriority priority =
+        isHedge ? BatchPriority.CURRENT : BatchPriority.classifyBatch(batch, job, finished);
+    return switch (priority) {
       case OLDEST -> memory.requestRoom(requiredBytes);
       case CURRENT -> hasRoom(BufferLimit.CURRENT_WINDOWS, requiredBytes);
       case BACKLOG ->

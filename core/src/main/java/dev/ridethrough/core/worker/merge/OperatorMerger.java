@@ -115,12 +115,12 @@ final class OperatorMerger {
   }
 
   /** Returns the encoded bytes that a further partial of the window may cause to be expanded. */
-long countCompactedBytes(long endMillis) {
-PendingWindow window = windows.get(endMillis);
-return window == null ? 0 : window.countCompactedBytes();
-}
+  long countCompactedBytes(long endMillis) {
+    PendingWindow window = windows.get(endMillis);
+    return window == null ? 0 : window.countCompactedBytes();
+  }
 
-boolean isPending(long endMillis) {
+  boolean isPending(long endMillis) {
     return windows.containsKey(endMillis);
   }
 

@@ -45,10 +45,10 @@ public record PartialBatch(
   }
 
   long getLastEndMillis() {
- return ends.ranges().getLast().endMillis() - 1;
-}
+    return ends.ranges().getLast().endMillis() - 1;
+  }
 
-int countBytes() {
+  int countBytes() {
     return partials.stream().mapToInt(WindowPartial::countBytes).sum();
   }
 }

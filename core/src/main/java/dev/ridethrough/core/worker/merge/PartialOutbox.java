@@ -1,12 +1,11 @@
 package dev.ridethrough.core.worker.merge;
 
-import org.jspecify.annotations.Nullable;
-import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.MergeTree;
 import dev.ridethrough.core.control.MergerId;
+import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.worker.memory.BufferLimit;
@@ -17,6 +16,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers batches to mergers, and keeps each until its windows are finished. A merger has no
@@ -25,12 +25,12 @@ import java.util.OptionalLong;
  */
 final class PartialOutbox {
   private static final long FIRST_RETRY_MILLIS = 1_000;
-  
-/** The wait before a relay is tried for a silent merger, whose direct link may be broken. */
-private static final long SILENT_RETRY_MILLIS = 400;
 
-private static final long HEDGE_SCAN_INTERVAL_MILLIS = 10;
-private static final long MAX_RETRY_MILLIS = 4_000;
+  /** The wait before a relay is tried for a silent merger, whose direct link may be broken. */
+  private static final long SILENT_RETRY_MILLIS = 400;
+
+  private static final long HEDGE_SCAN_INTERVAL_MILLIS = 10;
+  private static final long MAX_RETRY_MILLIS = 4_000;
   private static final long SCAN_INTERVAL_MILLIS = 100;
   private static final long MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
 
@@ -43,7 +43,7 @@ private static final long MAX_RETRY_MILLIS = 4_000;
     final MergerId target;
     final PartialBatch batch;
     final int byteCount;
-final long addedAtMillis;
+    final long addedAtMillis;
     OptionalLong sentEpoch = OptionalLong.empty();
     boolean acknowledged;
 
@@ -58,13 +58,13 @@ final long addedAtMillis;
     long retryIntervalMillis = FIRST_RETRY_MILLIS;
 
     /** The alternate that has been sent a copy in {@link #sentEpoch}. */
-@Nullable NodeIdentity alternate;
+    @Nullable NodeIdentity alternate;
 
-/** When the copy is sent again; Long.MAX_VALUE once the alternate has answered. */
-long hedgeRetryAtMillis;
+    /** When the copy is sent again; Long.MAX_VALUE once the alternate has answered. */
+    long hedgeRetryAtMillis;
 
-Entry(MergerId target, PartialBatch batch, long addedAtMillis) {
-this.addedAtMillis = addedAtMillis;
+    Entry(MergerId target, PartialBatch batch, long addedAtMillis) {
+      this.addedAtMillis = addedAtMillis;
       this.target = target;
       this.batch = batch;
       byteCount = batch.countBytes() + ENTRY_OVERHEAD_BYTES;
@@ -77,7 +77,7 @@ this.addedAtMillis = addedAtMillis;
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
   private final JobMemory memory;
-private final MergeHedger hedger;
+  private final MergeHedger hedger;
   private final Map<MergerId, Long> incarnations = new HashMap<>();
   private final Map<MergerId, Long> probeTimesMillis = new HashMap<>();
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
@@ -85,10 +85,14 @@ private final MergeHedger hedger;
   private long retainedBytes;
   private long mergedBytes;
   private long nextScanMillis = Long.MIN_VALUE;
-private long nextHedgeScanMillis = Long.MIN_VALUE;
+  private long nextHedgeScanMillis = Long.MIN_VALUE;
 
-  PartialOutbox(NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers, JobMemory memory) {
-hedger = new MergeHedger(environment, controlClient.getState(), peers);
+  PartialOutbox(
+      NodeEnvironment environment,
+      ControlClient controlClient,
+      PeerMonitor peers,
+      JobMemory memory) {
+    hedger = new MergeHedger(environment, controlClient.getState(), peers);
     this.memory = memory;
     this.environment = environment;
     this.controlClient = controlClient;
@@ -107,19 +111,19 @@ hedger = new MergeHedger(environment, controlClient.getState(), peers);
 
   void addBatch(MergerId target, PartialBatch batch) {
     Entry entry = new Entry(target, batch, environment.clock().getMonotonicMillis());
-hedger.recordBatch(batch);
+    hedger.recordBatch(batch);
     entries.put(nextSequence++, entry);
     countEntry(entry, 1);
     nextScanMillis = Long.MIN_VALUE;
   }
 
   void handleAcknowledgement(MergeMessage.Acknowledgement acknowledgement) {
-Entry hedgedEntry = entries.get(toggleHedgeSequence(acknowledgement.sequence()));
-if (hedgedEntry != null) {
-hedgedEntry.hedgeRetryAtMillis = Long.MAX_VALUE;
-}
-Entry entry = entries.get(acknowledgement.sequence());
-if (entry != null && entry.sentEpoch.equals(OptionalLong.of(acknowledgement.epoch()))) {
+    Entry hedgedEntry = entries.get(toggleHedgeSequence(acknowledgement.sequence()));
+    if (hedgedEntry != null) {
+      hedgedEntry.hedgeRetryAtMillis = Long.MAX_VALUE;
+    }
+    Entry entry = entries.get(acknowledgement.sequence());
+    if (entry != null && entry.sentEpoch.equals(OptionalLong.of(acknowledgement.epoch()))) {
       recordIncarnation(entry.target, acknowledgement.incarnation());
       entry.acknowledged |= acknowledgement.accepted();
       entry.unansweredCount = 0;
@@ -137,7 +141,7 @@ if (entry != null && entry.sentEpoch.equals(OptionalLong.of(acknowledgement.epoc
    * the mergers' memory, so refused batches are then due too.
    */
   void handleJobChange(JobState job, FinishedWindows finished, boolean hasNewlyFinishedWindows) {
-hedger.handleJobChange(job, finished);
+    hedger.handleJobChange(job, finished);
     for (Iterator<Entry> iterator = entries.values().iterator(); iterator.hasNext(); ) {
       Entry entry = iterator.next();
       if (finished.getEnds(entry.batch.operatorIndex()).containsAll(entry.batch.ends())) {
@@ -152,18 +156,20 @@ hedger.handleJobChange(job, finished);
   }
 
   int sendDueBatches(JobState job, FinishedWindows finished, boolean holdsBacklog) {
-long nowMillis = environment.clock().getMonotonicMillis();
-int sentCount = nowMillis < nextScanMillis ? 0 : sendToPrimaries(job, finished, holdsBacklog, nowMillis);
-if (job.isLive() && (sentCount > 0 || nowMillis >= nextHedgeScanMillis)) {
-nextHedgeScanMillis = nowMillis + HEDGE_SCAN_INTERVAL_MILLIS;
-hedger.prepareForClose(job, nowMillis);
-sentCount += sendToAlternates(job, finished, nowMillis);
-}
-return sentCount;
-}
+    long nowMillis = environment.clock().getMonotonicMillis();
+    int sentCount =
+        nowMillis < nextScanMillis ? 0 : sendToPrimaries(job, finished, holdsBacklog, nowMillis);
+    if (job.isLive() && (sentCount > 0 || nowMillis >= nextHedgeScanMillis)) {
+      nextHedgeScanMillis = nowMillis + HEDGE_SCAN_INTERVAL_MILLIS;
+      hedger.prepareForClose(job, nowMillis);
+      sentCount += sendToAlternates(job, finished, nowMillis);
+    }
+    return sentCount;
+  }
 
-/** Sends the batches that are new, overdue, or unknown to their current merger. */
-private int sendToPrimaries(JobState job, FinishedWindows finished, boolean holdsBacklog, long nowMillis) {
+  /** Sends the batches that are new, overdue, or unknown to their current merger. */
+  private int sendToPrimaries(
+      JobState job, FinishedWindows finished, boolean holdsBacklog, long nowMillis) {
     nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
     int sentCount = 0;
     long laneLimitBytes = getLaneLimitBytes(job);
@@ -192,12 +198,12 @@ private int sendToPrimaries(JobState job, FinishedWindows finished, boolean hold
               ? Math.min(MAX_RETRY_MILLIS, 2 * entry.retryIntervalMillis)
               : FIRST_RETRY_MILLIS;
       entry.retryAtMillis = nowMillis + entry.retryIntervalMillis;
-if (!sentToCurrent) {
-entry.alternate = null;
-if (job.isLive() && hedger.isSilent(assignment.primary())) {
-entry.retryAtMillis = nowMillis + SILENT_RETRY_MILLIS;
-}
-}
+      if (!sentToCurrent) {
+        entry.alternate = null;
+        if (job.isLive() && hedger.isSilent(assignment.primary())) {
+          entry.retryAtMillis = nowMillis + SILENT_RETRY_MILLIS;
+        }
+      }
       MergeMessage delivery =
           new MergeMessage.Delivery(
               job.getId(), item.getKey(), assignment.epoch(), entry.target, entry.batch);
@@ -210,34 +216,53 @@ entry.retryAtMillis = nowMillis + SILENT_RETRY_MILLIS;
   }
 
   /** Hedges only what the primary's flow control has let pass, and only for current windows. */
-private int sendToAlternates(JobState job, FinishedWindows finished, long nowMillis) {
-int sentCount = 0;
-for (Map.Entry<Long, Entry> item : entries.entrySet()) {
-Entry entry = item.getValue();
-Assignment assignment = job.getMergerAssignment(entry.target);
-NodeIdentity primary = assignment.primary();
-if (primary == null || entry.sentEpoch.isEmpty() || !BatchPriority.isCurrent(entry.batch, job, finished)) {
-continue;
-}
-boolean isHedged = entry.alternate != null || hedger.requestHedge(entry.batch, primary, nowMillis - entry.addedAtMillis, entry.unansweredCount == 0);
-NodeIdentity alternate = isHedged ? hedger.findAlternate(primary) : null;
-if (alternate != null && (!alternate.equals(entry.alternate) || nowMillis >= entry.hedgeRetryAtMillis)) {
-entry.alternate = alternate;
-entry.hedgeRetryAtMillis = nowMillis + Math.max(FIRST_RETRY_MILLIS, nowMillis - entry.addedAtMillis);
-MergeRelay.sendMessage(environment, new Route(alternate.address(), null),
-new MergeMessage.Delivery(job.getId(), toggleHedgeSequence(item.getKey()), assignment.epoch(), entry.target, entry.batch));
-sentCount++;
-}
-}
-return sentCount;
-}
+  private int sendToAlternates(JobState job, FinishedWindows finished, long nowMillis) {
+    int sentCount = 0;
+    for (Map.Entry<Long, Entry> item : entries.entrySet()) {
+      Entry entry = item.getValue();
+      Assignment assignment = job.getMergerAssignment(entry.target);
+      NodeIdentity primary = assignment.primary();
+      if (primary == null
+          || entry.sentEpoch.isEmpty()
+          || !BatchPriority.isCurrent(entry.batch, job, finished)) {
+        continue;
+      }
+      boolean isHedged =
+          entry.alternate != null
+              || hedger.requestHedge(
+                  entry.batch,
+                  primary,
+                  nowMillis - entry.addedAtMillis,
+                  entry.unansweredCount == 0);
+      NodeIdentity alternate = isHedged ? hedger.findAlternate(primary) : null;
+      if (alternate != null
+          && (!alternate.equals(entry.alternate) || nowMillis >= entry.hedgeRetryAtMillis)) {
+        entry.alternate = alternate;
+        entry.hedgeRetryAtMillis =
+            nowMillis + Math.max(FIRST_RETRY_MILLIS, nowMillis - entry.addedAtMillis);
+        MergeRelay.sendMessage(
+            environment,
+            new Route(alternate.address(), null),
+            new MergeMessage.Delivery(
+                job.getId(),
+                toggleHedgeSequence(item.getKey()),
+                assignment.epoch(),
+                entry.target,
+                entry.batch));
+        sentCount++;
+      }
+    }
+    return sentCount;
+  }
 
-/** Maps an entry's sequence to that of its copy and back, to tell their acknowledgements apart. */
-private static long toggleHedgeSequence(long sequence) {
-return sequence ^ Long.MIN_VALUE;
-}
+  /**
+   * Maps an entry's sequence to that of its copy and back, to tell their acknowledgements apart.
+   */
+  private static long toggleHedgeSequence(long sequence) {
+    return sequence ^ Long.MIN_VALUE;
+  }
 
-/** A new incarnation lacks the batches that the previous one has acknowledged. */
+  /** A new incarnation lacks the batches that the previous one has acknowledged. */
   private void recordIncarnation(MergerId merger, long incarnation) {
     probeTimesMillis.put(merger, environment.clock().getMonotonicMillis() + PROBE_INTERVAL_MILLIS);
     Long previous = incarnations.put(merger, incarnation);

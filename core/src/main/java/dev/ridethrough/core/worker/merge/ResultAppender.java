@@ -1,7 +1,7 @@
 package dev.ridethrough.core.worker.merge;
 
-import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.ControlClient;
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
@@ -86,7 +86,8 @@ final class ResultAppender {
       pendingBySequence.forEach(
           (sequence, pending) -> appendDirectly(sequence, pending.record, nowMillis));
     }
-    if (nowMillis >= directDeadlineMillis && isAssignedRoot()) { relayAppends(nowMillis);
+    if (nowMillis >= directDeadlineMillis && isAssignedRoot()) {
+      relayAppends(nowMillis);
     }
   }
 
@@ -105,12 +106,15 @@ final class ResultAppender {
   }
 
   /** An alternate root is itself a hedge, so it adds no further copies through relays. */
-private boolean isAssignedRoot() {
-JobState job = controlClient.getState().findJob(jobId);
-return job != null && environment.identity().equals(job.getMergerAssignment(job.getMergeTree().getRoot()).primary());
-}
+  private boolean isAssignedRoot() {
+    JobState job = controlClient.getState().findJob(jobId);
+    return job != null
+        && environment
+            .identity()
+            .equals(job.getMergerAssignment(job.getMergeTree().getRoot()).primary());
+  }
 
-private void appendDirectly(long sequence, byte[] record, long nowMillis) {
+  private void appendDirectly(long sequence, byte[] record, long nowMillis) {
     // During a stall, one direct append in flight is enough to detect its end.
     boolean isRedundant =
         nowMillis >= directDeadlineMillis

@@ -1,0 +1,91 @@
+package dev.ridethrough.client;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when a request with producer headers also goes to another gateway. Thread-safe. See
+ * journal/ingest-waits.md.
+ */
+final class HedgePolicy {
+  /** A gateway that answers other requests gets this multiple of the hedge delay. */
+  private static final int RESPONSIVE_DELAY_FACTOR = 5;
+
+  private static final int LATENCY_FACTOR = 2;
+  private static final double LATENCY_GAIN = 0.125;
+
+  /** The budget is counted in answers, so at most one request in this many is hedged on it. */
+  private static final int HEDGE_COST = 10;
+
+  private static final int MAX_BUDGET = 10 * HEDGE_COST;
+
+  /** A running gateway commits or drops an abandoned attempt within this time. */
+  private static final long ABANDONED_ATTEMPT_MILLIS = 500;
+
+  private final long minDelayMillis;
+  private final long[] responseTimesNanos;
+  private double meanLatencyMillis;
+  private long newestAnsweredStartNanos = System.nanoTime();
+  private long abandonedUntilNanos = System.nanoTime();
+  private int budget = 2 * HEDGE_COST;
+
+  HedgePolicy(Duration minDelay, int gatewayCount) {
+    minDelayMillis = minDelay.toMillis();
+    responseTimesNanos = new long[gatewayCount];
+    Arrays.fill(responseTimesNanos, System.nanoTime());
+  }
+
+  /** Returns the silence after which a gateway counts as stopped. */
+  synchronized long getDelayMillis() {
+    return Math.max(minDelayMillis, (long) (LATENCY_FACTOR * meanLatencyMillis));
+  }
+
+  /** Returns for how long the gateway has answered neither {@code attempt} nor another request. */
+  synchronized long getSilenceMillis(Attempt<?> attempt) {
+    long silenceNanos = System.nanoTime() - responseTimesNanos[attempt.getGatewayIndex()];
+    return Math.min(attempt.getElapsedMillis(), TimeUnit.NANOSECONDS.toMillis(silenceNanos));
+  }
+
+  synchronized boolean isSilent(Attempt<?> attempt) {
+    return getSilenceMillis(attempt) >= getDelayMillis();
+  }
+
+  /** Returns whether {@code attempt} gets a hedge now, and charges the budget for it. */
+  synchronized boolean requestHedge(Attempt<?> attempt) {
+    boolean isSilent = isSilent(attempt);
+    if (isSilent && newestAnsweredStartNanos - attempt.getStartNanos() > 0) {
+      // A later request has been answered, so neither the link nor the cluster is overloaded.
+      return true;
+    }
+    boolean isDue =
+        isSilent || attempt.getElapsedMillis() / RESPONSIVE_DELAY_FACTOR >= getDelayMillis();
+    if (!isDue || budget < HEDGE_COST) {
+      return false;
+    }
+    budget -= HEDGE_COST;
+    return true;
+  }
+
+  synchronized void recordResponse(Attempt<?> attempt, Response response) {
+    responseTimesNanos[attempt.getGatewayIndex()] = System.nanoTime();
+    if (response.isRetriable()) {
+      return;
+    }
+    budget = Math.min(MAX_BUDGET, budget + 1);
+    meanLatencyMillis += LATENCY_GAIN * (attempt.getElapsedMillis() - meanLatencyMillis);
+    if (attempt.getStartNanos() - newestAnsweredStartNanos > 0) {
+      newestAnsweredStartNanos = attempt.getStartNanos();
+    }
+  }
+
+  synchronized void recordAbandonedAttempt() {
+    abandonedUntilNanos =
+        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(ABANDONED_ATTEMPT_MILLIS);
+  }
+
+  /** Returns for how long the loser of a hedge may still reach the ledger. */
+  synchronized long getAbandonedAttemptMillis() {
+    return Math.max(0, TimeUnit.NANOSECONDS.toMillis(abandonedUntilNanos - System.nanoTime()));
+  }
+}
