@@ -1,0 +1,207 @@
+package dev.ridethrough.broker.store;
+
+import dev.ridethrough.core.node.Agent;
+import java.util.ArrayList;
+import dev.ridethrough.core.node.Transport.Channel;
+import dev.ridethrough.core.node.Clock;
+import java.util.function.Consumer;
+import dev.ridethrough.broker.disk.DiskQueue;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.LinkedHashSet;
+import java.util.List;
+import dev.ridethrough.core.node.Log;
+import java.util.SequencedSet;
+import dev.ridethrough.core.node.StepDeadline;
+import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
+import dev.ridethrough.broker.store.StoreMessage.Append;
+import dev.ridethrough.broker.store.StoreMessage.AppendReply;
+import dev.ridethrough.broker.store.StoreMessage.Subscribe;
+import dev.ridethrough.broker.store.StoreMessage.Unsubscribe;
+import dev.ridethrough.broker.store.StoreMessage.Inventory;
+import dev.ridethrough.broker.store.StoreMessage.Fetch;
+import dev.ridethrough.broker.store.StoreMessage.FetchReply;
+import dev.ridethrough.broker.store.StoreMessage.UsageRequest;
+import dev.ridethrough.broker.store.StoreMessage.UsageReply;
+
+/**
+ * A broker's replica of input partitions. It holds an unordered set of immutable entries, so it has
+ * no leader, fencing or truncation, and an empty, old or damaged disk only lacks entries.
+ */
+public final class BlockStore implements Agent {
+  /** Beyond this share of the index's memory, the store reports no room, but still takes manifests. */
+  private static final double INDEX_SOFT_LIMIT_SHARE = 0.8;
+
+  /** Trimming is repeated, because a scan or a late copy can bring trimmed entries back. */
+  private static final long TRIM_INTERVAL_MILLIS = 5_000;
+
+  /**
+   * The settings of a store.
+   *
+   * @param segmentBytes the size at which a segment is closed
+   * @param reservedDiskBytes the free space that appends leave, so that Raft can commit a trim
+   */
+  public record Config(String brokerId, int segmentBytes, long reservedDiskBytes) {
+    public Config {
+      if (segmentBytes <= 0 || segmentBytes > Log.MAX_SEGMENT_BYTES) {
+        throw new IllegalArgumentException("segmentBytes=%d is outside 1..%d".formatted(segmentBytes, Log.MAX_SEGMENT_BYTES));
+      }
+    }
+
+    public static Config createDefault(String brokerId) {
+      return new Config(brokerId, Log.MAX_SEGMENT_BYTES, 256 << 20);
+    }
+  }
+
+  /** Learns, once a second, that a partition's current stores hold all that its earlier ones do. */
+  public interface ReleaseHandler {
+    void releaseEarlierStores(String topic, int partitionIndex, StoreSet stores);
+  }
+
+  private final Config config;
+  private final Clock clock;
+  private final OffsetClock offsetClock;
+  private final MetadataView metadata;
+  private final Outbox outbox;
+  private final EntryIndex index;
+  private final SegmentTable segments;
+  private final SegmentWriter writer;
+  private final Scrubber scrubber;
+  private final SegmentCleaner cleaner;
+  private final SubscriptionTable subscriptions;
+  private final PeerInventories inventories;
+  private final ReplicaRepair repair;
+  private final SequencedSet<PartitionKey> untrimmedPartitions = new LinkedHashSet<>();
+  private long nextTrimMillis = Long.MIN_VALUE;
+
+  /**
+   * Starts loading the disk.
+   *
+   * @param queueFactory returns a new queue on the store's disk, given a name for its thread
+   */
+  public BlockStore(Config config, StoreEnvironment environment, Function<String, DiskQueue> queueFactory) {
+    this.config = config;
+    clock = environment.clock();
+    offsetClock = new OffsetClock(clock);
+    metadata = new MetadataView(environment.metadata());
+    outbox = new Outbox(environment.transport());
+    index = new EntryIndex(environment.memory());
+    DiskQueue maintenanceQueue = queueFactory.apply("store-maintenance");
+    DiskQueue replayQueue = queueFactory.apply("store-replay");
+    segments = new SegmentTable(maintenanceQueue, index, environment.random());
+    writer = new SegmentWriter(config, queueFactory.apply("store-write"), segments, index, environment.memory());
+    scrubber = new Scrubber(maintenanceQueue, segments, writer, index);
+    cleaner = new SegmentCleaner(clock, maintenanceQueue, segments, writer, index);
+    subscriptions = new SubscriptionTable(index, outbox, queueFactory.apply("store-live"), replayQueue);
+    inventories = new PeerInventories(config.brokerId(), metadata, index, writer, outbox);
+    repair = new ReplicaRepair(environment, metadata, index, writer, replayQueue, outbox);
+    index.setListener(subscriptions);
+    for (Channel channel : List.of(Channel.STORE_APPEND, Channel.STORE_REQUEST, Channel.STORE_REPAIR)) {
+      environment.transport().setHandler(channel, this::handleMessages);
+    }
+    segments.startLoading();
+  }
+
+  public void setReleaseHandler(ReleaseHandler handler) {
+    inventories.setReleaseHandler(handler);
+  }
+
+  public StoreStatus getStatus() {
+    return new StoreStatus(inventories.isCaughtUp(), inventories.countMissingEntries(), index.getStoredBytes(), repair.getRepairedEntryCount(), index.getCorruptEntryCount());
+  }
+
+  @Override
+  public int doWork() {
+    long nowMillis = clock.getMonotonicMillis();
+    if (metadata.refreshView()) {
+      nextTrimMillis = Long.MIN_VALUE;
+    }
+    writer.doWork(nowMillis);
+    subscriptions.doWork(nowMillis);
+    outbox.flushMessages();
+    if (segments.isLoaded()) {
+      trimPartitions(nowMillis);
+      inventories.doWork(nowMillis);
+      repair.doWork(inventories, nowMillis);
+      scrubber.doWork(nowMillis);
+      cleaner.doWork(nowMillis);
+      outbox.flushMessages();
+    }
+    return untrimmedPartitions.size();
+  }
+
+  private void trimPartitions(long nowMillis) {
+    if (nowMillis >= nextTrimMillis) {
+      nextTrimMillis = nowMillis + TRIM_INTERVAL_MILLIS;
+      untrimmedPartitions.addAll(index.listPartitions());
+    }
+    if (!untrimmedPartitions.isEmpty()) {
+      StepDeadline.startStep(clock).repeatAction(this::trimNextPartition);
+    }
+  }
+
+  private boolean trimNextPartition() {
+    PartitionKey partition = untrimmedPartitions.getFirst();
+    if (index.trimPartition(partition, metadata.getTrimTimeMillis(partition))) {
+      untrimmedPartitions.removeFirst();
+    }
+    return !untrimmedPartitions.isEmpty();
+  }
+
+  private void handleMessages(String address, byte[] bytes) {
+    for (StoreMessage message : MessageCodec.decodeMessages(address, bytes)) {
+      if (message instanceof Append append) {
+        handleAppend(address, append);
+      } else if (segments.isLoaded()) {
+        handleMessage(address, message, clock.getMonotonicMillis());
+      }
+    }
+  }
+
+  private void handleMessage(String address, StoreMessage message, long nowMillis) {
+    switch (message) {
+      case Subscribe request -> subscriptions.handleSubscribe(address, request, nowMillis);
+      case Unsubscribe request -> subscriptions.removeSubscription(request.cursorId());
+      case Inventory inventory -> {
+        if (inventories.addInventory(address, inventory, nowMillis)) {
+          repair.requestRepair();
+        }
+      }
+      case Fetch fetch -> repair.handleFetch(address, fetch);
+      case FetchReply reply -> repair.handleReply(address, reply, nowMillis);
+      case UsageRequest request -> reportUsage(address, request);
+      default -> {}
+    }
+  }
+
+  private void handleAppend(String address, Append append) {
+    long frameId = append.frameId();
+    Consumer<Boolean> handler = isSynced -> outbox.addMessage(address, Channel.STORE_REPLY, new AppendReply(frameId, isSynced, offsetClock.readOffset()));
+    List<Entry> entries = new ArrayList<>(append.entries().size());
+    long latestOffset = 0;
+    for (Entry entry : append.entries()) {
+      PartitionKey partition = entry.header().partition();
+      boolean isTrimmed = entry.header().timestampMillis() < metadata.getTrimTimeMillis(partition);
+      boolean isMisdirected = append.metadataVersion() < metadata.getVersion() && !metadata.getStoreSet(partition).currentStores().contains(config.brokerId());
+      if (!entry.isIntact() || (isMisdirected && !isTrimmed)) {
+        handler.accept(false);
+        return;
+      }
+      if (!isTrimmed) {
+        entries.add(entry);
+        latestOffset = Math.max(latestOffset, entry.header().offset());
+      }
+    }
+    offsetClock.advanceTo(latestOffset);
+    writer.appendEntries(entries, offsetClock.readOffset(), handler);
+  }
+
+  /** A store with a broken disk stays silent like a dead one, or it would stop all ingest. */
+  private void reportUsage(String address, UsageRequest request) {
+    if (writer.isHealthy()) {
+      List<Long> partitionBytes = IntStream.range(0, request.partitionCount()).mapToObj(partitionIndex -> new PartitionKey(request.topicId(), partitionIndex)).map(partition -> index.getPartition(partition).getStoredBytes()).toList();
+      long usableBytes = index.exceedsMemoryShare(INDEX_SOFT_LIMIT_SHARE) ? 0 : writer.getUsableBytes();
+      outbox.addMessage(address, Channel.STORE_REPLY, new UsageReply(request.requestId(), usableBytes, partitionBytes));
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package dev.ridethrough.broker.store;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import java.util.function.Consumer;
+import java.util.List;
+import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.log.LogRecord;
+import org.jspecify.annotations.Nullable;
+/**
+ * The unit of storage: the records that one client appended to one partition in one step. The same
+ * bytes go to the stores, to their disks and to the readers: the header, then each record's
+ * timestamp, length and value, then a CRC32C of all that.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record Entry(EntryHeader header, byte[] buffer, int startIndex) {
+  static final int OVERHEAD_BYTES = EntryHeader.BYTES + Integer.BYTES;
+  static final int RECORD_OVERHEAD_BYTES = Long.BYTES + Integer.BYTES;
+  static final int MAX_BYTES = OVERHEAD_BYTES + RECORD_OVERHEAD_BYTES + Log.MAX_RECORD_BYTES;
+
+  /** Returns the entry at {@code startIndex}, unverified, or null if it would pass {@code endIndex}. */
+  static @Nullable Entry findEntry(byte[] buffer, int startIndex, int endIndex) {
+    if (endIndex - startIndex < OVERHEAD_BYTES) {
+      return null;
+    }
+    EntryHeader header = EntryHeader.readFrom(ByteBuffer.wrap(buffer, startIndex, EntryHeader.BYTES));
+    return header.byteCount() < OVERHEAD_BYTES || header.byteCount() > Math.min(MAX_BYTES, endIndex - startIndex)
+        ? null
+        : new Entry(header, buffer, startIndex);
+  }
+
+  static void writeEntry(EntryHeader header, List<PendingRecord> records, ByteBuffer target) {
+    int startIndex = target.position();
+    header.writeTo(target);
+    for (PendingRecord record : records) {
+      target.putLong(record.timestampMillis()).putInt(record.value().length).put(record.value());
+    }
+    target.putInt(computeChecksum(target.array(), startIndex, target.position() - startIndex));
+  }
+
+  static int computeChecksum(byte[] bytes, int startIndex, int byteCount) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, startIndex, byteCount);
+    return (int) checksum.getValue();
+  }
+
+  static int sumBytes(List<Entry> entries) {
+    int byteCount = 0;
+    for (Entry entry : entries) {
+      byteCount += entry.header.byteCount();
+    }
+    return byteCount;
+  }
+
+  boolean isIntact() {
+    int checkedBytes = header.byteCount() - Integer.BYTES;
+    return computeChecksum(buffer, startIndex, checkedBytes) == ByteBuffer.wrap(buffer).getInt(startIndex + checkedBytes);
+  }
+
+  ByteBuffer wrapBytes() {
+    return ByteBuffer.wrap(buffer, startIndex, header.byteCount());
+  }
+
+  /** Passes on each record, without copying its value. */
+  void readRecords(Consumer<LogRecord> consumer) {
+    ByteBuffer source = wrapBytes().position(startIndex + EntryHeader.BYTES);
+    while (source.remaining() > Integer.BYTES) {
+      long timestampMillis = source.getLong();
+      int byteCount = source.getInt();
+      consumer.accept(new LogRecord(header.offset(), timestampMillis, buffer, source.position(), byteCount));
+      source.position(source.position() + byteCount);
+    }
+  }
+}

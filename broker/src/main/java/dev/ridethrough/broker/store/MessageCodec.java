@@ -1,0 +1,170 @@
+package dev.ridethrough.broker.store;
+
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.log.InputPosition;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.function.Supplier;
+import dev.ridethrough.broker.store.StoreMessage.Append;
+import dev.ridethrough.broker.store.StoreMessage.AppendReply;
+import dev.ridethrough.broker.store.StoreMessage.Subscribe;
+import dev.ridethrough.broker.store.StoreMessage.Unsubscribe;
+import dev.ridethrough.broker.store.StoreMessage.Offer;
+import dev.ridethrough.broker.store.StoreMessage.Push;
+import dev.ridethrough.broker.store.StoreMessage.Inventory;
+import dev.ridethrough.broker.store.StoreMessage.Gap;
+import dev.ridethrough.broker.store.StoreMessage.Fetch;
+import dev.ridethrough.broker.store.StoreMessage.FetchReply;
+import dev.ridethrough.broker.store.StoreMessage.UsageRequest;
+import dev.ridethrough.broker.store.StoreMessage.UsageReply;
+
+/**
+ * Encodes several messages as one transport message: a version, the length of the messages' fields,
+ * those fields, and then the messages' entries. Decoding does not copy entries.
+ */
+final class MessageCodec {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MessageCodec.class);
+  private static final int VERSION = 1;
+  private static final int APPEND = 0;
+  private static final int APPEND_REPLY = 1;
+  private static final int SUBSCRIBE = 2;
+  private static final int UNSUBSCRIBE = 3;
+  private static final int OFFER = 4;
+  private static final int PUSH = 5;
+  private static final int INVENTORY = 6;
+  private static final int FETCH = 7;
+  private static final int FETCH_REPLY = 8;
+  private static final int USAGE_REQUEST = 9;
+  private static final int USAGE_REPLY = 10;
+
+  private final ByteWriter fields = new ByteWriter();
+  private final List<Entry> entries = new ArrayList<>();
+  private int entryBytes;
+
+  /** Returns an {@link Append} whose remaining {@code entryBytes} the caller fills with entries. */
+  static ByteBuffer allocateAppend(long frameId, long metadataVersion, int entryBytes) {
+    MessageCodec codec = new MessageCodec();
+    codec.entryBytes = entryBytes;
+    codec.addMessage(new Append(frameId, metadataVersion, List.of()));
+    return codec.encodeMessages();
+  }
+
+  /** Returns no messages if {@code bytes} are malformed. */
+  static List<StoreMessage> decodeMessages(String senderAddress, byte[] bytes) {
+    try {
+      ByteReader entryReader = new ByteReader(bytes);
+      entryReader.checkVersion("store message", VERSION);
+      int fieldBytes = entryReader.readVarInt();
+      ByteReader reader = new ByteReader(bytes, entryReader.skipBytes(fieldBytes), fieldBytes);
+      int originIndex = entryReader.getPosition();
+      List<StoreMessage> messages = new ArrayList<>();
+      while (reader.getRemainingBytes() > 0) {
+        messages.add(readMessage(reader, () -> readEntries(bytes, entryReader, originIndex + reader.readVarInt())));
+      }
+      return messages;
+    } catch (FormatException cause) {
+      LOGGER.warn("Dropped a message from {}: {}", senderAddress, cause.getMessage());
+      return List.of();
+    }
+  }
+
+  int getByteCount() {
+    return fields.getLength() + entryBytes;
+  }
+
+  /** Encodes the fields at once, so the caller may modify the message's sets afterwards. */
+  void addMessage(StoreMessage message) {
+    switch (message) {
+      case Append append -> {
+        fields.writeByte(APPEND).writeLong(append.frameId()).writeVarLong(append.metadataVersion());
+        addEntries(append.entries());
+      }
+      case AppendReply reply -> fields.writeByte(APPEND_REPLY).writeLong(reply.frameId()).writeBoolean(reply.isSynced()).writeLong(reply.offset());
+      case Subscribe request -> {
+        fields.writeByte(SUBSCRIBE).writeLong(request.cursorId()).writeVarLong(request.epoch());
+        request.partition().writeTo(fields);
+        fields.writeLong(request.start().offset()).writeLong(request.start().timeMillis());
+        fields.writeBoolean(request.isReplay());
+        fields.writeVarLong(request.receivedBytes()).writeVarLong(request.limitBytes());
+        request.receivedIds().writeTo(fields);
+      }
+      case Unsubscribe request -> fields.writeByte(UNSUBSCRIBE).writeLong(request.cursorId());
+      case Offer offer -> {
+        fields.writeByte(OFFER).writeLong(offer.cursorId()).writeVarLong(offer.epoch());
+        offer.ids().writeTo(fields);
+      }
+      case Push push -> {
+        fields.writeByte(PUSH).writeLong(push.cursorId()).writeVarLong(push.epoch());
+        fields.writeVarLong(push.startBytes());
+        addEntries(push.entries());
+      }
+      case Inventory inventory -> {
+        fields.writeByte(INVENTORY).writeString(inventory.storeId());
+        fields.writeVarLong(inventory.metadataVersion());
+        inventory.ids().writeTo(inventory.partition().writeTo(fields));
+      }
+      case Fetch fetch -> {
+        fields.writeByte(FETCH).writeLong(fetch.requestId());
+        fields.writeList(fetch.gaps(), gap -> gap.ids().writeTo(gap.partition().writeTo(fields).writeLong(gap.trimTimeMillis())));
+      }
+      case FetchReply reply -> {
+        fields.writeByte(FETCH_REPLY).writeLong(reply.requestId());
+        fields.writeVarLong(reply.finishedGapCount());
+        addEntries(reply.entries());
+      }
+      case UsageRequest request -> fields.writeByte(USAGE_REQUEST).writeLong(request.requestId()).writeVarLong(request.topicId()).writeVarLong(request.partitionCount());
+      case UsageReply reply -> fields.writeByte(USAGE_REPLY).writeLong(reply.requestId()).writeVarLong(reply.usableBytes()).writeList(reply.partitionBytes(), fields::writeVarLong);
+    }
+  }
+
+  /** Returns a buffer whose whole array is the transport message. */
+  ByteBuffer encodeMessages() {
+    byte[] prefix = new ByteWriter().writeByte(VERSION).writeVarLong(fields.getLength()).toByteArray();
+    ByteBuffer target = ByteBuffer.allocate(prefix.length + getByteCount());
+    target.put(prefix).put(fields.getBuffer(), 0, fields.getLength());
+    entries.forEach(entry -> target.put(entry.buffer(), entry.startIndex(), entry.header().byteCount()));
+    return target;
+  }
+
+  private void addEntries(List<Entry> addedEntries) {
+    entries.addAll(addedEntries);
+    entryBytes += Entry.sumBytes(addedEntries);
+    fields.writeVarLong(entryBytes);
+  }
+
+  private static StoreMessage readMessage(ByteReader reader, Supplier<List<Entry>> entries) {
+    int type = reader.readByte();
+    return switch (type) {
+      case APPEND -> new Append(reader.readLong(), reader.readVarLong(), entries.get());
+      case APPEND_REPLY -> new AppendReply(reader.readLong(), reader.readBoolean(), reader.readLong());
+      case SUBSCRIBE -> new Subscribe(reader.readLong(), reader.readVarInt(), PartitionKey.readFrom(reader), new InputPosition(reader.readLong(), reader.readLong()), reader.readBoolean(), reader.readVarLong(), reader.readVarLong(), EntryIds.readFrom(reader));
+      case UNSUBSCRIBE -> new Unsubscribe(reader.readLong());
+      case OFFER -> new Offer(reader.readLong(), reader.readVarInt(), EntryIds.readFrom(reader));
+      case PUSH -> new Push(reader.readLong(), reader.readVarInt(), reader.readVarLong(), entries.get());
+      case INVENTORY -> new Inventory(reader.readString(), reader.readVarLong(), PartitionKey.readFrom(reader), EntryIds.readFrom(reader));
+      case FETCH -> new Fetch(reader.readLong(), reader.readList(() -> new Gap(PartitionKey.readFrom(reader), reader.readLong(), EntryIds.readFrom(reader))));
+      case FETCH_REPLY -> new FetchReply(reader.readLong(), reader.readVarInt(), entries.get());
+      case USAGE_REQUEST -> new UsageRequest(reader.readLong(), reader.readVarLong(), reader.readVarInt());
+      case USAGE_REPLY -> new UsageReply(reader.readLong(), reader.readVarLong(), reader.readList(reader::readVarLong));
+      default -> throw new FormatException("store message has unknown type=" + type);
+    };
+  }
+
+  private static List<Entry> readEntries(byte[] bytes, ByteReader reader, int endIndex) {
+    List<Entry> entries = new ArrayList<>();
+    while (reader.getPosition() < endIndex) {
+      Entry entry = Entry.findEntry(bytes, reader.getPosition(), Math.min(endIndex, bytes.length));
+      if (entry == null) {
+        throw new FormatException("entry at position=%d is truncated".formatted(reader.getPosition()));
+      }
+      entries.add(entry);
+      reader.skipBytes(entry.header().byteCount());
+    }
+    return entries;
+  }
+}

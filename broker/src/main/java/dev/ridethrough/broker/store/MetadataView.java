@@ -1,0 +1,85 @@
+package dev.ridethrough.broker.store;
+
+import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
+import dev.ridethrough.broker.ordered.BrokerMetadata;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import dev.ridethrough.core.log.LogPartition;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
+import java.util.function.Supplier;
+import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
+/** The latest {@link BrokerMetadata}, indexed for look-ups. */
+final class MetadataView {
+  private final Supplier<BrokerMetadata> supplier;
+  private final Map<String, Topic> topicsByName = new HashMap<>();
+  private final Map<Long, Topic> topicsById = new LinkedHashMap<>();
+  private BrokerMetadata metadata = BrokerMetadata.EMPTY;
+
+  MetadataView(Supplier<BrokerMetadata> supplier) {
+    this.supplier = supplier;
+  }
+
+  /** Returns whether there was a newer version. */
+  boolean refreshView() {
+    BrokerMetadata latest = supplier.get();
+    if (latest.version() <= metadata.version()) {
+      return false;
+    }
+    metadata = latest;
+    topicsByName.clear();
+    topicsById.clear();
+    for (Topic topic : latest.topics()) {
+      if (topic.isInput()) {
+        topicsByName.put(topic.name(), topic);
+        topicsById.put(topic.id(), topic);
+      }
+    }
+    return true;
+  }
+
+  long getVersion() {
+    return metadata.version();
+  }
+
+  Collection<Topic> listTopics() {
+    return topicsById.values();
+  }
+
+  @Nullable Topic findTopic(String name) {
+    return topicsByName.get(name);
+  }
+
+  @Nullable PartitionKey findKey(LogPartition partition) {
+    Topic topic = topicsByName.get(partition.topic());
+    return topic == null || partition.index() >= topic.partitions().size() ? null : new PartitionKey(topic.id(), partition.index());
+  }
+
+  /** Returns an empty set for an unknown partition. */
+  StoreSet getStoreSet(PartitionKey partition) {
+    Topic topic = topicsById.get(partition.topicId());
+    return topic == null || partition.index() >= topic.partitions().size()
+        ? new StoreSet(List.of(), List.of())
+        : topic.partitions().get(partition.index());
+  }
+
+  /** Returns Long.MAX_VALUE for a deleted topic, and Long.MIN_VALUE for one that is not known yet. */
+  long getTrimTimeMillis(PartitionKey partition) {
+    Topic topic = topicsById.get(partition.topicId());
+    if (topic != null) {
+      return topic.trimTimeMillis();
+    }
+    return partition.topicId() <= metadata.version() ? Long.MAX_VALUE : Long.MIN_VALUE;
+  }
+
+  List<Broker> listBrokers() {
+    return metadata.brokers();
+  }
+
+  List<Broker> findBrokers(List<String> ids) {
+    return ids.stream().flatMap(id -> metadata.findBroker(id).stream()).toList();
+  }
+}

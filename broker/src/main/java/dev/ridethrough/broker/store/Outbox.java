@@ -1,0 +1,40 @@
+package dev.ridethrough.broker.store;
+
+import dev.ridethrough.core.node.Transport.Channel;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import dev.ridethrough.core.node.Transport;
+/** Joins the messages of one event-loop step into one transport message for each destination. */
+final class Outbox {
+  private static final int FLUSH_BYTES = 256 << 10;
+
+  private record Destination(String address, Channel channel) {}
+
+  private final Transport transport;
+  private final Map<Destination, MessageCodec> batches = new LinkedHashMap<>();
+
+  Outbox(Transport transport) {
+    this.transport = transport;
+  }
+
+  void addMessage(String address, Channel channel, StoreMessage message) {
+    Destination destination = new Destination(address, channel);
+    MessageCodec batch = batches.computeIfAbsent(destination, _ -> new MessageCodec());
+    batch.addMessage(message);
+    if (batch.getByteCount() >= FLUSH_BYTES) {
+      batches.remove(destination);
+      sendBatch(destination, batch);
+    }
+  }
+
+  void flushMessages() {
+    if (!batches.isEmpty()) {
+      batches.forEach(this::sendBatch);
+      batches.clear();
+    }
+  }
+
+  private void sendBatch(Destination destination, MessageCodec batch) {
+    transport.sendMessage(destination.address(), destination.channel(), batch.encodeMessages().array());
+  }
+}

@@ -1,0 +1,192 @@
+package dev.ridethrough.broker.store;
+
+import java.util.ArrayList;
+import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
+import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
+import dev.ridethrough.core.node.Transport.Channel;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
+import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
+import java.util.TreeMap;
+import dev.ridethrough.broker.store.StoreMessage.Inventory;
+
+/**
+ * Exchanges inventories with the other stores, and derives from them what this store lacks, and when
+ * a partition no longer needs its earlier stores. No inventory ever causes a deletion.
+ */
+final class PeerInventories {
+  private static final long INTERVAL_MILLIS = 1_000;
+
+  /** A peer that is silent for this long is taken to be dead. */
+  private static final long EXPIRY_MILLIS = 20_000;
+
+  /**
+   * A peer's latest inventory of one partition.
+   *
+   * @param missingIds what this store lacks of it and of the one before, so is no longer in flight
+   * @param isFirst whether there was none before
+   */
+  record PeerInventory(String address, Inventory inventory, EntryIds missingIds, boolean isFirst, long arrivalMillis) {}
+
+  /** A store set with earlier stores, since this store has known it. */
+  private static final class Handover {
+    final StoreSet stores;
+    final long metadataVersion;
+    final long startMillis;
+
+    /** What the stores held once all knew the set. Later entries went to the current stores. */
+    @Nullable EntryIds requiredIds;
+
+    Handover(StoreSet stores, long metadataVersion, long startMillis) {
+      this.stores = stores;
+      this.metadataVersion = metadataVersion;
+      this.startMillis = startMillis;
+    }
+  }
+
+  private final String storeId;
+  private final MetadataView metadata;
+  private final EntryIndex index;
+  private final SegmentWriter writer;
+  private final Outbox outbox;
+  private final Map<PartitionKey, Map<String, PeerInventory>> inventories = new LinkedHashMap<>();
+  private final Map<PartitionKey, Handover> handovers = new HashMap<>();
+  private BlockStore.ReleaseHandler releaseHandler = (_, _, _) -> {};
+  private long nextRoundMillis = Long.MIN_VALUE;
+  private boolean isCaughtUp;
+
+  PeerInventories(String storeId, MetadataView metadata, EntryIndex index, SegmentWriter writer, Outbox outbox) {
+    this.storeId = storeId;
+    this.metadata = metadata;
+    this.index = index;
+    this.writer = writer;
+    this.outbox = outbox;
+  }
+
+  void setReleaseHandler(BlockStore.ReleaseHandler handler) {
+    releaseHandler = handler;
+  }
+
+  boolean isCaughtUp() {
+    return isCaughtUp;
+  }
+
+  /** Returns whether this store lacks entries of the inventory. */
+  boolean addInventory(String address, Inventory inventory, long nowMillis) {
+    PartitionKey partition = inventory.partition();
+    if (!isCurrentStore(partition)) {
+      return false;
+    }
+    Map<String, PeerInventory> peers = inventories.computeIfAbsent(partition, _ -> new TreeMap<>());
+    PeerInventory previous = peers.get(inventory.storeId());
+    EntryIds missingIds = previous == null ? new EntryIds() : previous.inventory().ids();
+    missingIds.removeAll(index.getPartition(partition).getIds()).retainAll(inventory.ids());
+    peers.put(inventory.storeId(), new PeerInventory(address, inventory, missingIds, previous == null, nowMillis));
+    return !missingIds.isEmpty();
+  }
+
+  /** Returns the inventories of which this store still lacks entries. */
+  List<PeerInventory> listIncomplete() {
+    List<PeerInventory> incomplete = new ArrayList<>();
+    inventories.forEach(
+        (partition, peers) -> {
+          for (PeerInventory peer : peers.values()) {
+            if (!peer.missingIds().removeAll(index.getPartition(partition).getIds()).isEmpty()) {
+              incomplete.add(peer);
+            }
+          }
+        });
+    return incomplete;
+  }
+
+  long countMissingEntries() {
+    Map<PartitionKey, EntryIds> missingIds = new HashMap<>();
+    for (PeerInventory peer : listIncomplete()) {
+      missingIds.computeIfAbsent(peer.inventory().partition(), _ -> new EntryIds()).addAll(peer.missingIds());
+    }
+    return missingIds.values().stream().mapToLong(EntryIds::countEntries).sum();
+  }
+
+  void doWork(long nowMillis) {
+    if (nowMillis < nextRoundMillis || metadata.getVersion() == 0) {
+      return;
+    }
+    nextRoundMillis = nowMillis + INTERVAL_MILLIS;
+    inventories.keySet().removeIf(partition -> !isCurrentStore(partition));
+    inventories.values().forEach(peers -> peers.values().removeIf(peer -> nowMillis - peer.arrivalMillis() >= EXPIRY_MILLIS));
+    handovers.entrySet().removeIf(entry -> !entry.getValue().stores.equals(metadata.getStoreSet(entry.getKey())));
+    Map<PartitionKey, EntryIds> unsyncedIds = new HashMap<>();
+    for (StoredEntry entry : writer.listUnsyncedEntries()) {
+      unsyncedIds.computeIfAbsent(entry.header().partition(), _ -> new EntryIds()).addEntry(entry.header());
+    }
+    boolean hasComparedAll = true;
+    for (Topic topic : metadata.listTopics()) {
+      for (int partitionIndex = 0; partitionIndex < topic.partitions().size(); partitionIndex++) {
+        PartitionKey partition = new PartitionKey(topic.id(), partitionIndex);
+        StoreSet stores = topic.partitions().get(partitionIndex);
+        EntryIds ids = index.getPartition(partition).getIds();
+        // An earlier store lists all that it may acknowledge, and a current one only what is durable.
+        if (isCurrentStore(partition)) {
+          ids = ids.copyIds().removeAll(unsyncedIds.getOrDefault(partition, new EntryIds()));
+          hasComparedAll &= stores.currentStores().size() == 1 || getPeers(partition).values().stream().anyMatch(peer -> !peer.isFirst());
+          if (!stores.earlierStores().isEmpty() && isHandoverComplete(partition, ids, nowMillis)) {
+            releaseHandler.releaseEarlierStores(topic.name(), partitionIndex, stores);
+          }
+        }
+        sendInventory(partition, stores, ids);
+      }
+    }
+    isCaughtUp = isCaughtUp || (hasComparedAll && listIncomplete().isEmpty());
+  }
+
+  private void sendInventory(PartitionKey partition, StoreSet stores, EntryIds ids) {
+    if (ids.isEmpty() && !isCurrentStore(partition) && !stores.earlierStores().contains(storeId)) {
+      return;
+    }
+    for (Broker peer : metadata.findBrokers(stores.currentStores())) {
+      if (!peer.id().equals(storeId)) {
+        outbox.addMessage(peer.address(), Channel.STORE_REPAIR, new Inventory(storeId, metadata.getVersion(), partition, ids));
+      }
+    }
+  }
+
+  /**
+   * Returns whether every current store has synced all that any store held at the change. One
+   * earlier store may stay silent if the partition has three stores, as each entry has a second copy.
+   */
+  private boolean isHandoverComplete(PartitionKey partition, EntryIds ownIds, long nowMillis) {
+    StoreSet stores = metadata.getStoreSet(partition);
+    Handover handover = handovers.computeIfAbsent(partition, _ -> new Handover(stores, metadata.getVersion(), nowMillis));
+    Map<String, EntryIds> idsByStore = new HashMap<>(Map.of(storeId, ownIds));
+    for (PeerInventory peer : getPeers(partition).values()) {
+      if (peer.inventory().metadataVersion() < handover.metadataVersion) {
+        return false;
+      }
+      idsByStore.put(peer.inventory().storeId(), peer.inventory().ids());
+    }
+    long silentCount = metadata.findBrokers(stores.earlierStores()).stream().filter(broker -> broker.state() != BrokerState.REMOVED && !idsByStore.containsKey(broker.id())).count();
+    boolean toleratesSilence = stores.currentStores().size() >= 3 && nowMillis - handover.startMillis >= EXPIRY_MILLIS;
+    if (!idsByStore.keySet().containsAll(stores.currentStores()) || silentCount > (toleratesSilence ? 1 : 0)) {
+      return false;
+    }
+    EntryIds existingIds = new EntryIds();
+    idsByStore.values().forEach(existingIds::addAll);
+    EntryIds requiredIds = handover.requiredIds == null ? existingIds : handover.requiredIds.retainAll(existingIds);
+    handover.requiredIds = requiredIds;
+    stores.earlierStores().forEach(id -> requiredIds.addAll(idsByStore.getOrDefault(id, new EntryIds())));
+    idsByStore.keySet().retainAll(stores.currentStores());
+    return idsByStore.values().stream().allMatch(ids -> requiredIds.copyIds().removeAll(ids).isEmpty());
+  }
+
+  private Map<String, PeerInventory> getPeers(PartitionKey partition) {
+    return inventories.getOrDefault(partition, Map.of());
+  }
+
+  private boolean isCurrentStore(PartitionKey partition) {
+    return metadata.getStoreSet(partition).currentStores().contains(storeId);
+  }
+}

@@ -1,0 +1,33 @@
+package dev.ridethrough.broker.store;
+
+import java.util.Map;
+import java.util.TreeMap;
+/** The state of one segment file. Only {@link #file} may be used off the event loop. */
+final class Segment {
+  final SegmentFile file;
+
+  /** The entries that are not synced yet, by position. */
+  final Map<Integer, Entry> unsyncedEntries = new TreeMap<>();
+
+  int syncedBytes;
+
+  /** The size of the entries that the index locates here. */
+  long liveBytes;
+
+  /** Whether no write is in progress or will follow. */
+  boolean isSealed;
+
+  /** Whether it may hold intact entries that the index lacks, so that it must not be deleted. */
+  boolean needsScan;
+
+  /** The bytes that the latest scan found to belong to no intact entry. */
+  int damagedBytes;
+
+  long scrubTimeMillis = Long.MIN_VALUE;
+  long scrubIntervalMillis;
+  long compactionTimeMillis = Long.MAX_VALUE;
+
+  Segment(SegmentFile file) {
+    this.file = file;
+  }
+}

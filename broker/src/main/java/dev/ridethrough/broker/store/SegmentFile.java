@@ -1,0 +1,185 @@
+package dev.ridethrough.broker.store;
+
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import dev.ridethrough.broker.disk.Disk;
+import dev.ridethrough.core.codec.FormatException;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.HexFormat;
+import dev.ridethrough.core.node.Log;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
+import java.util.Set;
+import java.util.TreeMap;
+/**
+ * The stored format. A segment holds entries of any partitions, each after the segment's marker: a
+ * random number, by which a scan finds the next entry after damage, and which no record's author
+ * knows. The version and the marker are in the file name, so no byte of a file is critical to more
+ * than one entry. An index file repeats the headers, so that a start need not scan the segment.
+ */
+record SegmentFile(long number, long marker) {
+  static final int MARKER_BYTES = Long.BYTES;
+
+  private static final int VERSION = 1;
+  private static final Pattern NAME = Pattern.compile("(\\p{XDigit}{16})-(\\p{XDigit}{16})\\.v(\\d{1,9})\\.(?:segment|index)");
+  private static final int SCAN_BUFFER_BYTES = 3 << 20;
+  private static final int INDEX_ROW_BYTES = EntryHeader.BYTES + Integer.BYTES;
+
+  /** An entry's header, and the position of that header in the segment. */
+  record Row(EntryHeader header, int position) {}
+
+  /** The intact entries within the first {@code byteCount} bytes of a segment. */
+  record Content(List<Row> rows, int byteCount) {
+    int countDamagedBytes() {
+      return byteCount - rows.stream().mapToInt(row -> MARKER_BYTES + row.header().byteCount()).sum();
+    }
+  }
+
+  /** Returns the segments of which a file exists, newest first. */
+  static List<SegmentFile> listSegments(Disk disk) throws IOException {
+    Set<SegmentFile> files = new LinkedHashSet<>();
+    for (String name : disk.listFiles().reversed()) {
+      Matcher matcher = NAME.matcher(name);
+      if (matcher.matches()) {
+        if (Integer.parseInt(matcher.group(3)) != VERSION) {
+          throw new FormatException("file=%s has version=%s, expected %d".formatted(name, matcher.group(3), VERSION));
+        }
+        files.add(new SegmentFile(HexFormat.fromHexDigitsToLong(matcher.group(1)), HexFormat.fromHexDigitsToLong(matcher.group(2))));
+      }
+    }
+    return List.copyOf(files);
+  }
+
+  String getName() {
+    return formatName("segment");
+  }
+
+  /** Writes {@code entries} from {@code position} on, and syncs them. */
+  void writeEntries(Disk disk, int position, List<Entry> entries) throws IOException {
+    byte[] markerBytes = ByteBuffer.allocate(MARKER_BYTES).putLong(marker).array();
+    List<ByteBuffer> sources = new ArrayList<>(2 * entries.size());
+    for (Entry entry : entries) {
+      sources.add(ByteBuffer.wrap(markerBytes));
+      sources.add(entry.wrapBytes());
+    }
+    String name = getName();
+    disk.writeBuffers(name, position, sources);
+    disk.syncFile(name);
+  }
+
+  /** Returns the entries at {@code locations} that are intact. */
+  Map<StoredEntry, Entry> readEntries(Disk disk, List<StoredEntry> locations) throws IOException {
+    Map<StoredEntry, Entry> entries = new HashMap<>();
+    Map<Long, ByteBuffer> targets = new TreeMap<>();
+    for (StoredEntry location : locations) {
+      Entry entry = new Entry(location.header(), new byte[location.header().byteCount()], 0);
+      entries.put(location, entry);
+      targets.put((long) location.position(), entry.wrapBytes());
+    }
+    disk.readRanges(getName(), targets);
+    entries.values().removeIf(entry -> !entry.isIntact() || !EntryHeader.readFrom(entry.wrapBytes()).equals(entry.header()));
+    return entries;
+  }
+
+  /** Returns the durable content, from the index file if that is intact. */
+  Content loadContent(Disk disk) throws IOException {
+    Content content = readIndex(disk);
+    if (content == null) {
+      content = recoverContent(disk);
+      writeIndex(disk, content);
+    }
+    return content;
+  }
+
+  /** Scans the whole segment, and syncs it, as a crashed process may have left unsynced entries. */
+  Content recoverContent(Disk disk) throws IOException {
+    try {
+      Content content = scanContent(disk, Math.toIntExact(disk.getFileSize(getName())));
+      disk.syncFile(getName());
+      return content;
+    } catch (NoSuchFileException _) {
+      return new Content(List.of(), 0);
+    }
+  }
+
+  /** Reads and verifies the first {@code byteCount} bytes. */
+  Content scanContent(Disk disk, int byteCount) throws IOException {
+    List<Row> rows = new ArrayList<>();
+    ByteBuffer buffer = ByteBuffer.allocate(Math.min(byteCount, SCAN_BUFFER_BYTES)).limit(0);
+    int bufferPosition = 0;
+    boolean isLastRead = false;
+    while (!isLastRead) {
+      bufferPosition += buffer.position();
+      buffer.compact().limit(Math.min(buffer.capacity(), byteCount - bufferPosition));
+      disk.readBytes(getName(), bufferPosition + buffer.position(), buffer);
+      isLastRead = buffer.hasRemaining() || bufferPosition + buffer.limit() == byteCount;
+      buffer.flip();
+      while (buffer.remaining() > MARKER_BYTES + (isLastRead ? 0 : Entry.MAX_BYTES)) {
+        int index = buffer.position();
+        Entry entry = buffer.getLong(index) == marker ? Entry.findEntry(buffer.array(), index + MARKER_BYTES, buffer.limit()) : null;
+        if (entry != null && entry.isIntact()) {
+          rows.add(new Row(entry.header(), bufferPosition + entry.startIndex()));
+          buffer.position(entry.startIndex() + entry.header().byteCount());
+        } else {
+          buffer.position(index + 1);
+        }
+      }
+    }
+    return new Content(rows, byteCount);
+  }
+
+  /** Returns whether it succeeded. The index is expendable, so it is not synced either. */
+  boolean writeIndex(Disk disk, Content content) {
+    ByteBuffer target = ByteBuffer.allocate(content.rows().size() * INDEX_ROW_BYTES + MARKER_BYTES + 2 * Integer.BYTES);
+    target.putLong(marker).putInt(content.byteCount());
+    content.rows().forEach(row -> row.header().writeTo(target).putInt(row.position()));
+    target.putInt(Entry.computeChecksum(target.array(), 0, target.position()));
+    try {
+      disk.deleteFile(formatName("index"));
+      disk.writeBytes(formatName("index"), 0, target.flip());
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  void deleteFiles(Disk disk) throws IOException {
+    disk.deleteFile(formatName("index"));
+    disk.deleteFile(getName());
+  }
+
+  /** Returns null if the index is missing or damaged, or the segment has another size. */
+  private @Nullable Content readIndex(Disk disk) {
+    try {
+      long indexBytes = disk.getFileSize(formatName("index"));
+      if (indexBytes % INDEX_ROW_BYTES != MARKER_BYTES + 2 * Integer.BYTES || indexBytes > Log.MAX_SEGMENT_BYTES) {
+        return null;
+      }
+      ByteBuffer source = ByteBuffer.allocate((int) indexBytes);
+      disk.readBytes(formatName("index"), 0, source);
+      int checkedBytes = source.clear().capacity() - Integer.BYTES;
+      if (Entry.computeChecksum(source.array(), 0, checkedBytes) != source.getInt(checkedBytes) || source.getLong() != marker) {
+        return null;
+      }
+      int byteCount = source.getInt();
+      List<Row> rows = new ArrayList<>();
+      while (source.position() < checkedBytes) {
+        rows.add(new Row(EntryHeader.readFrom(source), source.getInt()));
+      }
+      return byteCount == disk.getFileSize(getName()) ? new Content(rows, byteCount) : null;
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  private String formatName(String suffix) {
+    HexFormat hex = HexFormat.of();
+    return hex.toHexDigits(number) + "-" + hex.toHexDigits(marker) + ".v" + VERSION + "." + suffix;
+  }
+}

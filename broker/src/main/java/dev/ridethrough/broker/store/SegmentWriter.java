@@ -1,0 +1,236 @@
+package dev.ridethrough.broker.store;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import dev.ridethrough.core.node.Callback;
+import java.util.function.Consumer;
+import java.util.Deque;
+import dev.ridethrough.broker.disk.Disk;
+import dev.ridethrough.broker.disk.DiskQueue;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import dev.ridethrough.core.node.MemoryPool;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+/**
+ * Appends entries to the newest segment. All that arrives during one sync shares the next. Entries
+ * enter the index at once, so readers do not wait for the disk.
+ */
+final class SegmentWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentWriter.class);
+  private static final long MAX_QUEUED_BYTES = 256 << 20;
+  private static final int MAX_BATCH_BYTES = 16 << 20;
+  private static final int MAX_SEGMENT_ENTRY_COUNT = 16_384;
+  private static final double MEMORY_SHARE = 0.4;
+  private static final long SPACE_CHECK_INTERVAL_MILLIS = 500;
+
+  /** The entries of one request. {@code handler} learns whether they have been synced. */
+  private record Batch(Segment segment, List<Entry> entries, List<StoredEntry> locations, long byteCount, Consumer<Boolean> handler) {}
+
+  private final BlockStore.Config config;
+  private final DiskQueue queue;
+  private final SegmentTable segments;
+  private final EntryIndex index;
+  private final MemoryPool.Reservation reservation;
+  private final Deque<Batch> batches = new ArrayDeque<>();
+
+  /** The synced entries of each segment that is not sealed. */
+  private final Map<Segment, List<SegmentFile.Row>> rowsBySegment = new LinkedHashMap<>();
+
+  private @Nullable Segment activeSegment;
+  private int activeBytes;
+  private int activeEntryCount;
+  private boolean isWriting;
+  private boolean hasFailed;
+  private boolean hasCheckedSpace;
+  private long diskUsableBytes;
+  private long spaceCheckMillis = Long.MIN_VALUE;
+
+  SegmentWriter(BlockStore.Config config, DiskQueue queue, SegmentTable segments, EntryIndex index, MemoryPool memory) {
+    this.config = config;
+    this.queue = queue;
+    this.segments = segments;
+    this.index = index;
+    reservation = memory.createReservation("store writes", MEMORY_SHARE);
+  }
+
+  /** Returns whether the usable space is known, and the latest write has not failed. */
+  boolean isHealthy() {
+    return !hasFailed && hasCheckedSpace;
+  }
+
+  long getUsableBytes() {
+    return Math.max(0, diskUsableBytes - reservation.getSizeBytes() - config.reservedDiskBytes());
+  }
+
+  List<StoredEntry> listUnsyncedEntries() {
+    return batches.stream().flatMap(batch -> batch.locations().stream()).filter(index::isCurrent).toList();
+  }
+
+  /**
+   * Stores the entries that the index lacks. {@code handler} learns whether all are synced; it runs
+   * at once if there is no room.
+   *
+   * @param arrivalOffset the store's {@link OffsetClock}, or 0 for copies from a peer
+   */
+  void appendEntries(List<Entry> entries, long arrivalOffset, Consumer<Boolean> handler) {
+    Batch batch = index.exceedsMemoryShare(1) ? null : openBatch(entries, getUsableBytes(), handler);
+    if (batch == null) {
+      handler.accept(false);
+      return;
+    }
+    for (Entry entry : entries) {
+      if (!index.containsEntry(entry.header())) {
+        index.addEntry(placeEntry(batch, entry, StoredEntry.computeDelayMillis(entry.header(), arrivalOffset)));
+      }
+    }
+  }
+
+  /** Writes the entries again, and then moves them in the index. It may use the reserved space. */
+  void moveEntries(Map<StoredEntry, Entry> entries, Runnable completionHandler) {
+    Map<StoredEntry, StoredEntry> targets = new LinkedHashMap<>();
+    Consumer<Boolean> handler =
+        isSynced -> {
+          if (isSynced) {
+            targets.forEach(index::moveEntry);
+          }
+          completionHandler.run();
+        };
+    Batch batch = openBatch(List.copyOf(entries.values()), diskUsableBytes, handler);
+    if (batch == null) {
+      completionHandler.run();
+    } else {
+      entries.forEach((source, entry) -> targets.put(source, placeEntry(batch, entry, source.delayMillis())));
+    }
+  }
+
+  /** Makes the next append start a new segment, if {@code segment} is the active one. */
+  void closeSegment(Segment segment) {
+    if (segment == activeSegment) {
+      activeSegment = null;
+      sealFinishedSegments();
+    }
+  }
+
+  void doWork(long nowMillis) {
+    if (nowMillis >= spaceCheckMillis) {
+      spaceCheckMillis = Long.MAX_VALUE;
+      Consumer<Long> handler =
+          byteCount -> {
+            diskUsableBytes = byteCount;
+            hasCheckedSpace = true;
+            spaceCheckMillis = nowMillis + SPACE_CHECK_INTERVAL_MILLIS;
+          };
+      queue.submitOperation(Disk::getUsableBytes, Callback.of(handler, _ -> handler.accept(diskUsableBytes)));
+    }
+    if (!isWriting && !batches.isEmpty()) {
+      writeGroup();
+    }
+  }
+
+  private @Nullable Batch openBatch(List<Entry> entries, long usableBytes, Consumer<Boolean> handler) {
+    // The constant bounds the number of batches without entries.
+    long byteCount = Entry.sumBytes(entries) + 256L;
+    if (!segments.isListed()
+        || byteCount > Math.min(usableBytes, MAX_BATCH_BYTES)
+        || reservation.getSizeBytes() >= MAX_QUEUED_BYTES
+        || !reservation.tryGrow(byteCount)) {
+      return null;
+    }
+    if (activeSegment != null && (activeBytes + byteCount > config.segmentBytes() || activeEntryCount >= MAX_SEGMENT_ENTRY_COUNT)) {
+      closeSegment(activeSegment);
+    }
+    if (activeSegment == null) {
+      activeSegment = segments.createSegment();
+      rowsBySegment.put(activeSegment, new ArrayList<>());
+      activeBytes = 0;
+      activeEntryCount = 0;
+    }
+    batches.add(new Batch(activeSegment, new ArrayList<>(), new ArrayList<>(), byteCount, handler));
+    return batches.getLast();
+  }
+
+  private StoredEntry placeEntry(Batch batch, Entry entry, int delayMillis) {
+    StoredEntry location = new StoredEntry(entry.header(), batch.segment(), activeBytes + SegmentFile.MARKER_BYTES, delayMillis);
+    activeBytes = location.position() + entry.header().byteCount();
+    activeEntryCount++;
+    batch.entries().add(entry);
+    batch.locations().add(location);
+    batch.segment().unsyncedEntries.put(location.position(), entry);
+    return location;
+  }
+
+  private void writeGroup() {
+    Segment segment = batches.getFirst().segment();
+    List<Batch> group = new ArrayList<>();
+    List<Entry> entries = new ArrayList<>();
+    for (Batch batch : batches) {
+      if (batch.segment() == segment) {
+        group.add(batch);
+        entries.addAll(batch.entries());
+      }
+    }
+    int position = segment.syncedBytes;
+    isWriting = true;
+    queue.submitOperation(
+        disk -> {
+          if (!entries.isEmpty()) {
+            segment.file.writeEntries(disk, position, entries);
+          }
+          return group;
+        },
+        Callback.of(this::finishGroup, cause -> failBatches(segment, cause)));
+  }
+
+  private void finishGroup(List<Batch> group) {
+    isWriting = false;
+    hasFailed = false;
+    for (Batch batch : group) {
+      Segment segment = batch.segment();
+      List<SegmentFile.Row> rows = Objects.requireNonNull(rowsBySegment.get(segment));
+      for (StoredEntry location : batch.locations()) {
+        segment.unsyncedEntries.remove(location.position());
+        segment.syncedBytes = location.position() + location.header().byteCount();
+        rows.add(new SegmentFile.Row(location.header(), location.position()));
+      }
+      batches.removeFirst();
+      diskUsableBytes -= batch.byteCount();
+      reservation.forceResize(reservation.getSizeBytes() - batch.byteCount());
+      batch.handler().accept(true);
+    }
+    sealFinishedSegments();
+  }
+
+  /**
+   * Fails the later batches too, since they may have skipped an entry that the failed one held. The
+   * segment is abandoned, because a second sync may succeed without writing anything.
+   */
+  private void failBatches(Segment segment, Exception cause) {
+    if (!hasFailed) {
+      LOGGER.warn("Cannot write file={}: {}", segment.file.getName(), cause.toString());
+    }
+    isWriting = false;
+    hasFailed = true;
+    diskUsableBytes = 0;
+    activeSegment = null;
+    reservation.close();
+    while (!batches.isEmpty()) {
+      Batch batch = batches.removeFirst();
+      batch.locations().forEach(index::removeEntry);
+      batch.segment().unsyncedEntries.clear();
+      batch.handler().accept(false);
+    }
+    sealFinishedSegments();
+  }
+
+  private void sealFinishedSegments() {
+    for (Segment segment : List.copyOf(rowsBySegment.keySet())) {
+      if (segment != activeSegment && batches.stream().noneMatch(batch -> batch.segment() == segment)) {
+        segments.sealSegment(segment, Objects.requireNonNull(rowsBySegment.remove(segment)));
+      }
+    }
+  }
+}

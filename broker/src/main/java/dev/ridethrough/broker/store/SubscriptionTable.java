@@ -1,0 +1,205 @@
+package dev.ridethrough.broker.store;
+
+import java.util.ArrayList;
+import dev.ridethrough.core.node.Transport.Channel;
+import dev.ridethrough.broker.disk.DiskQueue;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.SequencedSet;
+import dev.ridethrough.broker.store.StoreMessage.Subscribe;
+import dev.ridethrough.broker.store.StoreMessage.Offer;
+import dev.ridethrough.broker.store.StoreMessage.Push;
+
+/**
+ * A store's side of the cursors. It pushes entries to a cursor that has granted credit, and tells
+ * every cursor which entries it holds. An idle subscription costs nothing but its lease.
+ */
+final class SubscriptionTable implements EntryIndex.Listener {
+  static final long LEASE_MILLIS = 30_000;
+
+  private static final long OFFER_INTERVAL_MILLIS = 40;
+  private static final int PUSH_BYTES = 256 << 10;
+  private static final int MAX_PENDING_READ_COUNT = 4;
+
+  private static final class Subscription {
+    final String address;
+    final Subscribe request;
+    final EntryIds offeredIds;
+
+    /** The offered entries that remain to be pushed. Empty without credit in this epoch. */
+    final EntryIds pendingIds = new EntryIds();
+
+    long sentBytes;
+    long limitBytes;
+    long expiryMillis;
+    boolean isReading;
+
+    Subscription(String address, Subscribe request, EntryIds offeredIds) {
+      this.address = address;
+      this.request = request;
+      this.offeredIds = offeredIds;
+      sentBytes = request.receivedBytes();
+      if (request.limitBytes() > 0) {
+        pendingIds.addAll(offeredIds);
+      }
+    }
+
+    boolean canPush() {
+      return !isReading && sentBytes < limitBytes && !pendingIds.isEmpty();
+    }
+  }
+
+  /** The subscriptions of one read class that wait for the disk, served in turn. */
+  private record ReadQueue(EntryReader reader, SequencedSet<Subscription> subscriptions) {}
+
+  private final EntryIndex index;
+  private final Outbox outbox;
+  private final ReadQueue liveQueue;
+  private final ReadQueue replayQueue;
+  private final Map<Long, Subscription> subscriptionsByCursor = new LinkedHashMap<>();
+  private final Map<PartitionKey, List<Subscription>> subscriptionsByPartition = new HashMap<>();
+  private final SequencedSet<Subscription> changedSubscriptions = new LinkedHashSet<>();
+  private final SequencedSet<Subscription> dueOffers = new LinkedHashSet<>();
+  private long nextOfferMillis = Long.MIN_VALUE;
+  private long nextExpiryMillis = Long.MIN_VALUE;
+
+  SubscriptionTable(EntryIndex index, Outbox outbox, DiskQueue liveDisk, DiskQueue replayDisk) {
+    this.index = index;
+    this.outbox = outbox;
+    liveQueue = new ReadQueue(new EntryReader(liveDisk, index), new LinkedHashSet<>());
+    replayQueue = new ReadQueue(new EntryReader(replayDisk, index), new LinkedHashSet<>());
+  }
+
+  void handleSubscribe(String address, Subscribe request, long nowMillis) {
+    Subscription subscription = subscriptionsByCursor.get(request.cursorId());
+    if (subscription == null || request.epoch() > subscription.request.epoch()) {
+      EntryIds offeredIds = subscription == null ? index.getPartition(request.partition()).selectIds(request.start()) : subscription.offeredIds;
+      removeSubscription(request.cursorId());
+      subscription = new Subscription(address, request, offeredIds);
+      subscriptionsByCursor.put(request.cursorId(), subscription);
+      subscriptionsByPartition.computeIfAbsent(request.partition(), _ -> new ArrayList<>()).add(subscription);
+      sendOffer(subscription);
+    } else if (request.epoch() == subscription.request.epoch()) {
+      dueOffers.add(subscription);
+    } else {
+      return;
+    }
+    subscription.pendingIds.removeAll(request.receivedIds());
+    subscription.limitBytes = Math.max(subscription.limitBytes, request.limitBytes());
+    subscription.expiryMillis = nowMillis + LEASE_MILLIS;
+    changedSubscriptions.add(subscription);
+  }
+
+  void removeSubscription(long cursorId) {
+    Subscription subscription = subscriptionsByCursor.remove(cursorId);
+    if (subscription != null) {
+      subscription.limitBytes = 0;
+      subscriptionsByPartition.computeIfPresent(subscription.request.partition(), (_, siblings) -> siblings.remove(subscription) && siblings.isEmpty() ? null : siblings);
+      changedSubscriptions.remove(subscription);
+      dueOffers.remove(subscription);
+      getReadQueue(subscription).subscriptions().remove(subscription);
+    }
+  }
+
+  @Override
+  public void handleChange(StoredEntry entry, boolean isAdded) {
+    EntryHeader header = entry.header();
+    for (Subscription subscription : subscriptionsByPartition.getOrDefault(header.partition(), List.of())) {
+      if (!isAdded) {
+        subscription.offeredIds.removeEntry(header);
+        subscription.pendingIds.removeEntry(header);
+        dueOffers.add(subscription);
+      } else if (entry.isSelected(subscription.request.start())) {
+        subscription.offeredIds.addEntry(header);
+        if (subscription.limitBytes == 0) {
+          dueOffers.add(subscription);
+        } else if (!subscription.request.receivedIds().containsEntry(header)) {
+          subscription.pendingIds.addEntry(header);
+          changedSubscriptions.add(subscription);
+        }
+      }
+    }
+  }
+
+  void doWork(long nowMillis) {
+    while (!changedSubscriptions.isEmpty()) {
+      pushFromMemory(changedSubscriptions.removeFirst());
+    }
+    startReads(liveQueue);
+    startReads(replayQueue);
+    if (nowMillis >= nextOfferMillis && !dueOffers.isEmpty()) {
+      nextOfferMillis = nowMillis + OFFER_INTERVAL_MILLIS;
+      while (!dueOffers.isEmpty()) {
+        sendOffer(dueOffers.removeFirst());
+      }
+    }
+    if (nowMillis >= nextExpiryMillis) {
+      nextExpiryMillis = nowMillis + LEASE_MILLIS / 4;
+      for (Subscription subscription : List.copyOf(subscriptionsByCursor.values())) {
+        if (nowMillis >= subscription.expiryMillis) {
+          removeSubscription(subscription.request.cursorId());
+        }
+      }
+    }
+  }
+
+  private void pushFromMemory(Subscription subscription) {
+    while (subscription.canPush()) {
+      List<Entry> entries = new ArrayList<>();
+      for (StoredEntry location : takeEntries(subscription, entry -> entry.findInMemory() != null)) {
+        entries.add(Objects.requireNonNull(location.findInMemory()));
+      }
+      if (entries.isEmpty()) {
+        getReadQueue(subscription).subscriptions().add(subscription);
+        break;
+      }
+      sendPush(subscription, entries);
+    }
+    if (!subscription.pendingIds.isEmpty()) {
+      dueOffers.add(subscription);
+    }
+  }
+
+  private void startReads(ReadQueue queue) {
+    while (queue.reader().getPendingCount() < MAX_PENDING_READ_COUNT && !queue.subscriptions().isEmpty()) {
+      Subscription subscription = queue.subscriptions().removeFirst();
+      if (subscription.canPush()) {
+        subscription.isReading = true;
+        queue.reader().readEntries(takeEntries(subscription, _ -> true), entries -> finishRead(subscription, List.copyOf(entries.values())));
+      }
+    }
+  }
+
+  private void finishRead(Subscription subscription, List<Entry> entries) {
+    subscription.isReading = false;
+    if (subscription.limitBytes > 0) {
+      sendPush(subscription, entries);
+      changedSubscriptions.add(subscription);
+    }
+  }
+
+  private List<StoredEntry> takeEntries(Subscription subscription, Predicate<StoredEntry> condition) {
+    long limitBytes = Math.min(PUSH_BYTES, subscription.limitBytes - subscription.sentBytes);
+    return index.getPartition(subscription.request.partition()).takeEntries(subscription.pendingIds, limitBytes, condition);
+  }
+
+  private ReadQueue getReadQueue(Subscription subscription) {
+    return subscription.request.isReplay() ? replayQueue : liveQueue;
+  }
+
+  private void sendPush(Subscription subscription, List<Entry> entries) {
+    Subscribe request = subscription.request;
+    outbox.addMessage(subscription.address, request.isReplay() ? Channel.STORE_REPLAY : Channel.STORE_LIVE, new Push(request.cursorId(), request.epoch(), subscription.sentBytes, entries));
+    subscription.sentBytes += Entry.sumBytes(entries);
+  }
+
+  private void sendOffer(Subscription subscription) {
+    Subscribe request = subscription.request;
+    outbox.addMessage(subscription.address, Channel.STORE_REPLY, new Offer(request.cursorId(), request.epoch(), subscription.offeredIds));
+  }
+}

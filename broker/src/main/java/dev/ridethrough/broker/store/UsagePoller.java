@@ -1,0 +1,85 @@
+package dev.ridethrough.broker.store;
+
+import java.util.Arrays;
+import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
+import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Transport.Channel;
+import java.util.Collection;
+import java.util.function.Consumer;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.concurrent.TimeoutException;
+import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
+import dev.ridethrough.broker.store.StoreMessage.UsageRequest;
+import dev.ridethrough.broker.store.StoreMessage.UsageReply;
+
+/** Asks all stores for their disk usage, and reports the replies that arrive in time. */
+final class UsagePoller {
+  private static final long TIMEOUT_MILLIS = 250;
+
+  private record Poll(long deadlineMillis, int storeCount, Map<String, UsageReply> replies, Consumer<Collection<UsageReply>> handler) {}
+
+  private final StoreEnvironment environment;
+  private final MetadataView metadata;
+  private final Outbox outbox;
+  private final Map<Long, Poll> polls = new LinkedHashMap<>();
+
+  UsagePoller(StoreEnvironment environment, MetadataView metadata, Outbox outbox) {
+    this.environment = environment;
+    this.metadata = metadata;
+    this.outbox = outbox;
+  }
+
+  void getUsableBytes(Callback<Long> callback) {
+    startPoll(0, 0, replies -> callback.handleSuccess(replies.stream().mapToLong(UsageReply::usableBytes).min().orElse(Long.MAX_VALUE)));
+  }
+
+  void getTopicBytes(String name, Callback<Long> callback) {
+    Topic topic = metadata.findTopic(name);
+    long[] partitionBytes = new long[topic == null ? 0 : topic.partitions().size()];
+    startPoll(
+        topic == null ? 0 : topic.id(),
+        partitionBytes.length,
+        replies -> {
+          for (UsageReply reply : replies) {
+            Arrays.setAll(partitionBytes, index -> Math.max(partitionBytes[index], reply.partitionBytes().get(index)));
+          }
+          if (replies.isEmpty()) {
+            callback.handleFailure(new TimeoutException("no store reported the size of topic=" + name));
+          } else {
+            callback.handleSuccess(Arrays.stream(partitionBytes).sum());
+          }
+        });
+  }
+
+  void handleReply(String address, UsageReply reply) {
+    Poll poll = polls.get(reply.requestId());
+    if (poll != null) {
+      poll.replies().put(address, reply);
+    }
+  }
+
+  /** Returns the number of polls that it finished. */
+  int finishPolls(long nowMillis) {
+    if (polls.isEmpty()) {
+      return 0;
+    }
+    Predicate<Poll> isFinished = poll -> nowMillis >= poll.deadlineMillis() || poll.replies().size() >= poll.storeCount();
+    List<Poll> finishedPolls = polls.values().stream().filter(isFinished).toList();
+    polls.values().removeIf(isFinished);
+    finishedPolls.forEach(poll -> poll.handler().accept(poll.replies().values()));
+    return finishedPolls.size();
+  }
+
+  private void startPoll(long topicId, int partitionCount, Consumer<Collection<UsageReply>> handler) {
+    UsageRequest request = new UsageRequest(environment.random().nextLong(), topicId, partitionCount);
+    List<Broker> stores = metadata.listBrokers().stream().filter(broker -> broker.state() == BrokerState.ACTIVE).toList();
+    stores.forEach(store -> outbox.addMessage(store.address(), Channel.STORE_REQUEST, request));
+    long deadlineMillis = environment.clock().getMonotonicMillis() + TIMEOUT_MILLIS;
+    polls.put(request.requestId(), new Poll(deadlineMillis, stores.size(), new HashMap<>(), handler));
+  }
+}
