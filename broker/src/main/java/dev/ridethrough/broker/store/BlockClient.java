@@ -1,21 +1,21 @@
 package dev.ridethrough.broker.store;
 
-import dev.ridethrough.core.node.Agent;
-import java.util.ArrayDeque;
-import dev.ridethrough.core.node.Callback;
-import dev.ridethrough.core.node.Transport.Channel;
-import dev.ridethrough.core.node.Clock;
-import dev.ridethrough.core.log.InputPosition;
-import dev.ridethrough.core.log.LogCursor;
-import dev.ridethrough.core.log.LogPartition;
-import dev.ridethrough.core.node.Log.OffsetRange;
-import java.util.Queue;
-import dev.ridethrough.core.node.Log.ReadClass;
-import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.broker.store.StoreMessage.AppendReply;
 import dev.ridethrough.broker.store.StoreMessage.Offer;
 import dev.ridethrough.broker.store.StoreMessage.Push;
 import dev.ridethrough.broker.store.StoreMessage.UsageReply;
+import dev.ridethrough.core.log.InputPosition;
+import dev.ridethrough.core.log.LogCursor;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.Log.OffsetRange;
+import dev.ridethrough.core.node.Log.ReadClass;
+import dev.ridethrough.core.node.Transport;
+import dev.ridethrough.core.node.Transport.Channel;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /**
  * Appends to and reads input partitions. Requests leave in {@link #doWork}, so the event loop calls
@@ -64,16 +64,18 @@ public final class BlockClient implements Agent {
    * Appends a record, as {@link Log#appendRecord} does. The offset that it reports is always the
    * start offset, so a reader that derives its position from appends selects by time alone.
    */
-  public void appendRecord(LogPartition partition, long timestampMillis, byte[] value, Callback<Long> callback) {
+  public void appendRecord(
+      LogPartition partition, long timestampMillis, byte[] value, Callback<Long> callback) {
     appender.appendRecord(partition, timestampMillis, value, callback);
   }
 
   /**
-   * Opens a cursor on every record from the time of {@code start} on, present or future. It may also
-   * return records that never become durable. Attempt 0 skips the records that arrived well before
-   * the one with the offset of {@code start}; later attempts ignore the offset.
+   * Opens a cursor on every record from the time of {@code start} on, present or future. It may
+   * also return records that never become durable. Attempt 0 skips the records that arrived well
+   * before the one with the offset of {@code start}; later attempts ignore the offset.
    */
-  public LogCursor openCursor(LogPartition partition, InputPosition start, ReadClass readClass, int attempt) {
+  public LogCursor openCursor(
+      LogPartition partition, InputPosition start, ReadClass readClass, int attempt) {
     InputPosition position = attempt == 0 ? start : new InputPosition(0, start.timeMillis());
     return cursors.openCursor(partition, position, readClass == ReadClass.REPLAY, attempt);
   }
@@ -102,7 +104,9 @@ public final class BlockClient implements Agent {
     }
     int workCount = rangeCallbacks.size();
     for (int count = workCount; count > 0; count--) {
-      rangeCallbacks.remove().handleSuccess(new OffsetRange(OffsetClock.START_OFFSET, Long.MAX_VALUE));
+      rangeCallbacks
+          .remove()
+          .handleSuccess(new OffsetRange(OffsetClock.START_OFFSET, Long.MAX_VALUE));
     }
     workCount += usage.finishPolls(nowMillis);
     workCount += appender.doWork(nowMillis) ? 1 : 0;

@@ -1,35 +1,37 @@
 package dev.ridethrough.broker.store;
 
-import dev.ridethrough.core.node.Agent;
-import java.util.ArrayList;
-import dev.ridethrough.core.node.Transport.Channel;
-import dev.ridethrough.core.node.Clock;
-import java.util.function.Consumer;
 import dev.ridethrough.broker.disk.DiskQueue;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.LinkedHashSet;
-import java.util.List;
-import dev.ridethrough.core.node.Log;
-import java.util.SequencedSet;
-import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
 import dev.ridethrough.broker.store.StoreMessage.Append;
 import dev.ridethrough.broker.store.StoreMessage.AppendReply;
-import dev.ridethrough.broker.store.StoreMessage.Subscribe;
-import dev.ridethrough.broker.store.StoreMessage.Unsubscribe;
-import dev.ridethrough.broker.store.StoreMessage.Inventory;
 import dev.ridethrough.broker.store.StoreMessage.Fetch;
 import dev.ridethrough.broker.store.StoreMessage.FetchReply;
-import dev.ridethrough.broker.store.StoreMessage.UsageRequest;
+import dev.ridethrough.broker.store.StoreMessage.Inventory;
+import dev.ridethrough.broker.store.StoreMessage.Subscribe;
+import dev.ridethrough.broker.store.StoreMessage.Unsubscribe;
 import dev.ridethrough.broker.store.StoreMessage.UsageReply;
+import dev.ridethrough.broker.store.StoreMessage.UsageRequest;
+import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.StepDeadline;
+import dev.ridethrough.core.node.Transport.Channel;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * A broker's replica of input partitions. It holds an unordered set of immutable entries, so it has
  * no leader, fencing or truncation, and an empty, old or damaged disk only lacks entries.
  */
 public final class BlockStore implements Agent {
-  /** Beyond this share of the index's memory, the store reports no room, but still takes manifests. */
+  /**
+   * Beyond this share of the index's memory, the store reports no room, but still takes manifests.
+   */
   private static final double INDEX_SOFT_LIMIT_SHARE = 0.8;
 
   /** Trimming is repeated, because a scan or a late copy can bring trimmed entries back. */
@@ -44,7 +46,8 @@ public final class BlockStore implements Agent {
   public record Config(String brokerId, int segmentBytes, long reservedDiskBytes) {
     public Config {
       if (segmentBytes <= 0 || segmentBytes > Log.MAX_SEGMENT_BYTES) {
-        throw new IllegalArgumentException("segmentBytes=%d is outside 1..%d".formatted(segmentBytes, Log.MAX_SEGMENT_BYTES));
+        throw new IllegalArgumentException(
+            "segmentBytes=%d is outside 1..%d".formatted(segmentBytes, Log.MAX_SEGMENT_BYTES));
       }
     }
 
@@ -79,7 +82,8 @@ public final class BlockStore implements Agent {
    *
    * @param queueFactory returns a new queue on the store's disk, given a name for its thread
    */
-  public BlockStore(Config config, StoreEnvironment environment, Function<String, DiskQueue> queueFactory) {
+  public BlockStore(
+      Config config, StoreEnvironment environment, Function<String, DiskQueue> queueFactory) {
     this.config = config;
     clock = environment.clock();
     offsetClock = new OffsetClock(clock);
@@ -89,14 +93,18 @@ public final class BlockStore implements Agent {
     DiskQueue maintenanceQueue = queueFactory.apply("store-maintenance");
     DiskQueue replayQueue = queueFactory.apply("store-replay");
     segments = new SegmentTable(maintenanceQueue, index, environment.random());
-    writer = new SegmentWriter(config, queueFactory.apply("store-write"), segments, index, environment.memory());
+    writer =
+        new SegmentWriter(
+            config, queueFactory.apply("store-write"), segments, index, environment.memory());
     scrubber = new Scrubber(maintenanceQueue, segments, writer, index);
     cleaner = new SegmentCleaner(clock, maintenanceQueue, segments, writer, index);
-    subscriptions = new SubscriptionTable(index, outbox, queueFactory.apply("store-live"), replayQueue);
+    subscriptions =
+        new SubscriptionTable(index, outbox, queueFactory.apply("store-live"), replayQueue);
     inventories = new PeerInventories(config.brokerId(), metadata, index, writer, outbox);
     repair = new ReplicaRepair(environment, metadata, index, writer, replayQueue, outbox);
     index.setListener(subscriptions);
-    for (Channel channel : List.of(Channel.STORE_APPEND, Channel.STORE_REQUEST, Channel.STORE_REPAIR)) {
+    for (Channel channel :
+        List.of(Channel.STORE_APPEND, Channel.STORE_REQUEST, Channel.STORE_REPAIR)) {
       environment.transport().setHandler(channel, this::handleMessages);
     }
     segments.startLoading();
@@ -107,7 +115,12 @@ public final class BlockStore implements Agent {
   }
 
   public StoreStatus getStatus() {
-    return new StoreStatus(inventories.isCaughtUp(), inventories.countMissingEntries(), index.getStoredBytes(), repair.getRepairedEntryCount(), index.getCorruptEntryCount());
+    return new StoreStatus(
+        inventories.isCaughtUp(),
+        inventories.countMissingEntries(),
+        index.getStoredBytes(),
+        repair.getRepairedEntryCount(),
+        index.getCorruptEntryCount());
   }
 
   @Override
@@ -176,13 +189,20 @@ public final class BlockStore implements Agent {
 
   private void handleAppend(String address, Append append) {
     long frameId = append.frameId();
-    Consumer<Boolean> handler = isSynced -> outbox.addMessage(address, Channel.STORE_REPLY, new AppendReply(frameId, isSynced, offsetClock.readOffset()));
+    Consumer<Boolean> handler =
+        isSynced ->
+            outbox.addMessage(
+                address,
+                Channel.STORE_REPLY,
+                new AppendReply(frameId, isSynced, offsetClock.readOffset()));
     List<Entry> entries = new ArrayList<>(append.entries().size());
     long latestOffset = 0;
     for (Entry entry : append.entries()) {
       PartitionKey partition = entry.header().partition();
       boolean isTrimmed = entry.header().timestampMillis() < metadata.getTrimTimeMillis(partition);
-      boolean isMisdirected = append.metadataVersion() < metadata.getVersion() && !metadata.getStoreSet(partition).currentStores().contains(config.brokerId());
+      boolean isMisdirected =
+          append.metadataVersion() < metadata.getVersion()
+              && !metadata.getStoreSet(partition).currentStores().contains(config.brokerId());
       if (!entry.isIntact() || (isMisdirected && !isTrimmed)) {
         handler.accept(false);
         return;
@@ -199,9 +219,17 @@ public final class BlockStore implements Agent {
   /** A store with a broken disk stays silent like a dead one, or it would stop all ingest. */
   private void reportUsage(String address, UsageRequest request) {
     if (writer.isHealthy()) {
-      List<Long> partitionBytes = IntStream.range(0, request.partitionCount()).mapToObj(partitionIndex -> new PartitionKey(request.topicId(), partitionIndex)).map(partition -> index.getPartition(partition).getStoredBytes()).toList();
-      long usableBytes = index.exceedsMemoryShare(INDEX_SOFT_LIMIT_SHARE) ? 0 : writer.getUsableBytes();
-      outbox.addMessage(address, Channel.STORE_REPLY, new UsageReply(request.requestId(), usableBytes, partitionBytes));
+      List<Long> partitionBytes =
+          IntStream.range(0, request.partitionCount())
+              .mapToObj(partitionIndex -> new PartitionKey(request.topicId(), partitionIndex))
+              .map(partition -> index.getPartition(partition).getStoredBytes())
+              .toList();
+      long usableBytes =
+          index.exceedsMemoryShare(INDEX_SOFT_LIMIT_SHARE) ? 0 : writer.getUsableBytes();
+      outbox.addMessage(
+          address,
+          Channel.STORE_REPLY,
+          new UsageReply(request.requestId(), usableBytes, partitionBytes));
     }
   }
 }

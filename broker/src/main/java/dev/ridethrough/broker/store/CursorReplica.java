@@ -1,6 +1,7 @@
 package dev.ridethrough.broker.store;
 
 import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
+
 /** A cursor's subscription at one store: what the store offers, and when to renew it. */
 final class CursorReplica {
   private static final long MIN_RETRY_MILLIS = 100;
@@ -45,7 +46,10 @@ final class CursorReplica {
   void recordAnswer(long nowMillis, long idleMillis) {
     isConnected = true;
     retryMillis = MIN_RETRY_MILLIS;
-    nextRequestMillis = Math.min(requestMillis + MAX_RENEWAL_MILLIS, nowMillis + Math.max(MIN_RENEWAL_MILLIS, idleMillis));
+    nextRequestMillis =
+        Math.min(
+            requestMillis + MAX_RENEWAL_MILLIS,
+            nowMillis + Math.max(MIN_RENEWAL_MILLIS, idleMillis));
   }
 
   void recordFailure(long nowMillis) {

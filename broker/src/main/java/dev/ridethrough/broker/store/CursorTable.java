@@ -1,30 +1,34 @@
 package dev.ridethrough.broker.store;
 
 import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
-import dev.ridethrough.core.node.Transport.Channel;
-import java.util.function.Consumer;
-import java.util.HashMap;
-import dev.ridethrough.core.log.InputPosition;
-import java.util.LinkedHashMap;
-import dev.ridethrough.core.log.LogCursor;
-import dev.ridethrough.core.log.LogPartition;
-import java.util.Map;
-import dev.ridethrough.core.node.MemoryPool;
-import dev.ridethrough.broker.store.StoreMessage.Unsubscribe;
 import dev.ridethrough.broker.store.StoreMessage.Offer;
 import dev.ridethrough.broker.store.StoreMessage.Push;
+import dev.ridethrough.broker.store.StoreMessage.Unsubscribe;
+import dev.ridethrough.core.log.InputPosition;
+import dev.ridethrough.core.log.LogCursor;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.node.Transport.Channel;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
 
-/** A client's cursors, and what they share: a memory budget, a timer, and opinions of the stores. */
+/**
+ * A client's cursors, and what they share: a memory budget, a timer, and opinions of the stores.
+ */
 final class CursorTable {
   private static final double MEMORY_SHARE = 0.125;
   private static final int MIN_WINDOW_BYTES = 64 << 10;
   private static final long TIMER_INTERVAL_MILLIS = 5;
 
-  /** A longer interval between two steps is a pause of this node, for which no store is suspected. */
+  /**
+   * A longer interval between two steps is a pause of this node, for which no store is suspected.
+   */
   private static final long MAX_STEP_MILLIS = 30;
 
   private static final long MAX_SKIPPED_MILLIS = 2_000;
- private static final long SUSPICION_MILLIS = 15_000;
+  private static final long SUSPICION_MILLIS = 15_000;
 
   private final StoreEnvironment environment;
   private final MetadataView metadata;
@@ -37,7 +41,7 @@ final class CursorTable {
   private long stepMillis;
   private long activeMillis;
   private boolean hasSkippedPause;
- private int windowBytes;
+  private int windowBytes;
 
   CursorTable(StoreEnvironment environment, MetadataView metadata, Outbox outbox, String rack) {
     this.environment = environment;
@@ -85,7 +89,8 @@ final class CursorTable {
     }
     stepMillis = nowMillis;
     // Repeated or very long pauses count, because the leases run meanwhile.
-    hasSkippedPause = !hasSkippedPause && elapsedMillis > MAX_STEP_MILLIS && elapsedMillis < MAX_SKIPPED_MILLIS;
+    hasSkippedPause =
+        !hasSkippedPause && elapsedMillis > MAX_STEP_MILLIS && elapsedMillis < MAX_SKIPPED_MILLIS;
     activeMillis += hasSkippedPause ? TIMER_INTERVAL_MILLIS : elapsedMillis;
     updateWindow();
     long bufferedBytes = 0;
@@ -130,7 +135,11 @@ final class CursorTable {
 
   private void updateWindow() {
     long budgetBytes = (long) (environment.memory().getCapacityBytes() * MEMORY_SHARE);
-    windowBytes = Math.clamp(budgetBytes / Math.max(1, cursors.size()), MIN_WINDOW_BYTES, BlockClient.FETCH_LIMIT_BYTES);
+    windowBytes =
+        Math.clamp(
+            budgetBytes / Math.max(1, cursors.size()),
+            MIN_WINDOW_BYTES,
+            BlockClient.FETCH_LIMIT_BYTES);
   }
 
   private void routeMessage(String address, long cursorId, Consumer<StoreCursor> handler) {

@@ -1,12 +1,13 @@
 package dev.ridethrough.broker.store;
 
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
-import java.util.function.Consumer;
-import java.util.List;
-import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.node.Log;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The unit of storage: the records that one client appended to one partition in one step. The same
  * bytes go to the stores, to their disks and to the readers: the header, then each record's
@@ -18,13 +19,17 @@ record Entry(EntryHeader header, byte[] buffer, int startIndex) {
   static final int RECORD_OVERHEAD_BYTES = Long.BYTES + Integer.BYTES;
   static final int MAX_BYTES = OVERHEAD_BYTES + RECORD_OVERHEAD_BYTES + Log.MAX_RECORD_BYTES;
 
-  /** Returns the entry at {@code startIndex}, unverified, or null if it would pass {@code endIndex}. */
+  /**
+   * Returns the entry at {@code startIndex}, unverified, or null if it would pass {@code endIndex}.
+   */
   static @Nullable Entry findEntry(byte[] buffer, int startIndex, int endIndex) {
     if (endIndex - startIndex < OVERHEAD_BYTES) {
       return null;
     }
-    EntryHeader header = EntryHeader.readFrom(ByteBuffer.wrap(buffer, startIndex, EntryHeader.BYTES));
-    return header.byteCount() < OVERHEAD_BYTES || header.byteCount() > Math.min(MAX_BYTES, endIndex - startIndex)
+    EntryHeader header =
+        EntryHeader.readFrom(ByteBuffer.wrap(buffer, startIndex, EntryHeader.BYTES));
+    return header.byteCount() < OVERHEAD_BYTES
+            || header.byteCount() > Math.min(MAX_BYTES, endIndex - startIndex)
         ? null
         : new Entry(header, buffer, startIndex);
   }
@@ -54,7 +59,8 @@ record Entry(EntryHeader header, byte[] buffer, int startIndex) {
 
   boolean isIntact() {
     int checkedBytes = header.byteCount() - Integer.BYTES;
-    return computeChecksum(buffer, startIndex, checkedBytes) == ByteBuffer.wrap(buffer).getInt(startIndex + checkedBytes);
+    return computeChecksum(buffer, startIndex, checkedBytes)
+        == ByteBuffer.wrap(buffer).getInt(startIndex + checkedBytes);
   }
 
   ByteBuffer wrapBytes() {
@@ -67,7 +73,8 @@ record Entry(EntryHeader header, byte[] buffer, int startIndex) {
     while (source.remaining() > Integer.BYTES) {
       long timestampMillis = source.getLong();
       int byteCount = source.getInt();
-      consumer.accept(new LogRecord(header.offset(), timestampMillis, buffer, source.position(), byteCount));
+      consumer.accept(
+          new LogRecord(header.offset(), timestampMillis, buffer, source.position(), byteCount));
       source.position(source.position() + byteCount);
     }
   }

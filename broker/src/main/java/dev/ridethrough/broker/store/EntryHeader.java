@@ -1,6 +1,7 @@
 package dev.ridethrough.broker.store;
 
 import java.nio.ByteBuffer;
+
 /**
  * Describes an {@link Entry}.
  *
@@ -10,14 +11,33 @@ import java.nio.ByteBuffer;
  * @param timestampMillis the latest timestamp of its records
  * @param byteCount the encoded size, with the header
  */
-record EntryHeader(PartitionKey partition, long writerId, long sequence, long offset, long timestampMillis, int byteCount) {
+record EntryHeader(
+    PartitionKey partition,
+    long writerId,
+    long sequence,
+    long offset,
+    long timestampMillis,
+    int byteCount) {
   static final int BYTES = 48;
 
   static EntryHeader readFrom(ByteBuffer source) {
-    return new EntryHeader(new PartitionKey(source.getLong(), source.getInt()), source.getLong(), source.getLong(), source.getLong(), source.getLong(), source.getInt());
+    return new EntryHeader(
+        new PartitionKey(source.getLong(), source.getInt()),
+        source.getLong(),
+        source.getLong(),
+        source.getLong(),
+        source.getLong(),
+        source.getInt());
   }
 
   ByteBuffer writeTo(ByteBuffer target) {
-    return target.putLong(partition.topicId()).putInt(partition.index()).putLong(writerId).putLong(sequence).putLong(offset).putLong(timestampMillis).putInt(byteCount);
+    return target
+        .putLong(partition.topicId())
+        .putInt(partition.index())
+        .putLong(writerId)
+        .putLong(sequence)
+        .putLong(offset)
+        .putLong(timestampMillis)
+        .putInt(byteCount);
   }
 }

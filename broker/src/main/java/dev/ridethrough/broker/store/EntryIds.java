@@ -1,12 +1,13 @@
 package dev.ridethrough.broker.store;
 
-import java.util.function.BiConsumer;
+import dev.ridethrough.core.block.SequenceRanges;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import java.util.Map;
-import dev.ridethrough.core.block.SequenceRanges;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+
 /** A mutable set of the entries of one partition. It normally holds one range for each writer. */
 final class EntryIds {
   private final SortedMap<Long, SequenceRanges> sequencesByWriter = new TreeMap<>();
@@ -22,7 +23,8 @@ final class EntryIds {
 
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(sequencesByWriter.size());
-    sequencesByWriter.forEach((writerId, sequences) -> sequences.writeTo(writer.writeLong(writerId)));
+    sequencesByWriter.forEach(
+        (writerId, sequences) -> sequences.writeTo(writer.writeLong(writerId)));
   }
 
   boolean isEmpty() {
@@ -60,7 +62,11 @@ final class EntryIds {
 
   /** Returns this set. */
   EntryIds addAll(EntryIds other) {
-    other.sequencesByWriter.forEach((writerId, sequences) -> sequencesByWriter.computeIfAbsent(writerId, _ -> new SequenceRanges()).addAll(sequences));
+    other.sequencesByWriter.forEach(
+        (writerId, sequences) ->
+            sequencesByWriter
+                .computeIfAbsent(writerId, _ -> new SequenceRanges())
+                .addAll(sequences));
     return this;
   }
 
@@ -88,7 +94,8 @@ final class EntryIds {
 
   /** Passes on each writer's ID and lowest sequence. */
   void visitFirstIds(BiConsumer<Long, Long> visitor) {
-    sequencesByWriter.forEach((writerId, sequences) -> visitor.accept(writerId, sequences.getFirstSequence()));
+    sequencesByWriter.forEach(
+        (writerId, sequences) -> visitor.accept(writerId, sequences.getFirstSequence()));
   }
 
   /** Passes on the ID and the lowest sequence of one writer, if the set has any of its entries. */

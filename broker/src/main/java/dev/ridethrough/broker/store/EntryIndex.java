@@ -1,13 +1,14 @@
 package dev.ridethrough.broker.store;
 
-import java.util.function.BiConsumer;
+import dev.ridethrough.core.node.MemoryPool;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import dev.ridethrough.core.node.MemoryPool;
-import java.util.Set;
+
 /** Locates every entry that a store holds, synced or not. */
 final class EntryIndex {
   private static final Logger LOGGER = LoggerFactory.getLogger(EntryIndex.class);
@@ -62,8 +63,11 @@ final class EntryIndex {
   /** Returns whether it holds the entry at exactly this location. */
   boolean isCurrent(StoredEntry entry) {
     EntryHeader header = entry.header();
-    StoredEntry current = getPartition(header.partition()).findEntry(header.writerId(), header.sequence());
-    return current != null && current.segment() == entry.segment() && current.position() == entry.position();
+    StoredEntry current =
+        getPartition(header.partition()).findEntry(header.writerId(), header.sequence());
+    return current != null
+        && current.segment() == entry.segment()
+        && current.position() == entry.position();
   }
 
   /** Does nothing if it holds another copy. */
@@ -101,30 +105,42 @@ final class EntryIndex {
     if (removedCount > 0) {
       corruptEntryCount += removedCount;
       StoredEntry first = entries.getFirst();
-      LOGGER.warn("{} entries from position={} of file={} are damaged, and will be copied from other stores", removedCount, first.position(), first.segment().file.getName());
+      LOGGER.warn(
+          "{} entries from position={} of file={} are damaged, and will be copied from other"
+              + " stores",
+          removedCount,
+          first.position(),
+          first.segment().file.getName());
     }
   }
 
   /** Visits the whole index, so it is only for damaged segments. */
   List<StoredEntry> listEntries(Segment segment) {
     return partitions.values().stream()
-        .flatMap(partition -> partition.listEntriesBefore(Long.MAX_VALUE, segment::equals, Integer.MAX_VALUE).stream())
+        .flatMap(
+            partition ->
+                partition
+                    .listEntriesBefore(Long.MAX_VALUE, segment::equals, Integer.MAX_VALUE)
+                    .stream())
         .toList();
   }
 
   /** Removes some entries before {@code timeMillis}, and returns whether none remains. */
   boolean trimPartition(PartitionKey key, long timeMillis) {
-    List<StoredEntry> entries = getPartition(key).listEntriesBefore(timeMillis, _ -> true, TRIM_BATCH_SIZE);
+    List<StoredEntry> entries =
+        getPartition(key).listEntriesBefore(timeMillis, _ -> true, TRIM_BATCH_SIZE);
     entries.forEach(this::removeEntry);
     return entries.size() < TRIM_BATCH_SIZE;
   }
 
   private void changePartition(StoredEntry entry, BiConsumer<PartitionIndex, StoredEntry> change) {
-    PartitionIndex partition = partitions.computeIfAbsent(entry.header().partition(), PartitionIndex::new);
+    PartitionIndex partition =
+        partitions.computeIfAbsent(entry.header().partition(), PartitionIndex::new);
     long previousBytes = partition.getMemoryBytes();
     change.accept(partition, entry);
     if (partition.getMemoryBytes() != previousBytes) {
-      reservation.forceResize(reservation.getSizeBytes() + partition.getMemoryBytes() - previousBytes);
+      reservation.forceResize(
+          reservation.getSizeBytes() + partition.getMemoryBytes() - previousBytes);
     }
     if (partition.getIds().isEmpty()) {
       partitions.remove(entry.header().partition());

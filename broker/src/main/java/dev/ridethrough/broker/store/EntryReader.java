@@ -1,15 +1,16 @@
 package dev.ridethrough.broker.store;
 
-import java.util.ArrayList;
-import dev.ridethrough.core.node.Callback;
-import java.util.function.Consumer;
 import dev.ridethrough.broker.disk.Disk;
 import dev.ridethrough.broker.disk.DiskQueue;
-import java.util.HashMap;
+import dev.ridethrough.core.node.Callback;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+
 /** Reads and verifies entries on one disk queue. Damaged entries leave the index. */
 final class EntryReader {
   private record Outcome(Map<StoredEntry, Entry> entries, List<Segment> unreadableSegments) {}
@@ -34,7 +35,9 @@ final class EntryReader {
     for (StoredEntry location : locations) {
       Entry entry = location.findInMemory();
       if (entry == null) {
-        locationsBySegment.computeIfAbsent(location.segment(), _ -> new ArrayList<>()).add(location);
+        locationsBySegment
+            .computeIfAbsent(location.segment(), _ -> new ArrayList<>())
+            .add(location);
       } else {
         outcome.entries().put(location, entry);
       }
@@ -49,7 +52,8 @@ final class EntryReader {
             }));
   }
 
-  private static Outcome readSegments(Disk disk, Map<Segment, List<StoredEntry>> locationsBySegment, Outcome outcome) {
+  private static Outcome readSegments(
+      Disk disk, Map<Segment, List<StoredEntry>> locationsBySegment, Outcome outcome) {
     locationsBySegment.forEach(
         (segment, locations) -> {
           try {

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+
 /** The entries of one step that go to the same stores, from their encoding to their outcome. */
 final class Frame {
   final long id;
@@ -16,7 +17,12 @@ final class Frame {
 
   private final Set<Broker> syncedStores = new HashSet<>();
 
-  Frame(long id, byte[] message, List<Broker> stores, List<PendingRecord> records, long creationMillis) {
+  Frame(
+      long id,
+      byte[] message,
+      List<Broker> stores,
+      List<PendingRecord> records,
+      long creationMillis) {
     this.id = id;
     this.message = message;
     this.stores = stores;
@@ -33,7 +39,8 @@ final class Frame {
         break;
       }
     }
-    return syncedStores.size() >= Math.min(2, stores.size()) && (spansRacks(syncedStores) || !spansRacks(stores));
+    return syncedStores.size() >= Math.min(2, stores.size())
+        && (spansRacks(syncedStores) || !spansRacks(stores));
   }
 
   private static boolean spansRacks(Collection<Broker> brokers) {

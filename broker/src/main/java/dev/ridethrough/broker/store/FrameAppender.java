@@ -1,22 +1,22 @@
 package dev.ridethrough.broker.store;
 
+import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
+import dev.ridethrough.broker.store.StoreMessage.AppendReply;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.MemoryPool;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
-import java.nio.ByteBuffer;
-import dev.ridethrough.core.node.Callback;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.ridethrough.core.node.Log;
-import dev.ridethrough.core.log.LogPartition;
 import java.util.Map;
-import dev.ridethrough.core.node.MemoryPool;
-import org.jspecify.annotations.Nullable;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeoutException;
-import dev.ridethrough.broker.store.StoreMessage.AppendReply;
+import org.jspecify.annotations.Nullable;
 
 /** Packs a step's records into frames, and completes each append at two synced copies. */
 final class FrameAppender {
@@ -89,18 +89,24 @@ final class FrameAppender {
     nextFrameId = environment.random().nextLong() >> 1;
   }
 
-  void appendRecord(LogPartition partition, long timestampMillis, byte[] value, Callback<Long> callback) {
+  void appendRecord(
+      LogPartition partition, long timestampMillis, byte[] value, Callback<Long> callback) {
     if (value.length > Log.MAX_RECORD_BYTES) {
-      throw new IllegalArgumentException("record of %d bytes exceeds MAX_RECORD_BYTES=%d".formatted(value.length, Log.MAX_RECORD_BYTES));
+      throw new IllegalArgumentException(
+          "record of %d bytes exceeds MAX_RECORD_BYTES=%d"
+              .formatted(value.length, Log.MAX_RECORD_BYTES));
     }
     long deadlineMillis = environment.clock().getMonotonicMillis() + TIMEOUT_MILLIS;
-    queuedRecords.add(new PendingRecord(partition, timestampMillis, value, deadlineMillis, callback));
+    queuedRecords.add(
+        new PendingRecord(partition, timestampMillis, value, deadlineMillis, callback));
   }
 
   /** Queues again the records that had no stores, or whose stores have changed. */
   void handleMetadataChange() {
     sortedStoreIds.clear();
-    entryCounts.keySet().removeIf(partition -> metadata.getTrimTimeMillis(partition) == Long.MAX_VALUE);
+    entryCounts
+        .keySet()
+        .removeIf(partition -> metadata.getTrimTimeMillis(partition) == Long.MAX_VALUE);
     while (!unroutedRecords.isEmpty()) {
       queuedRecords.addFirst(unroutedRecords.removeLast());
     }
@@ -139,9 +145,13 @@ final class FrameAppender {
     return hasFailedAny || hasMoreRecords;
   }
 
-  /** Returns whether it stopped at the limit of one step. One frame is admitted even without memory. */
+  /**
+   * Returns whether it stopped at the limit of one step. One frame is admitted even without memory.
+   */
   private boolean buildFrames(long nowMillis) {
-    long roomBytes = Math.clamp(reservation.getLimitBytes(), FRAME_BYTES, MAX_PENDING_BYTES) - reservation.getSizeBytes();
+    long roomBytes =
+        Math.clamp(reservation.getLimitBytes(), FRAME_BYTES, MAX_PENDING_BYTES)
+            - reservation.getSizeBytes();
     Map<List<String>, FrameDraft> drafts = new LinkedHashMap<>();
     long byteCount = 0;
     while (!queuedRecords.isEmpty() && byteCount < Math.min(roomBytes, MAX_STEP_BYTES)) {
@@ -167,13 +177,20 @@ final class FrameAppender {
   private void addFrame(List<String> storeIds, FrameDraft draft, long nowMillis) {
     long frameId = nextFrameId++;
     long offset = offsetClock.readOffset();
-    ByteBuffer message = MessageCodec.allocateAppend(frameId, metadata.getVersion(), draft.byteCount);
+    ByteBuffer message =
+        MessageCodec.allocateAppend(frameId, metadata.getVersion(), draft.byteCount);
     reservation.forceResize(reservation.getSizeBytes() + message.capacity());
     for (EntryDraft entry : draft.entries) {
       long sequence = entryCounts.merge(entry.partition, 1L, Long::sum) - 1;
-      Entry.writeEntry(new EntryHeader(entry.partition, writerId, sequence, offset, entry.timestampMillis, entry.byteCount), entry.records, message);
+      Entry.writeEntry(
+          new EntryHeader(
+              entry.partition, writerId, sequence, offset, entry.timestampMillis, entry.byteCount),
+          entry.records,
+          message);
     }
-    Frame frame = new Frame(frameId, message.array(), metadata.findBrokers(storeIds), draft.records, nowMillis);
+    Frame frame =
+        new Frame(
+            frameId, message.array(), metadata.findBrokers(storeIds), draft.records, nowMillis);
     pendingFrames.put(frameId, frame);
     frame.stores.forEach(store -> getSender(store.address()).addFrame(frame));
   }
@@ -186,7 +203,8 @@ final class FrameAppender {
 
   private boolean failExpiredRecords(long nowMillis) {
     List<PendingRecord> expiredRecords = new ArrayList<>();
-    while (!pendingFrames.isEmpty() && nowMillis >= pendingFrames.firstEntry().getValue().deadlineMillis) {
+    while (!pendingFrames.isEmpty()
+        && nowMillis >= pendingFrames.firstEntry().getValue().deadlineMillis) {
       Frame frame = pendingFrames.firstEntry().getValue();
       removeFrame(frame);
       expiredRecords.addAll(frame.records);
@@ -197,7 +215,12 @@ final class FrameAppender {
       }
     }
     for (PendingRecord record : expiredRecords) {
-      String message = "an append to %s was not synced within %d ms by enough of its stores %s".formatted(record.partition(), TIMEOUT_MILLIS, getStoreIds(metadata.findKey(record.partition())));
+      String message =
+          "an append to %s was not synced within %d ms by enough of its stores %s"
+              .formatted(
+                  record.partition(),
+                  TIMEOUT_MILLIS,
+                  getStoreIds(metadata.findKey(record.partition())));
       record.callback().handleFailure(new TimeoutException(message));
     }
     return !expiredRecords.isEmpty();
@@ -206,14 +229,20 @@ final class FrameAppender {
   private boolean hasOtherStores(Frame frame) {
     List<String> storeIds = frame.stores.stream().map(Broker::id).toList();
     return !metadata.findBrokers(storeIds).equals(frame.stores)
-        || frame.records.stream().anyMatch(record -> !getStoreIds(metadata.findKey(record.partition())).equals(storeIds));
+        || frame.records.stream()
+            .anyMatch(
+                record -> !getStoreIds(metadata.findKey(record.partition())).equals(storeIds));
   }
 
   private List<String> getStoreIds(@Nullable PartitionKey partition) {
-    return partition == null ? List.of() : sortedStoreIds.computeIfAbsent(partition, key -> metadata.getStoreSet(key).currentStores().stream().sorted().toList());
+    return partition == null
+        ? List.of()
+        : sortedStoreIds.computeIfAbsent(
+            partition, key -> metadata.getStoreSet(key).currentStores().stream().sorted().toList());
   }
 
   private FrameSender getSender(String address) {
-    return senders.computeIfAbsent(address, _ -> new FrameSender(environment.transport(), address, pendingFrames));
+    return senders.computeIfAbsent(
+        address, _ -> new FrameSender(environment.transport(), address, pendingFrames));
   }
 }

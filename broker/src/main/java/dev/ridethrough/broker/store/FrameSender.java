@@ -1,5 +1,6 @@
 package dev.ridethrough.broker.store;
 
+import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.node.Transport.Channel;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -7,8 +8,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SequencedMap;
-import dev.ridethrough.core.node.Transport;
 import java.util.TreeMap;
+
 /**
  * Sends frames to one store, with a limit on the unanswered bytes. A frame that becomes durable on
  * the other stores before its turn is left to repair. A store that has stopped answering gets one
@@ -70,12 +71,18 @@ final class FrameSender {
   }
 
   void sendFrames(long nowMillis) {
-    while (!transmissions.isEmpty() && nowMillis - Math.max(progressMillis, transmissions.firstEntry().getValue().timeMillis()) >= REPLY_TIMEOUT_MILLIS) {
+    while (!transmissions.isEmpty()
+        && nowMillis - Math.max(progressMillis, transmissions.firstEntry().getValue().timeMillis())
+            >= REPLY_TIMEOUT_MILLIS) {
       retryFrame(transmissions.firstEntry().getKey());
     }
-    while (!unsentFrames.isEmpty() && nowMillis >= resumeMillis && unansweredBytes < MAX_UNANSWERED_BYTES) {
+    while (!unsentFrames.isEmpty()
+        && nowMillis >= resumeMillis
+        && unansweredBytes < MAX_UNANSWERED_BYTES) {
       Frame frame = unsentFrames.firstEntry().getValue();
-      if (isSuspected && !transmissions.isEmpty() && nowMillis - frame.creationMillis < QUORUM_DELAY_MILLIS) {
+      if (isSuspected
+          && !transmissions.isEmpty()
+          && nowMillis - frame.creationMillis < QUORUM_DELAY_MILLIS) {
         return;
       }
       unsentFrames.remove(frame.id);

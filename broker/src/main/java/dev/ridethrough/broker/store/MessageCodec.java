@@ -1,27 +1,27 @@
 package dev.ridethrough.broker.store;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
+import dev.ridethrough.broker.store.StoreMessage.Append;
+import dev.ridethrough.broker.store.StoreMessage.AppendReply;
+import dev.ridethrough.broker.store.StoreMessage.Fetch;
+import dev.ridethrough.broker.store.StoreMessage.FetchReply;
+import dev.ridethrough.broker.store.StoreMessage.Gap;
+import dev.ridethrough.broker.store.StoreMessage.Inventory;
+import dev.ridethrough.broker.store.StoreMessage.Offer;
+import dev.ridethrough.broker.store.StoreMessage.Push;
+import dev.ridethrough.broker.store.StoreMessage.Subscribe;
+import dev.ridethrough.broker.store.StoreMessage.Unsubscribe;
+import dev.ridethrough.broker.store.StoreMessage.UsageReply;
+import dev.ridethrough.broker.store.StoreMessage.UsageRequest;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.log.InputPosition;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.function.Supplier;
-import dev.ridethrough.broker.store.StoreMessage.Append;
-import dev.ridethrough.broker.store.StoreMessage.AppendReply;
-import dev.ridethrough.broker.store.StoreMessage.Subscribe;
-import dev.ridethrough.broker.store.StoreMessage.Unsubscribe;
-import dev.ridethrough.broker.store.StoreMessage.Offer;
-import dev.ridethrough.broker.store.StoreMessage.Push;
-import dev.ridethrough.broker.store.StoreMessage.Inventory;
-import dev.ridethrough.broker.store.StoreMessage.Gap;
-import dev.ridethrough.broker.store.StoreMessage.Fetch;
-import dev.ridethrough.broker.store.StoreMessage.FetchReply;
-import dev.ridethrough.broker.store.StoreMessage.UsageRequest;
-import dev.ridethrough.broker.store.StoreMessage.UsageReply;
 
 /**
  * Encodes several messages as one transport message: a version, the length of the messages' fields,
@@ -64,7 +64,9 @@ final class MessageCodec {
       int originIndex = entryReader.getPosition();
       List<StoreMessage> messages = new ArrayList<>();
       while (reader.getRemainingBytes() > 0) {
-        messages.add(readMessage(reader, () -> readEntries(bytes, entryReader, originIndex + reader.readVarInt())));
+        messages.add(
+            readMessage(
+                reader, () -> readEntries(bytes, entryReader, originIndex + reader.readVarInt())));
       }
       return messages;
     } catch (FormatException cause) {
@@ -84,7 +86,12 @@ final class MessageCodec {
         fields.writeByte(APPEND).writeLong(append.frameId()).writeVarLong(append.metadataVersion());
         addEntries(append.entries());
       }
-      case AppendReply reply -> fields.writeByte(APPEND_REPLY).writeLong(reply.frameId()).writeBoolean(reply.isSynced()).writeLong(reply.offset());
+      case AppendReply reply ->
+          fields
+              .writeByte(APPEND_REPLY)
+              .writeLong(reply.frameId())
+              .writeBoolean(reply.isSynced())
+              .writeLong(reply.offset());
       case Subscribe request -> {
         fields.writeByte(SUBSCRIBE).writeLong(request.cursorId()).writeVarLong(request.epoch());
         request.partition().writeTo(fields);
@@ -110,24 +117,39 @@ final class MessageCodec {
       }
       case Fetch fetch -> {
         fields.writeByte(FETCH).writeLong(fetch.requestId());
-        fields.writeList(fetch.gaps(), gap -> gap.ids().writeTo(gap.partition().writeTo(fields).writeLong(gap.trimTimeMillis())));
+        fields.writeList(
+            fetch.gaps(),
+            gap ->
+                gap.ids().writeTo(gap.partition().writeTo(fields).writeLong(gap.trimTimeMillis())));
       }
       case FetchReply reply -> {
         fields.writeByte(FETCH_REPLY).writeLong(reply.requestId());
-        fields.writeVarLong(reply.finishedGapCount());
+        fields.writeBoolean(reply.isLast()).writeVarLong(reply.finishedGapCount());
         addEntries(reply.entries());
       }
-      case UsageRequest request -> fields.writeByte(USAGE_REQUEST).writeLong(request.requestId()).writeVarLong(request.topicId()).writeVarLong(request.partitionCount());
-      case UsageReply reply -> fields.writeByte(USAGE_REPLY).writeLong(reply.requestId()).writeVarLong(reply.usableBytes()).writeList(reply.partitionBytes(), fields::writeVarLong);
+      case UsageRequest request ->
+          fields
+              .writeByte(USAGE_REQUEST)
+              .writeLong(request.requestId())
+              .writeVarLong(request.topicId())
+              .writeVarLong(request.partitionCount());
+      case UsageReply reply ->
+          fields
+              .writeByte(USAGE_REPLY)
+              .writeLong(reply.requestId())
+              .writeVarLong(reply.usableBytes())
+              .writeList(reply.partitionBytes(), fields::writeVarLong);
     }
   }
 
   /** Returns a buffer whose whole array is the transport message. */
   ByteBuffer encodeMessages() {
-    byte[] prefix = new ByteWriter().writeByte(VERSION).writeVarLong(fields.getLength()).toByteArray();
+    byte[] prefix =
+        new ByteWriter().writeByte(VERSION).writeVarLong(fields.getLength()).toByteArray();
     ByteBuffer target = ByteBuffer.allocate(prefix.length + getByteCount());
     target.put(prefix).put(fields.getBuffer(), 0, fields.getLength());
-    entries.forEach(entry -> target.put(entry.buffer(), entry.startIndex(), entry.header().byteCount()));
+    entries.forEach(
+        entry -> target.put(entry.buffer(), entry.startIndex(), entry.header().byteCount()));
     return target;
   }
 
@@ -141,16 +163,45 @@ final class MessageCodec {
     int type = reader.readByte();
     return switch (type) {
       case APPEND -> new Append(reader.readLong(), reader.readVarLong(), entries.get());
-      case APPEND_REPLY -> new AppendReply(reader.readLong(), reader.readBoolean(), reader.readLong());
-      case SUBSCRIBE -> new Subscribe(reader.readLong(), reader.readVarInt(), PartitionKey.readFrom(reader), new InputPosition(reader.readLong(), reader.readLong()), reader.readBoolean(), reader.readVarLong(), reader.readVarLong(), EntryIds.readFrom(reader));
+      case APPEND_REPLY ->
+          new AppendReply(reader.readLong(), reader.readBoolean(), reader.readLong());
+      case SUBSCRIBE ->
+          new Subscribe(
+              reader.readLong(),
+              reader.readVarInt(),
+              PartitionKey.readFrom(reader),
+              new InputPosition(reader.readLong(), reader.readLong()),
+              reader.readBoolean(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              EntryIds.readFrom(reader));
       case UNSUBSCRIBE -> new Unsubscribe(reader.readLong());
       case OFFER -> new Offer(reader.readLong(), reader.readVarInt(), EntryIds.readFrom(reader));
-      case PUSH -> new Push(reader.readLong(), reader.readVarInt(), reader.readVarLong(), entries.get());
-      case INVENTORY -> new Inventory(reader.readString(), reader.readVarLong(), PartitionKey.readFrom(reader), EntryIds.readFrom(reader));
-      case FETCH -> new Fetch(reader.readLong(), reader.readList(() -> new Gap(PartitionKey.readFrom(reader), reader.readLong(), EntryIds.readFrom(reader))));
-      case FETCH_REPLY -> new FetchReply(reader.readLong(), reader.readVarInt(), entries.get());
-      case USAGE_REQUEST -> new UsageRequest(reader.readLong(), reader.readVarLong(), reader.readVarInt());
-      case USAGE_REPLY -> new UsageReply(reader.readLong(), reader.readVarLong(), reader.readList(reader::readVarLong));
+      case PUSH ->
+          new Push(reader.readLong(), reader.readVarInt(), reader.readVarLong(), entries.get());
+      case INVENTORY ->
+          new Inventory(
+              reader.readString(),
+              reader.readVarLong(),
+              PartitionKey.readFrom(reader),
+              EntryIds.readFrom(reader));
+      case FETCH ->
+          new Fetch(
+              reader.readLong(),
+              reader.readList(
+                  () ->
+                      new Gap(
+                          PartitionKey.readFrom(reader),
+                          reader.readLong(),
+                          EntryIds.readFrom(reader))));
+      case FETCH_REPLY ->
+          new FetchReply(
+              reader.readLong(), reader.readBoolean(), reader.readVarInt(), entries.get());
+      case USAGE_REQUEST ->
+          new UsageRequest(reader.readLong(), reader.readVarLong(), reader.readVarInt());
+      case USAGE_REPLY ->
+          new UsageReply(
+              reader.readLong(), reader.readVarLong(), reader.readList(reader::readVarLong));
       default -> throw new FormatException("store message has unknown type=" + type);
     };
   }
@@ -160,7 +211,8 @@ final class MessageCodec {
     while (reader.getPosition() < endIndex) {
       Entry entry = Entry.findEntry(bytes, reader.getPosition(), Math.min(endIndex, bytes.length));
       if (entry == null) {
-        throw new FormatException("entry at position=%d is truncated".formatted(reader.getPosition()));
+        throw new FormatException(
+            "entry at position=%d is truncated".formatted(reader.getPosition()));
       }
       entries.add(entry);
       reader.skipBytes(entry.header().byteCount());

@@ -1,17 +1,18 @@
 package dev.ridethrough.broker.store;
 
-import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.ordered.BrokerMetadata;
+import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
+import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
+import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
+import dev.ridethrough.core.log.LogPartition;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.ridethrough.core.log.LogPartition;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
 import java.util.function.Supplier;
-import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
+import org.jspecify.annotations.Nullable;
+
 /** The latest {@link BrokerMetadata}, indexed for look-ups. */
 final class MetadataView {
   private final Supplier<BrokerMetadata> supplier;
@@ -55,7 +56,9 @@ final class MetadataView {
 
   @Nullable PartitionKey findKey(LogPartition partition) {
     Topic topic = topicsByName.get(partition.topic());
-    return topic == null || partition.index() >= topic.partitions().size() ? null : new PartitionKey(topic.id(), partition.index());
+    return topic == null || partition.index() >= topic.partitions().size()
+        ? null
+        : new PartitionKey(topic.id(), partition.index());
   }
 
   /** Returns an empty set for an unknown partition. */
@@ -66,7 +69,9 @@ final class MetadataView {
         : topic.partitions().get(partition.index());
   }
 
-  /** Returns Long.MAX_VALUE for a deleted topic, and Long.MIN_VALUE for one that is not known yet. */
+  /**
+   * Returns Long.MAX_VALUE for a deleted topic, and Long.MIN_VALUE for one that is not known yet.
+   */
   long getTrimTimeMillis(PartitionKey partition) {
     Topic topic = topicsById.get(partition.topicId());
     if (topic != null) {

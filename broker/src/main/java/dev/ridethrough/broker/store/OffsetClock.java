@@ -1,12 +1,15 @@
 package dev.ridethrough.broker.store;
 
 import dev.ridethrough.core.node.Clock;
+
 /**
  * The source of offsets: microseconds that never go back, and that adopt any later reading of
  * another node. So all nodes agree within a round trip, whatever their wall clocks say.
  */
 final class OffsetClock {
-  /** The offset that every append reports. It precedes all readings, and exceeds Kafka's offsets. */
+  /**
+   * The offset that every append reports. It precedes all readings, and exceeds Kafka's offsets.
+   */
   static final long START_OFFSET = 1L << 34;
 
   private final Clock clock;
@@ -14,7 +17,8 @@ final class OffsetClock {
 
   OffsetClock(Clock clock) {
     this.clock = clock;
-    originMicros = Math.max(2 * START_OFFSET, clock.getEpochMillis() * 1_000) - clock.getNanos() / 1_000;
+    originMicros =
+        Math.max(2 * START_OFFSET, clock.getEpochMillis() * 1_000) - clock.getNanos() / 1_000;
   }
 
   long readOffset() {

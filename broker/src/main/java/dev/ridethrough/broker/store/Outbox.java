@@ -1,9 +1,10 @@
 package dev.ridethrough.broker.store;
 
+import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.node.Transport.Channel;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import dev.ridethrough.core.node.Transport;
+
 /** Joins the messages of one event-loop step into one transport message for each destination. */
 final class Outbox {
   private static final int FLUSH_BYTES = 256 << 10;
@@ -35,6 +36,7 @@ final class Outbox {
   }
 
   private void sendBatch(Destination destination, MessageCodec batch) {
-    transport.sendMessage(destination.address(), destination.channel(), batch.encodeMessages().array());
+    transport.sendMessage(
+        destination.address(), destination.channel(), batch.encodeMessages().array());
   }
 }

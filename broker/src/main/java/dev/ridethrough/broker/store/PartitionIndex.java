@@ -1,17 +1,18 @@
 package dev.ridethrough.broker.store;
 
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.util.Comparator;
 import dev.ridethrough.core.log.InputPosition;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /** Locates the entries of one partition. It takes about 30 bytes for each. */
 final class PartitionIndex {
   private static final int PAGE_SIZE = 64;
@@ -68,12 +69,15 @@ final class PartitionIndex {
   /** Adds an entry that it does not hold. */
   void addEntry(StoredEntry entry) {
     EntryHeader header = entry.header();
-    Page page = pages.computeIfAbsent(PageKey.of(header.writerId(), header.sequence()), _ -> new Page());
+    Page page =
+        pages.computeIfAbsent(PageKey.of(header.writerId(), header.sequence()), _ -> new Page());
     int slot = getSlot(header.sequence());
     page.segments[slot] = entry.segment();
     page.offsets[slot] = header.offset();
     page.timestamps[slot] = header.timestampMillis();
-    page.locations[slot] = ((long) entry.position() << SIZE_BITS | header.byteCount()) << DELAY_BITS | entry.delayMillis();
+    page.locations[slot] =
+        ((long) entry.position() << SIZE_BITS | header.byteCount()) << DELAY_BITS
+            | entry.delayMillis();
     page.minTimestampMillis = Math.min(page.minTimestampMillis, header.timestampMillis());
     page.maxTimestampMillis = Math.max(page.maxTimestampMillis, header.timestampMillis());
     page.entryCount++;
@@ -106,13 +110,19 @@ final class PartitionIndex {
    * Removes entries from {@code heldIds}, a subset of its own, and returns them in the order of
    * their offsets, until they reach {@code limitBytes} or one fails {@code condition}.
    */
-  List<StoredEntry> takeEntries(EntryIds heldIds, long limitBytes, Predicate<StoredEntry> condition) {
-    Queue<StoredEntry> firstEntries = new PriorityQueue<>(Comparator.comparingLong(entry -> entry.header().offset()));
-    BiConsumer<Long, Long> collector = (writerId, sequence) -> firstEntries.add(Objects.requireNonNull(findEntry(writerId, sequence)));
+  List<StoredEntry> takeEntries(
+      EntryIds heldIds, long limitBytes, Predicate<StoredEntry> condition) {
+    Queue<StoredEntry> firstEntries =
+        new PriorityQueue<>(Comparator.comparingLong(entry -> entry.header().offset()));
+    BiConsumer<Long, Long> collector =
+        (writerId, sequence) ->
+            firstEntries.add(Objects.requireNonNull(findEntry(writerId, sequence)));
     heldIds.visitFirstIds(collector);
     List<StoredEntry> entries = new ArrayList<>();
     long byteCount = 0;
-    while (byteCount < limitBytes && !firstEntries.isEmpty() && condition.test(firstEntries.element())) {
+    while (byteCount < limitBytes
+        && !firstEntries.isEmpty()
+        && condition.test(firstEntries.element())) {
       StoredEntry entry = firstEntries.remove();
       entries.add(entry);
       byteCount += entry.header().byteCount();
@@ -132,8 +142,12 @@ final class PartitionIndex {
           }
           int firstSlot = 0;
           for (int slot = 0; slot <= PAGE_SIZE; slot++) {
-            if (slot == PAGE_SIZE || page.segments[slot] == null || !StoredEntry.isSelected(start, page.timestamps[slot], page.offsets[slot], page.getDelayMillis(slot))) {
-              selected.addRange(key.writerId(), key.firstSequence() + firstSlot, key.firstSequence() + slot);
+            if (slot == PAGE_SIZE
+                || page.segments[slot] == null
+                || !StoredEntry.isSelected(
+                    start, page.timestamps[slot], page.offsets[slot], page.getDelayMillis(slot))) {
+              selected.addRange(
+                  key.writerId(), key.firstSequence() + firstSlot, key.firstSequence() + slot);
               firstSlot = slot + 1;
             }
           }
@@ -141,7 +155,10 @@ final class PartitionIndex {
     return selected;
   }
 
-  /** Returns up to about {@code limitCount} entries before {@code timeMillis} that pass {@code filter}. */
+  /**
+   * Returns up to about {@code limitCount} entries before {@code timeMillis} that pass {@code
+   * filter}.
+   */
   List<StoredEntry> listEntriesBefore(long timeMillis, Predicate<Segment> filter, int limitCount) {
     List<StoredEntry> entries = new ArrayList<>();
     for (Map.Entry<PageKey, Page> keyedPage : pages.entrySet()) {
@@ -166,8 +183,16 @@ final class PartitionIndex {
     }
     long location = page.locations[slot] >>> DELAY_BITS;
     int byteCount = (int) location & ((1 << SIZE_BITS) - 1);
-    EntryHeader header = new EntryHeader(partition, key.writerId(), key.firstSequence() + slot, page.offsets[slot], page.timestamps[slot], byteCount);
-    return new StoredEntry(header, segment, (int) (location >>> SIZE_BITS), page.getDelayMillis(slot));
+    EntryHeader header =
+        new EntryHeader(
+            partition,
+            key.writerId(),
+            key.firstSequence() + slot,
+            page.offsets[slot],
+            page.timestamps[slot],
+            byteCount);
+    return new StoredEntry(
+        header, segment, (int) (location >>> SIZE_BITS), page.getDelayMillis(slot));
   }
 
   private static int getSlot(long sequence) {

@@ -1,22 +1,22 @@
 package dev.ridethrough.broker.store;
 
-import java.util.ArrayList;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
+import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
+import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
+import dev.ridethrough.broker.store.StoreMessage.Inventory;
 import dev.ridethrough.core.node.Transport.Channel;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
-import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
 import java.util.TreeMap;
-import dev.ridethrough.broker.store.StoreMessage.Inventory;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Exchanges inventories with the other stores, and derives from them what this store lacks, and when
- * a partition no longer needs its earlier stores. No inventory ever causes a deletion.
+ * Exchanges inventories with the other stores, and derives from them what this store lacks, and
+ * when a partition no longer needs its earlier stores. No inventory ever causes a deletion.
  */
 final class PeerInventories {
   private static final long INTERVAL_MILLIS = 1_000;
@@ -30,7 +30,12 @@ final class PeerInventories {
    * @param missingIds what this store lacks of it and of the one before, so is no longer in flight
    * @param isFirst whether there was none before
    */
-  record PeerInventory(String address, Inventory inventory, EntryIds missingIds, boolean isFirst, long arrivalMillis) {}
+  record PeerInventory(
+      String address,
+      Inventory inventory,
+      EntryIds missingIds,
+      boolean isFirst,
+      long arrivalMillis) {}
 
   /** A store set with earlier stores, since this store has known it. */
   private static final class Handover {
@@ -59,7 +64,12 @@ final class PeerInventories {
   private long nextRoundMillis = Long.MIN_VALUE;
   private boolean isCaughtUp;
 
-  PeerInventories(String storeId, MetadataView metadata, EntryIndex index, SegmentWriter writer, Outbox outbox) {
+  PeerInventories(
+      String storeId,
+      MetadataView metadata,
+      EntryIndex index,
+      SegmentWriter writer,
+      Outbox outbox) {
     this.storeId = storeId;
     this.metadata = metadata;
     this.index = index;
@@ -85,7 +95,9 @@ final class PeerInventories {
     PeerInventory previous = peers.get(inventory.storeId());
     EntryIds missingIds = previous == null ? new EntryIds() : previous.inventory().ids();
     missingIds.removeAll(index.getPartition(partition).getIds()).retainAll(inventory.ids());
-    peers.put(inventory.storeId(), new PeerInventory(address, inventory, missingIds, previous == null, nowMillis));
+    peers.put(
+        inventory.storeId(),
+        new PeerInventory(address, inventory, missingIds, previous == null, nowMillis));
     return !missingIds.isEmpty();
   }
 
@@ -106,7 +118,9 @@ final class PeerInventories {
   long countMissingEntries() {
     Map<PartitionKey, EntryIds> missingIds = new HashMap<>();
     for (PeerInventory peer : listIncomplete()) {
-      missingIds.computeIfAbsent(peer.inventory().partition(), _ -> new EntryIds()).addAll(peer.missingIds());
+      missingIds
+          .computeIfAbsent(peer.inventory().partition(), _ -> new EntryIds())
+          .addAll(peer.missingIds());
     }
     return missingIds.values().stream().mapToLong(EntryIds::countEntries).sum();
   }
@@ -117,11 +131,19 @@ final class PeerInventories {
     }
     nextRoundMillis = nowMillis + INTERVAL_MILLIS;
     inventories.keySet().removeIf(partition -> !isCurrentStore(partition));
-    inventories.values().forEach(peers -> peers.values().removeIf(peer -> nowMillis - peer.arrivalMillis() >= EXPIRY_MILLIS));
-    handovers.entrySet().removeIf(entry -> !entry.getValue().stores.equals(metadata.getStoreSet(entry.getKey())));
+    inventories
+        .values()
+        .forEach(
+            peers ->
+                peers.values().removeIf(peer -> nowMillis - peer.arrivalMillis() >= EXPIRY_MILLIS));
+    handovers
+        .entrySet()
+        .removeIf(entry -> !entry.getValue().stores.equals(metadata.getStoreSet(entry.getKey())));
     Map<PartitionKey, EntryIds> unsyncedIds = new HashMap<>();
     for (StoredEntry entry : writer.listUnsyncedEntries()) {
-      unsyncedIds.computeIfAbsent(entry.header().partition(), _ -> new EntryIds()).addEntry(entry.header());
+      unsyncedIds
+          .computeIfAbsent(entry.header().partition(), _ -> new EntryIds())
+          .addEntry(entry.header());
     }
     boolean hasComparedAll = true;
     for (Topic topic : metadata.listTopics()) {
@@ -129,10 +151,13 @@ final class PeerInventories {
         PartitionKey partition = new PartitionKey(topic.id(), partitionIndex);
         StoreSet stores = topic.partitions().get(partitionIndex);
         EntryIds ids = index.getPartition(partition).getIds();
-        // An earlier store lists all that it may acknowledge, and a current one only what is durable.
+        // An earlier store lists all that it may acknowledge, and a current one only what is
+        // durable.
         if (isCurrentStore(partition)) {
           ids = ids.copyIds().removeAll(unsyncedIds.getOrDefault(partition, new EntryIds()));
-          hasComparedAll &= stores.currentStores().size() == 1 || getPeers(partition).values().stream().anyMatch(peer -> !peer.isFirst());
+          hasComparedAll &=
+              stores.currentStores().size() == 1
+                  || getPeers(partition).values().stream().anyMatch(peer -> !peer.isFirst());
           if (!stores.earlierStores().isEmpty() && isHandoverComplete(partition, ids, nowMillis)) {
             releaseHandler.releaseEarlierStores(topic.name(), partitionIndex, stores);
           }
@@ -149,18 +174,24 @@ final class PeerInventories {
     }
     for (Broker peer : metadata.findBrokers(stores.currentStores())) {
       if (!peer.id().equals(storeId)) {
-        outbox.addMessage(peer.address(), Channel.STORE_REPAIR, new Inventory(storeId, metadata.getVersion(), partition, ids));
+        outbox.addMessage(
+            peer.address(),
+            Channel.STORE_REPAIR,
+            new Inventory(storeId, metadata.getVersion(), partition, ids));
       }
     }
   }
 
   /**
    * Returns whether every current store has synced all that any store held at the change. One
-   * earlier store may stay silent if the partition has three stores, as each entry has a second copy.
+   * earlier store may stay silent if the partition has three stores, as each entry has a second
+   * copy.
    */
   private boolean isHandoverComplete(PartitionKey partition, EntryIds ownIds, long nowMillis) {
     StoreSet stores = metadata.getStoreSet(partition);
-    Handover handover = handovers.computeIfAbsent(partition, _ -> new Handover(stores, metadata.getVersion(), nowMillis));
+    Handover handover =
+        handovers.computeIfAbsent(
+            partition, _ -> new Handover(stores, metadata.getVersion(), nowMillis));
     Map<String, EntryIds> idsByStore = new HashMap<>(Map.of(storeId, ownIds));
     for (PeerInventory peer : getPeers(partition).values()) {
       if (peer.inventory().metadataVersion() < handover.metadataVersion) {
@@ -168,18 +199,29 @@ final class PeerInventories {
       }
       idsByStore.put(peer.inventory().storeId(), peer.inventory().ids());
     }
-    long silentCount = metadata.findBrokers(stores.earlierStores()).stream().filter(broker -> broker.state() != BrokerState.REMOVED && !idsByStore.containsKey(broker.id())).count();
-    boolean toleratesSilence = stores.currentStores().size() >= 3 && nowMillis - handover.startMillis >= EXPIRY_MILLIS;
-    if (!idsByStore.keySet().containsAll(stores.currentStores()) || silentCount > (toleratesSilence ? 1 : 0)) {
+    long silentCount =
+        metadata.findBrokers(stores.earlierStores()).stream()
+            .filter(
+                broker ->
+                    broker.state() != BrokerState.REMOVED && !idsByStore.containsKey(broker.id()))
+            .count();
+    boolean toleratesSilence =
+        stores.currentStores().size() >= 3 && nowMillis - handover.startMillis >= EXPIRY_MILLIS;
+    if (!idsByStore.keySet().containsAll(stores.currentStores())
+        || silentCount > (toleratesSilence ? 1 : 0)) {
       return false;
     }
     EntryIds existingIds = new EntryIds();
     idsByStore.values().forEach(existingIds::addAll);
-    EntryIds requiredIds = handover.requiredIds == null ? existingIds : handover.requiredIds.retainAll(existingIds);
+    EntryIds requiredIds =
+        handover.requiredIds == null ? existingIds : handover.requiredIds.retainAll(existingIds);
     handover.requiredIds = requiredIds;
-    stores.earlierStores().forEach(id -> requiredIds.addAll(idsByStore.getOrDefault(id, new EntryIds())));
+    stores
+        .earlierStores()
+        .forEach(id -> requiredIds.addAll(idsByStore.getOrDefault(id, new EntryIds())));
     idsByStore.keySet().retainAll(stores.currentStores());
-    return idsByStore.values().stream().allMatch(ids -> requiredIds.copyIds().removeAll(ids).isEmpty());
+    return idsByStore.values().stream()
+        .allMatch(ids -> requiredIds.copyIds().removeAll(ids).isEmpty());
   }
 
   private Map<String, PeerInventory> getPeers(PartitionKey partition) {

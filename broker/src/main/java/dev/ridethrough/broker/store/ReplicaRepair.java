@@ -1,25 +1,28 @@
 package dev.ridethrough.broker.store;
 
-import java.util.ArrayList;
-import dev.ridethrough.core.node.Transport.Channel;
-import java.util.Comparator;
 import dev.ridethrough.broker.disk.DiskQueue;
-import java.util.HashMap;
+import dev.ridethrough.broker.store.PeerInventories.PeerInventory;
+import dev.ridethrough.broker.store.StoreMessage.Fetch;
+import dev.ridethrough.broker.store.StoreMessage.FetchReply;
+import dev.ridethrough.broker.store.StoreMessage.Gap;
 import dev.ridethrough.core.log.InputPosition;
+import dev.ridethrough.core.node.Transport.Channel;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import dev.ridethrough.broker.store.StoreMessage.Gap;
-import dev.ridethrough.broker.store.StoreMessage.Fetch;
-import dev.ridethrough.broker.store.StoreMessage.FetchReply;
 
-import dev.ridethrough.broker.store.PeerInventories.PeerInventory;
 /**
  * Copies missing entries from peers, and serves their requests. One fetch is in progress at a time,
  * and a pause as long as its sync follows, so repair yields to live work on a busy disk.
  */
 final class ReplicaRepair {
   private static final int FETCH_BYTES = 4 << 20;
+  private static final int PART_BYTES = 256 << 10;
   private static final int MAX_GAP_COUNT = 256;
   private static final int MAX_PENDING_READ_COUNT = 4;
   private static final long MIN_PAUSE_MILLIS = 5;
@@ -44,7 +47,13 @@ final class ReplicaRepair {
   private boolean mayLackEntries;
   private long repairedEntryCount;
 
-  ReplicaRepair(StoreEnvironment environment, MetadataView metadata, EntryIndex index, SegmentWriter writer, DiskQueue readQueue, Outbox outbox) {
+  ReplicaRepair(
+      StoreEnvironment environment,
+      MetadataView metadata,
+      EntryIndex index,
+      SegmentWriter writer,
+      DiskQueue readQueue,
+      Outbox outbox) {
     this.environment = environment;
     this.metadata = metadata;
     this.index = index;
@@ -70,52 +79,96 @@ final class ReplicaRepair {
     if (!mayLackEntries) {
       return;
     }
-    String address = incomplete.stream().map(PeerInventory::address).min(Comparator.comparingLong(this::getLatencyMillis)).orElseThrow();
-    List<PeerInventory> sources = incomplete.stream().filter(peer -> peer.address().equals(address)).limit(MAX_GAP_COUNT).toList();
-    long timeoutMillis = Math.clamp(2 * getLatencyMillis(address), MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
+    String address =
+        incomplete.stream()
+            .map(PeerInventory::address)
+            .min(Comparator.comparingLong(this::getLatencyMillis))
+            .orElseThrow();
+    List<PeerInventory> sources =
+        incomplete.stream()
+            .filter(peer -> peer.address().equals(address))
+            .limit(MAX_GAP_COUNT)
+            .toList();
+    long timeoutMillis =
+        Math.clamp(2 * getLatencyMillis(address), MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
     latencyMillisByAddress.put(address, timeoutMillis);
     fetchStartMillis = nowMillis;
     nextFetchMillis = nowMillis + timeoutMillis;
     pendingFetch = new PendingFetch(environment.random().nextLong(), sources);
-    outbox.addMessage(address, Channel.STORE_REPAIR, new Fetch(pendingFetch.requestId(), sources.stream().map(this::createGap).toList()));
+    outbox.addMessage(
+        address,
+        Channel.STORE_REPAIR,
+        new Fetch(pendingFetch.requestId(), sources.stream().map(this::createGap).toList()));
   }
 
   void handleFetch(String address, Fetch fetch) {
     if (reader.getPendingCount() >= MAX_PENDING_READ_COUNT) {
       return;
     }
-    List<StoredEntry> locations = new ArrayList<>();
+    Deque<StoredEntry> locations = new ArrayDeque<>();
     int finishedGapCount = collectEntries(fetch.gaps(), locations);
-    reader.readEntries(locations, entries -> outbox.addMessage(address, Channel.STORE_REPAIR, new FetchReply(fetch.requestId(), finishedGapCount, List.copyOf(entries.values()))));
+    sendNextPart(address, fetch.requestId(), finishedGapCount, locations);
   }
 
   void handleReply(String address, FetchReply reply, long nowMillis) {
     PendingFetch fetch = pendingFetch;
-    if (fetch == null || fetch.requestId() != reply.requestId()) {
-      return;
+    boolean endsFetch = fetch != null && fetch.requestId() == reply.requestId() && reply.isLast();
+    if (fetch != null && endsFetch) {
+      pendingFetch = null;
+      nextFetchMillis = Long.MAX_VALUE;
+      latencyMillisByAddress.put(address, nowMillis - fetchStartMillis);
+      fetch.sources().stream()
+          .limit(reply.finishedGapCount())
+          .forEach(peer -> peer.missingIds().retainAll(new EntryIds()));
     }
-    pendingFetch = null;
-    nextFetchMillis = Long.MAX_VALUE;
-    latencyMillisByAddress.put(address, nowMillis - fetchStartMillis);
-    fetch.sources().stream().limit(reply.finishedGapCount()).forEach(peer -> peer.missingIds().retainAll(new EntryIds()));
-    List<Entry> entries = reply.entries().stream().filter(entry -> entry.isIntact() && !index.containsEntry(entry.header())).toList();
+    List<Entry> entries =
+        reply.entries().stream()
+            .filter(entry -> entry.isIntact() && !index.containsEntry(entry.header()))
+            .toList();
     writer.appendEntries(
         entries,
         0,
         isSynced -> {
-          long endMillis = environment.clock().getMonotonicMillis();
           repairedEntryCount += isSynced ? entries.size() : 0;
-          nextFetchMillis = endMillis + (isSynced ? Math.clamp(endMillis - nowMillis, MIN_PAUSE_MILLIS, MIN_TIMEOUT_MILLIS) : MIN_TIMEOUT_MILLIS);
+          if (endsFetch) {
+            long endMillis = environment.clock().getMonotonicMillis();
+            long pauseMillis = isSynced ? endMillis - nowMillis : MIN_TIMEOUT_MILLIS;
+            nextFetchMillis =
+                endMillis + Math.clamp(pauseMillis, MIN_PAUSE_MILLIS, MIN_TIMEOUT_MILLIS);
+          }
         });
   }
 
-  /** Adds one reply's entries to {@code locations}, and returns how many gaps they finish. */
-  private int collectEntries(List<Gap> gaps, List<StoredEntry> locations) {
+  /** Small parts keep each step short, and let replay reads take turns with them. */
+  private void sendNextPart(
+      String address, long requestId, int finishedGapCount, Deque<StoredEntry> locations) {
+    List<StoredEntry> part = new ArrayList<>();
+    int byteCount = 0;
+    while (byteCount < PART_BYTES && !locations.isEmpty()) {
+      part.add(locations.removeFirst());
+      byteCount += part.getLast().header().byteCount();
+    }
+    reader.readEntries(
+        part,
+        entries -> {
+          FetchReply reply =
+              new FetchReply(
+                  requestId, locations.isEmpty(), finishedGapCount, List.copyOf(entries.values()));
+          outbox.addMessage(address, Channel.STORE_REPAIR, reply);
+          if (!reply.isLast()) {
+            sendNextPart(address, requestId, finishedGapCount, locations);
+          }
+        });
+  }
+
+  /** Adds one fetch's entries to {@code locations}, and returns how many gaps they finish. */
+  private int collectEntries(List<Gap> gaps, Deque<StoredEntry> locations) {
     long remainingBytes = FETCH_BYTES;
     for (int gapIndex = 0; gapIndex < gaps.size(); gapIndex++) {
       Gap gap = gaps.get(gapIndex);
       PartitionIndex partition = index.getPartition(gap.partition());
-      EntryIds ids = gap.ids().retainAll(partition.selectIds(new InputPosition(0, gap.trimTimeMillis())));
+      EntryIds ids =
+          gap.ids().retainAll(partition.selectIds(new InputPosition(0, gap.trimTimeMillis())));
       for (StoredEntry location : partition.takeEntries(ids, remainingBytes, _ -> true)) {
         locations.add(location);
         remainingBytes -= location.header().byteCount();

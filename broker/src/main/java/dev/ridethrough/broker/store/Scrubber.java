@@ -1,13 +1,14 @@
 package dev.ridethrough.broker.store;
 
-import dev.ridethrough.core.node.Callback;
-import java.util.stream.Collectors;
-import java.util.Comparator;
 import dev.ridethrough.broker.disk.DiskQueue;
+import dev.ridethrough.core.node.Callback;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Set;
+
 /**
  * Verifies segments in the background, each at intervals that double. It also restores the entries
  * of a segment that was unreadable for a time.
@@ -55,14 +56,19 @@ final class Scrubber {
       }
     }
     segments.listSegments().stream()
-        .filter(segment -> segment.needsScan ? segment.isSealed : segment.liveBytes > 0 && segment.syncedBytes > 0)
+        .filter(
+            segment ->
+                segment.needsScan
+                    ? segment.isSealed
+                    : segment.liveBytes > 0 && segment.syncedBytes > 0)
         .min(Comparator.comparingLong(segment -> segment.scrubTimeMillis))
         .filter(segment -> segment.scrubTimeMillis <= nowMillis)
         .ifPresent(segment -> scanSegment(segment, nowMillis));
   }
 
   private static void scheduleScan(Segment segment, long nowMillis) {
-    segment.scrubIntervalMillis = Math.clamp(2 * segment.scrubIntervalMillis, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
+    segment.scrubIntervalMillis =
+        Math.clamp(2 * segment.scrubIntervalMillis, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
     segment.scrubTimeMillis = nowMillis + segment.scrubIntervalMillis;
   }
 
@@ -72,7 +78,10 @@ final class Scrubber {
     int byteCount = segment.syncedBytes;
     boolean isRecovery = segment.needsScan;
     queue.submitOperation(
-        disk -> isRecovery ? segment.file.recoverContent(disk) : segment.file.scanContent(disk, byteCount),
+        disk ->
+            isRecovery
+                ? segment.file.recoverContent(disk)
+                : segment.file.scanContent(disk, byteCount),
         Callback.of(
             content -> {
               nextScanMillis = nowMillis + byteCount / BYTES_PER_MILLI;
@@ -92,8 +101,13 @@ final class Scrubber {
             }));
   }
 
-  private void removeOtherEntries(Segment segment, int byteCount, List<SegmentFile.Row> intactRows) {
-    Set<Integer> positions = intactRows.stream().map(SegmentFile.Row::position).collect(Collectors.toSet());
-    index.removeCorruptEntries(index.listEntries(segment).stream().filter(entry -> entry.position() < byteCount && !positions.contains(entry.position())).toList());
+  private void removeOtherEntries(
+      Segment segment, int byteCount, List<SegmentFile.Row> intactRows) {
+    Set<Integer> positions =
+        intactRows.stream().map(SegmentFile.Row::position).collect(Collectors.toSet());
+    index.removeCorruptEntries(
+        index.listEntries(segment).stream()
+            .filter(entry -> entry.position() < byteCount && !positions.contains(entry.position()))
+            .toList());
   }
 }

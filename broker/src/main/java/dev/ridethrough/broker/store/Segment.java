@@ -2,6 +2,7 @@ package dev.ridethrough.broker.store;
 
 import java.util.Map;
 import java.util.TreeMap;
+
 /** The state of one segment file. Only {@link #file} may be used off the event loop. */
 final class Segment {
   final SegmentFile file;

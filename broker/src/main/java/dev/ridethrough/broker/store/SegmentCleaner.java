@@ -1,11 +1,12 @@
 package dev.ridethrough.broker.store;
 
+import dev.ridethrough.broker.disk.DiskQueue;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
-import dev.ridethrough.broker.disk.DiskQueue;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * Frees disk space, one segment at a time. It deletes segments without live entries. From a segment
  * that stays mostly dead, as when jobs with short and long windows share it, it moves the rest.
@@ -29,7 +30,8 @@ final class SegmentCleaner {
   private long nextStepMillis = Long.MIN_VALUE;
   private long stepStartMillis;
 
-  SegmentCleaner(Clock clock, DiskQueue queue, SegmentTable segments, SegmentWriter writer, EntryIndex index) {
+  SegmentCleaner(
+      Clock clock, DiskQueue queue, SegmentTable segments, SegmentWriter writer, EntryIndex index) {
     this.clock = clock;
     this.queue = queue;
     this.segments = segments;
@@ -55,7 +57,8 @@ final class SegmentCleaner {
         sparseSegment = segment.isSealed ? segment : sparseSegment;
         writer.closeSegment(segment);
       } else {
-        segment.compactionTimeMillis = Math.min(segment.compactionTimeMillis, nowMillis + COMPACTION_DELAY_MILLIS);
+        segment.compactionTimeMillis =
+            Math.min(segment.compactionTimeMillis, nowMillis + COMPACTION_DELAY_MILLIS);
       }
     }
     if (sparseSegment != null) {
@@ -78,11 +81,17 @@ final class SegmentCleaner {
   private void compactSegment(Segment segment) {
     nextStepMillis = Long.MAX_VALUE;
     segment.compactionTimeMillis = Long.MAX_VALUE;
-    queue.submitOperation(segment.file::loadContent, Callback.of(content -> moveEntries(segment, content), cause -> failStep(segment, cause)));
+    queue.submitOperation(
+        segment.file::loadContent,
+        Callback.of(content -> moveEntries(segment, content), cause -> failStep(segment, cause)));
   }
 
   private void moveEntries(Segment segment, SegmentFile.Content content) {
-    List<StoredEntry> locations = content.rows().stream().map(row -> new StoredEntry(row.header(), segment, row.position(), 0)).filter(index::isCurrent).toList();
+    List<StoredEntry> locations =
+        content.rows().stream()
+            .map(row -> new StoredEntry(row.header(), segment, row.position(), 0))
+            .filter(index::isCurrent)
+            .toList();
     reader.readEntries(locations, entries -> writer.moveEntries(entries, this::finishStep));
   }
 

@@ -1,22 +1,23 @@
 package dev.ridethrough.broker.store;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
 import dev.ridethrough.broker.disk.Disk;
 import dev.ridethrough.core.codec.FormatException;
-import java.util.HashMap;
+import dev.ridethrough.core.node.Log;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.HexFormat;
-import dev.ridethrough.core.node.Log;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.nio.file.NoSuchFileException;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The stored format. A segment holds entries of any partitions, each after the segment's marker: a
  * random number, by which a scan finds the next entry after damage, and which no record's author
@@ -27,7 +28,8 @@ record SegmentFile(long number, long marker) {
   static final int MARKER_BYTES = Long.BYTES;
 
   private static final int VERSION = 1;
-  private static final Pattern NAME = Pattern.compile("(\\p{XDigit}{16})-(\\p{XDigit}{16})\\.v(\\d{1,9})\\.(?:segment|index)");
+  private static final Pattern NAME =
+      Pattern.compile("(\\p{XDigit}{16})-(\\p{XDigit}{16})\\.v(\\d{1,9})\\.(?:segment|index)");
   private static final int SCAN_BUFFER_BYTES = 3 << 20;
   private static final int INDEX_ROW_BYTES = EntryHeader.BYTES + Integer.BYTES;
 
@@ -37,7 +39,8 @@ record SegmentFile(long number, long marker) {
   /** The intact entries within the first {@code byteCount} bytes of a segment. */
   record Content(List<Row> rows, int byteCount) {
     int countDamagedBytes() {
-      return byteCount - rows.stream().mapToInt(row -> MARKER_BYTES + row.header().byteCount()).sum();
+      return byteCount
+          - rows.stream().mapToInt(row -> MARKER_BYTES + row.header().byteCount()).sum();
     }
   }
 
@@ -48,9 +51,13 @@ record SegmentFile(long number, long marker) {
       Matcher matcher = NAME.matcher(name);
       if (matcher.matches()) {
         if (Integer.parseInt(matcher.group(3)) != VERSION) {
-          throw new FormatException("file=%s has version=%s, expected %d".formatted(name, matcher.group(3), VERSION));
+          throw new FormatException(
+              "file=%s has version=%s, expected %d".formatted(name, matcher.group(3), VERSION));
         }
-        files.add(new SegmentFile(HexFormat.fromHexDigitsToLong(matcher.group(1)), HexFormat.fromHexDigitsToLong(matcher.group(2))));
+        files.add(
+            new SegmentFile(
+                HexFormat.fromHexDigitsToLong(matcher.group(1)),
+                HexFormat.fromHexDigitsToLong(matcher.group(2))));
       }
     }
     return List.copyOf(files);
@@ -83,7 +90,12 @@ record SegmentFile(long number, long marker) {
       targets.put((long) location.position(), entry.wrapBytes());
     }
     disk.readRanges(getName(), targets);
-    entries.values().removeIf(entry -> !entry.isIntact() || !EntryHeader.readFrom(entry.wrapBytes()).equals(entry.header()));
+    entries
+        .values()
+        .removeIf(
+            entry ->
+                !entry.isIntact()
+                    || !EntryHeader.readFrom(entry.wrapBytes()).equals(entry.header()));
     return entries;
   }
 
@@ -122,7 +134,10 @@ record SegmentFile(long number, long marker) {
       buffer.flip();
       while (buffer.remaining() > MARKER_BYTES + (isLastRead ? 0 : Entry.MAX_BYTES)) {
         int index = buffer.position();
-        Entry entry = buffer.getLong(index) == marker ? Entry.findEntry(buffer.array(), index + MARKER_BYTES, buffer.limit()) : null;
+        Entry entry =
+            buffer.getLong(index) == marker
+                ? Entry.findEntry(buffer.array(), index + MARKER_BYTES, buffer.limit())
+                : null;
         if (entry != null && entry.isIntact()) {
           rows.add(new Row(entry.header(), bufferPosition + entry.startIndex()));
           buffer.position(entry.startIndex() + entry.header().byteCount());
@@ -136,7 +151,9 @@ record SegmentFile(long number, long marker) {
 
   /** Returns whether it succeeded. The index is expendable, so it is not synced either. */
   boolean writeIndex(Disk disk, Content content) {
-    ByteBuffer target = ByteBuffer.allocate(content.rows().size() * INDEX_ROW_BYTES + MARKER_BYTES + 2 * Integer.BYTES);
+    ByteBuffer target =
+        ByteBuffer.allocate(
+            content.rows().size() * INDEX_ROW_BYTES + MARKER_BYTES + 2 * Integer.BYTES);
     target.putLong(marker).putInt(content.byteCount());
     content.rows().forEach(row -> row.header().writeTo(target).putInt(row.position()));
     target.putInt(Entry.computeChecksum(target.array(), 0, target.position()));
@@ -158,13 +175,15 @@ record SegmentFile(long number, long marker) {
   private @Nullable Content readIndex(Disk disk) {
     try {
       long indexBytes = disk.getFileSize(formatName("index"));
-      if (indexBytes % INDEX_ROW_BYTES != MARKER_BYTES + 2 * Integer.BYTES || indexBytes > Log.MAX_SEGMENT_BYTES) {
+      if (indexBytes % INDEX_ROW_BYTES != MARKER_BYTES + 2 * Integer.BYTES
+          || indexBytes > Log.MAX_SEGMENT_BYTES) {
         return null;
       }
       ByteBuffer source = ByteBuffer.allocate((int) indexBytes);
       disk.readBytes(formatName("index"), 0, source);
       int checkedBytes = source.clear().capacity() - Integer.BYTES;
-      if (Entry.computeChecksum(source.array(), 0, checkedBytes) != source.getInt(checkedBytes) || source.getLong() != marker) {
+      if (Entry.computeChecksum(source.array(), 0, checkedBytes) != source.getInt(checkedBytes)
+          || source.getLong() != marker) {
         return null;
       }
       int byteCount = source.getInt();

@@ -1,16 +1,19 @@
 package dev.ridethrough.broker.store;
 
+import dev.ridethrough.broker.disk.DiskQueue;
 import dev.ridethrough.core.node.Callback;
 import java.util.Collection;
-import dev.ridethrough.broker.disk.DiskQueue;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.random.RandomGenerator;
-import java.util.SequencedSet;
-/** The segments of a store. At the start it loads those of earlier runs, and never writes to them. */
+
+/**
+ * The segments of a store. At the start it loads those of earlier runs, and never writes to them.
+ */
 final class SegmentTable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentTable.class);
 
@@ -78,10 +81,14 @@ final class SegmentTable {
     segment.needsScan = false;
     segment.syncedBytes = content.byteCount();
     segment.damagedBytes = content.countDamagedBytes();
-    content.rows().forEach(row -> index.addEntry(new StoredEntry(row.header(), segment, row.position(), 0)));
+    content
+        .rows()
+        .forEach(row -> index.addEntry(new StoredEntry(row.header(), segment, row.position(), 0)));
   }
 
-  /** The newest copy of an entry wins, since an older one may be the damaged one that it replaced. */
+  /**
+   * The newest copy of an entry wins, since an older one may be the damaged one that it replaced.
+   */
   private void loadNextSegment(Iterator<SegmentFile> files) {
     if (!files.hasNext()) {
       isLoaded = true;

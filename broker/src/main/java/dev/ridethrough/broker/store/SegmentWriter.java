@@ -1,20 +1,21 @@
 package dev.ridethrough.broker.store;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import dev.ridethrough.core.node.Callback;
-import java.util.function.Consumer;
-import java.util.Deque;
 import dev.ridethrough.broker.disk.Disk;
 import dev.ridethrough.broker.disk.DiskQueue;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.MemoryPool;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import dev.ridethrough.core.node.MemoryPool;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+
 /**
  * Appends entries to the newest segment. All that arrives during one sync shares the next. Entries
  * enter the index at once, so readers do not wait for the disk.
@@ -28,7 +29,12 @@ final class SegmentWriter {
   private static final long SPACE_CHECK_INTERVAL_MILLIS = 500;
 
   /** The entries of one request. {@code handler} learns whether they have been synced. */
-  private record Batch(Segment segment, List<Entry> entries, List<StoredEntry> locations, long byteCount, Consumer<Boolean> handler) {}
+  private record Batch(
+      Segment segment,
+      List<Entry> entries,
+      List<StoredEntry> locations,
+      long byteCount,
+      Consumer<Boolean> handler) {}
 
   private final BlockStore.Config config;
   private final DiskQueue queue;
@@ -49,7 +55,12 @@ final class SegmentWriter {
   private long diskUsableBytes;
   private long spaceCheckMillis = Long.MIN_VALUE;
 
-  SegmentWriter(BlockStore.Config config, DiskQueue queue, SegmentTable segments, EntryIndex index, MemoryPool memory) {
+  SegmentWriter(
+      BlockStore.Config config,
+      DiskQueue queue,
+      SegmentTable segments,
+      EntryIndex index,
+      MemoryPool memory) {
     this.config = config;
     this.queue = queue;
     this.segments = segments;
@@ -67,7 +78,10 @@ final class SegmentWriter {
   }
 
   List<StoredEntry> listUnsyncedEntries() {
-    return batches.stream().flatMap(batch -> batch.locations().stream()).filter(index::isCurrent).toList();
+    return batches.stream()
+        .flatMap(batch -> batch.locations().stream())
+        .filter(index::isCurrent)
+        .toList();
   }
 
   /**
@@ -77,14 +91,17 @@ final class SegmentWriter {
    * @param arrivalOffset the store's {@link OffsetClock}, or 0 for copies from a peer
    */
   void appendEntries(List<Entry> entries, long arrivalOffset, Consumer<Boolean> handler) {
-    Batch batch = index.exceedsMemoryShare(1) ? null : openBatch(entries, getUsableBytes(), handler);
+    Batch batch =
+        index.exceedsMemoryShare(1) ? null : openBatch(entries, getUsableBytes(), handler);
     if (batch == null) {
       handler.accept(false);
       return;
     }
     for (Entry entry : entries) {
       if (!index.containsEntry(entry.header())) {
-        index.addEntry(placeEntry(batch, entry, StoredEntry.computeDelayMillis(entry.header(), arrivalOffset)));
+        index.addEntry(
+            placeEntry(
+                batch, entry, StoredEntry.computeDelayMillis(entry.header(), arrivalOffset)));
       }
     }
   }
@@ -103,7 +120,8 @@ final class SegmentWriter {
     if (batch == null) {
       completionHandler.run();
     } else {
-      entries.forEach((source, entry) -> targets.put(source, placeEntry(batch, entry, source.delayMillis())));
+      entries.forEach(
+          (source, entry) -> targets.put(source, placeEntry(batch, entry, source.delayMillis())));
     }
   }
 
@@ -124,14 +142,16 @@ final class SegmentWriter {
             hasCheckedSpace = true;
             spaceCheckMillis = nowMillis + SPACE_CHECK_INTERVAL_MILLIS;
           };
-      queue.submitOperation(Disk::getUsableBytes, Callback.of(handler, _ -> handler.accept(diskUsableBytes)));
+      queue.submitOperation(
+          Disk::getUsableBytes, Callback.of(handler, _ -> handler.accept(diskUsableBytes)));
     }
     if (!isWriting && !batches.isEmpty()) {
       writeGroup();
     }
   }
 
-  private @Nullable Batch openBatch(List<Entry> entries, long usableBytes, Consumer<Boolean> handler) {
+  private @Nullable Batch openBatch(
+      List<Entry> entries, long usableBytes, Consumer<Boolean> handler) {
     // The constant bounds the number of batches without entries.
     long byteCount = Entry.sumBytes(entries) + 256L;
     if (!segments.isListed()
@@ -140,7 +160,9 @@ final class SegmentWriter {
         || !reservation.tryGrow(byteCount)) {
       return null;
     }
-    if (activeSegment != null && (activeBytes + byteCount > config.segmentBytes() || activeEntryCount >= MAX_SEGMENT_ENTRY_COUNT)) {
+    if (activeSegment != null
+        && (activeBytes + byteCount > config.segmentBytes()
+            || activeEntryCount >= MAX_SEGMENT_ENTRY_COUNT)) {
       closeSegment(activeSegment);
     }
     if (activeSegment == null) {
@@ -154,7 +176,9 @@ final class SegmentWriter {
   }
 
   private StoredEntry placeEntry(Batch batch, Entry entry, int delayMillis) {
-    StoredEntry location = new StoredEntry(entry.header(), batch.segment(), activeBytes + SegmentFile.MARKER_BYTES, delayMillis);
+    StoredEntry location =
+        new StoredEntry(
+            entry.header(), batch.segment(), activeBytes + SegmentFile.MARKER_BYTES, delayMillis);
     activeBytes = location.position() + entry.header().byteCount();
     activeEntryCount++;
     batch.entries().add(entry);
@@ -228,7 +252,8 @@ final class SegmentWriter {
 
   private void sealFinishedSegments() {
     for (Segment segment : List.copyOf(rowsBySegment.keySet())) {
-      if (segment != activeSegment && batches.stream().noneMatch(batch -> batch.segment() == segment)) {
+      if (segment != activeSegment
+          && batches.stream().noneMatch(batch -> batch.segment() == segment)) {
         segments.sealSegment(segment, Objects.requireNonNull(rowsBySegment.remove(segment)));
       }
     }

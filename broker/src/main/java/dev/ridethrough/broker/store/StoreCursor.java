@@ -1,31 +1,32 @@
 package dev.ridethrough.broker.store;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
-import java.util.Collections;
-import java.util.Comparator;
+import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
+import dev.ridethrough.broker.store.StoreMessage.Offer;
+import dev.ridethrough.broker.store.StoreMessage.Push;
+import dev.ridethrough.broker.store.StoreMessage.Subscribe;
+import dev.ridethrough.broker.store.StoreMessage.Unsubscribe;
+import dev.ridethrough.core.block.SequenceRanges;
 import dev.ridethrough.core.log.InputPosition;
-import java.util.LinkedHashMap;
-import java.util.List;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Queue;
-import dev.ridethrough.core.block.SequenceRanges;
-import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
-import dev.ridethrough.broker.store.StoreMessage.Subscribe;
-import dev.ridethrough.broker.store.StoreMessage.Unsubscribe;
-import dev.ridethrough.broker.store.StoreMessage.Offer;
-import dev.ridethrough.broker.store.StoreMessage.Push;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one input partition. It subscribes at all of the partition's stores. One, the source, pushes
- * entries, and the others only offer their IDs. When an offered entry is overdue, whatever the cause,
- * a store that holds it becomes the source, and pushes exactly what has not been received.
+ * Reads one input partition. It subscribes at all of the partition's stores. One, the source,
+ * pushes entries, and the others only offer their IDs. When an offered entry is overdue, whatever
+ * the cause, a store that holds it becomes the source, and pushes exactly what has not been
+ * received.
  */
 final class StoreCursor implements LogCursor {
   private static final long MIN_CHECK_INTERVAL_MILLIS = 20;
@@ -35,7 +36,9 @@ final class StoreCursor implements LogCursor {
   private static final long REPLAY_STALL_MILLIS = 250;
   private static final int MAX_STALL_DOUBLINGS = 4;
 
-  /** The offers of two stores differ in age, so a working source is replaced only after this many. */
+  /**
+   * The offers of two stores differ in age, so a working source is replaced only after this many.
+   */
   private static final int INFERIOR_CHECK_COUNT = 4;
 
   /** A store that has pushed this much between two checks may be held up by this node. */
@@ -79,7 +82,13 @@ final class StoreCursor implements LogCursor {
   private int stallCount;
   private boolean hasNewOffer;
 
-  StoreCursor(CursorTable table, long cursorId, LogPartition partition, InputPosition start, boolean isReplay, int attempt) {
+  StoreCursor(
+      CursorTable table,
+      long cursorId,
+      LogPartition partition,
+      InputPosition start,
+      boolean isReplay,
+      int attempt) {
     this.table = table;
     this.cursorId = cursorId;
     this.partition = partition;
@@ -103,12 +112,15 @@ final class StoreCursor implements LogCursor {
   @Override
   public boolean hasReachedEnd() {
     long offerCount = replicas.stream().filter(replica -> replica.hasOffered).count();
-    return records.isEmpty() && offerCount >= Math.max(1, replicas.size() - 1) && findMissingIds().retainAll(initialIds).isEmpty();
+    return records.isEmpty()
+        && offerCount >= Math.max(1, replicas.size() - 1)
+        && findMissingIds().retainAll(initialIds).isEmpty();
   }
 
   @Override
   public void close() {
-    replicas.forEach(replica -> table.sendRequest(replica.store.address(), new Unsubscribe(cursorId)));
+    replicas.forEach(
+        replica -> table.sendRequest(replica.store.address(), new Unsubscribe(cursorId)));
     replicas.clear();
     records.clear();
     source = null;
@@ -134,7 +146,9 @@ final class StoreCursor implements LogCursor {
     previous.keySet().forEach(address -> table.sendRequest(address, new Unsubscribe(cursorId)));
     if (!replicas.contains(source)) {
       source = null;
-      replicas.stream().min(Comparator.comparingLong(this::getSuspicionMillis)).ifPresent(this::changeSource);
+      replicas.stream()
+          .min(Comparator.comparingLong(this::getSuspicionMillis))
+          .ifPresent(this::changeSource);
     }
     sendDueRequests();
   }
@@ -162,7 +176,10 @@ final class StoreCursor implements LogCursor {
       }
     }
     long endBytes = push.startBytes() + Entry.sumBytes(push.entries());
-    if (source != null && source.epoch == push.epoch() && source.store.address().equals(address) && endBytes > push.startBytes()) {
+    if (source != null
+        && source.epoch == push.epoch()
+        && source.store.address().equals(address)
+        && endBytes > push.startBytes()) {
       recordAnswer(source);
       receivedRanges.addRange(push.startBytes(), endBytes);
       receivedBytes = Math.max(receivedBytes, endBytes);
@@ -180,14 +197,18 @@ final class StoreCursor implements LogCursor {
       failed.recordFailure(table.getActiveMillis());
       table.suspectStore(failed.store);
       if (failed == source) {
-        replicas.stream().filter(CursorReplica::isConnected).min(Comparator.comparingLong(this::getSuspicionMillis)).ifPresent(this::changeSource);
+        replicas.stream()
+            .filter(CursorReplica::isConnected)
+            .min(Comparator.comparingLong(this::getSuspicionMillis))
+            .ifPresent(this::changeSource);
       }
     }
   }
 
   void checkTimers() {
     long nowMillis = table.getActiveMillis();
-    if (source != null && (awaitedIds.isEmpty() ? hasNewOffer : nowMillis - checkMillis >= checkIntervalMillis)) {
+    if (source != null
+        && (awaitedIds.isEmpty() ? hasNewOffer : nowMillis - checkMillis >= checkIntervalMillis)) {
       checkSource(source, nowMillis);
       awaitedIds = findMissingIds();
       hasNewOffer = false;
@@ -197,7 +218,9 @@ final class StoreCursor implements LogCursor {
     sendDueRequests();
   }
 
-  /** Attempt 0 prefers the store in this rack, which is close, and fails together with this node. */
+  /**
+   * Attempt 0 prefers the store in this rack, which is close, and fails together with this node.
+   */
   private List<Broker> rankStores(MetadataView metadata, StoreSet storeSet) {
     List<Broker> stores = new ArrayList<>(metadata.findBrokers(storeSet.currentStores()));
     stores.sort(Comparator.comparing(Broker::id));
@@ -216,7 +239,10 @@ final class StoreCursor implements LogCursor {
     int bestCount = 0;
     for (CursorReplica replica : replicas) {
       int count = replica == current ? 0 : overdueIds.countFirstIdsIn(replica.offeredIds);
-      if (count > bestCount || (count > 0 && count == bestCount && getSuspicionMillis(replica) < getSuspicionMillis(best))) {
+      if (count > bestCount
+          || (count > 0
+              && count == bestCount
+              && getSuspicionMillis(replica) < getSuspicionMillis(best))) {
         best = replica;
         bestCount = count;
       }
@@ -286,7 +312,17 @@ final class StoreCursor implements LogCursor {
   private void sendRequest(CursorReplica replica) {
     boolean isSource = replica == source;
     replica.recordRequest(table.getActiveMillis());
-    table.sendRequest(replica.store.address(), new Subscribe(cursorId, replica.epoch, Objects.requireNonNull(key), start, isReplay, isSource ? receivedBytes : 0, isSource ? limitBytes : 0, isSource ? receivedIds : new EntryIds()));
+    table.sendRequest(
+        replica.store.address(),
+        new Subscribe(
+            cursorId,
+            replica.epoch,
+            Objects.requireNonNull(key),
+            start,
+            isReplay,
+            isSource ? receivedBytes : 0,
+            isSource ? limitBytes : 0,
+            isSource ? receivedIds : new EntryIds()));
   }
 
   private void addRecord(LogRecord record) {

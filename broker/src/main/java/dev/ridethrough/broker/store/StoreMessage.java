@@ -2,6 +2,7 @@ package dev.ridethrough.broker.store;
 
 import dev.ridethrough.core.log.InputPosition;
 import java.util.List;
+
 /** The protocol of the block store. Every message may be lost, repeated or reordered. */
 sealed interface StoreMessage {
   /** One frame of a client. */
@@ -17,7 +18,16 @@ sealed interface StoreMessage {
    * @param receivedBytes the end of the latest push of this epoch
    * @param limitBytes the store pushes until it has sent this much in the epoch; 0 for offers only
    */
-  record Subscribe(long cursorId, int epoch, PartitionKey partition, InputPosition start, boolean isReplay, long receivedBytes, long limitBytes, EntryIds receivedIds) implements StoreMessage {}
+  record Subscribe(
+      long cursorId,
+      int epoch,
+      PartitionKey partition,
+      InputPosition start,
+      boolean isReplay,
+      long receivedBytes,
+      long limitBytes,
+      EntryIds receivedIds)
+      implements StoreMessage {}
 
   /** Ends a subscription before its lease does. */
   record Unsubscribe(long cursorId) implements StoreMessage {}
@@ -26,10 +36,12 @@ sealed interface StoreMessage {
   record Offer(long cursorId, int epoch, EntryIds ids) implements StoreMessage {}
 
   /** Entries for a subscription, after {@code startBytes} of earlier ones in this epoch. */
-  record Push(long cursorId, int epoch, long startBytes, List<Entry> entries) implements StoreMessage {}
+  record Push(long cursorId, int epoch, long startBytes, List<Entry> entries)
+      implements StoreMessage {}
 
   /** The entries of a partition that the sending store holds. */
-  record Inventory(String storeId, long metadataVersion, PartitionKey partition, EntryIds ids) implements StoreMessage {}
+  record Inventory(String storeId, long metadataVersion, PartitionKey partition, EntryIds ids)
+      implements StoreMessage {}
 
   /** The entries that a store lacks, unless they precede {@code trimTimeMillis}. */
   record Gap(PartitionKey partition, long trimTimeMillis, EntryIds ids) {}
@@ -37,12 +49,14 @@ sealed interface StoreMessage {
   /** Asks a peer for copies. */
   record Fetch(long requestId, List<Gap> gaps) implements StoreMessage {}
 
-  /** Copies. The peer has no more for the first {@code finishedGapCount} gaps. */
-  record FetchReply(long requestId, int finishedGapCount, List<Entry> entries) implements StoreMessage {}
+  /** A part of the copies. All parts together finish the first {@code finishedGapCount} gaps. */
+  record FetchReply(long requestId, boolean isLast, int finishedGapCount, List<Entry> entries)
+      implements StoreMessage {}
 
   /** Asks for a {@link UsageReply}. */
   record UsageRequest(long requestId, long topicId, int partitionCount) implements StoreMessage {}
 
   /** The room for further appends, and the retained bytes of each partition of the topic. */
-  record UsageReply(long requestId, long usableBytes, List<Long> partitionBytes) implements StoreMessage {}
+  record UsageReply(long requestId, long usableBytes, List<Long> partitionBytes)
+      implements StoreMessage {}
 }

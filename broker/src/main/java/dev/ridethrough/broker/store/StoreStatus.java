@@ -8,4 +8,9 @@ package dev.ridethrough.broker.store;
  * @param repairedEntryCount the entries copied from peers since the start
  * @param corruptEntryCount the entries found damaged or unreadable since the start
  */
-public record StoreStatus(boolean isCaughtUp, long missingEntryCount, long storedBytes, long repairedEntryCount, long corruptEntryCount) {}
+public record StoreStatus(
+    boolean isCaughtUp,
+    long missingEntryCount,
+    long storedBytes,
+    long repairedEntryCount,
+    long corruptEntryCount) {}

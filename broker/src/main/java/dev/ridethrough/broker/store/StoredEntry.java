@@ -2,6 +2,7 @@ package dev.ridethrough.broker.store;
 
 import dev.ridethrough.core.log.InputPosition;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The location of an entry in this store.
  *
@@ -20,13 +21,17 @@ record StoredEntry(EntryHeader header, Segment segment, int position, int delayM
 
   static int computeDelayMillis(EntryHeader header, long arrivalOffset) {
     long delayMillis = (arrivalOffset - header.offset()) / 1_000;
-    return delayMillis < NEGLIGIBLE_DELAY_MILLIS ? 0 : (int) Math.min(delayMillis, MAX_DELAY_MILLIS);
+    return delayMillis < NEGLIGIBLE_DELAY_MILLIS
+        ? 0
+        : (int) Math.min(delayMillis, MAX_DELAY_MILLIS);
   }
 
   /** Returns whether a cursor from {@code start} reads an entry with these properties. */
-  static boolean isSelected(InputPosition start, long timestampMillis, long offset, int delayMillis) {
+  static boolean isSelected(
+      InputPosition start, long timestampMillis, long offset, int delayMillis) {
     return timestampMillis >= start.timeMillis()
-        && (delayMillis == MAX_DELAY_MILLIS || offset + (delayMillis + OFFSET_MARGIN_MILLIS) * 1_000 >= start.offset());
+        && (delayMillis == MAX_DELAY_MILLIS
+            || offset + (delayMillis + OFFSET_MARGIN_MILLIS) * 1_000 >= start.offset());
   }
 
   boolean isSelected(InputPosition start) {

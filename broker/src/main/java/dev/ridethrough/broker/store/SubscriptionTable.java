@@ -1,19 +1,19 @@
 package dev.ridethrough.broker.store;
 
-import java.util.ArrayList;
-import dev.ridethrough.core.node.Transport.Channel;
 import dev.ridethrough.broker.disk.DiskQueue;
+import dev.ridethrough.broker.store.StoreMessage.Offer;
+import dev.ridethrough.broker.store.StoreMessage.Push;
+import dev.ridethrough.broker.store.StoreMessage.Subscribe;
+import dev.ridethrough.core.node.Transport.Channel;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.SequencedSet;
-import dev.ridethrough.broker.store.StoreMessage.Subscribe;
-import dev.ridethrough.broker.store.StoreMessage.Offer;
-import dev.ridethrough.broker.store.StoreMessage.Push;
+import java.util.function.Predicate;
 
 /**
  * A store's side of the cursors. It pushes entries to a cursor that has granted credit, and tells
@@ -78,11 +78,16 @@ final class SubscriptionTable implements EntryIndex.Listener {
   void handleSubscribe(String address, Subscribe request, long nowMillis) {
     Subscription subscription = subscriptionsByCursor.get(request.cursorId());
     if (subscription == null || request.epoch() > subscription.request.epoch()) {
-      EntryIds offeredIds = subscription == null ? index.getPartition(request.partition()).selectIds(request.start()) : subscription.offeredIds;
+      EntryIds offeredIds =
+          subscription == null
+              ? index.getPartition(request.partition()).selectIds(request.start())
+              : subscription.offeredIds;
       removeSubscription(request.cursorId());
       subscription = new Subscription(address, request, offeredIds);
       subscriptionsByCursor.put(request.cursorId(), subscription);
-      subscriptionsByPartition.computeIfAbsent(request.partition(), _ -> new ArrayList<>()).add(subscription);
+      subscriptionsByPartition
+          .computeIfAbsent(request.partition(), _ -> new ArrayList<>())
+          .add(subscription);
       sendOffer(subscription);
     } else if (request.epoch() == subscription.request.epoch()) {
       dueOffers.add(subscription);
@@ -99,7 +104,9 @@ final class SubscriptionTable implements EntryIndex.Listener {
     Subscription subscription = subscriptionsByCursor.remove(cursorId);
     if (subscription != null) {
       subscription.limitBytes = 0;
-      subscriptionsByPartition.computeIfPresent(subscription.request.partition(), (_, siblings) -> siblings.remove(subscription) && siblings.isEmpty() ? null : siblings);
+      subscriptionsByPartition.computeIfPresent(
+          subscription.request.partition(),
+          (_, siblings) -> siblings.remove(subscription) && siblings.isEmpty() ? null : siblings);
       changedSubscriptions.remove(subscription);
       dueOffers.remove(subscription);
       getReadQueue(subscription).subscriptions().remove(subscription);
@@ -109,7 +116,8 @@ final class SubscriptionTable implements EntryIndex.Listener {
   @Override
   public void handleChange(StoredEntry entry, boolean isAdded) {
     EntryHeader header = entry.header();
-    for (Subscription subscription : subscriptionsByPartition.getOrDefault(header.partition(), List.of())) {
+    for (Subscription subscription :
+        subscriptionsByPartition.getOrDefault(header.partition(), List.of())) {
       if (!isAdded) {
         subscription.offeredIds.removeEntry(header);
         subscription.pendingIds.removeEntry(header);
@@ -151,7 +159,8 @@ final class SubscriptionTable implements EntryIndex.Listener {
   private void pushFromMemory(Subscription subscription) {
     while (subscription.canPush()) {
       List<Entry> entries = new ArrayList<>();
-      for (StoredEntry location : takeEntries(subscription, entry -> entry.findInMemory() != null)) {
+      for (StoredEntry location :
+          takeEntries(subscription, entry -> entry.findInMemory() != null)) {
         entries.add(Objects.requireNonNull(location.findInMemory()));
       }
       if (entries.isEmpty()) {
@@ -166,11 +175,16 @@ final class SubscriptionTable implements EntryIndex.Listener {
   }
 
   private void startReads(ReadQueue queue) {
-    while (queue.reader().getPendingCount() < MAX_PENDING_READ_COUNT && !queue.subscriptions().isEmpty()) {
+    while (queue.reader().getPendingCount() < MAX_PENDING_READ_COUNT
+        && !queue.subscriptions().isEmpty()) {
       Subscription subscription = queue.subscriptions().removeFirst();
       if (subscription.canPush()) {
         subscription.isReading = true;
-        queue.reader().readEntries(takeEntries(subscription, _ -> true), entries -> finishRead(subscription, List.copyOf(entries.values())));
+        queue
+            .reader()
+            .readEntries(
+                takeEntries(subscription, _ -> true),
+                entries -> finishRead(subscription, List.copyOf(entries.values())));
       }
     }
   }
@@ -183,9 +197,12 @@ final class SubscriptionTable implements EntryIndex.Listener {
     }
   }
 
-  private List<StoredEntry> takeEntries(Subscription subscription, Predicate<StoredEntry> condition) {
+  private List<StoredEntry> takeEntries(
+      Subscription subscription, Predicate<StoredEntry> condition) {
     long limitBytes = Math.min(PUSH_BYTES, subscription.limitBytes - subscription.sentBytes);
-    return index.getPartition(subscription.request.partition()).takeEntries(subscription.pendingIds, limitBytes, condition);
+    return index
+        .getPartition(subscription.request.partition())
+        .takeEntries(subscription.pendingIds, limitBytes, condition);
   }
 
   private ReadQueue getReadQueue(Subscription subscription) {
@@ -194,12 +211,18 @@ final class SubscriptionTable implements EntryIndex.Listener {
 
   private void sendPush(Subscription subscription, List<Entry> entries) {
     Subscribe request = subscription.request;
-    outbox.addMessage(subscription.address, request.isReplay() ? Channel.STORE_REPLAY : Channel.STORE_LIVE, new Push(request.cursorId(), request.epoch(), subscription.sentBytes, entries));
+    outbox.addMessage(
+        subscription.address,
+        request.isReplay() ? Channel.STORE_REPLAY : Channel.STORE_LIVE,
+        new Push(request.cursorId(), request.epoch(), subscription.sentBytes, entries));
     subscription.sentBytes += Entry.sumBytes(entries);
   }
 
   private void sendOffer(Subscription subscription) {
     Subscribe request = subscription.request;
-    outbox.addMessage(subscription.address, Channel.STORE_REPLY, new Offer(request.cursorId(), request.epoch(), subscription.offeredIds));
+    outbox.addMessage(
+        subscription.address,
+        Channel.STORE_REPLY,
+        new Offer(request.cursorId(), request.epoch(), subscription.offeredIds));
   }
 }

@@ -1,27 +1,31 @@
 package dev.ridethrough.broker.store;
 
-import java.util.Arrays;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
+import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
+import dev.ridethrough.broker.store.StoreMessage.UsageReply;
+import dev.ridethrough.broker.store.StoreMessage.UsageRequest;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Transport.Channel;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.function.Consumer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.concurrent.TimeoutException;
-import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
-import dev.ridethrough.broker.store.StoreMessage.UsageRequest;
-import dev.ridethrough.broker.store.StoreMessage.UsageReply;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Asks all stores for their disk usage, and reports the replies that arrive in time. */
 final class UsagePoller {
   private static final long TIMEOUT_MILLIS = 250;
 
-  private record Poll(long deadlineMillis, int storeCount, Map<String, UsageReply> replies, Consumer<Collection<UsageReply>> handler) {}
+  private record Poll(
+      long deadlineMillis,
+      int storeCount,
+      Map<String, UsageReply> replies,
+      Consumer<Collection<UsageReply>> handler) {}
 
   private final StoreEnvironment environment;
   private final MetadataView metadata;
@@ -35,7 +39,12 @@ final class UsagePoller {
   }
 
   void getUsableBytes(Callback<Long> callback) {
-    startPoll(0, 0, replies -> callback.handleSuccess(replies.stream().mapToLong(UsageReply::usableBytes).min().orElse(Long.MAX_VALUE)));
+    startPoll(
+        0,
+        0,
+        replies ->
+            callback.handleSuccess(
+                replies.stream().mapToLong(UsageReply::usableBytes).min().orElse(Long.MAX_VALUE)));
   }
 
   void getTopicBytes(String name, Callback<Long> callback) {
@@ -46,10 +55,13 @@ final class UsagePoller {
         partitionBytes.length,
         replies -> {
           for (UsageReply reply : replies) {
-            Arrays.setAll(partitionBytes, index -> Math.max(partitionBytes[index], reply.partitionBytes().get(index)));
+            Arrays.setAll(
+                partitionBytes,
+                index -> Math.max(partitionBytes[index], reply.partitionBytes().get(index)));
           }
           if (replies.isEmpty()) {
-            callback.handleFailure(new TimeoutException("no store reported the size of topic=" + name));
+            callback.handleFailure(
+                new TimeoutException("no store reported the size of topic=" + name));
           } else {
             callback.handleSuccess(Arrays.stream(partitionBytes).sum());
           }
@@ -68,18 +80,25 @@ final class UsagePoller {
     if (polls.isEmpty()) {
       return 0;
     }
-    Predicate<Poll> isFinished = poll -> nowMillis >= poll.deadlineMillis() || poll.replies().size() >= poll.storeCount();
+    Predicate<Poll> isFinished =
+        poll -> nowMillis >= poll.deadlineMillis() || poll.replies().size() >= poll.storeCount();
     List<Poll> finishedPolls = polls.values().stream().filter(isFinished).toList();
     polls.values().removeIf(isFinished);
     finishedPolls.forEach(poll -> poll.handler().accept(poll.replies().values()));
     return finishedPolls.size();
   }
 
-  private void startPoll(long topicId, int partitionCount, Consumer<Collection<UsageReply>> handler) {
-    UsageRequest request = new UsageRequest(environment.random().nextLong(), topicId, partitionCount);
-    List<Broker> stores = metadata.listBrokers().stream().filter(broker -> broker.state() == BrokerState.ACTIVE).toList();
+  private void startPoll(
+      long topicId, int partitionCount, Consumer<Collection<UsageReply>> handler) {
+    UsageRequest request =
+        new UsageRequest(environment.random().nextLong(), topicId, partitionCount);
+    List<Broker> stores =
+        metadata.listBrokers().stream()
+            .filter(broker -> broker.state() == BrokerState.ACTIVE)
+            .toList();
     stores.forEach(store -> outbox.addMessage(store.address(), Channel.STORE_REQUEST, request));
     long deadlineMillis = environment.clock().getMonotonicMillis() + TIMEOUT_MILLIS;
-    polls.put(request.requestId(), new Poll(deadlineMillis, stores.size(), new HashMap<>(), handler));
+    polls.put(
+        request.requestId(), new Poll(deadlineMillis, stores.size(), new HashMap<>(), handler));
   }
 }
