@@ -56,9 +56,9 @@ final class JobHost {
     }
   }
 
-  /** Drops the job's standby copies or, if it holds none, suspends the job. */
+  /** Drops some of the job's standby state or, if it holds none, suspends the job. */
   void releaseMemory(long requiredBytes) {
-    if (runner == null || runner.dropStandbyCopies()) {
+    if (runner == null || runner.dropStandbyState()) {
       return;
     }
     close();

@@ -8,6 +8,7 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.StepDeadline;
+import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.status.PartitionStatus;
 import dev.ridethrough.core.worker.WorkScheduler.Priority;
@@ -25,11 +26,19 @@ import dev.ridethrough.core.worker.merge.OperatorPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
 import java.util.function.IntSupplier;
 
-/** A running job on one worker, as two tasks: live input with merges and backups, and replay. */
+/**
+ * A running job on one worker, as three tasks: live input with merges and backups, replay, and the
+ * decoding of standby copies.
+ */
 final class JobRunner {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
+  private static final long HEDGE_INTERVAL_MILLIS = 5;
+
+  /** Standby copies are decoded only while this share of the memory pool is free. */
+  private static final double MIN_FREE_SHARE_FOR_DECODING = 0.3;
 
   /** Memory is measured again after this much work, in which state grows by a few megabytes. */
   private static final long MEMORY_INTERVAL_NANOS = 2_000_000;
@@ -57,10 +66,14 @@ final class JobRunner {
   private final ReplayScheduler replay;
   private final ReplayPause replayPause;
   private final PartitionHost host;
+  private final HedgePolicy hedges;
   private final List<WorkScheduler.Task> tasks;
   private JobState job;
   private FinishedWindows finished;
   private long nextMaintenanceMillis = Long.MIN_VALUE;
+  private long nextHedgeMillis = Long.MIN_VALUE;
+  private long onTimeAtMillis;
+  private long overdueMillis;
   private long unmeasuredNanos;
   private long closedTimeMillis;
   private long closePriorityEndMillis = Long.MIN_VALUE;
@@ -96,12 +109,17 @@ final class JobRunner {
             operators.stream().map(OperatorPlan::window).toList());
     host = new PartitionHost(environment, mergeService, standbyStore, backups, live, replay);
     replayIdleAtMillis = environment.clock().getMonotonicMillis();
+    hedges = new HedgePolicy(environment, context.peerMonitor(), speed);
+    onTimeAtMillis = replayIdleAtMillis;
     tasks =
         List.of(
             context.scheduler().addTask(this::getLivePriority, () -> runStep(this::runLiveStep)),
             context
                 .scheduler()
-                .addTask(this::getReplayPriority, () -> runStep(this::runReplayStep)));
+                .addTask(this::getReplayPriority, () -> runStep(this::runReplayStep)),
+            context
+                .scheduler()
+                .addTask(() -> Priority.BACKGROUND, () -> runStep(this::runStandbyStep)));
   }
 
   void handleJobChange(JobState changedJob) {
@@ -128,6 +146,10 @@ final class JobRunner {
 
   void runTimers() {
     long nowMillis = environment.clock().getMonotonicMillis();
+    if (nowMillis >= nextHedgeMillis) {
+      nextHedgeMillis = nowMillis + HEDGE_INTERVAL_MILLIS;
+      updateHedges(nowMillis);
+    }
     if (nowMillis < nextMaintenanceMillis) {
       return;
     }
@@ -151,11 +173,17 @@ final class JobRunner {
     return memory;
   }
 
-  /** Returns false if there was no copy to drop. */
-  boolean dropStandbyCopies() {
-    boolean hadCopies = standbyStore.dropCopies();
+  /** Frees decoded keys, or else hedges, or else copies. Returns false if there are none. */
+  boolean dropStandbyState() {
+    boolean hasDropped =
+        standbyStore.dropDecodedKeys() || dropHedges() || standbyStore.dropCopies();
     measureMemory();
-    return hadCopies;
+    return hasDropped;
+  }
+
+  /** Returns for how long a live job's partition has not sealed a pane that is closed. */
+  long getOverdueMillis() {
+    return overdueMillis;
   }
 
   boolean isSealing() {
@@ -188,6 +216,39 @@ final class JobRunner {
     return standbyStore.getRetainedBytes();
   }
 
+  private void updateHedges(long nowMillis) {
+    boolean isOverdue = job.isLive() && host.isAnyPrimaryUnsealed(job);
+    onTimeAtMillis = isOverdue ? onTimeAtMillis : nowMillis;
+    overdueMillis = nowMillis - onTimeAtMillis;
+    counters.addHedges(host.setHedgedPartitions(hedges.selectPartitions(job, finished, isOverdue)));
+  }
+
+  private boolean dropHedges() {
+    if (!host.hasHedges()) {
+      return false;
+    }
+    hedges.handleMemoryShortage();
+    host.setHedgedPartitions(Set.of());
+    return true;
+  }
+
+  /** A full backup replaces all keys at every interval, so they are decoded only for a restore. */
+  private int runStandbyStep() {
+    long minFreeBytes =
+        (long) (MIN_FREE_SHARE_FOR_DECODING * environment.memory().getCapacityBytes());
+    if (!job.isLive()
+        || job.getPlan().recovery().backupMode() == RecoveryPlan.BackupMode.FULL
+        || !memory.hasRoom(minFreeBytes)) {
+      return 0;
+    }
+    long startNanos = environment.clock().getNanos();
+    if (!standbyStore.decodeKeys(job.getPlan(), host::isRunning)) {
+      return 0;
+    }
+    counters.addBackupCost(0, environment.clock().getNanos() - startNanos);
+    return 1;
+  }
+
   private Priority getLivePriority() {
     return job.isLive() ? Priority.LIVE : Priority.BACKGROUND;
   }
@@ -206,13 +267,12 @@ final class JobRunner {
     return workCount;
   }
 
-  /** Reserves half of the largest partition again, for the arrays that its next step may copy. */
   private void measureMemory() {
     unmeasuredNanos = 0;
     LongSummaryStatistics partitionBytes = host.measurePartitions();
     memory.recordUsage(
         partitionBytes.getSum()
-            + Math.max(0, partitionBytes.getMax()) / 2
+            + memory.estimateStepBytes(Math.max(0, partitionBytes.getMax()))
             + getStandbyBytes()
             + live.getPendingBytes()
             + replay.getPendingBytes(),
@@ -291,7 +351,7 @@ final class JobRunner {
     }
     if (!host.isStartingPartitions()) {
       replay.planScans(
-          host.listAssignedPartitions(),
+          host::listReplayingPartitions,
           pauseTimeMillis,
           findLivePauseTimeMillis() == Long.MAX_VALUE);
     }

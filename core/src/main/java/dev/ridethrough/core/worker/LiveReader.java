@@ -10,9 +10,12 @@ import dev.ridethrough.core.state.partition.PaneAssembler;
 import dev.ridethrough.core.state.partition.PartitionState;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -27,6 +30,7 @@ final class LiveReader {
   private final InputRecordCodec codec;
   private final ReadCounters counters = new ReadCounters();
   private final List<LogScan> scans = new ArrayList<>();
+  private final Set<PaneAssembler> pausedAssemblers = new HashSet<>();
   private int firstScanIndex;
 
   LiveReader(NodeEnvironment environment, JobState job, InputRecordCodec codec) {
@@ -58,7 +62,17 @@ final class LiveReader {
                     environment, job, codec, index, Log.ReadClass.LIVE, counters, assemblers)));
   }
 
+  /** Makes the scan of {@code partition} only prefetch, or lets it continue. */
+  void setPaused(PartitionState partition, boolean isPaused) {
+    if (isPaused) {
+      pausedAssemblers.add(partition.getLiveAssembler());
+    } else {
+      pausedAssemblers.remove(partition.getLiveAssembler());
+    }
+  }
+
   void stopPartition(PartitionState partition) {
+    setPaused(partition, false);
     for (Iterator<LogScan> iterator = scans.iterator(); iterator.hasNext(); ) {
       LogScan scan = iterator.next();
       if (scan.listAssemblers().remove(partition.getLiveAssembler())
@@ -104,6 +118,9 @@ final class LiveReader {
         count--) {
       firstScanIndex = (firstScanIndex + 1) % scans.size();
       LogScan scan = scans.get(firstScanIndex);
+      if (isPaused(scan)) {
+        continue;
+      }
       // A scan never pauses within a seal, because replay waits until no scan is sealing.
       workCount +=
           scan.readRecords(
@@ -113,7 +130,7 @@ final class LiveReader {
                       || scan.isSealing()
                       || scan.getSealedTimeMillis() < pauseTimeMillis);
     }
-    for (int newer = scans.size() - 1; newer > 0; newer--) {
+    for (int newer = scans.size() - 1; newer > 0 && pausedAssemblers.isEmpty(); newer--) {
       for (int older = 0; older < newer; older++) {
         if (scans.get(older).absorbScan(scans.get(newer))) {
           scans.remove(newer);
@@ -122,5 +139,9 @@ final class LiveReader {
       }
     }
     return workCount;
+  }
+
+  private boolean isPaused(LogScan scan) {
+    return !Collections.disjoint(pausedAssemblers, scan.listAssemblers());
   }
 }

@@ -5,18 +5,19 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.StepDeadline;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.partition.PaneAssembler;
 import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.backup.BackupScheduler;
+import dev.ridethrough.core.worker.backup.PartitionRestore;
 import dev.ridethrough.core.worker.backup.StandbyCopy;
 import dev.ridethrough.core.worker.backup.StandbyStore;
 import dev.ridethrough.core.worker.merge.FinishedWindows;
 import dev.ridethrough.core.worker.merge.MergeService;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -27,13 +28,14 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Starts, restores and stops one job's partitions on this worker, as its assignments change. */
+/**
+ * Starts, restores and stops one job's partitions on this worker, as assignments and hedges change.
+ */
 final class PartitionHost {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionHost.class);
 
@@ -42,9 +44,6 @@ final class PartitionHost {
 
   /** A lag must last this long, as a close can be announced before its seal has been fetched. */
   private static final long LAG_PERSISTENCE_MILLIS = 2_000;
-
-  /** A partition that is being loaded, and the short steps that remain. */
-  private record Restore(PartitionState state, boolean usesBackups, Deque<BooleanSupplier> steps) {}
 
   private final NodeEnvironment environment;
   private final MergeService mergeService;
@@ -58,7 +57,8 @@ final class PartitionHost {
   private final Map<Integer, Long> laggingSinceMillis = new HashMap<>();
   private final TreeSet<Integer> partitionsToRestore = new TreeSet<>();
   private final List<PartitionState> partitionsToStart = new ArrayList<>();
-  private @Nullable Restore restore;
+  private final TreeMap<Integer, PartitionRestore> restores = new TreeMap<>();
+  private final Set<Integer> hedgedPartitions = new TreeSet<>();
   private long placementVersion;
   private int nextEmittingPartition;
 
@@ -81,19 +81,49 @@ final class PartitionHost {
     return partitions.values();
   }
 
-  /** Returns the statistics of the partitions' retained bytes, with the one being restored. */
+  /** Returns the statistics of the partitions' retained bytes, with those being restored. */
   LongSummaryStatistics measurePartitions() {
     return Stream.concat(
-            partitions.values().stream(), Stream.ofNullable(restore).map(Restore::state))
+            partitions.values().stream(), restores.values().stream().map(PartitionRestore::state))
         .mapToLong(PartitionState::getRetainedBytes)
         .summaryStatistics();
   }
 
-  /** Omits the lost partitions, whose backlog their new primaries replay. */
+  /** Omits the lost and the hedged partitions, whose backlog their primaries replay. */
   List<PartitionState> listAssignedPartitions() {
     return partitions.values().stream()
-        .filter(state -> !lostPartitions.contains(state.getPartition()))
+        .filter(state -> !lostPartitions.contains(state.getPartition()) && !isHedged(state))
         .toList();
+  }
+
+  /** Adds the hedged partitions that need replay to give a current window any result. */
+  List<PartitionState> listReplayingPartitions() {
+    return partitions.values().stream()
+        .filter(state -> !lostPartitions.contains(state.getPartition()))
+        .filter(state -> !isHedged(state) || state.findMissingPanes().hasAny())
+        .toList();
+  }
+
+  boolean isRunning(int partition) {
+    return partitions.containsKey(partition)
+        || restores.containsKey(partition)
+        || partitionsToRestore.contains(partition);
+  }
+
+  boolean hasHedges() {
+    return !hedgedPartitions.isEmpty();
+  }
+
+  /** Runs exactly {@code selected} as duplicates, and returns how many of them it has started. */
+  int setHedgedPartitions(Set<Integer> selected) {
+    hedgedPartitions.stream()
+        .filter(partition -> !selected.contains(partition))
+        .toList()
+        .forEach(this::stopPartition);
+    List<Integer> started = selected.stream().filter(partition -> !isRunning(partition)).toList();
+    hedgedPartitions.addAll(started);
+    partitionsToRestore.addAll(started);
+    return started.size();
   }
 
   TimeRanges findMissingPanes() {
@@ -117,10 +147,15 @@ final class PartitionHost {
       Assignment assignment = job.getAssignment(partition);
       boolean primary = identity.equals(assignment.primary());
       if (!primary && !identity.equals(assignment.successor())) {
-        releasePartition(job, partition);
+        if (!hedgedPartitions.contains(partition)) {
+          releasePartition(job, partition);
+        }
         continue;
       }
       lostPartitions.remove(partition);
+      if (hedgedPartitions.remove(partition) && partitions.containsKey(partition)) {
+        backups.addPartition(job, getPartition(partition));
+      }
       // A successor that is promoted before it has caught up is faster from its backups.
       if (primary
           && successorPartitions.remove(partition)
@@ -128,8 +163,10 @@ final class PartitionHost {
           && getPartition(partition).findMissingPanes().hasAny()) {
         stopPartition(partition);
       }
-      if (!partitions.containsKey(partition)) {
+      if (!isRunning(partition)) {
         partitionsToRestore.add(partition);
+      } else if (!partitions.containsKey(partition)) {
+        continue;
       } else if (primary) {
         standbyStore.takeCopy(partition);
       } else {
@@ -154,18 +191,9 @@ final class PartitionHost {
     }
   }
 
-  /** Restores partitions until {@code deadline}, and starts reading after the last. */
+  /** Starts and restores partitions until {@code deadline}. */
   int startPartitions(JobState job, FinishedWindows finished, StepDeadline deadline) {
-    if (!partitionsToRestore.isEmpty()) {
-      return deadline.repeatAction(() -> continueRestore(job, finished));
-    }
-    if (partitionsToStart.isEmpty()) {
-      return 0;
-    }
-    live.startPartitions(partitionsToStart);
-    partitionsToStart.clear();
-    replay.requestPlanning();
-    return 1;
+    return deadline.repeatAction(() -> continueStart(job, finished));
   }
 
   /** Runs one step of emission, in round-robin order, because a window needs every partition. */
@@ -186,7 +214,7 @@ final class PartitionHost {
   }
 
   boolean isStartingPartitions() {
-    return !partitionsToRestore.isEmpty() || !partitionsToStart.isEmpty();
+    return !partitionsToRestore.isEmpty() || !partitionsToStart.isEmpty() || !restores.isEmpty();
   }
 
   /** Moves the live position of partitions that left panes to replay or, if skipsLag, that lag. */
@@ -224,75 +252,98 @@ final class PartitionHost {
         .toList();
   }
 
-  /** Ignores successors, because no window waits for them. */
+  /** Ignores successors and hedges, because no window waits for them. */
   boolean isAnyAwaitingSeal(JobState job, List<PaneAssembler> idleAssemblers) {
     return partitions.values().stream()
-        .filter(state -> !successorPartitions.contains(state.getPartition()))
+        .filter(state -> !successorPartitions.contains(state.getPartition()) && !isHedged(state))
         .map(PartitionState::getLiveAssembler)
         .filter(assembler -> assembler.getSealedTimeMillis() < job.getClosedTimeMillis())
         .anyMatch(idleAssemblers::contains);
   }
 
   void stopAllPartitions() {
+    List.copyOf(restores.keySet()).forEach(this::stopPartition);
     List.copyOf(partitionsToRestore).forEach(this::stopPartition);
     List.copyOf(partitions.keySet()).forEach(this::stopPartition);
   }
 
-  /** Runs one step, or returns false if no partition is left to restore. */
-  private boolean continueRestore(JobState job, FinishedWindows finished) {
-    if (partitionsToRestore.isEmpty()) {
+  private boolean isHedged(PartitionState state) {
+    return hedgedPartitions.contains(state.getPartition());
+  }
+
+  /** Runs one step, or returns false. Cursors open first, so that they fetch during the restore. */
+  private boolean continueStart(JobState job, FinishedWindows finished) {
+    if (!partitionsToRestore.isEmpty()) {
+      int partition = partitionsToRestore.removeFirst();
+      PartitionRestore restore = beginRestore(job, finished, partition);
+      restores.put(partition, restore);
+      partitionsToStart.add(restore.state());
+      live.setPaused(restore.state(), true);
+    } else if (!partitionsToStart.isEmpty()) {
+      live.startPartitions(partitionsToStart);
+      partitionsToStart.clear();
+    } else if (restores.isEmpty()) {
       return false;
-    }
-    if (restore == null) {
-      restore = beginRestore(job, finished, partitionsToRestore.first());
-    } else if (restore.steps.isEmpty()) {
-      completeRestore(job, finished, restore);
-      restore = null;
-    } else if (restore.steps.getFirst().getAsBoolean()) {
-      restore.steps.removeFirst();
+    } else if (restores.firstEntry().getValue().runStep()) {
+      completeRestore(job, finished, restores.pollFirstEntry().getValue());
     }
     return true;
   }
 
-  private Restore beginRestore(JobState job, FinishedWindows finished, int partition) {
-    boolean primary = environment.identity().equals(job.getAssignment(partition).primary());
+  private PartitionRestore beginRestore(JobState job, FinishedWindows finished, int partition) {
     // A successor starts from the log alone, so that a planned move causes no approximate result.
-    StandbyCopy copy = primary ? standbyStore.takeCopy(partition) : null;
+    boolean isSuccessor = environment.identity().equals(job.getAssignment(partition).successor());
+    StandbyCopy copy = isSuccessor ? null : standbyStore.findCopy(partition);
     long startMillis =
         LiveStart.chooseStartMillis(
             job,
             finished,
             copy == null ? OptionalLong.empty() : copy.getSealedTimeMillis(),
             environment.clock().getEpochMillis());
-    PartitionState state =
-        new PartitionState(
-            job.getPlan(), finished.operators(), partition, startMillis, mergeService::sendBatch);
-    state.dropFinishedWindows(finished.endsByOperator());
-    return new Restore(
-        state, copy != null, copy == null ? new ArrayDeque<>() : copy.planRestore(state));
+    JobPlan plan = job.getPlan();
+    Function<List<AggregationState>, PartitionState> stateFactory =
+        aggregations ->
+            new PartitionState(
+                plan,
+                finished.operators(),
+                partition,
+                startMillis,
+                mergeService::sendBatch,
+                aggregations);
+    PartitionRestore restore =
+        copy == null
+            ? PartitionRestore.createEmpty(
+                stateFactory.apply(PartitionState.createAggregations(plan, partition)))
+            : copy.beginRestore(plan, partition, stateFactory);
+    restore.state().dropFinishedWindows(finished.endsByOperator());
+    if (copy != null && job.isLive()) {
+      backups.deferBackups();
+    }
+    return restore;
   }
 
-  private void completeRestore(JobState job, FinishedWindows finished, Restore completed) {
-    PartitionState state = completed.state;
+  private void completeRestore(JobState job, FinishedWindows finished, PartitionRestore completed) {
+    PartitionState state = completed.state();
     int partition = state.getPartition();
     boolean primary = environment.identity().equals(job.getAssignment(partition).primary());
     state.dropFinishedWindows(finished.endsByOperator());
-    if (completed.usesBackups && job.isLive()) {
-      backups.deferBackups();
-    }
-    if (!primary) {
+    partitions.put(partition, state);
+    live.setPaused(state, false);
+    replay.requestPlanning();
+    if (primary) {
+      standbyStore.takeCopy(partition);
+    } else if (!isHedged(state)) {
       successorPartitions.add(partition);
     }
-    partitionsToRestore.remove(partition);
-    partitions.put(partition, state);
-    partitionsToStart.add(state);
-    backups.addPartition(job, state);
+    if (!isHedged(state)) {
+      backups.addPartition(job, state);
+    }
     LOGGER.info(
         "Started job={} partition={} as {} from {} at startMillis={}, with missingMillis={}",
         job.getPlan().name(),
         partition,
-        primary ? "primary" : "successor",
-        completed.usesBackups ? "backups" : "the log",
+        primary ? "primary" : isHedged(state) ? "hedge" : "successor",
+        completed.usesBackups() ? "backups" : "the log",
         state.getLiveAssembler().getSealedTimeMillis(),
         state.findMissingPanes().sumLengths());
   }
@@ -310,11 +361,10 @@ final class PartitionHost {
   }
 
   private void stopPartition(int partition) {
-    if (restore != null && restore.state.getPartition() == partition) {
-      restore = null;
-    }
     partitionsToRestore.remove(partition);
-    PartitionState state = partitions.remove(partition);
+    hedgedPartitions.remove(partition);
+    PartitionRestore restore = restores.remove(partition);
+    PartitionState state = restore == null ? partitions.remove(partition) : restore.state();
     if (state != null) {
       successorPartitions.remove(partition);
       lostPartitions.remove(partition);

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,7 +122,7 @@ final class ReplayScheduler {
    * @param allowsUrgentScans false once the worker keeps too many partials even for current windows
    */
   void planScans(
-      Collection<PartitionState> partitions, long pauseTimeMillis, boolean allowsUrgentScans) {
+      Supplier<List<PartitionState>> partitions, long pauseTimeMillis, boolean allowsUrgentScans) {
     this.pauseTimeMillis = pauseTimeMillis;
     this.allowsUrgentScans = allowsUrgentScans;
     long nowMillis = environment.clock().getMonotonicMillis();
@@ -129,7 +130,8 @@ final class ReplayScheduler {
       return;
     }
     nextPlanningMillis = nowMillis + PLANNING_INTERVAL_MILLIS;
-    List<Task> tasks = listTasks(partitions, PartitionState::findUnreadPanes, allowsUrgentScans);
+    List<Task> tasks =
+        listTasks(partitions.get(), PartitionState::findUnreadPanes, allowsUrgentScans);
     if (tasks.isEmpty() && runs.isEmpty() && nowMillis - lastRunMillis >= lostPaneDelayMillis) {
       tasks = listTasks(partitions, PartitionState::findLostPanes, false);
       lostPaneDelayMillis =

@@ -7,6 +7,7 @@ final class WorkCounters {
   private long backupBytes;
   private long backupNanos;
   private long busyNanos;
+  private long hedgeCount;
 
   void addRows(long rowCount, boolean live) {
     if (live) {
@@ -21,6 +22,10 @@ final class WorkCounters {
     backupNanos += nanos;
   }
 
+  void addHedges(int partitionCount) {
+    hedgeCount += partitionCount;
+  }
+
   void addBusyTime(long nanos) {
     busyNanos += nanos;
   }
@@ -32,6 +37,7 @@ final class WorkCounters {
         backupBytes,
         backupNanos,
         busyNanos,
+        hedgeCount,
         partitionCount,
         stateBytes,
         standbyBytes);

@@ -6,6 +6,7 @@ package dev.ridethrough.core.worker;
  * @param backupBytes bytes sent for backups, including keys and scale hints
  * @param backupNanos event-loop time spent on backups, as primary and as standby
  * @param busyNanos event-loop time spent on all work
+ * @param hedgeCount how often it has started a partition as a duplicate
  */
 public record WorkerMetrics(
     long liveRows,
@@ -13,6 +14,7 @@ public record WorkerMetrics(
     long backupBytes,
     long backupNanos,
     long busyNanos,
+    long hedgeCount,
     int partitionCount,
     long stateBytes,
     long standbyBytes) {}

@@ -67,8 +67,9 @@ public final class WorkerNode implements Agent {
     if (controlClient.isReady() && controlClient.getState().getVersion() != appliedVersion) {
       applyClusterState(controlClient);
     }
-    workCount += context.scheduler().runNextStep();
+
     boolean isInputStalled = false;
+    long overdueMillis = 0;
     for (JobHost job : jobs.values()) {
       job.runTimers();
       JobRunner runner = job.findRunner();
@@ -76,8 +77,11 @@ public final class WorkerNode implements Agent {
         member.recordFirstInput();
       }
       isInputStalled |= runner != null && runner.isInputStalled();
+      overdueMillis = Math.max(overdueMillis, runner == null ? 0 : runner.getOverdueMillis());
     }
+    workCount += context.scheduler().runNextStep();
     MemoryReclaimer.reclaimMemory(environment.memory(), jobs.values());
+    member.setOverdueMillis(overdueMillis);
     member.setInputStalled(isInputStalled);
     long stepNanos = environment.clock().getNanos() - startNanos;
     counters.addBusyTime(stepNanos);

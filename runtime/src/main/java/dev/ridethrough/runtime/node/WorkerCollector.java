@@ -36,6 +36,10 @@ final class WorkerCollector implements MultiCollector {
             "busy_seconds",
             "Event-loop time spent on all work",
             Unit.nanosToSeconds(metrics.busyNanos())),
+        createCounter(
+            "hedges",
+            "Partitions started because their primary was silent or late",
+            metrics.hedgeCount()),
         createGauge("partitions", "Partitions that this worker runs", metrics.partitionCount()),
         createGauge("state_bytes", "Memory held by those partitions", metrics.stateBytes()),
         createGauge("standby_bytes", "Memory held by backups of others", metrics.standbyBytes()));

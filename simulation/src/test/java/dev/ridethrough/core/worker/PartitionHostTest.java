@@ -116,7 +116,7 @@ class PartitionHostTest {
     @Override
     public int doWork() {
       host.handleJobChange(job, finished);
-      replay.planScans(host.listAssignedPartitions(), Long.MAX_VALUE, true);
+      replay.planScans(host::listReplayingPartitions, Long.MAX_VALUE, true);
       return host.startPartitions(job, finished, passedDeadline)
           + live.readRecords(Long.MAX_VALUE)
           + replay.readRecords()

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ public final class PartitionState {
   private final JobPlan plan;
   private final int partition;
   private final Consumer<PartialBatch> output;
-  private final List<AggregationState> aggregations = new ArrayList<>();
+  private final List<AggregationState> aggregations;
   private final List<WindowOperator> operators = new ArrayList<>();
   private final List<PaneAssembler> assemblers = new ArrayList<>();
   private final NavigableMap<Long, Long> closedAtBySealTime = new TreeMap<>();
@@ -56,13 +57,27 @@ public final class PartitionState {
       int partition,
       long liveStartMillis,
       Consumer<PartialBatch> output) {
+    this(
+        plan,
+        operatorPlans,
+        partition,
+        liveStartMillis,
+        output,
+        createAggregations(plan, partition));
+  }
+
+  /** Takes ownership of {@code aggregations}, which may have keys but no segments. */
+  public PartitionState(
+      JobPlan plan,
+      List<OperatorPlan> operatorPlans,
+      int partition,
+      long liveStartMillis,
+      Consumer<PartialBatch> output,
+      List<AggregationState> aggregations) {
     this.plan = plan;
     this.partition = partition;
     this.output = output;
-    for (int index = 0; index < plan.aggregations().size(); index++) {
-      aggregations.add(new AggregationState(plan, index, partition));
-    }
-
+    this.aggregations = aggregations;
     for (OperatorPlan operator : operatorPlans) {
       AggregationState aggregation = aggregations.get(operator.aggregationIndex());
       operators.add(new WindowOperator(operator, aggregation, partition, plan.paneMillis()));
@@ -75,6 +90,12 @@ public final class PartitionState {
     compactedTimeMillis = liveStartMillis;
     this.liveStartMillis = liveStartMillis;
     live = openAssembler(TimeRanges.of(liveStartMillis, Long.MAX_VALUE));
+  }
+
+  public static List<AggregationState> createAggregations(JobPlan plan, int partition) {
+    return IntStream.range(0, plan.aggregations().size())
+        .mapToObj(index -> new AggregationState(plan, index, partition))
+        .toList();
   }
 
   public int getPartition() {

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.worker.backup;
 
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.operator.Segment;
 import dev.ridethrough.core.state.partition.PartitionState;
@@ -11,12 +12,13 @@ import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A standby's copy of one partition. It stays encoded until a takeover, so it costs no CPU. */
+/** A standby's copy of one partition. Its values stay encoded until a restore. */
 public final class StandbyCopy {
   private final BackupSession session;
-  private final List<BackupEntry.Keys> keys = new ArrayList<>();
+  private final StandbyDictionary dictionary = new StandbyDictionary();
   private final List<BackupEntry.Window> windows = new ArrayList<>();
   private final CheckpointCopy checkpoint = new CheckpointCopy();
   private BackupEntry.@Nullable Position position;
@@ -32,21 +34,26 @@ public final class StandbyCopy {
   }
 
   /**
-   * Returns the steps that load this copy into a new, empty partition. Each must be called until it
-   * returns true, in order.
+   * Starts to load this copy as it is now. The copy stays valid, and may change meanwhile.
+   *
+   * @param stateFactory creates an empty partition on the given dictionaries
    */
-  public Deque<BooleanSupplier> planRestore(PartitionState state) {
-    List<AggregationState> aggregations = state.listAggregations();
+  public PartitionRestore beginRestore(
+      JobPlan plan, int partition, Function<List<AggregationState>, PartitionState> stateFactory) {
+    StandbyDictionary.Decoder decoder = dictionary.takeDecoder(plan, partition);
+    PartitionState state = stateFactory.apply(decoder.aggregations);
     Deque<BooleanSupplier> steps = new ArrayDeque<>();
-    for (BackupEntry.Keys entry : keys) {
-      steps.add(runOnce(() -> aggregations.get(entry.aggregationIndex()).appendKeys(entry.keys())));
-    }
-    for (AggregationState aggregation : aggregations) {
-      steps.add(() -> aggregation.indexKeys(BackupStream.KEYS_PER_MESSAGE));
-    }
+    steps.add(decoder::runStep);
     windows.forEach(window -> steps.add(runOnce(() -> restoreWindow(state, window))));
-    steps.add(runOnce(() -> restoreLivePosition(state)));
-    return steps;
+    steps.add(runOnce(checkpoint.planRestore(state)));
+    if (position != null) {
+      state.getInputRate().addSample(position.rowsPerMilli(), 0);
+    }
+    return new PartitionRestore(state, true, steps);
+  }
+
+  StandbyDictionary getDictionary() {
+    return dictionary;
   }
 
   BackupSession getSession() {
@@ -62,7 +69,7 @@ public final class StandbyCopy {
     nextSequence++;
     for (BackupEntry entry : entries) {
       switch (entry) {
-        case BackupEntry.Keys added -> keys.add(added);
+        case BackupEntry.Keys added -> dictionary.addKeys(added);
         case BackupEntry.Window window -> addWindow(window);
         case BackupEntry.Checkpoint newer -> checkpoint.applyCheckpoint(newer);
         case BackupEntry.InputBaseline _ -> {}
@@ -79,7 +86,7 @@ public final class StandbyCopy {
 
   long getRetainedBytes() {
     return checkpoint.getRetainedBytes()
-        + keys.stream().mapToLong(entry -> entry.keys().length).sum()
+        + dictionary.getRetainedBytes()
         + windows.stream().mapToLong(entry -> entry.segment().length).sum();
   }
 
@@ -99,13 +106,6 @@ public final class StandbyCopy {
             .decodeBackup(window.segment());
     operator.restoreSlice(window.endMillis(), window.panes(), segment, window.lossCount());
     segment.release();
-  }
-
-  private void restoreLivePosition(PartitionState state) {
-    checkpoint.restorePanes(state);
-    if (position != null) {
-      state.getInputRate().addSample(position.rowsPerMilli(), 0);
-    }
   }
 
   private void addWindow(BackupEntry.Window window) {

@@ -5,10 +5,12 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +59,33 @@ public final class StandbyStore {
   /** Removes and returns the copy of {@code partition}. */
   public @Nullable StandbyCopy takeCopy(int partition) {
     return copies.remove(partition);
+  }
+
+  public @Nullable StandbyCopy findCopy(int partition) {
+    return copies.get(partition);
+  }
+
+  /**
+   * Decodes or indexes a few keys of a partition that {@code isRunning} rejects, or returns false.
+   */
+  public boolean decodeKeys(JobPlan plan, IntPredicate isRunning) {
+    for (Map.Entry<Integer, StandbyCopy> entry : copies.entrySet()) {
+      StandbyDictionary dictionary = entry.getValue().getDictionary();
+      if (!dictionary.isDecoded() && !isRunning.test(entry.getKey())) {
+        dictionary.continueDecoding(plan, entry.getKey());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Frees the decoded dictionaries, and returns false if there was none. */
+  public boolean dropDecodedKeys() {
+    boolean hasDropped = false;
+    for (StandbyCopy copy : copies.values()) {
+      hasDropped |= copy.getDictionary().dropDecodedKeys();
+    }
+    return hasDropped;
   }
 
   /** Frees the memory of all copies, and returns false if there was none. */

@@ -72,7 +72,7 @@ public final class WorkerSpeed {
   }
 
   /** Returns the fraction of the last few seconds in which the event loop was not idle. */
-  double getBusyFraction() {
+  public double getBusyFraction() {
     return busyFraction;
   }
 

@@ -7,6 +7,8 @@ public final class JobMemory {
   /** Builds have their own owner, because one may outlast the job that started it. */
   private static final String RESULT_BUILD_OWNER = "result builds";
 
+  private static final double LARGE_PARTITION_SHARE = 0.125;
+
   private final MemoryPool pool;
   private final MemoryPool.Reservation reservation;
   private long stateBytes;
@@ -36,6 +38,18 @@ public final class JobMemory {
   public void recordUsage(long newStateBytes, long bufferBytes) {
     stateBytes = newStateBytes;
     reservation.forceResize(newStateBytes + bufferBytes);
+  }
+
+  /**
+   * Returns what one step of a partition of {@code partitionBytes} may allocate: an array that
+   * grows by a quarter is copied. The arrays of a very large partition count twice, as they need
+   * contiguous space in the old generation.
+   */
+  public long estimateStepBytes(long partitionBytes) {
+    long copyBytes = partitionBytes + partitionBytes / 4;
+    return partitionBytes > LARGE_PARTITION_SHARE * pool.getCapacityBytes()
+        ? 2 * copyBytes
+        : copyBytes;
   }
 
   public long getLimitBytes(BufferLimit limit) {

@@ -1,0 +1,157 @@
+package dev.ridethrough.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.control.Assignment;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.gateway.serving.QueryHandle;
+import dev.ridethrough.core.gateway.serving.ServedResult;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.worker.WorkerMetrics;
+import dev.ridethrough.core.worker.WorkerNode;
+import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.simulation.environment.SimulatedProcess;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Workers of a live job stop around a close. All durations are simulated. */
+class HedgedTakeoverTest {
+  private static final int ROWS_PER_WINDOW = 40;
+
+  private final SimulatedCluster cluster = new SimulatedCluster(1);
+  private final Scheduler scheduler = cluster.getScheduler();
+  private final GatewayNode gateway =
+      cluster.startProcess("gateway", Role.GATEWAY, "gateway-rack", GatewayNode::new).getAgent();
+  private final List<SimulatedProcess<WorkerNode>> workers =
+      IntStream.range(0, 6)
+          .mapToObj(
+              index ->
+                  cluster.startProcess(
+                      "worker-" + index, Role.WORKER, "rack-" + index, WorkerNode::new))
+          .toList();
+  private final JobState job = CountingJob.submitJob(scheduler, gateway, 12);
+
+  private final long startMillis;
+
+  HedgedTakeoverTest() {
+    scheduler.runFor(Math.floorMod(-scheduler.getEpochMillis(), 1_000));
+    runJob(6_000);
+    startMillis = scheduler.getEpochMillis();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {400, 1_100, 3_000})
+  void hidesPauseOfAnyWorkerWithoutEviction(long pauseMillis) {
+    for (int round = 0; round < 30; round++) {
+      workers.get(round % workers.size()).pauseProcess(pauseMillis);
+      runJob(7_100);
+    }
+    assertResultsWithin(250);
+    assertThat(job.listRecoveries()).isEmpty();
+    assertThat(sumMetric(WorkerMetrics::partitionCount)).isEqualTo(12);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_000, 3_600, 4_000, 5_000})
+  void hidesLossOfStandbyAfterItsPrimary(long gapMillis) {
+    Assignment assignment = job.getAssignment(0);
+    findWorker(assignment.primary()).cutPower();
+    runJob(gapMillis);
+    findWorker(assignment.standby()).cutPower();
+    runJob(10_000);
+    assertResultsWithin(1_200);
+  }
+
+  @Test
+  void hedgesPrimaryThatAnswersButCannotReadItsInput() {
+    workers.getFirst().getLog().setBlockedReads(Set.of(Log.ReadClass.LIVE));
+    runJob(4_000);
+    assertResultsWithin(400);
+  }
+
+  @Test
+  void startsNoHedgeWithoutFault() {
+    runJob(30_000);
+    assertResultsWithin(100);
+    assertThat(sumMetric(WorkerMetrics::hedgeCount)).isZero();
+  }
+
+  @Test
+  void startsNoHedgeWhileAllWorkersAreOverloaded() {
+    workers.forEach(worker -> worker.setInputRecordNanos(200_000_000));
+    runJob(6_000);
+    long hedgeCount = sumMetric(WorkerMetrics::hedgeCount);
+    runJob(20_000);
+    assertThat(sumMetric(WorkerMetrics::hedgeCount)).isEqualTo(hedgeCount);
+    assertThat(sumMetric(WorkerMetrics::partitionCount)).isEqualTo(12);
+    assertThat(job.listRecoveries()).isEmpty();
+  }
+
+  @Test
+  void limitsHedgesOfPrimaryThatPausesConstantly() {
+    for (int round = 0; round < 100; round++) {
+      workers.getFirst().pauseProcess(250);
+      runJob(800);
+    }
+    // Each of its two partitions has a burst of 3 hedges, one on credit, and one more every 4 s.
+    assertThat(sumMetric(WorkerMetrics::hedgeCount)).isBetween(8L, 2L * (4 + 80 / 4));
+  }
+
+  private void runJob(long durationMillis) {
+    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
+      CountingJob.postRows(gateway, job, scheduler.getEpochMillis());
+      scheduler.runFor(100);
+    }
+  }
+
+  /** Checks every window's delay from its close, and its exact value. */
+  private void assertResultsWithin(long maxDelayMillis) {
+    long endMillis = scheduler.getEpochMillis() / 1_000 * 1_000 - 2_000;
+    List<ServedResult> results = new ArrayList<>();
+    gateway
+        .getResultService()
+        .listResults(
+            new QueryHandle(job.getId(), job.getPlan(), 0),
+            startMillis,
+            endMillis,
+            1_000,
+            Callback.of(page -> results.addAll(page.results()), _ -> {}));
+    scheduler.runUntil(() -> !results.isEmpty(), 1_000);
+    assertThat(results)
+        .hasSize((int) ((endMillis - startMillis) / 1_000))
+        .extracting(
+            result ->
+                result.decodeResult().groups().getFirst().rows().getFirst().values().getFirst())
+        .containsOnly(BigDecimal.valueOf(ROWS_PER_WINDOW));
+    assertThat(
+            results.stream()
+                .map(ServedResult::version)
+                .mapToLong(version -> version.publishedAtMillis() - version.closedAtMillis())
+                .max()
+                .orElseThrow())
+        .isLessThanOrEqualTo(maxDelayMillis);
+  }
+
+  private SimulatedProcess<WorkerNode> findWorker(NodeIdentity identity) {
+    return workers.stream()
+        .filter(worker -> worker.getIdentity().equals(identity))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private long sumMetric(ToLongFunction<WorkerMetrics> metric) {
+    return workers.stream().map(worker -> worker.getAgent().getMetrics()).mapToLong(metric).sum();
+  }
+}
