@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** All durations are simulated, so the limits hold on any machine. */
 class FailureDetectionTest {
   @ParameterizedTest
-  @CsvSource({"2,2,900", "4,2,600", "3,3,600", "12,3,600", "40,2,600", "100,5,600"})
+  @CsvSource({"2,2,4100", "4,2,3600", "3,3,3600", "12,3,3600", "40,2,3600", "100,5,3600"})
   void evictsFrozenRackWithinLimit(int memberCount, int rackCount, long limitMillis) {
     MemberFleet fleet = new MemberFleet(memberCount, memberCount, rackCount);
     long startMillis = fleet.scheduler.getEpochMillis();
@@ -41,7 +41,7 @@ class FailureDetectionTest {
     List<SimulatedProcess<ClusterMember>> rack = fleet.listRack("rack-0");
     for (int round = 0; round < 3; round++) {
       rack.forEach(member -> member.pauseProcess(8_000));
-      fleet.waitUntil(() -> fleet.countMembers(rack) == 0, 600);
+      fleet.waitUntil(() -> fleet.countMembers(rack) == 0, 3_600);
       fleet.scheduler.runFor(25_000);
     }
   }
@@ -71,13 +71,13 @@ class FailureDetectionTest {
   }
 
   @Test
-  void evictsTwoFrozenRacksOfThreeWithinOneSecond() {
+  void evictsTwoFrozenRacksOfThree() {
     MemberFleet fleet = new MemberFleet(2, 30, 3);
     List<SimulatedProcess<ClusterMember>> victims = new ArrayList<>(fleet.listRack("rack-0"));
     victims.addAll(fleet.listRack("rack-1"));
     victims.forEach(SimulatedProcess::cutPower);
 
-    fleet.waitUntil(() -> fleet.countMembers(victims) == 0, 900);
+    fleet.waitUntil(() -> fleet.countMembers(victims) == 0, 4_100);
   }
 
   @Test
@@ -104,20 +104,6 @@ class FailureDetectionTest {
 
     assertThat(fleet.waitUntil(() -> fleet.countMembers(List.of(member)) == 0, 9_000))
         .isGreaterThan(7_000);
-  }
-
-  @Test
-  void keepsBaseTimeoutOfLargeFleetAfterThreeFalseSuspicions() {
-    MemberFleet fleet = new MemberFleet(1, 200, 10);
-    for (SimulatedProcess<ClusterMember> member : fleet.listRack("rack-0").subList(0, 3)) {
-      member.pauseProcess(800);
-      fleet.scheduler.runFor(4_000);
-    }
-    assertThat(fleet.state.getFalseSuspicionCount()).isEqualTo(3);
-
-    fleet.listRack("rack-1").forEach(SimulatedProcess::cutPower);
-
-    fleet.waitUntil(() -> fleet.countMembers(fleet.listRack("rack-1")) == 0, 600);
   }
 
   @Test
@@ -152,7 +138,7 @@ class FailureDetectionTest {
             .getNetwork()
             .addPartition((from, to) -> !identities.contains(from) && identities.contains(to));
 
-    fleet.waitUntil(() -> fleet.countMembers(isolated) == 0, 700);
+    fleet.waitUntil(() -> fleet.countMembers(isolated) == 0, 3_700);
     assertThat(fleet.scheduler.runUntil(() -> fleet.countMembers(isolated) > 0, 20_000)).isFalse();
     heal.run();
 
@@ -194,15 +180,12 @@ class FailureDetectionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {800, 3_000, 10_000})
-  void stopsEvictingMemberWhoseStepsAreSlow(long stepMillis) {
+  @ValueSource(longs = {800, 3_000})
+  void neverEvictsMemberWhoseStepsAreSlow(long stepMillis) {
     MemberFleet fleet = new MemberFleet(7, 6, 3);
     SimulatedProcess<ClusterMember> slowMember = fleet.members.getFirst();
-    long startMillis = 0;
+    long startMillis = fleet.scheduler.getEpochMillis();
     for (int step = 0; step < 30; step++) {
-      if (step == 3) {
-        startMillis = fleet.scheduler.getEpochMillis();
-      }
       slowMember.pauseProcess(stepMillis);
       fleet.scheduler.runFor(stepMillis + 300);
     }
@@ -212,22 +195,7 @@ class FailureDetectionTest {
   }
 
   @Test
-  void lengthensAllTimeoutsAfterFalseSuspicionAndRestoresThem() {
-    MemberFleet fleet = new MemberFleet(8, 6, 3);
-    fleet.members.get(0).pauseProcess(800);
-    fleet.scheduler.runFor(2_000);
-    assertThat(fleet.state.getFalseSuspicionCount()).isEqualTo(1);
-
-    fleet.members.get(1).pauseProcess(800);
-    fleet.scheduler.runFor(35_000);
-    assertThat(fleet.state.getFalseSuspicionCount()).isEqualTo(1);
-
-    fleet.members.get(2).cutPower();
-    fleet.waitUntil(() -> fleet.countMembers(fleet.members) == 5, 600);
-  }
-
-  @Test
-  void stopsEvictingMemberWhoseMessagesAreInterrupted() {
+  void neverEvictsMemberWhoseMessagesAreInterrupted() {
     MemberFleet fleet = new MemberFleet(13, 6, 3);
     NodeIdentity victim = fleet.members.getFirst().getIdentity();
     for (int round = 0; round < 5; round++) {
@@ -237,7 +205,7 @@ class FailureDetectionTest {
       fleet.scheduler.runFor(500);
     }
 
-    assertThat(fleet.state.getFalseSuspicionCount()).isBetween(1L, 3L);
+    assertThat(fleet.state.getFalseSuspicionCount()).isZero();
     assertThat(fleet.countMembers(fleet.members)).isEqualTo(6);
   }
 

@@ -80,16 +80,6 @@ public final class ClusterMember implements Agent {
     detector.setInputStalled(isStalled);
   }
 
-  /** Lengthens the failure timeout of a process that was slow to start, until it is warm. */
-  public void recordStartup(long durationMillis) {
-    detector.recordStartup(durationMillis);
-  }
-
-  /** Lengthens the failure timeout for the collection pauses while a job's state first grows. */
-  public void recordFirstInput() {
-    detector.recordFirstInput();
-  }
-
   /** Moves all work to other workers, and then leaves the cluster permanently. */
   public void startDrain() {
     draining = true;

@@ -15,7 +15,6 @@ record ClusterSnapshot(
     long version,
     long lastTickOffset,
     long falseSuspicionCount,
-    long quickRejoinCount,
     List<NodeState> nodes,
     List<JobSnapshot> jobs,
     List<UUID> retiredJobIds,

@@ -38,9 +38,6 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterState {
   private static final int MAX_RETIRED_JOB_COUNT = 4_096;
 
-  /** A process that joins again this soon after its eviction was only slow. */
-  private static final long QUICK_REJOIN_MILLIS = 2_000;
-
   /** A longer gap between append times is an outage or a clock step, which must delete no job. */
   private static final long MAX_ELAPSED_MILLIS_PER_RECORD = 5_000;
 
@@ -53,7 +50,6 @@ public final class ClusterState {
   private long membershipVersion;
   private long lastTickOffset;
   private long falseSuspicionCount;
-  private long quickRejoinCount;
 
   /** Returns a number that grows with every change. */
   public long getVersion() {
@@ -182,10 +178,6 @@ public final class ClusterState {
     return membership;
   }
 
-  long getQuickRejoinCount() {
-    return quickRejoinCount;
-  }
-
   /** Returns the append time from the node's last join or departure to the latest record. */
   long getTenureMillis(NodeState node) {
     return schedule.getAppendTimeMillis() - node.sinceMillis();
@@ -204,7 +196,6 @@ public final class ClusterState {
         version,
         lastTickOffset,
         falseSuspicionCount,
-        quickRejoinCount,
         listNodes(),
         jobList.stream().map(JobState::createSnapshot).toList(),
         List.copyOf(retiredJobIds),
@@ -217,7 +208,6 @@ public final class ClusterState {
     membershipVersion = version;
     lastTickOffset = snapshot.lastTickOffset();
     falseSuspicionCount = snapshot.falseSuspicionCount();
-    quickRejoinCount = snapshot.quickRejoinCount();
     membership = new Membership(snapshot.nodes());
     schedule.restoreSnapshot(snapshot.schedule());
     retiredJobIds.clear();
@@ -286,7 +276,6 @@ public final class ClusterState {
       }
       if (previous.identity().equals(join.node())) {
         falseSuspicionCount++;
-        quickRejoinCount += timeMillis - previous.sinceMillis() < QUICK_REJOIN_MILLIS ? 1 : 0;
       }
       placement.removeMember(previous.identity(), Status.FAILED);
     }

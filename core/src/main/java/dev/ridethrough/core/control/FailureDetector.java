@@ -13,28 +13,28 @@ import java.util.Objects;
  * a member reports nothing, and probes its future watchers instead.
  */
 final class FailureDetector implements Agent, Transport.Handler {
-  static final long HEARTBEAT_INTERVAL_MILLIS = 100;
+  static final long HEARTBEAT_INTERVAL_MILLIS = 200;
+
+  /** Standbys hedge for a silent worker, so its eviction can wait until a pause is unlikely. */
+  static final long WORKER_TIMEOUT_MILLIS = 3_500;
+
+  /** Nothing hedges for a gateway's Kafka sources and sinks, and moving them is cheap. */
+  private static final long GATEWAY_TIMEOUT_MILLIS = 1_500;
 
   /** The most that one step adds to the running time, so that a pause is nobody else's silence. */
   private static final long MAX_STEP_MILLIS = 50;
-
-  /** In a large fleet, a few false suspicions indicate one slow machine and no general overload. */
-  private static final int MEMBERS_PER_FALSE_SUSPICION = 50;
 
   /** A watch, and the append of its report or refutation. */
   private record Entry(Watch watch, RetryingCall append) {}
 
   private final NodeEnvironment environment;
   private final ControlClient client;
-  private final AdaptiveTimeout timeout;
   private final PeerMonitor peerMonitor;
   private List<Entry> entries = List.of();
   private long minTimeoutMillis;
   private long overdueMillis;
   private boolean member;
   private long membershipVersion;
-  private long updatedOffset;
-  private long quickRejoinCount;
   private long lastStepMillis;
   private long runningMillis;
   private long nextHeartbeatMillis;
@@ -46,7 +46,6 @@ final class FailureDetector implements Agent, Transport.Handler {
     this.environment = environment;
     this.client = client;
     lastStepMillis = environment.clock().getMonotonicMillis();
-    timeout = new AdaptiveTimeout(lastStepMillis);
     peerMonitor =
         new PeerMonitor(
             environment.identity(), address -> sendHeartbeat(address, encodeHeartbeat(false)));
@@ -73,14 +72,6 @@ final class FailureDetector implements Agent, Transport.Handler {
     return stallOffset != Long.MAX_VALUE;
   }
 
-  void recordStartup(long durationMillis) {
-    timeout.recordStartup(durationMillis);
-  }
-
-  void recordFirstInput() {
-    timeout.recordFirstInput(environment.clock().getMonotonicMillis());
-  }
-
   /** Returns whether a probed member has responded, in another rack if one is probed. */
   boolean hasReachedWatcher() {
     String rack = environment.identity().rack();
@@ -96,14 +87,10 @@ final class FailureDetector implements Agent, Transport.Handler {
   @Override
   public int doWork() {
     long nowMillis = environment.clock().getMonotonicMillis();
-    timeout.recordStep(nowMillis - lastStepMillis, nowMillis);
     runningMillis += Math.min(nowMillis - lastStepMillis, MAX_STEP_MILLIS);
     lastStepMillis = nowMillis;
-    if (timeout.isAwaitingFirstAssignment() && hasAssignment()) {
-      timeout.recordFirstAssignment(nowMillis);
-    }
     if (client.isReady() && membershipVersion != client.getState().getMembershipVersion()) {
-      updateWatches(nowMillis);
+      updateWatches();
     }
     if (runningMillis >= nextHeartbeatMillis) {
       nextHeartbeatMillis = runningMillis + HEARTBEAT_INTERVAL_MILLIS;
@@ -139,26 +126,12 @@ final class FailureDetector implements Agent, Transport.Handler {
     }
   }
 
-  private boolean hasAssignment() {
-    String id = environment.identity().id();
-    return member && client.getState().listJobs().stream().anyMatch(job -> job.namesWorker(id));
-  }
-
-  private void updateWatches(long nowMillis) {
+  private void updateWatches() {
     ClusterState state = client.getState();
     NodeIdentity identity = environment.identity();
     WatchRing ring = state.getMembership().getRing();
-    long rejoinsPerRaise = 1 + ring.listMembers().size() / MEMBERS_PER_FALSE_SUSPICION;
-    if (membershipVersion != 0
-        && quickRejoinCount / rejoinsPerRaise != state.getQuickRejoinCount() / rejoinsPerRaise) {
-      timeout.recordFalseSuspicion(nowMillis);
-    }
-    quickRejoinCount = state.getQuickRejoinCount();
     membershipVersion = state.getMembershipVersion();
     if (member != state.isMember(identity)) {
-      if (member) {
-        timeout.recordOwnEviction(nowMillis);
-      }
       member = !member;
       entries = List.of();
     }
@@ -170,16 +143,6 @@ final class FailureDetector implements Agent, Transport.Handler {
       newEntries.add(entry);
     }
     entries = newEntries;
-    if (state.listNodes().stream().anyMatch(this::isNewWorkerFailure)) {
-      entries.forEach(entry -> entry.watch().handleWorkerFailure(runningMillis));
-    }
-    updatedOffset = client.getNextOffset();
-  }
-
-  private boolean isNewWorkerFailure(NodeState node) {
-    return node.status() == NodeState.Status.FAILED
-        && node.identity().role() == NodeIdentity.Role.WORKER
-        && node.sinceOffset() >= updatedOffset;
   }
 
   private Entry findOrCreateEntry(NodeState target) {
@@ -215,7 +178,10 @@ final class FailureDetector implements Agent, Transport.Handler {
   private byte[] encodeHeartbeat(boolean response) {
     long timeoutMillis =
         Math.max(
-            minTimeoutMillis, timeout.getTimeoutMillis(environment.clock().getMonotonicMillis()));
+            minTimeoutMillis,
+            environment.identity().role() == NodeIdentity.Role.WORKER
+                ? WORKER_TIMEOUT_MILLIS
+                : GATEWAY_TIMEOUT_MILLIS);
     long incarnation = environment.identity().incarnation();
     long foldOffset = Math.min(stallOffset, client.getNextOffset());
     return new Heartbeat(response, incarnation, foldOffset, timeoutMillis, overdueMillis)

@@ -14,20 +14,18 @@ import org.slf4j.LoggerFactory;
 final class Watch {
   private static final Logger LOGGER = LoggerFactory.getLogger(Watch.class);
 
-  /** Allows for a new connection and its handshake. */
-  private static final long FIRST_RESPONSE_TIMEOUT_MILLIS = 2_000;
-
   /** A target that joined less than this long ago may run its first handshakes on cold code. */
   private static final long COLD_TENURE_MILLIS = 15_000;
 
+  private static final long COLD_FIRST_RESPONSE_MILLIS = 8_000;
+
   /** Exceeds a broker failover, during which some nodes resume reading before others. */
-  private static final long MAX_FOLD_LAG_MILLIS = 4_500;
+  private static final long MAX_FOLD_LAG_MILLIS = 5_000;
 
   /** How long the other watchers have to refute a single report. */
-  private static final long REFUTATION_PERIOD_MILLIS = 250;
+  private static final long REFUTATION_PERIOD_MILLIS = 500;
 
-  private static final long TAKEOVER_PERIOD_MILLIS = 3_000;
-  private static final long TAKEOVER_GRACE_MILLIS = 1_500;
+  private static final long MAX_TIMEOUT_FOR_DISCONNECT_MILLIS = 60_000;
   private static final long MIN_REPORT_DELAY_MILLIS = 100;
   private static final long MAX_REPORT_DELAY_MILLIS = 5_000;
   private static final long NEVER = Long.MAX_VALUE;
@@ -36,7 +34,6 @@ final class Watch {
   private NodeState target;
   private long timeoutMillis;
   private long lastResponseMillis;
-  private long takeoverEndMillis = Long.MIN_VALUE;
   private boolean responded;
   private boolean disconnected;
 
@@ -54,8 +51,8 @@ final class Watch {
     this.target = target;
     timeoutMillis =
         tenureMillis < COLD_TENURE_MILLIS
-            ? AdaptiveTimeout.MAX_COLD_MILLIS
-            : FIRST_RESPONSE_TIMEOUT_MILLIS;
+            ? COLD_FIRST_RESPONSE_MILLIS
+            : FailureDetector.WORKER_TIMEOUT_MILLIS;
     lastResponseMillis = nowMillis;
     expectedSinceMillis = nowMillis;
   }
@@ -97,18 +94,11 @@ final class Watch {
     }
   }
 
-  /** Tolerates the long steps of a takeover, unless the target fell silent with the failed node. */
-  void handleWorkerFailure(long nowMillis) {
-    if (nowMillis - lastResponseMillis < AdaptiveTimeout.BASE_MILLIS / 2) {
-      takeoverEndMillis = nowMillis + TAKEOVER_PERIOD_MILLIS;
-    }
-  }
-
   /**
    * Only a node that expects suspensions asks for a longer timeout, and those close connections.
    */
   void handleDisconnect() {
-    disconnected = timeoutMillis <= AdaptiveTimeout.MAX_MILLIS;
+    disconnected = timeoutMillis <= MAX_TIMEOUT_FOR_DISCONNECT_MILLIS;
   }
 
   /** Returns the report or refutation that is due, which the caller must append. */
@@ -120,7 +110,7 @@ final class Watch {
       return refuted ? new SuspicionRefuted(targetId, foldOffset) : null;
     }
     if (reportedSinceMillis != NEVER) {
-      boolean persistent = nowMillis - reportedSinceMillis >= getRefutationPeriodMillis();
+      boolean persistent = nowMillis - reportedSinceMillis >= REFUTATION_PERIOD_MILLIS;
       return persistent ? new NodeSuspected(targetId, watcher, foldOffset, true) : null;
     }
     if (nowMillis < nextReportMillis) {
@@ -138,14 +128,9 @@ final class Watch {
     return new NodeSuspected(targetId, watcher, foldOffset, false);
   }
 
-  private long getRefutationPeriodMillis() {
-    return Math.max(REFUTATION_PERIOD_MILLIS, Math.min(timeoutMillis, 2_000) / 2);
-  }
-
   private boolean isFailing(long nowMillis) {
-    long graceMillis = lastResponseMillis < takeoverEndMillis ? TAKEOVER_GRACE_MILLIS : 0;
     return disconnected
-        || nowMillis - lastResponseMillis > timeoutMillis + graceMillis
-        || nowMillis - expectedSinceMillis > timeoutMillis + MAX_FOLD_LAG_MILLIS;
+        || nowMillis - lastResponseMillis > timeoutMillis
+        || nowMillis - expectedSinceMillis > Math.max(timeoutMillis, MAX_FOLD_LAG_MILLIS);
   }
 }

@@ -78,7 +78,6 @@ final class JobRunner {
   private long closedTimeMillis;
   private long closePriorityEndMillis = Long.MIN_VALUE;
   private long replayIdleAtMillis;
-  private boolean hasReportedInput;
   private boolean readyReportInFlight;
   private boolean replayPaused;
   private boolean replayOverdue;
@@ -193,13 +192,6 @@ final class JobRunner {
   /** Returns whether a partition received no record lately, although its log holds a newer seal. */
   boolean isInputStalled() {
     return inputStalled;
-  }
-
-  /** Returns true once, after the first live row. */
-  boolean takeFirstInputFlag() {
-    boolean isFirst = !hasReportedInput && live.getCounters().getRowCount() > 0;
-    hasReportedInput |= isFirst;
-    return isFirst;
   }
 
   int getPartitionCount() {

@@ -252,6 +252,16 @@ final class PartitionHost {
         .toList();
   }
 
+  boolean isAnyPrimaryUnsealed(JobState job) {
+    for (PartitionState state : partitions.values()) {
+      if (state.getLiveAssembler().getSealedTimeMillis() < job.getClosedTimeMillis()
+          && environment.identity().equals(job.getAssignment(state.getPartition()).primary())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Ignores successors and hedges, because no window waits for them. */
   boolean isAnyAwaitingSeal(JobState job, List<PaneAssembler> idleAssemblers) {
     return partitions.values().stream()

@@ -133,7 +133,7 @@ final class ReplayScheduler {
     List<Task> tasks =
         listTasks(partitions.get(), PartitionState::findUnreadPanes, allowsUrgentScans);
     if (tasks.isEmpty() && runs.isEmpty() && nowMillis - lastRunMillis >= lostPaneDelayMillis) {
-      tasks = listTasks(partitions, PartitionState::findLostPanes, false);
+      tasks = listTasks(partitions.get(), PartitionState::findLostPanes, false);
       lostPaneDelayMillis =
           tasks.isEmpty()
               ? MIN_LOST_PANE_DELAY_MILLIS

@@ -73,9 +73,6 @@ public final class WorkerNode implements Agent {
     for (JobHost job : jobs.values()) {
       job.runTimers();
       JobRunner runner = job.findRunner();
-      if (runner != null && runner.takeFirstInputFlag()) {
-        member.recordFirstInput();
-      }
       isInputStalled |= runner != null && runner.isInputStalled();
       overdueMillis = Math.max(overdueMillis, runner == null ? 0 : runner.getOverdueMillis());
     }

@@ -37,7 +37,6 @@ public final class WorkerServer {
             () -> warmUp.isDone() && caller.readState(worker.getMember()::isReady),
             List::of);
     HttpServers.startServer(config, server -> routing.configureServer(server, _ -> {}));
-    worker.getMember().recordStartup(ManagementFactory.getRuntimeMXBean().getUptime());
     runtime.startAgent(worker);
     NodeDrain.installShutdownHook(runtime, worker.getMember(), () -> {});
   }

@@ -37,14 +37,31 @@ final class CheckpointCopy {
     latest = checkpoint;
   }
 
-  /** Opens the panes in {@code state}, unless its live assembler starts at another pane. */
-  void restorePanes(PartitionState state) {
+  /**
+   * Sets the position of the live assembler, and returns the action that opens the panes in it as
+   * they are now. Does neither if the assembler starts at another pane.
+   */
+  Runnable planRestore(PartitionState state) {
     PaneAssembler live = state.getLiveAssembler();
-    if (latest != null && latest.sealedTimeMillis() == live.getSealedTimeMillis()) {
-      List<Pane> panes =
-          latest.panes().stream().map(pane -> decodePane(state.listAggregations(), pane)).toList();
-      live.restoreCheckpoint(latest.blocks(), latest.resumeOffset(), panes);
+    BackupEntry.Checkpoint checkpoint = latest;
+    if (checkpoint == null || checkpoint.sealedTimeMillis() != live.getSealedTimeMillis()) {
+      return () -> {};
     }
+    live.setResumeOffset(checkpoint.resumeOffset());
+    CheckpointCopy snapshot = new CheckpointCopy();
+    snapshot.panesByStart = new TreeMap<>(panesByStart);
+    snapshot.panesByStart.replaceAll(
+        (_, pane) ->
+            new PaneCopy(
+                new LongArrayList(pane.blockIds()),
+                pane.backups().stream().map(List::copyOf).toList()));
+    return () ->
+        live.restoreCheckpoint(
+            checkpoint.blocks(),
+            checkpoint.resumeOffset(),
+            checkpoint.panes().stream()
+                .map(pane -> snapshot.decodePane(state.listAggregations(), pane))
+                .toList());
   }
 
   long getRetainedBytes() {
