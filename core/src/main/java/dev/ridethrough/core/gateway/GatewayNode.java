@@ -51,7 +51,7 @@ public final class GatewayNode implements Agent {
     this.environment = environment;
     member = new ClusterMember(environment);
     controlClient = member.getControlClient();
-    ingestService = new IngestService(environment, controlClient);
+    ingestService = new IngestService(environment, controlClient, member.getPeerMonitor());
     resultService = new ResultService(environment);
     statusClient = new JobStatusClient(environment, controlClient);
     topicCleaner = new TopicCleaner(environment);

@@ -140,7 +140,7 @@ final class IngestFixture {
             "rack-" + index,
             environment -> {
               ClusterMember member = new ClusterMember(environment);
-              return new Gateway(member, new IngestService(environment, member.getControlClient()));
+              return new Gateway(member, new IngestService(environment, member.getControlClient(), member.getPeerMonitor()));
             });
     gateways.put(index, process);
     return process;

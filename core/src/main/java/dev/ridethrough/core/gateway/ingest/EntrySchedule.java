@@ -40,7 +40,11 @@ final class EntrySchedule {
     foldTimeMillis = clock.getMonotonicMillis();
   }
 
-  boolean isEntryDue(LedgerState state) {
+  /**
+ * While {@code isAnyGatewaySilent}, entries are frequent: only the link between the two may have
+ * failed, and the other gateway must not close without this one.
+ */
+boolean isEntryDue(LedgerState state, boolean isAnyGatewaySilent) {
     if (writer.hasUnfoldedEntry()) {
       return false;
     }
@@ -48,8 +52,8 @@ final class EntrySchedule {
     return writer.getFoldedSequence() == 0
         || isCommitDue(sinceSendMillis)
         || isDrainReportDue(state, sinceSendMillis)
-        || isTickDue(state)
-        || isCloseDue(state);
+        || isTickDue(state) || isCloseDue(state, isAnyGatewaySilent ? 0 : delayMillis)
+|| (isAnyGatewaySilent && admissions.isAdmitting() && sinceSendMillis >= COMMIT_INTERVAL_MILLIS);
   }
 
   private boolean isCommitDue(long sinceSendMillis) {
@@ -77,8 +81,8 @@ final class EntrySchedule {
         : quietMillis >= TICK_INTERVAL_MILLIS && state.hasRunningTimeout();
   }
 
-  private boolean isCloseDue(LedgerState state) {
+  private boolean isCloseDue(LedgerState state, long closeDelayMillis) {
     long clockMillis = Math.min(writer.estimateClockMillis(), clock.getEpochMillis());
-    return state.computeClosingMillis(clockMillis - delayMillis) > state.getClosingMillis();
+    return state.computeClosingMillis(clockMillis - closeDelayMillis) > state.getClosingMillis();
   }
 }

@@ -1,5 +1,7 @@
 package dev.ridethrough.core.gateway.ingest;
 
+import java.util.ArrayList;
+import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.ControlClient;
@@ -37,13 +39,15 @@ public final class IngestService implements Agent {
 
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
+private final PeerMonitor peers;
   private final Map<UUID, JobIngest> jobs = new LinkedHashMap<>();
   private final Deque<Departure> departures = new ArrayDeque<>();
   private List<NodeIdentity> memberGateways = List.of();
   private long clusterVersion;
   private boolean ready;
 
-  public IngestService(NodeEnvironment environment, ControlClient controlClient) {
+  public IngestService(NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers) {
+this.peers = peers;
     this.environment = environment;
     this.controlClient = controlClient;
   }
@@ -52,9 +56,11 @@ public final class IngestService implements Agent {
   public int doWork() {
     updateJobs();
     confirmDepartures();
-    int workCount = 0;
+    List<NodeIdentity> gateways = new ArrayList<>(memberGateways);
+departures.forEach(departure -> gateways.add(departure.gateway));
+int workCount = 0;
     for (JobIngest job : List.copyOf(jobs.values())) {
-      workCount += job.doWork();
+      workCount += job.doWork(gateways);
     }
     return workCount;
   }
@@ -235,7 +241,7 @@ public final class IngestService implements Agent {
     updateGateways(state);
     List<JobState> ownedJobs = state.listOwnedJobs(environment.identity());
     for (JobState job : state.listJobs()) {
-      jobs.computeIfAbsent(job.getId(), _ -> new JobIngest(environment, controlClient, job))
+      jobs.computeIfAbsent(job.getId(), _ -> new JobIngest(environment, controlClient, peers, job))
           .setOwned(ownedJobs.contains(job));
     }
     for (UUID jobId : List.copyOf(jobs.keySet())) {
@@ -250,7 +256,7 @@ public final class IngestService implements Agent {
     while (!departures.isEmpty() && departures.getFirst().confirmationMillis <= nowMillis) {
       NodeIdentity gateway = departures.removeFirst().gateway;
       if (!memberGateways.contains(gateway)) {
-        jobs.values().forEach(job -> job.handleGatewayDeparture(gateway.incarnation()));
+        jobs.values().forEach(job -> job.removeWriter(gateway.incarnation()));
       }
     }
   }

@@ -1,5 +1,8 @@
 package dev.ridethrough.core.gateway.ingest;
 
+import dev.ridethrough.core.node.NodeIdentity;
+import java.util.HashSet;
+import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.Commit;
@@ -23,7 +26,7 @@ final class JobIngest implements LedgerReader.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobIngest.class);
 
   /** After a longer pause of this process, the other gateways may have closed panes without it. */
-  private static final long PAUSE_MILLIS = 500;
+  private static final long PAUSE_MILLIS = 150;
 
   /** Appends linger for this long after two requests have overlapped. */
   private static final long BATCHING_MILLIS = 50;
@@ -41,6 +44,7 @@ final class JobIngest implements LedgerReader.Listener {
   private final AppendLimiter limiter;
   private final EntrySchedule schedule;
   private final Sealer sealer;
+private final SilentGateways silentGateways;
   private final BlockLabeler labeler;
   private final NoticeWriter notices;
   private final InputMaintenance maintenance;
@@ -50,11 +54,16 @@ final class JobIngest implements LedgerReader.Listener {
   private final RejectionReporter rejectionReporter;
   private final String jobName;
   private final Set<EndpointRole> unappliedErrors = EnumSet.noneOf(EndpointRole.class);
-  private long workTimeMillis;
+  private final Set<Long> unappliedRemovals = new HashSet<>();
+
+/** The author of the entry that caused the latest close. */
+private long closingWriterId;
+
+private long workTimeMillis;
   private long slowCheckTimeMillis;
   private long batchingEndMillis = Long.MIN_VALUE;
 
-  JobIngest(NodeEnvironment environment, ControlClient controlClient, JobState job) {
+  JobIngest(NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers, JobState job) {
     this.environment = environment;
     jobName = job.getPlan().name();
     reader = new LedgerReader(environment, job.getId(), job.getPlan(), this);
@@ -64,7 +73,8 @@ final class JobIngest implements LedgerReader.Listener {
     limiter = new AppendLimiter(conditions, job.getPlan().layout().logPartitionCount());
     schedule = new EntrySchedule(environment, writer, admissions);
     sealer = new Sealer(environment, controlClient, job, writer);
-    labeler = new BlockLabeler(writer.getWriterId(), job.getPlan().paneMillis());
+    silentGateways = new SilentGateways(environment.clock(), peers, job);
+labeler = new BlockLabeler(writer.getWriterId(), job.getPlan().paneMillis());
     notices = new NoticeWriter(environment, job.getId());
     maintenance = new InputMaintenance(environment, job, this::submitCommand);
     answerer = new BatchAnswerer(reader, conditions);
@@ -75,7 +85,8 @@ final class JobIngest implements LedgerReader.Listener {
     slowCheckTimeMillis = workTimeMillis;
   }
 
-  int doWork() {
+  /** {@code gateways} are those that may be writing to the ledger. */
+int doWork(List<NodeIdentity> gateways) {
     long nowMillis = environment.clock().getMonotonicMillis();
     if (nowMillis - workTimeMillis > PAUSE_MILLIS) {
       admissions.requireBarrier();
@@ -89,12 +100,13 @@ final class JobIngest implements LedgerReader.Listener {
       rejectedLog.trimIfDue();
     }
     if (isCaughtUp()) {
-      sealer.sealIfDue(getState());
+      bypassSilentGateways(gateways);
+sealer.sealIfDue(getState());
       notices.appendIfDue(getState(), false);
       workCount += maintenance.maintainInput(getState());
     }
     writer.retryIfDue();
-    if (schedule.isEntryDue(getState())) {
+    if (schedule.isEntryDue(getState(), silentGateways.hasAny())) {
       writer.sendEntry(admissions.isAdmitting(), admissions.computeDrainedMillis());
       workCount++;
     }
@@ -107,6 +119,10 @@ final class JobIngest implements LedgerReader.Listener {
     writer.handleEntry(entry, appendTimeMillis, previousClosedMillis, getState().getManifests());
     schedule.handleEntry(entry);
     conditions.markChanged();
+silentGateways.recordEntry(entry.writerId());
+if (getState().getClosedMillis() > previousClosedMillis) {
+closingWriterId = entry.writerId();
+}
     if (entry.writerId() == writer.getWriterId()) {
       if (getState().getClosedMillis() > previousClosedMillis) {
         sealer.takeOwnership(getState().getClosedMillis());
@@ -281,9 +297,8 @@ final class JobIngest implements LedgerReader.Listener {
     rejectedLog.readPage(startOffset, callback);
   }
 
-  void handleGatewayDeparture(long writerId) {
-    if (writerId != writer.getWriterId() && getState().getWriters().isAdmitting(writerId)) {
-      submitCommand(new LedgerCommand.RemoveWriter(writerId), _ -> {}, _ -> {});
+  /** Stops closes from waiting for a gateway, until it writes another entry. */
+void removeWriter(long writerId) { if (writerId != writer.getWriterId() && getState().getWriters().isAdmitting(writerId) && unappliedRemovals.add(writerId)) { submitCommand(new LedgerCommand.RemoveWriter(writerId), _ -> unappliedRemovals.remove(writerId), _ -> unappliedRemovals.remove(writerId));
     }
   }
 
@@ -314,7 +329,17 @@ final class JobIngest implements LedgerReader.Listener {
     conditions.failPermanently(cause);
   }
 
-  /** A later sequence may be answered first, and must not start the run without this one. */
+  private void bypassSilentGateways(List<NodeIdentity> gateways) {
+silentGateways.probeGateways(gateways, getState().getWatermark().isLive(), writer.estimateClockMillis());
+if (silentGateways.hasAny()) {
+silentGateways.listBlockingWriters(getState()).forEach(this::removeWriter);
+if (silentGateways.containsWriter(closingWriterId)) {
+sealer.takeOwnership(getState().getClosedMillis());
+}
+}
+}
+
+/** A later sequence may be answered first, and must not start the run without this one. */
   private void announceSequence(ProducerHeaders headers) {
     Long sequence = headers.sequence();
     if (sequence == null || headers.watermarkMillis() != null) {

@@ -21,13 +21,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Appends a manifest to every input partition after a close, then tells the cluster with a {@code
  * JobClosed} record. The gateway whose entry caused the close seals at once. Any other gateway
- * seals if the {@code JobClosed} record does not follow in time. The manifests of windows that do
+ * seals if that one is silent, or if the {@code JobClosed} record does not follow in time. The manifests of windows that do
  * not finish are appended again, as the log may have lost them.
  */
 final class Sealer {
   private static final long MIN_SEAL_INTERVAL_MILLIS = 50;
-  private static final long MIN_REPORT_INTERVAL_MILLIS = 500;
-  private static final long TAKEOVER_TIMEOUT_MILLIS = 2 * MIN_REPORT_INTERVAL_MILLIS;
+  private static final long BACKFILL_REPORT_INTERVAL_MILLIS = 500;
+private static final long LIVE_REPORT_INTERVAL_MILLIS = 150;
 
   private static final long MIN_REPEAT_DELAY_MILLIS = 4_000;
   private static final long MAX_REPEAT_DELAY_MILLIS = 32_000;
@@ -37,7 +37,9 @@ final class Sealer {
   private final JobState job;
   private final LedgerWriter writer;
   private LedgerCommand.@Nullable ReportOffsets unreportedOffsets;
-  private final long takeoverTimeoutMillis;
+  
+/** The takeover timeout, in report intervals. */
+private final double takeoverIntervalCount;
 
   /** The closed time up to which this gateway is responsible for sealing. */
   private long ownedMillis;
@@ -65,7 +67,7 @@ final class Sealer {
     this.writer = writer;
 
     // The jitter keeps the gateways from taking over together.
-    this.takeoverTimeoutMillis = TAKEOVER_TIMEOUT_MILLIS + environment.random().nextLong(300);
+    takeoverIntervalCount = environment.random().nextDouble(2, 2.6);
   }
 
   /** Returns a time up to which every input partition has a durable seal. */
@@ -88,9 +90,10 @@ final class Sealer {
     }
     long nowMillis = environment.clock().getMonotonicMillis();
     repeatIfDue(state, nowMillis);
-    if (watchedMillis <= getSealedMillis()) {
+    long reportIntervalMillis = state.getWatermark().isLive() ? LIVE_REPORT_INTERVAL_MILLIS : BACKFILL_REPORT_INTERVAL_MILLIS;
+if (watchedMillis <= getSealedMillis()) {
       watchedMillis = state.getClosedMillis();
-      watchDeadlineMillis = nowMillis + takeoverTimeoutMillis;
+      watchDeadlineMillis = nowMillis + (long) (takeoverIntervalCount * reportIntervalMillis);
     } else if (nowMillis >= watchDeadlineMillis) {
       takeOwnership(watchedMillis);
     }
@@ -103,7 +106,7 @@ final class Sealer {
     if (sealedMillis > job.getClosedTimeMillis()
         && !isReportInFlight
         && nowMillis >= nextReportTimeMillis) {
-      nextReportTimeMillis = nowMillis + MIN_REPORT_INTERVAL_MILLIS;
+      nextReportTimeMillis = nowMillis + reportIntervalMillis;
       isReportInFlight = true;
       if (unreportedOffsets != null) {
         writer.submitCommand(unreportedOffsets);

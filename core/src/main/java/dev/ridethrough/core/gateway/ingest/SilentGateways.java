@@ -1,0 +1,71 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.PeerMonitor;
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.NodeIdentity;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds the gateways for which a live job's close should not wait. It probes them directly, because
+ * during a failover of the log every gateway is silent in the ledger. See {@code
+ * journal/ingest-waits.md}.
+ */
+final class SilentGateways {
+  /** Probes start this long before a close, so that a silent gateway is known by then. */
+  private static final long PROBE_LEAD_MILLIS = 400;
+
+  /** A close goes on without a gateway that has sent no response and no entry for this long. */
+  private static final long REMOVAL_SILENCE_MILLIS = 180;
+
+  private final Clock clock;
+  private final PeerMonitor peers;
+  private final JobState job;
+
+  /** When each writer's latest entry was folded, for {@link #REMOVAL_SILENCE_MILLIS}. */
+  private final Map<Long, Long> recentEntryTimesMillis = new HashMap<>();
+
+  private List<NodeIdentity> silentGateways = List.of();
+
+  SilentGateways(Clock clock, PeerMonitor peers, JobState job) {
+    this.clock = clock;
+    this.peers = peers;
+    this.job = job;
+  }
+
+  void recordEntry(long writerId) {
+    recentEntryTimesMillis.put(writerId, clock.getMonotonicMillis());
+  }
+
+  /** Probes {@code gateways} from shortly before a close until it is sealed. */
+  void probeGateways(List<NodeIdentity> gateways, boolean isLive, long ledgerClockMillis) {
+    long expiryMillis = clock.getMonotonicMillis() - REMOVAL_SILENCE_MILLIS;
+    recentEntryTimesMillis.values().removeIf(timeMillis -> timeMillis <= expiryMillis);
+    long watermarkMillis =
+        ledgerClockMillis + PROBE_LEAD_MILLIS - job.getPlan().source().watermarkDelayMillis();
+    silentGateways =
+        isLive && job.getPlan().getLastWindowEnd(watermarkMillis) > job.getClosedTimeMillis()
+            ? gateways.stream().filter(peers::isSilent).toList()
+            : List.of();
+  }
+
+  boolean hasAny() {
+    return !silentGateways.isEmpty();
+  }
+
+  boolean containsWriter(long writerId) {
+    return silentGateways.stream().anyMatch(gateway -> gateway.incarnation() == writerId);
+  }
+
+  /** Returns the silent writers for which the closing panes are waiting. */
+  List<Long> listBlockingWriters(LedgerState state) {
+    return silentGateways.stream()
+        .filter(gateway -> peers.getSilenceMillis(gateway) >= REMOVAL_SILENCE_MILLIS)
+        .map(NodeIdentity::incarnation)
+        .filter(id -> !recentEntryTimesMillis.containsKey(id))
+        .filter(id -> state.getWriters().getDrainedMillis(id) < state.getClosingMillis())
+        .toList();
+  }
+}
