@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
@@ -170,9 +171,10 @@ final class CommitFilter {
   }
 
   private void sortPendingBlocks() {
-    for (int count = pendingBlocks.size(); count > 0; count--) {
-      addBlock(removeOldestBlock());
-    }
+    List<PendingBlock> blocks = List.copyOf(pendingBlocks);
+    pendingBlocks.clear();
+    pendingBytes = 0;
+    blocks.forEach(this::addBlock);
   }
 
   private PendingBlock removeOldestBlock() {

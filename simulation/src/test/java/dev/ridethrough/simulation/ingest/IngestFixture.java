@@ -140,7 +140,10 @@ final class IngestFixture {
             "rack-" + index,
             environment -> {
               ClusterMember member = new ClusterMember(environment);
-              return new Gateway(member, new IngestService(environment, member.getControlClient(), member.getPeerMonitor()));
+              return new Gateway(
+                  member,
+                  new IngestService(
+                      environment, member.getControlClient(), member.getPeerMonitor()));
             });
     gateways.put(index, process);
     return process;

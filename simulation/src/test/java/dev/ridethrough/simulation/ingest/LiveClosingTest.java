@@ -1,6 +1,5 @@
 package dev.ridethrough.simulation.ingest;
 
-import dev.ridethrough.core.node.NodeIdentity.Role;
 import static dev.ridethrough.core.block.Rejection.Reason.FUTURE;
 import static dev.ridethrough.simulation.environment.Scheduler.START_EPOCH_MILLIS;
 import static dev.ridethrough.simulation.ingest.IngestFixture.createHeaders;
@@ -12,6 +11,7 @@ import dev.ridethrough.core.gateway.ingest.IngestReply;
 import dev.ridethrough.core.gateway.ingest.IngestStatus;
 import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
 import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.simulation.environment.StoredPartition;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -133,48 +133,59 @@ class LiveClosingTest {
   }
 
   /** The steps of 2 ms include the time between the entry that closes and its manifests. */
-@ParameterizedTest
-@ValueSource(ints = {0, 1})
-void sealsWithin300MillisOfAGatewaysFreeze(int frozenIndex) {
-for (long offsetMillis = 0; offsetMillis < 550; offsetMillis += offsetMillis < 500 ? 100 : 2) {
-IngestFixture run = new IngestFixture(offsetMillis, fixture.plan);
-startAdmitting(run, 2);
-run.scheduler.runFor(WINDOW_END_MILLIS + offsetMillis - run.scheduler.getEpochMillis());
-run.getGateway(frozenIndex).pauseProcess(60_000);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void sealsWithin300MillisOfAGatewaysFreeze(int frozenIndex) {
+    for (long offsetMillis = 0; offsetMillis < 550; offsetMillis += offsetMillis < 500 ? 100 : 2) {
+      IngestFixture run = new IngestFixture(offsetMillis, fixture.plan);
+      startAdmitting(run, 2);
+      run.scheduler.runFor(WINDOW_END_MILLIS + offsetMillis - run.scheduler.getEpochMillis());
+      run.getGateway(frozenIndex).pauseProcess(60_000);
 
-assertThat(run.runAndGetSealed(Math.max(300, 560 - offsetMillis))).as("sealed time after a freeze at offsetMillis=%d", offsetMillis).isEqualTo(WINDOW_END_MILLIS);
-}
-}
+      assertThat(run.runAndGetSealed(Math.max(300, 560 - offsetMillis)))
+          .as("sealed time after a freeze at offsetMillis=%d", offsetMillis)
+          .isEqualTo(WINDOW_END_MILLIS);
+    }
+  }
 
-@Test
-void countsSilenceDuringALedgerFailoverAgainstTheFrozenGatewayOnly() {
-fixture.startGateway(2);
-startAdmitting(fixture, 3);
-runUntilAndGetSealed(WINDOW_END_MILLIS + 480);
-Runnable endOutage = fixture.cluster.getBroker().addOutage(p -> p.topic().contains("ledger"));
-fixture.getGateway(2).pauseProcess(60_000);
-CompletableFuture<IngestReply> reply = fixture.sendBatch(1, fixture.createBatch(null, WINDOW_END_MILLIS - 1));
-fixture.scheduler.runFor(300);
-endOutage.run();
+  @Test
+  void countsSilenceDuringALedgerFailoverAgainstTheFrozenGatewayOnly() {
+    fixture.startGateway(2);
+    startAdmitting(fixture, 3);
+    runUntilAndGetSealed(WINDOW_END_MILLIS + 480);
+    Runnable endOutage = fixture.cluster.getBroker().addOutage(p -> p.topic().contains("ledger"));
+    fixture.getGateway(2).pauseProcess(60_000);
+    CompletableFuture<IngestReply> reply =
+        fixture.sendBatch(1, fixture.createBatch(null, WINDOW_END_MILLIS - 1));
+    fixture.scheduler.runFor(300);
+    endOutage.run();
 
-// The simulated log repeats an append after up to 300 ms.
-assertThat(fixture.runAndGetSealed(330)).isEqualTo(WINDOW_END_MILLIS);
-assertThat(reply.resultNow().acceptedCount()).isEqualTo(1);
-}
+    // The simulated log repeats an append after up to 300 ms.
+    assertThat(fixture.runAndGetSealed(330)).isEqualTo(WINDOW_END_MILLIS);
+    assertThat(reply.resultNow().acceptedCount()).isEqualTo(1);
+  }
 
-@Test
-void waitsForTheSlowRequestOfAGatewayThatIsOnlyUnreachable() {
-startAdmitting(fixture, 2);
-runUntilAndGetSealed(WINDOW_END_MILLIS);
-fixture.cluster.getNetwork().addPartition((sender, receiver) -> sender.role() == receiver.role() && sender.role() == Role.GATEWAY);
-runUntilAndGetSealed(WINDOW_END_MILLIS + 200);
-fixture.scheduler.scheduleMillis(900, fixture.cluster.getBroker().addOutage(p -> p.topic().contains("input")));
+  @Test
+  void waitsForTheSlowRequestOfAGatewayThatIsOnlyUnreachable() {
+    startAdmitting(fixture, 2);
+    runUntilAndGetSealed(WINDOW_END_MILLIS);
+    fixture
+        .cluster
+        .getNetwork()
+        .addPartition(
+            (sender, receiver) ->
+                sender.role() == receiver.role() && sender.role() == Role.GATEWAY);
+    runUntilAndGetSealed(WINDOW_END_MILLIS + 200);
+    fixture.scheduler.scheduleMillis(
+        900, fixture.cluster.getBroker().addOutage(p -> p.topic().contains("input")));
 
-assertThat(fixture.postBatch(1, fixture.createBatch(null, WINDOW_END_MILLIS - 1)).acceptedCount()).isEqualTo(1);
-}
+    assertThat(
+            fixture.postBatch(1, fixture.createBatch(null, WINDOW_END_MILLIS - 1)).acceptedCount())
+        .isEqualTo(1);
+  }
 
-@Test
-void answersEveryRequestDefinitelyAroundACloseAndGroupsCommits() {
+  @Test
+  void answersEveryRequestDefinitelyAroundACloseAndGroupsCommits() {
     List<CompletableFuture<IngestReply>> replies = new ArrayList<>();
     for (int index = 0; index < 6_000; index++) {
       long timeMillis = fixture.scheduler.getEpochMillis() - 490 - index % 20;
@@ -190,15 +201,15 @@ void answersEveryRequestDefinitelyAroundACloseAndGroupsCommits() {
   }
 
   private static void startAdmitting(IngestFixture run, int gatewayCount) {
-for (long timeMillis : new long[] {WINDOW_END_MILLIS - 5_000, WINDOW_END_MILLIS - 2_000}) {
-run.scheduler.runFor(timeMillis - run.scheduler.getEpochMillis());
-for (int index = 0; index < gatewayCount; index++) {
-run.postBatch(index, run.createBatch(null, timeMillis, timeMillis));
-}
-}
-}
+    for (long timeMillis : new long[] {WINDOW_END_MILLIS - 5_000, WINDOW_END_MILLIS - 2_000}) {
+      run.scheduler.runFor(timeMillis - run.scheduler.getEpochMillis());
+      for (int index = 0; index < gatewayCount; index++) {
+        run.postBatch(index, run.createBatch(null, timeMillis, timeMillis));
+      }
+    }
+  }
 
-private List<Rejection.Reason> postCurrentRows(@Nullable ProducerHeaders producer, int rowCount) {
+  private List<Rejection.Reason> postCurrentRows(@Nullable ProducerHeaders producer, int rowCount) {
     long[] times = new long[rowCount];
     Arrays.fill(times, fixture.scheduler.getEpochMillis() + 500);
     return fixture.postRows(producer, times);

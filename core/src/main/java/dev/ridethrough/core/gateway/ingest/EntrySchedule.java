@@ -41,10 +41,10 @@ final class EntrySchedule {
   }
 
   /**
- * While {@code isAnyGatewaySilent}, entries are frequent: only the link between the two may have
- * failed, and the other gateway must not close without this one.
- */
-boolean isEntryDue(LedgerState state, boolean isAnyGatewaySilent) {
+   * While {@code isAnyGatewaySilent}, entries are frequent: only the link between the two may have
+   * failed, and the other gateway must not close without this one.
+   */
+  boolean isEntryDue(LedgerState state, boolean isAnyGatewaySilent) {
     if (writer.hasUnfoldedEntry()) {
       return false;
     }
@@ -52,8 +52,11 @@ boolean isEntryDue(LedgerState state, boolean isAnyGatewaySilent) {
     return writer.getFoldedSequence() == 0
         || isCommitDue(sinceSendMillis)
         || isDrainReportDue(state, sinceSendMillis)
-        || isTickDue(state) || isCloseDue(state, isAnyGatewaySilent ? 0 : delayMillis)
-|| (isAnyGatewaySilent && admissions.isAdmitting() && sinceSendMillis >= COMMIT_INTERVAL_MILLIS);
+        || isTickDue(state)
+        || isCloseDue(state, isAnyGatewaySilent ? 0 : delayMillis)
+        || (isAnyGatewaySilent
+            && admissions.isAdmitting()
+            && sinceSendMillis >= COMMIT_INTERVAL_MILLIS);
   }
 
   private boolean isCommitDue(long sinceSendMillis) {

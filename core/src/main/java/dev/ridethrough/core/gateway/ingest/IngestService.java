@@ -1,11 +1,10 @@
 package dev.ridethrough.core.gateway.ingest;
 
-import java.util.ArrayList;
-import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -13,6 +12,7 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,15 +39,16 @@ public final class IngestService implements Agent {
 
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
-private final PeerMonitor peers;
+  private final PeerMonitor peers;
   private final Map<UUID, JobIngest> jobs = new LinkedHashMap<>();
   private final Deque<Departure> departures = new ArrayDeque<>();
   private List<NodeIdentity> memberGateways = List.of();
   private long clusterVersion;
   private boolean ready;
 
-  public IngestService(NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers) {
-this.peers = peers;
+  public IngestService(
+      NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers) {
+    this.peers = peers;
     this.environment = environment;
     this.controlClient = controlClient;
   }
@@ -57,8 +58,8 @@ this.peers = peers;
     updateJobs();
     confirmDepartures();
     List<NodeIdentity> gateways = new ArrayList<>(memberGateways);
-departures.forEach(departure -> gateways.add(departure.gateway));
-int workCount = 0;
+    departures.forEach(departure -> gateways.add(departure.gateway));
+    int workCount = 0;
     for (JobIngest job : List.copyOf(jobs.values())) {
       workCount += job.doWork(gateways);
     }

@@ -1,17 +1,17 @@
 package dev.ridethrough.core.gateway.ingest;
 
-import dev.ridethrough.core.node.NodeIdentity;
-import java.util.HashSet;
-import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.Commit;
 import dev.ridethrough.core.gateway.ingest.LedgerWriter.Submission;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -44,7 +44,7 @@ final class JobIngest implements LedgerReader.Listener {
   private final AppendLimiter limiter;
   private final EntrySchedule schedule;
   private final Sealer sealer;
-private final SilentGateways silentGateways;
+  private final SilentGateways silentGateways;
   private final BlockLabeler labeler;
   private final NoticeWriter notices;
   private final InputMaintenance maintenance;
@@ -56,14 +56,15 @@ private final SilentGateways silentGateways;
   private final Set<EndpointRole> unappliedErrors = EnumSet.noneOf(EndpointRole.class);
   private final Set<Long> unappliedRemovals = new HashSet<>();
 
-/** The author of the entry that caused the latest close. */
-private long closingWriterId;
+  /** The author of the entry that caused the latest close. */
+  private long closingWriterId;
 
-private long workTimeMillis;
+  private long workTimeMillis;
   private long slowCheckTimeMillis;
   private long batchingEndMillis = Long.MIN_VALUE;
 
-  JobIngest(NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers, JobState job) {
+  JobIngest(
+      NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers, JobState job) {
     this.environment = environment;
     jobName = job.getPlan().name();
     reader = new LedgerReader(environment, job.getId(), job.getPlan(), this);
@@ -74,7 +75,7 @@ private long workTimeMillis;
     schedule = new EntrySchedule(environment, writer, admissions);
     sealer = new Sealer(environment, controlClient, job, writer);
     silentGateways = new SilentGateways(environment.clock(), peers, job);
-labeler = new BlockLabeler(writer.getWriterId(), job.getPlan().paneMillis());
+    labeler = new BlockLabeler(writer.getWriterId(), job.getPlan().paneMillis());
     notices = new NoticeWriter(environment, job.getId());
     maintenance = new InputMaintenance(environment, job, this::submitCommand);
     answerer = new BatchAnswerer(reader, conditions);
@@ -86,7 +87,7 @@ labeler = new BlockLabeler(writer.getWriterId(), job.getPlan().paneMillis());
   }
 
   /** {@code gateways} are those that may be writing to the ledger. */
-int doWork(List<NodeIdentity> gateways) {
+  int doWork(List<NodeIdentity> gateways) {
     long nowMillis = environment.clock().getMonotonicMillis();
     if (nowMillis - workTimeMillis > PAUSE_MILLIS) {
       admissions.requireBarrier();
@@ -101,7 +102,7 @@ int doWork(List<NodeIdentity> gateways) {
     }
     if (isCaughtUp()) {
       bypassSilentGateways(gateways);
-sealer.sealIfDue(getState());
+      sealer.sealIfDue(getState());
       notices.appendIfDue(getState(), false);
       workCount += maintenance.maintainInput(getState());
     }
@@ -119,10 +120,10 @@ sealer.sealIfDue(getState());
     writer.handleEntry(entry, appendTimeMillis, previousClosedMillis, getState().getManifests());
     schedule.handleEntry(entry);
     conditions.markChanged();
-silentGateways.recordEntry(entry.writerId());
-if (getState().getClosedMillis() > previousClosedMillis) {
-closingWriterId = entry.writerId();
-}
+    silentGateways.recordEntry(entry.writerId());
+    if (getState().getClosedMillis() > previousClosedMillis) {
+      closingWriterId = entry.writerId();
+    }
     if (entry.writerId() == writer.getWriterId()) {
       if (getState().getClosedMillis() > previousClosedMillis) {
         sealer.takeOwnership(getState().getClosedMillis());
@@ -298,7 +299,14 @@ closingWriterId = entry.writerId();
   }
 
   /** Stops closes from waiting for a gateway, until it writes another entry. */
-void removeWriter(long writerId) { if (writerId != writer.getWriterId() && getState().getWriters().isAdmitting(writerId) && unappliedRemovals.add(writerId)) { submitCommand(new LedgerCommand.RemoveWriter(writerId), _ -> unappliedRemovals.remove(writerId), _ -> unappliedRemovals.remove(writerId));
+  void removeWriter(long writerId) {
+    if (writerId != writer.getWriterId()
+        && getState().getWriters().isAdmitting(writerId)
+        && unappliedRemovals.add(writerId)) {
+      submitCommand(
+          new LedgerCommand.RemoveWriter(writerId),
+          _ -> unappliedRemovals.remove(writerId),
+          _ -> unappliedRemovals.remove(writerId));
     }
   }
 
@@ -330,16 +338,17 @@ void removeWriter(long writerId) { if (writerId != writer.getWriterId() && getSt
   }
 
   private void bypassSilentGateways(List<NodeIdentity> gateways) {
-silentGateways.probeGateways(gateways, getState().getWatermark().isLive(), writer.estimateClockMillis());
-if (silentGateways.hasAny()) {
-silentGateways.listBlockingWriters(getState()).forEach(this::removeWriter);
-if (silentGateways.containsWriter(closingWriterId)) {
-sealer.takeOwnership(getState().getClosedMillis());
-}
-}
-}
+    silentGateways.probeGateways(
+        gateways, getState().getWatermark().isLive(), writer.estimateClockMillis());
+    if (silentGateways.hasAny()) {
+      silentGateways.listBlockingWriters(getState()).forEach(this::removeWriter);
+      if (silentGateways.containsWriter(closingWriterId)) {
+        sealer.takeOwnership(getState().getClosedMillis());
+      }
+    }
+  }
 
-/** A later sequence may be answered first, and must not start the run without this one. */
+  /** A later sequence may be answered first, and must not start the run without this one. */
   private void announceSequence(ProducerHeaders headers) {
     Long sequence = headers.sequence();
     if (sequence == null || headers.watermarkMillis() != null) {

@@ -21,13 +21,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Appends a manifest to every input partition after a close, then tells the cluster with a {@code
  * JobClosed} record. The gateway whose entry caused the close seals at once. Any other gateway
- * seals if that one is silent, or if the {@code JobClosed} record does not follow in time. The manifests of windows that do
- * not finish are appended again, as the log may have lost them.
+ * seals if that one is silent, or if the {@code JobClosed} record does not follow in time. The
+ * manifests of windows that do not finish are appended again, as the log may have lost them.
  */
 final class Sealer {
   private static final long MIN_SEAL_INTERVAL_MILLIS = 50;
   private static final long BACKFILL_REPORT_INTERVAL_MILLIS = 500;
-private static final long LIVE_REPORT_INTERVAL_MILLIS = 150;
+  private static final long LIVE_REPORT_INTERVAL_MILLIS = 150;
 
   private static final long MIN_REPEAT_DELAY_MILLIS = 4_000;
   private static final long MAX_REPEAT_DELAY_MILLIS = 32_000;
@@ -37,9 +37,9 @@ private static final long LIVE_REPORT_INTERVAL_MILLIS = 150;
   private final JobState job;
   private final LedgerWriter writer;
   private LedgerCommand.@Nullable ReportOffsets unreportedOffsets;
-  
-/** The takeover timeout, in report intervals. */
-private final double takeoverIntervalCount;
+
+  /** The takeover timeout, in report intervals. */
+  private final double takeoverIntervalCount;
 
   /** The closed time up to which this gateway is responsible for sealing. */
   private long ownedMillis;
@@ -90,8 +90,11 @@ private final double takeoverIntervalCount;
     }
     long nowMillis = environment.clock().getMonotonicMillis();
     repeatIfDue(state, nowMillis);
-    long reportIntervalMillis = state.getWatermark().isLive() ? LIVE_REPORT_INTERVAL_MILLIS : BACKFILL_REPORT_INTERVAL_MILLIS;
-if (watchedMillis <= getSealedMillis()) {
+    long reportIntervalMillis =
+        state.getWatermark().isLive()
+            ? LIVE_REPORT_INTERVAL_MILLIS
+            : BACKFILL_REPORT_INTERVAL_MILLIS;
+    if (watchedMillis <= getSealedMillis()) {
       watchedMillis = state.getClosedMillis();
       watchDeadlineMillis = nowMillis + (long) (takeoverIntervalCount * reportIntervalMillis);
     } else if (nowMillis >= watchDeadlineMillis) {
