@@ -1,5 +1,6 @@
 package dev.ridethrough.verification;
 
+import dev.ridethrough.verification.cluster.KafkaUse;
 import dev.ridethrough.verification.cluster.ClusterOptions;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -16,7 +17,7 @@ public final class SharedCluster {
 
   public static synchronized LocalCluster getCluster() {
     if (cluster == null) {
-      cluster = LocalCluster.startCluster(ClusterOptions.DEFAULT);
+      cluster = LocalCluster.startCluster(ClusterOptions.DEFAULT.withKafka(KafkaUse.ENDPOINTS));
     }
     return cluster;
   }

@@ -1,5 +1,6 @@
 package dev.ridethrough.benchmarks.flink;
 
+import dev.ridethrough.verification.cluster.KafkaUse;
 import dev.ridethrough.benchmarks.support.CpuSet;
 import dev.ridethrough.generator.DurationConverter;
 import dev.ridethrough.verification.cluster.ClusterOptions;
@@ -81,11 +82,15 @@ final class ComparisonOptions {
 
   /** Starts one broker, one gateway and the workers, each worker in its own rack. */
   LocalCluster startCluster(int workerCount, List<String> arguments) {
+    return startCluster(workerCount, arguments, KafkaUse.NONE);
+  }
+
+  LocalCluster startCluster(int workerCount, List<String> arguments, KafkaUse kafkaUse) {
     releaseHarness();
     LocalCluster cluster =
         LocalCluster.startCluster(
             new ClusterOptions(
-                workerCount, workerCount, 1, 1, basePort, parentDirectory, arguments));
+                workerCount, workerCount, 1, 1, basePort, parentDirectory, arguments, kafkaUse));
     getSupportCpus().confineNodes(cluster.listNodes(Role.BROKER));
     getEngineCpus().confineNodes(cluster.listNodes(Role.GATEWAY));
     getEngineCpus().confineNodes(cluster.listNodes(Role.WORKER));

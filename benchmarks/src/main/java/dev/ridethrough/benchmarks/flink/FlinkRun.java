@@ -1,5 +1,6 @@
 package dev.ridethrough.benchmarks.flink;
 
+import dev.ridethrough.verification.cluster.KafkaUse;
 import static dev.ridethrough.benchmarks.flink.ComparisonOptions.BACKFILL_START_MILLIS;
 import static dev.ridethrough.benchmarks.flink.ComparisonOptions.GRIDWELL_SHAPE;
 import static dev.ridethrough.benchmarks.flink.ComparisonOptions.PANE_MILLIS;
@@ -40,7 +41,7 @@ final class FlinkRun implements EngineRun {
     this.options = options;
     this.readings = readings;
     this.expected = expected;
-    broker = options.startCluster(1, List.of());
+    broker = options.startCluster(1, List.of(), KafkaUse.LOG);
     broker.killNodes(
         broker.listNodes().stream().filter(node -> node.role() != Role.BROKER).toList());
     input =

@@ -1,5 +1,6 @@
 package dev.ridethrough.benchmarks.interfaces;
 
+import dev.ridethrough.verification.cluster.KafkaUse;
 import dev.ridethrough.verification.cluster.ClusterOptions;
 import dev.ridethrough.verification.cluster.Commands;
 import dev.ridethrough.verification.cluster.LocalCluster;
@@ -45,7 +46,7 @@ public final class InterfacesCommand implements Callable<Integer> {
     CaseReport report = new CaseReport();
     try (LocalCluster cluster =
         LocalCluster.startCluster(
-            new ClusterOptions(3, 3, 1, 3, basePort, parentDirectory, List.of()))) {
+            new ClusterOptions(3, 3, 1, 3, basePort, parentDirectory, List.of(), KafkaUse.ENDPOINTS))) {
       InputCases inputs = new InputCases(cluster, report);
       inputs.runWarmUp();
       for (Section section : sections) {

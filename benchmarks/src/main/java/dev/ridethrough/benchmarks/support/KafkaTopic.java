@@ -31,7 +31,7 @@ public record KafkaTopic(String bootstrapServers, String name) {
             Long.toString(Long.MAX_VALUE),
             "message.timestamp.type",
             "LogAppendTime");
-    try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getKafkaServers()))) {
       admin
           .createTopics(List.of(new NewTopic(name, partitionCount, (short) 1).configs(settings)))
           .all()
@@ -39,7 +39,7 @@ public record KafkaTopic(String bootstrapServers, String name) {
           .toCompletableFuture()
           .join();
     }
-    return new KafkaTopic(cluster.getBootstrapServers(), name);
+    return new KafkaTopic(cluster.getKafkaServers(), name);
   }
 
   /** Passes one JSON object for each reading to {@code output}. */

@@ -46,6 +46,10 @@ public record ClusterDescriptor(
         Arrays.stream(bootstrapServers.split(",")).map(Endpoint::parseEndpoint).toList());
   }
 
+  ClusterDescriptor withBootstrapServers(String newServers) {
+    return new ClusterDescriptor(newServers, nodes, racks, idPrefix, basePort, settings);
+  }
+
   ClusterDescriptor withNodes(List<NodeEntry> newNodes) {
     return new ClusterDescriptor(bootstrapServers, newNodes, racks, idPrefix, basePort, settings);
   }

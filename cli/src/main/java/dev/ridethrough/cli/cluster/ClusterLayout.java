@@ -25,7 +25,6 @@ public final class ClusterLayout {
   public static ClusterDescriptor createLocalCluster(
       int rackCount, int brokerCount, int basePort, LaunchSettings settings) {
     requireAtLeast("racks", rackCount, 1);
-    requireAtLeast("brokers", brokerCount, 1);
     requireAtLeast("base-port", basePort, 1);
     List<String> racks = IntStream.range(0, rackCount).mapToObj(index -> "rack-" + index).toList();
     List<NodeEntry> brokers =

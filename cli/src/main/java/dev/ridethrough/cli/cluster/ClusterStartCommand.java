@@ -1,5 +1,7 @@
 package dev.ridethrough.cli.cluster;
 
+import dev.ridethrough.runtime.config.Endpoint;
+import java.util.List;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -23,8 +25,15 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Option(names = "--racks", paramLabel = "N", description = "Racks to deal each role to.")
   private @Nullable Integer rackCount;
 
-  @Option(names = "--brokers", paramLabel = "N", description = "Kafka brokers to run.")
+  @Option(names = "--brokers", paramLabel = "N", description = "Brokers to run; 0 for your own Kafka.")
   private @Nullable Integer brokerCount;
+
+  @Option(
+      names = "--bootstrap-servers",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description = "With --brokers 0, the Kafka cluster that holds the log.")
+  private @Nullable List<Endpoint> bootstrapServers;
 
   /**
    * Saves several seconds. It is off by default, because the first results may then be late. Set it
@@ -71,6 +80,12 @@ final class ClusterStartCommand implements Callable<Integer> {
             launchOptions.getBasePort(),
             launchOptions.createSettings(
                 LaunchSettings.LOOPBACK_HOST, LaunchSettings.LOOPBACK_HOST));
+    if (brokers.nodes().isEmpty()) {
+      if (bootstrapServers == null) {
+        throw new ConfigurationException("brokers=0 requires --bootstrap-servers");
+      }
+      brokers = brokers.withBootstrapServers(Endpoint.joinEndpoints(bootstrapServers));
+    }
     return launchOptions.addNodes(brokers, 2, 3);
   }
 

@@ -39,9 +39,9 @@ public final class GatewayServer {
   private final Future<?> warmUp;
 
   private GatewayServer(NodeConfig config, List<Path> externalKafkaConfigFiles, Future<?> warmUp) {
-    this.endpointSettings = new EndpointSettings(config, externalKafkaConfigFiles);
     this.config = config;
     this.runtime = new NodeRuntime(config, NodeIdentity.Role.GATEWAY);
+    this.endpointSettings = new EndpointSettings(config, externalKafkaConfigFiles, runtime::hasKafkaLog);
     this.gateway = new GatewayNode(runtime.getEnvironment());
     this.caller = new AgentCaller(runtime);
     this.warmUp = warmUp;
@@ -84,7 +84,7 @@ public final class GatewayServer {
             "/v1/jobs",
             ingestRoutes,
             resultRoutes,
-            new JobRoutes(caller, gateway, runtime.getEnvironment().log()))
+            new JobRoutes(caller, gateway, runtime.getEnvironment().log(), endpointSettings))
         .get("/v1/cluster", this::sendCluster)
         .register(new StaticRoutes());
   }

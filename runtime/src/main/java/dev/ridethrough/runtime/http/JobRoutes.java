@@ -1,5 +1,8 @@
 package dev.ridethrough.runtime.http;
 
+import dev.ridethrough.runtime.kafka.EndpointSettings;
+import java.util.Optional;
+import dev.ridethrough.runtime.config.ConfigurationException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.control.ClusterState;
@@ -48,11 +51,13 @@ final class JobRoutes implements HttpService {
   private final AgentCaller caller;
   private final GatewayNode gateway;
   private final Log log;
+  private final EndpointSettings endpointSettings;
 
-  JobRoutes(AgentCaller caller, GatewayNode gateway, Log log) {
+  JobRoutes(AgentCaller caller, GatewayNode gateway, Log log, EndpointSettings endpointSettings) {
     this.caller = caller;
     this.gateway = gateway;
     this.log = log;
+    this.endpointSettings = endpointSettings;
   }
 
   @Override
@@ -91,8 +96,11 @@ final class JobRoutes implements HttpService {
     int workerCount = caller.callAndRead(gateway::readClusterState, JobRoutes::countWorkers);
     int brokerCount = caller.callAgent(TOPIC_CHANGE_TIMEOUT, log::getBrokerCount);
     try {
-      return JobPlanner.planJob(sourceText, new ClusterSize(brokerCount, Math.max(1, workerCount)));
-    } catch (JobFileException e) {
+      JobPlan plan = JobPlanner.planJob(sourceText, new ClusterSize(brokerCount, Math.max(1, workerCount)));
+      Optional.ofNullable(plan.source().kafka()).ifPresent(endpointSettings::chooseSettings);
+      Optional.ofNullable(plan.resultSink()).ifPresent(endpointSettings::chooseSettings);
+      return plan;
+    } catch (JobFileException | ConfigurationException e) {
       throw new ProblemException(Status.BAD_REQUEST_400, String.valueOf(e.getMessage()));
     }
   }

@@ -1,5 +1,8 @@
 package dev.ridethrough.runtime.kafka;
 
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.Objects;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.NodeConfig;
@@ -19,21 +22,29 @@ import java.util.stream.Collectors;
 public final class EndpointSettings {
   private static final String SERVERS_KEY = "bootstrap.servers";
 
-  private record ExternalCluster(Set<String> servers, Map<String, Object> properties) {}
+  private static final String DEFAULT_KEY = "ridethrough.default";
+
+  private record ExternalCluster(Set<String> servers, Map<String, Object> properties, boolean isDefault) {}
 
   private final NodeConfig config;
   private final List<ExternalCluster> clusters;
+  private final BooleanSupplier hasKafkaLog;
 
   /** Each file holds the client properties of one cluster, with its {@code bootstrap.servers}. */
-  public EndpointSettings(NodeConfig config, List<Path> externalConfigFiles) {
+  public EndpointSettings(NodeConfig config, List<Path> externalConfigFiles, BooleanSupplier hasKafkaLog) {
+    this.hasKafkaLog = hasKafkaLog;
     this.config = config;
     this.clusters = externalConfigFiles.stream().map(EndpointSettings::readCluster).toList();
+    if (clusters.stream().filter(ExternalCluster::isDefault).count() > 1) {
+      throw new ConfigurationException("several files of external-kafka-config have %s=true".formatted(DEFAULT_KEY));
+    }
   }
 
+  /** Throws {@link ConfigurationException} if {@code endpoint} names no servers, and there is no default. */
   public KafkaClientSettings chooseSettings(KafkaEndpoint endpoint) {
     String servers = endpoint.bootstrapServers();
     if (servers == null) {
-      return KafkaClientSettings.fromNodeConfig(config);
+      return chooseDefaultSettings(endpoint);
     }
     Map<String, Object> properties = new HashMap<>();
     clusters.stream()
@@ -44,6 +55,20 @@ public final class EndpointSettings {
     return new KafkaClientSettings(properties);
   }
 
+  private KafkaClientSettings chooseDefaultSettings(KafkaEndpoint endpoint) {
+    Optional<ExternalCluster> cluster = clusters.stream().filter(ExternalCluster::isDefault).findFirst();
+    if (cluster.isPresent()) {
+      return new KafkaClientSettings(cluster.get().properties);
+    }
+    if (hasKafkaLog.getAsBoolean()) {
+      return KafkaClientSettings.fromNodeConfig(config);
+    }
+    throw new ConfigurationException(
+        ("topic=%s has no bootstrap_servers, and this cluster's brokers are not Kafka; name the servers in"
+                + " the job file, or give the gateways an --external-kafka-config file with %s=true")
+            .formatted(endpoint.topic(), DEFAULT_KEY));
+  }
+
   private static ExternalCluster readCluster(Path file) {
     Map<String, Object> properties = KafkaClientSettings.readProperties(file);
     if (!(properties.get(SERVERS_KEY) instanceof String servers)) {
@@ -51,7 +76,12 @@ public final class EndpointSettings {
           "external-kafka-config=%s has no %s; list the servers that may receive its credentials"
               .formatted(file, SERVERS_KEY));
     }
-    return new ExternalCluster(parseServers(servers), properties);
+    String isDefault = Objects.toString(properties.remove(DEFAULT_KEY), "false").strip();
+    if (!isDefault.equals("true") && !isDefault.equals("false")) {
+      throw new ConfigurationException(
+          "external-kafka-config=%s has %s=%s; expected true or false".formatted(file, DEFAULT_KEY, isDefault));
+    }
+    return new ExternalCluster(parseServers(servers), properties, isDefault.equals("true"));
   }
 
   private static Set<String> parseServers(String servers) {

@@ -56,6 +56,11 @@ public final class NodeRuntime implements AutoCloseable {
     return environment;
   }
 
+  /** Callable from any thread. */
+  public boolean hasKafkaLog() {
+    return environment.log() instanceof KafkaLog;
+  }
+
   /** Runs {@code agent} on the event loop. An uncaught exception there halts the process. */
   public void startAgent(Agent agent) {
     eventLoop.startAgent(agent);

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** No test opens a connection. */
 class EndpointSettingsTest {
   @TempDir private Path directory;
+  private boolean hasKafkaLog = true;
 
   @ParameterizedTest
   @CsvSource(
@@ -47,11 +48,21 @@ class EndpointSettingsTest {
         .hasMessageContaining("has no bootstrap.servers");
   }
 
+  @Test
+  void usesOnlyAMarkedFileAsTheDefaultWithoutAKafkaLog() throws IOException {
+    hasKafkaLog = false;
+    KafkaEndpoint endpoint = new KafkaEndpoint("topic", null);
+    assertThatThrownBy(() -> createSettings("bootstrap.servers=a.invalid:1").chooseSettings(endpoint))
+        .hasMessageContaining("topic=topic has no bootstrap_servers");
+    assertThat(createSettings("bootstrap.servers=a.invalid:1\nridethrough.default=true").chooseSettings(endpoint).createConsumerProperties())
+        .containsEntry("bootstrap.servers", "a.invalid:1");
+  }
+
   private EndpointSettings createSettings(String externalProperties) throws IOException {
     Endpoint listen = Endpoint.parseEndpoint("127.0.0.1:1");
     Path logFile = Files.writeString(directory.resolve("log"), "security.protocol=SSL");
     return new EndpointSettings(
         new NodeConfig("node", "rack", listen, listen, 0, "log.invalid:1", null, logFile),
-        List.of(Files.writeString(directory.resolve("external"), externalProperties)));
+        List.of(Files.writeString(directory.resolve("external"), externalProperties)), () -> hasKafkaLog);
   }
 }

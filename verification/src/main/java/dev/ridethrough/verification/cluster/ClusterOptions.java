@@ -18,10 +18,15 @@ public record ClusterOptions(
     int brokerCount,
     @Nullable Integer basePort,
     Path parentDirectory,
-    List<String> extraArguments) {
+    List<String> extraArguments,
+    KafkaUse kafkaUse) {
 
   /** The defaults of {@code cluster start}: 3 workers, 3 racks, 2 gateways and 3 brokers. */
   public static final ClusterOptions DEFAULT = ofSize(3, 3, 2, 3);
+
+  public ClusterOptions(int workerCount, int rackCount, int gatewayCount, int brokerCount, @Nullable Integer basePort, Path parentDirectory, List<String> extraArguments) {
+    this(workerCount, rackCount, gatewayCount, brokerCount, basePort, parentDirectory, extraArguments, KafkaUse.NONE);
+  }
 
   public static ClusterOptions ofSize(
       int workerCount, int rackCount, int gatewayCount, int brokerCount) {
@@ -38,6 +43,10 @@ public record ClusterOptions(
         brokerCount,
         basePort,
         parentDirectory,
-        List.of(arguments));
+        List.of(arguments), kafkaUse);
+  }
+
+  public ClusterOptions withKafka(KafkaUse use) {
+    return new ClusterOptions(workerCount, rackCount, gatewayCount, brokerCount, basePort, parentDirectory, extraArguments, use);
   }
 }

@@ -1,5 +1,9 @@
 package dev.ridethrough.verification.cluster;
 
+import java.util.Objects;
+import java.io.UncheckedIOException;
+import java.util.stream.Stream;
+import java.io.IOException;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.http.ApiClient;
 import dev.ridethrough.verification.http.Json;
@@ -22,15 +26,27 @@ import tools.jackson.databind.JsonNode;
  * data directory.
  */
 public final class LocalCluster implements AutoCloseable {
+  private static final int KAFKA_PORT_OFFSET = 450;
+
   private final ClusterOptions options;
   private final PortRange ports = PortRange.reserveRange();
   private final Path dataDirectory;
+  private final int basePort;
+  private final StockKafka kafka;
   private final Map<URI, ApiClient> clients = new ConcurrentHashMap<>();
   private final AtomicBoolean closed = new AtomicBoolean();
 
   private LocalCluster(ClusterOptions options) {
     this.options = options;
     this.dataDirectory = Directories.createTemporaryDirectory(options.parentDirectory());
+    basePort = Objects.requireNonNullElse(options.basePort(), ports.getBasePort());
+    int kafkaBrokerCount =
+        switch (options.kafkaUse()) {
+          case NONE -> 0;
+          case ENDPOINTS -> 1;
+          case LOG -> options.brokerCount();
+        };
+    kafka = new StockKafka(dataDirectory, basePort + KAFKA_PORT_OFFSET, kafkaBrokerCount, Map.of());
   }
 
   /** Returns once the cluster is ready. */
@@ -48,24 +64,35 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Runs {@code cluster start}, which resumes with all data after {@link #stopAllNodes}. */
   public void startAllNodes() {
-    Integer basePort = options.basePort();
+    kafka.startAllBrokers();
     List<String> arguments = new ArrayList<>(options.extraArguments());
     arguments.add("--workers=" + options.workerCount());
     arguments.add("--racks=" + options.rackCount());
     arguments.add("--gateways=" + options.gatewayCount());
-    arguments.add("--brokers=" + options.brokerCount());
-    arguments.add("--base-port=" + (basePort == null ? ports.getBasePort() : basePort));
+    arguments.add("--brokers=" + (hasKafkaLog() ? 0 : options.brokerCount()));
+    arguments.add("--base-port=" + basePort);
+    if (hasKafkaLog()) {
+      arguments.add("--bootstrap-servers=" + getKafkaServers());
+    } else if (options.kafkaUse() == KafkaUse.ENDPOINTS) {
+      arguments.add("--external-kafka-config=" + writeExternalKafkaConfig());
+    }
     runClusterCommand("start", arguments, Map.of()).requireSuccess();
   }
 
   /** Runs {@code cluster stop}. */
   public void stopAllNodes() {
     runClusterCommand("stop", List.of(), Map.of()).requireSuccess();
+    kafka.close();
   }
 
   /** Runs {@code cluster start-node}. */
   public void startNode(String nodeId) {
-    runClusterCommand("start-node", List.of(nodeId), Map.of()).requireSuccess();
+    int kafkaIndex = listKafkaNodes().stream().map(Node::id).toList().indexOf(nodeId);
+    if (kafkaIndex >= 0) {
+      kafka.startBroker(kafkaIndex);
+    } else {
+      runClusterCommand("start-node", List.of(nodeId), Map.of()).requireSuccess();
+    }
   }
 
   /** Runs {@code cluster start-node} for all {@code nodes} concurrently. */
@@ -120,7 +147,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public List<Node> listNodes() {
-    return readDescriptor().get("nodes").valueStream().map(Node::parseNode).toList();
+    return Stream.concat(listKafkaNodes().stream(), readDescriptor().get("nodes").valueStream().map(Node::parseNode)).toList();
   }
 
   public List<Node> listNodes(Role role) {
@@ -148,7 +175,7 @@ public final class LocalCluster implements AutoCloseable {
     return getClient(listNodes(Role.GATEWAY).get(index));
   }
 
-  /** Returns a client of a gateway or a worker. */
+  /** Returns a client of any node but Kafka's. */
   public ApiClient getClient(Node node) {
     return clients.computeIfAbsent(node.url(), ApiClient::new);
   }
@@ -166,6 +193,15 @@ public final class LocalCluster implements AutoCloseable {
     return readDescriptor().get("bootstrap_servers").asString();
   }
 
+  /** Returns the bootstrap servers of the Kafka that {@link ClusterOptions#kafkaUse} asks for. */
+  public String getKafkaServers() {
+    return kafka.getBootstrapServers();
+  }
+
+  public boolean hasKafkaLog() {
+    return options.kafkaUse() == KafkaUse.LOG;
+  }
+
   public Path getDataDirectory() {
     return dataDirectory;
   }
@@ -176,6 +212,7 @@ public final class LocalCluster implements AutoCloseable {
       return;
     }
     try (ports) {
+      kafka.close();
       if (Files.exists(dataDirectory.resolve("cluster.json"))) {
         killNodes(listNodes());
       }
@@ -183,6 +220,20 @@ public final class LocalCluster implements AutoCloseable {
       Directories.copyProcessLogs(dataDirectory, logDirectory.resolve(dataDirectory.getFileName()));
     } finally {
       Directories.deleteTree(dataDirectory);
+    }
+  }
+
+  private List<Node> listKafkaNodes() {
+    return kafka.listNodes(hasKafkaLog() ? Role.BROKER : Role.KAFKA);
+  }
+
+  private Path writeExternalKafkaConfig() {
+    try {
+      return Files.write(
+          dataDirectory.resolve("external-kafka.properties"),
+          List.of("bootstrap.servers=" + getKafkaServers(), "ridethrough.default=true"));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 

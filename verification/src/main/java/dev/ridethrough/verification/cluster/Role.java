@@ -4,5 +4,7 @@ package dev.ridethrough.verification.cluster;
 public enum Role {
   BROKER,
   GATEWAY,
-  WORKER
+  WORKER,
+  /** A Kafka broker that holds sources and sinks, but not the log. */
+  KAFKA
 }

@@ -1,5 +1,6 @@
 package dev.ridethrough.verification.run;
 
+import dev.ridethrough.verification.cluster.KafkaUse;
 import dev.ridethrough.generator.DurationConverter;
 import dev.ridethrough.generator.WorkloadOptions;
 import dev.ridethrough.verification.cluster.ClusterOptions;
@@ -27,6 +28,9 @@ public final class TestbedOptions {
 
   @Option(names = "--brokers", description = "Number of brokers.")
   public int brokerCount = 3;
+
+  @Option(names = "--kafka", description = "Keep the log in an unmodified Apache Kafka.")
+  public boolean usesKafka;
 
   @Option(
       names = "--poll-interval",
@@ -58,6 +62,6 @@ public final class TestbedOptions {
         parentDirectory,
         workerJavaOptions == null
             ? List.of()
-            : List.of("--worker-java-options=" + workerJavaOptions));
+            : List.of("--worker-java-options=" + workerJavaOptions), usesKafka ? KafkaUse.LOG : KafkaUse.NONE);
   }
 }

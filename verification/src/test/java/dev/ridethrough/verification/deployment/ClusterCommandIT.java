@@ -1,5 +1,6 @@
 package dev.ridethrough.verification.deployment;
 
+import dev.ridethrough.verification.cluster.StockKafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.verification.Waits;
@@ -84,9 +85,10 @@ class ClusterCommandIT {
 
   @Test
   void checksAndUsesExternalKafkaOfOneBroker(@TempDir Path directory) throws Exception {
-    try (LocalCluster kafka = LocalCluster.startCluster(ClusterOptions.ofSize(0, 1, 0, 1));
-        PortRange ports = PortRange.reserveRange();
+    try (PortRange ports = PortRange.reserveRange();
+        StockKafka kafka = new StockKafka(directory, ports.getBasePort() + 100, 1, Map.of());
         Admin admin = Admin.create(Map.of("bootstrap.servers", kafka.getBootstrapServers()))) {
+      kafka.startAllBrokers();
       String bootstrapOption = "--bootstrap-servers=" + kafka.getBootstrapServers();
       admin.createTopics(List.of(new NewTopic("ridethrough.control", 1, (short) 1))).all().get();
 

@@ -1,5 +1,8 @@
 package dev.ridethrough.verification.deployment;
 
+import dev.ridethrough.verification.cluster.StockKafka;
+import java.util.ArrayList;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -48,12 +51,18 @@ class SecureClusterIT {
   private static Path credentials;
   private static PortRange ports;
   private static List<Machine> machines;
+  private static StockKafka kafka;
 
   @BeforeAll
   static void startMachines() throws IOException {
     credentials = directory.resolve("credentials");
     Commands.runCli("credentials", "create", credentials.toString()).requireSuccess();
     ports = PortRange.reserveRange();
+    Map<String, String> kafkaProperties = new HashMap<>(createTlsProperties());
+    kafkaProperties.put("listener.security.protocol.map", "BROKER:SSL,CONTROLLER:PLAINTEXT");
+    kafkaProperties.put("ssl.client.auth", "required");
+    kafka = new StockKafka(directory, ports.getBasePort() + 100, 1, kafkaProperties);
+    kafka.startAllBrokers();
     machines =
         Machine.createMachines(
             directory,
@@ -71,6 +80,7 @@ class SecureClusterIT {
   @AfterAll
   static void stopMachines() {
     machines.forEach(Machine::close);
+    kafka.close();
     ports.close();
   }
 
@@ -107,7 +117,7 @@ class SecureClusterIT {
     ApiClient admin = createClient(machines.getFirst().getUrl("gateway"), "admin");
     String endpoint =
         "{topic: external, bootstrap_servers: '%s'}"
-            .formatted(Machine.formatBootstrapServers(ports.getBasePort()));
+            .formatted(kafka.getBootstrapServers());
     admin
         .submitJob(ENDPOINT_JOB.formatted("writer", "", "results: {kafka: " + endpoint + "}"))
         .requireStatus(201);
@@ -173,18 +183,19 @@ class SecureClusterIT {
         .doesNotContain(readToken("admin"), readToken("read"), readToken("ingest"));
   }
 
-  /** Describes the cluster's own brokers as an external cluster. */
   private static Path writeExternalConfig() throws IOException {
-    return Files.write(
-        directory.resolve("external.properties"),
-        List.of(
-            "bootstrap.servers=" + Machine.formatBootstrapServers(ports.getBasePort()),
-            "security.protocol=SSL",
-            "ssl.keystore.type=PKCS12",
-            "ssl.keystore.location=" + credentials.resolve("node.p12"),
-            "ssl.keystore.password=ridethrough",
-            "ssl.truststore.type=PEM",
-            "ssl.truststore.location=" + credentials.resolve("ca.pem")));
+    List<String> lines = new ArrayList<>(List.of("bootstrap.servers=" + kafka.getBootstrapServers(), "security.protocol=SSL"));
+    createTlsProperties().forEach((key, value) -> lines.add(key + "=" + value));
+    return Files.write(directory.resolve("external.properties"), lines);
+  }
+
+  private static Map<String, String> createTlsProperties() {
+    return Map.of(
+        "ssl.keystore.type", "PKCS12",
+        "ssl.keystore.location", credentials.resolve("node.p12").toString(),
+        "ssl.keystore.password", "ridethrough",
+        "ssl.truststore.type", "PEM",
+        "ssl.truststore.location", credentials.resolve("ca.pem").toString());
   }
 
   private static ApiClient createClient(URI url, String right) {

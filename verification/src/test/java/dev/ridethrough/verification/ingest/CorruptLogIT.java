@@ -1,5 +1,6 @@
 package dev.ridethrough.verification.ingest;
 
+import dev.ridethrough.verification.cluster.KafkaUse;
 import static dev.ridethrough.verification.faults.StoredBatch.BASE_OFFSET_LOW_BYTE;
 import static dev.ridethrough.verification.ingest.CountingJob.HISTORY_MILLIS;
 import static dev.ridethrough.verification.ingest.CountingJob.WINDOW_MILLIS;
@@ -39,7 +40,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
-/** The log of an open window is corrupted, and then a new process has to read it. */
+/** In a user's Kafka, the log of an open window is corrupted, and then a new process has to read it. */
 class CorruptLogIT {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int REQUEST_COUNT = 20;
@@ -56,7 +57,7 @@ class CorruptLogIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = LocalCluster.startCluster(ClusterOptions.ofSize(1, 3, 1, 3));
+    cluster = LocalCluster.startCluster(ClusterOptions.ofSize(1, 3, 1, 3).withKafka(KafkaUse.LOG));
     admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()));
   }
 
@@ -159,8 +160,6 @@ class CorruptLogIT {
       try (FileChannel segment = FileChannel.open(batch.segment(), StandardOpenOption.WRITE)) {
         segment.truncate(batch.position());
       }
-      // Without this file, the broker accepts the shorter log, as an unmodified Kafka does.
-      Files.delete(broker.dataDirectory().resolve("log/synced-ranges"));
     }
     cluster.startNodes(brokers);
     Waits.waitUntil(

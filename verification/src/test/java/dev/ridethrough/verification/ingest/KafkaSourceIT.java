@@ -1,5 +1,6 @@
 package dev.ridethrough.verification.ingest;
 
+import dev.ridethrough.verification.cluster.KafkaUse;
 import static dev.ridethrough.verification.ingest.CountingJob.HISTORY_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,7 +55,7 @@ class KafkaSourceIT {
   static void startCluster() {
     cluster =
         LocalCluster.startCluster(
-            ClusterOptions.ofSize(1, 1, 2, 1)
+            ClusterOptions.ofSize(1, 1, 2, 1).withKafka(KafkaUse.ENDPOINTS)
                 .withExtraArguments("--gateway-java-options=-Xmx512m"));
   }
 
@@ -94,7 +95,7 @@ class KafkaSourceIT {
   void countsEachMessageOnceWhileGatewaysFail() throws Exception {
     String source =
         "kafka: {topic: live, bootstrap_servers: \"%s\", idle_timeout: 1s}"
-            .formatted(cluster.getBootstrapServers());
+            .formatted(cluster.getKafkaServers());
     try (CountingJob job = CountingJob.submitJob(cluster.getGateway(0), "live", source)) {
       waitForSourceError(job, "the topic does not exist");
       createTopic("live");
@@ -139,7 +140,7 @@ class KafkaSourceIT {
   @ValueSource(booleans = {false, true})
   void countsNoMessageTwiceAfterAPartitionIsTruncated(boolean restartsReader) throws Exception {
     try (CountingJob job = startReadingJob("truncated_" + restartsReader, 100)) {
-      Node broker = cluster.listNodes(Role.BROKER).getFirst();
+      Node broker = cluster.listNodes(Role.KAFKA).getFirst();
       Path segment = getFirstSegment(job.name());
       long retainedBytes = Files.size(segment);
       produceAndWait(job, 50);
@@ -151,8 +152,6 @@ class KafkaSourceIT {
       try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
         channel.truncate(retainedBytes);
       }
-      // With this file, the broker would detect the loss and refuse to start.
-      Files.delete(broker.dataDirectory().resolve("log/synced-ranges"));
       cluster.startNodes(victims);
       waitForSourceError(job, "has lost offset=152");
       produceAndWait(job, 5);
@@ -268,7 +267,7 @@ class KafkaSourceIT {
   @Test
   void readsABacklogAt8MegabitsPerSecondAndReportsAnOutage() throws Exception {
     producePaddedHistory("distant", 5_000, 1_000, "none");
-    int brokerPort = URI.create("kafka://" + cluster.getBootstrapServers()).getPort();
+    int brokerPort = URI.create("kafka://" + cluster.getKafkaServers()).getPort();
     ThrottledKafkaProxy proxy = new ThrottledKafkaProxy(brokerPort, 1_000_000);
     try (CountingJob job =
         submitJob("distant", "bootstrap_servers: '%s'".formatted(proxy.getAddress()))) {
@@ -354,7 +353,7 @@ class KafkaSourceIT {
 
   private static KafkaProducer<String, String> createProducer(Map<String, Object> settings) {
     Map<String, Object> properties = new HashMap<>(settings);
-    properties.put("bootstrap.servers", cluster.getBootstrapServers());
+    properties.put("bootstrap.servers", cluster.getKafkaServers());
     properties.put("max.in.flight.requests.per.connection", 1);
     return new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
   }
@@ -371,7 +370,7 @@ class KafkaSourceIT {
   }
 
   private static Path getFirstSegment(String topic) {
-    Node broker = cluster.listNodes(Role.BROKER).getFirst();
+    Node broker = cluster.listNodes(Role.KAFKA).getFirst();
     return broker.dataDirectory().resolve("log/" + topic + "-0/00000000000000000000.log");
   }
 
@@ -413,7 +412,7 @@ class KafkaSourceIT {
   }
 
   private static Admin createAdmin() {
-    return Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()));
+    return Admin.create(Map.of("bootstrap.servers", cluster.getKafkaServers()));
   }
 
   private static void injectGatewayFaults() {
@@ -447,7 +446,7 @@ class KafkaSourceIT {
         "kcat",
         "-P",
         "-b",
-        cluster.getBootstrapServers(),
+        cluster.getKafkaServers(),
         "-t",
         topic,
         "-p",

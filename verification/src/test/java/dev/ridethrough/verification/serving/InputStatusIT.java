@@ -74,9 +74,9 @@ class InputStatusIT {
             .replace("  event_time:", "  kafka: {topic: %s_source}\n  event_time:".formatted(name));
     try (Admin admin =
         Admin.create(
-            Map.of("bootstrap.servers", SharedCluster.getCluster().getBootstrapServers()))) {
+            Map.of("bootstrap.servers", SharedCluster.getCluster().getKafkaServers()))) {
       NewTopic sinkTopic =
-          new NewTopic(name + "_sink", 1, (short) 3).configs(Map.of("max.message.bytes", "100"));
+          new NewTopic(name + "_sink", 1, (short) 1).configs(Map.of("max.message.bytes", "100"));
       admin.createTopics(List.of(sinkTopic)).all().get();
       gateway.submitJob(yaml).requireStatus(201);
       try (SalesJob job = new SalesJob(gateway, name);
@@ -88,7 +88,7 @@ class InputStatusIT {
             status -> status.hasNonNull("source_error") && status.hasNonNull("sink_error"));
         assertDegraded(job, browser);
 
-        admin.createTopics(List.of(new NewTopic(name + "_source", 1, (short) 3))).all().get();
+        admin.createTopics(List.of(new NewTopic(name + "_source", 1, (short) 1))).all().get();
         var reset =
             new AlterConfigOp(
                 new ConfigEntry("max.message.bytes", ""), AlterConfigOp.OpType.DELETE);
@@ -126,7 +126,7 @@ class InputStatusIT {
     String topic =
         "ridethrough.%s.input"
             .formatted(job.gateway().getJobStatus(job.name()).get("id").asString());
-    try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getKafkaServers()))) {
       for (var partition :
           admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).partitions()) {
         // Offset -1 selects the high watermark.

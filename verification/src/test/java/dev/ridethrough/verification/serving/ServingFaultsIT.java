@@ -1,5 +1,6 @@
 package dev.ridethrough.verification.serving;
 
+import dev.ridethrough.verification.cluster.KafkaUse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.verification.Waits;
@@ -38,7 +39,7 @@ class ServingFaultsIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = LocalCluster.startCluster(ClusterOptions.ofSize(2, 2, 2, 1));
+    cluster = LocalCluster.startCluster(ClusterOptions.ofSize(2, 2, 2, 1).withKafka(KafkaUse.ENDPOINTS));
   }
 
   @AfterAll
@@ -159,7 +160,7 @@ class ServingFaultsIT {
   @ValueSource(ints = {1_048_588, 30_000})
   void dividesALargeResultIntoParts(int maxMessageBytes) throws Exception {
     String topic = "large_" + maxMessageBytes;
-    try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getKafkaServers()))) {
       Map<String, String> config = Map.of("max.message.bytes", String.valueOf(maxMessageBytes));
       admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1).configs(config))).all().get();
     }
@@ -209,7 +210,7 @@ class ServingFaultsIT {
             "-e",
             "-q",
             "-b",
-            cluster.getBootstrapServers(),
+            cluster.getKafkaServers(),
             "-t",
             topic,
             "-X",
