@@ -20,6 +20,7 @@
     <module>formats</module>
     <module>broker</module>
     <module>runtime</module>
+    <module>migration</module>
     <module>client</module>
     <module>generator</module>
     <module>cli</module>

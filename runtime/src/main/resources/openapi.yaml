@@ -269,11 +269,33 @@ paths:
   /v1/cluster:
     get:
       operationId: getCluster
-      summary: List the workers and gateways
+      summary: List the workers, gateways and brokers
       responses:
         "200":
           description: The members and the recently departed nodes.
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/brokers/{broker}:
+    parameters: [{$ref: "#/components/parameters/Broker"}]
+    delete:
+      operationId: removeBroker
+      summary: Remove a drained broker for good
+      responses:
+        "204": {description: It is removed.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/brokers/{broker}/drain:
+    parameters: [{$ref: "#/components/parameters/Broker"}]
+    post:
+      operationId: drainBroker
+      summary: Move a broker's records and vote to the other brokers
+      responses:
+        "204": {description: "The drain has begun. It is refused with 409 if too few brokers or racks would remain."}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: activateBroker
+      summary: Undo a drain
+      responses:
+        "204": {description: The broker is active.}
         default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:
@@ -303,6 +325,7 @@ components:
       scheme: bearer
       description: Required when the cluster has credentials, as it always has off loopback.
   parameters:
+    Broker: {name: broker, in: path, required: true, schema: {type: string}}
     Job: {name: job, in: path, required: true, schema: {type: string}}
     Query: {name: query, in: path, required: true, schema: {type: string}}
     Cursor: {name: cursor, in: query, description: The `next` of the previous page., schema: {type: string}}
@@ -536,6 +559,18 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         jobs: {type: array, items: {type: string}}
         false_suspicion_count: {type: integer, format: int64}
+        brokers:
+          type: array
+          description: Empty if your own Kafka holds the log.
+          items:
+            type: object
+            properties:
+              id: {type: string}
+              rack: {type: string}
+              url: {type: string}
+              state: {type: string, enum: [active, draining, drained, removed]}
+              raft_role: {type: string, enum: [leader, follower, none]}
+              live: {type: boolean}
         nodes:
           type: array
           items:

@@ -5,6 +5,7 @@ import dev.ridethrough.cli.cluster.ClusterCommand;
 import dev.ridethrough.cli.config.CredentialsCommand;
 import dev.ridethrough.cli.config.OptionDefaults;
 import dev.ridethrough.cli.demo.DemoCommand;
+import dev.ridethrough.cli.job.BrokersCommand;
 import dev.ridethrough.cli.job.IngestCommand;
 import dev.ridethrough.cli.job.JobCommand;
 import dev.ridethrough.cli.job.ResultsCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       GatewayCommand.class,
       WorkerCommand.class,
       CredentialsCommand.class,
+      BrokersCommand.class,
       JobCommand.class,
       IngestCommand.class,
       ResultsCommand.class,

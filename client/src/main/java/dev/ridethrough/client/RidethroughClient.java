@@ -78,11 +78,36 @@ public final class RidethroughClient {
 
   /** Deletes a job with its input and results. */
   public void deleteJob(String job) {
-    Response response =
-        sendRequest(ApiRequest.withoutBody("DELETE", ApiRequest.formatJobPath(job)));
+    deleteResource(ApiRequest.formatJobPath(job));
+  }
+
+  private void deleteResource(String path) {
+    Response response = sendRequest(ApiRequest.withoutBody("DELETE", path));
     if (response.statusCode() != 404 || !response.followsUnknownAttempt()) {
       response.requireSuccess();
     }
+  }
+
+  /** Returns none if the cluster keeps its log in Kafka. */
+  public List<JsonNode> listBrokers() {
+    return getJson("/v1/cluster").path("brokers").valueStream().toList();
+  }
+
+  /** Begins or undoes a drain. {@link #listBrokers} shows its progress. */
+  public void setBrokerDraining(String brokerId, boolean draining) {
+    sendRequest(
+            ApiRequest.withoutBody(
+                draining ? "POST" : "DELETE", formatBrokerPath(brokerId) + "/drain"))
+        .requireSuccess();
+  }
+
+  /** Removes a drained broker for good. */
+  public void removeBroker(String brokerId) {
+    deleteResource(formatBrokerPath(brokerId));
+  }
+
+  private static String formatBrokerPath(String brokerId) {
+    return "/v1/brokers/" + ApiRequest.encodeComponent(brokerId);
   }
 
   /** Sends one batch. However often it is sent, each record is counted at most once. */

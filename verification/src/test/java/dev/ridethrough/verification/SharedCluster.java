@@ -1,7 +1,7 @@
 package dev.ridethrough.verification;
 
-import dev.ridethrough.verification.cluster.KafkaUse;
 import dev.ridethrough.verification.cluster.ClusterOptions;
+import dev.ridethrough.verification.cluster.KafkaUse;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import java.util.concurrent.atomic.AtomicInteger;
 

@@ -1,9 +1,9 @@
 package dev.ridethrough.benchmarks.flink;
 
-import dev.ridethrough.verification.cluster.KafkaUse;
 import dev.ridethrough.benchmarks.support.CpuSet;
 import dev.ridethrough.generator.DurationConverter;
 import dev.ridethrough.verification.cluster.ClusterOptions;
+import dev.ridethrough.verification.cluster.KafkaUse;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.cluster.Role;
 import dev.ridethrough.verification.job.ErrorBudget;

@@ -1,6 +1,5 @@
 package dev.ridethrough.benchmarks.flink;
 
-import dev.ridethrough.verification.cluster.KafkaUse;
 import static dev.ridethrough.benchmarks.flink.ComparisonOptions.BACKFILL_START_MILLIS;
 import static dev.ridethrough.benchmarks.flink.ComparisonOptions.GRIDWELL_SHAPE;
 import static dev.ridethrough.benchmarks.flink.ComparisonOptions.PANE_MILLIS;
@@ -9,6 +8,7 @@ import dev.ridethrough.benchmarks.flink.FlinkOutput.Answer;
 import dev.ridethrough.benchmarks.support.KafkaTopic;
 import dev.ridethrough.benchmarks.support.Tasks;
 import dev.ridethrough.verification.Waits;
+import dev.ridethrough.verification.cluster.KafkaUse;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.cluster.Role;
 import dev.ridethrough.verification.job.JobShape;

@@ -1,8 +1,8 @@
 package dev.ridethrough.benchmarks.interfaces;
 
-import dev.ridethrough.verification.cluster.KafkaUse;
 import dev.ridethrough.verification.cluster.ClusterOptions;
 import dev.ridethrough.verification.cluster.Commands;
+import dev.ridethrough.verification.cluster.KafkaUse;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.http.Json;
 import dev.ridethrough.verification.run.Progress;
@@ -46,7 +46,8 @@ public final class InterfacesCommand implements Callable<Integer> {
     CaseReport report = new CaseReport();
     try (LocalCluster cluster =
         LocalCluster.startCluster(
-            new ClusterOptions(3, 3, 1, 3, basePort, parentDirectory, List.of(), KafkaUse.ENDPOINTS))) {
+            new ClusterOptions(
+                3, 3, 1, 3, basePort, parentDirectory, List.of(), KafkaUse.ENDPOINTS))) {
       InputCases inputs = new InputCases(cluster, report);
       inputs.runWarmUp();
       for (Section section : sections) {

@@ -1,15 +1,23 @@
 package dev.ridethrough.cli.broker;
 
+import dev.ridethrough.cli.node.Foreground;
 import dev.ridethrough.cli.node.NodeOptions;
 import dev.ridethrough.core.node.Transport;
+import dev.ridethrough.migration.Migration;
+import dev.ridethrough.runtime.broker.BrokerFiles;
+import dev.ridethrough.runtime.broker.BrokerServer;
+import dev.ridethrough.runtime.config.BrokerPorts;
 import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.config.LogSwitch;
 import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.RetryingAdmin;
 import dev.ridethrough.runtime.node.SystemClock;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import kafka.server.KafkaConfig;
@@ -39,8 +47,23 @@ public final class BrokerCommand implements Callable<Integer> {
               + " waits until all controllers are running.")
   private @Nullable Path witnessFile;
 
+  /**
+   * Lets a majority start after a reboot while another voter is lost. It is off by default, because
+   * an old disk could then overwrite acknowledged records. Set it once, for a disk that is known to
+   * be current. See journal/broker-process.md.
+   */
+  @Option(
+      names = "--trust-disk",
+      description =
+          "Votes without proof that --data-dir is current. With an old disk, this can lose"
+              + " records.")
+  private boolean trustsDisk;
+
   @Override
   public Integer call() throws Exception {
+    if (LogSwitch.usesStore()) {
+      return runStore();
+    }
     KafkaPatches.applyPatches();
     NodeConfig node = options.createConfig();
     BrokerTopology topology = new BrokerTopology(options.getBootstrapServers());
@@ -84,6 +107,17 @@ public final class BrokerCommand implements Callable<Integer> {
       new LeaderBalancer(admin, topology, nodeId, disk, monitor).runUntilInterrupted();
     }
     return ExitCode.OK;
+  }
+
+  private int runStore() throws IOException, InterruptedException {
+    NodeConfig config = options.createConfig();
+    BrokerPorts.requireListed(config.advertise(), config.bootstrapServers());
+    Path dataDirectory = options.requireDataDirectory();
+    Path witness = Objects.requireNonNullElse(witnessFile, dataDirectory.resolve("witness.json"));
+    BrokerServer server =
+        new BrokerServer(config, new BrokerFiles(dataDirectory, witness, trustsDisk));
+    server.startServer(Migration.attachToServer(config, dataDirectory, server));
+    return Foreground.waitForSignal();
   }
 
   private static void prepareDisk(

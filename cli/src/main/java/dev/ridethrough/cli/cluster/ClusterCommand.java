@@ -45,6 +45,24 @@ public final class ClusterCommand {
     System.out.println(nodeId + " has stopped.");
   }
 
+  @Command(
+      name = "remove-node",
+      description =
+          "Stops a node, and deletes its entry in cluster.json. For a broker, run `brokers remove`"
+              + " first.")
+  void removeNode(
+      @Mixin DirectoryOption directoryOption, @Parameters(paramLabel = "ID") String nodeId)
+      throws InterruptedException {
+    ClusterDirectory directory = directoryOption.openDirectory();
+    NodeEntry node = directory.readDescriptor().requireNode(nodeId);
+    if (directory.readDescriptor().withoutNode(node).bootstrapServers().isEmpty()) {
+      throw new ConfigurationException(nodeId + " is the only broker");
+    }
+    new ClusterLauncher(directory).drainNodes(List.of(node));
+    directory.updateDescriptor(stored -> stored.orElseThrow().withoutNode(node));
+    System.out.printf("%s is removed. You may delete %s.%n", nodeId, node.dataDir());
+  }
+
   @Command(name = "restart", description = "Drains and restarts the nodes, one at a time.")
   void restartNodes(@Mixin DirectoryOption directoryOption) throws InterruptedException {
     ClusterDirectory directory = directoryOption.openDirectory();

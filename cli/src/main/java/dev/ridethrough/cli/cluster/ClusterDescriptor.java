@@ -46,8 +46,21 @@ public record ClusterDescriptor(
         Arrays.stream(bootstrapServers.split(",")).map(Endpoint::parseEndpoint).toList());
   }
 
-  ClusterDescriptor withBootstrapServers(String newServers) {
-    return new ClusterDescriptor(newServers, nodes, racks, idPrefix, basePort, settings);
+  List<Endpoint> listBootstrapServers() {
+    return Endpoint.parseEndpoints(bootstrapServers);
+  }
+
+  ClusterDescriptor withBootstrapServers(List<Endpoint> servers) {
+    return new ClusterDescriptor(
+        Endpoint.joinEndpoints(servers), nodes, racks, idPrefix, basePort, settings);
+  }
+
+  ClusterDescriptor withoutNode(NodeEntry node) {
+    return withNodes(nodes.stream().filter(other -> !other.id().equals(node.id())).toList())
+        .withBootstrapServers(
+            listBootstrapServers().stream()
+                .filter(server -> !server.equals(node.getEndpoint()))
+                .toList());
   }
 
   ClusterDescriptor withNodes(List<NodeEntry> newNodes) {

@@ -2,6 +2,7 @@ package dev.ridethrough.cli.cluster;
 
 import dev.ridethrough.runtime.config.Endpoint;
 import dev.ridethrough.runtime.config.NodeConfig;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -43,7 +44,7 @@ final class ClusterJoinCommand implements Callable<Integer> {
       paramLabel = "HOST:PORT",
       split = ",",
       required = true,
-      description = "All Kafka brokers, in the same order on every machine.")
+      description = "All brokers, in the same order on every machine.")
   private List<Endpoint> bootstrapServers;
 
   @Option(
@@ -86,8 +87,17 @@ final class ClusterJoinCommand implements Callable<Integer> {
   private ClusterDescriptor resumeMachine(ClusterDescriptor cluster) {
     LaunchOptions.warnIfIgnored("host", host, cluster.settings().host());
     LaunchOptions.warnIfIgnored("rack", rack, cluster.racks().getFirst());
-    LaunchOptions.warnIfIgnored(
-        "bootstrap-servers", Endpoint.joinEndpoints(bootstrapServers), cluster.bootstrapServers());
-    return launchOptions.updateCluster(cluster);
+    if (Collections.disjoint(bootstrapServers, cluster.listBootstrapServers())) {
+      LaunchOptions.warnIfIgnored(
+          "bootstrap-servers",
+          Endpoint.joinEndpoints(bootstrapServers),
+          cluster.bootstrapServers());
+      return launchOptions.updateCluster(cluster);
+    }
+    ClusterLayout layout = new ClusterLayout(cluster.withBootstrapServers(bootstrapServers));
+    if (brokerPort != null && cluster.listNodes(NodeRole.BROKER).isEmpty()) {
+      layout.addBroker(brokerPort);
+    }
+    return launchOptions.updateCluster(layout.buildDescriptor());
   }
 }

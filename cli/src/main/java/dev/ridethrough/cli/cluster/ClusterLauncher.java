@@ -3,6 +3,7 @@ package dev.ridethrough.cli.cluster;
 import dev.ridethrough.cli.broker.BrokerDisk;
 import dev.ridethrough.cli.broker.BrokerTopology;
 import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.config.LogSwitch;
 import dev.ridethrough.runtime.node.NodeDrain;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -98,6 +99,9 @@ public final class ClusterLauncher {
             .filter(
                 node -> NodeProcesses.findProcess(node).map(NodeProcesses::isPaused).orElse(true))
             .count();
+    if (LogSwitch.usesStore() && startedNode.role() == NodeRole.BROKER) {
+      return downCount == 0;
+    }
     boolean needsRefill =
         startedNode.role() == NodeRole.BROKER
             && BrokerDisk.isBehindWitness(

@@ -1,10 +1,12 @@
 package dev.ridethrough.cli.cluster;
 
-import dev.ridethrough.cli.broker.BrokerTopology;
+import dev.ridethrough.runtime.config.BrokerPorts;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.Endpoint;
+import dev.ridethrough.runtime.config.LogSwitch;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -27,13 +29,9 @@ public final class ClusterLayout {
     requireAtLeast("racks", rackCount, 1);
     requireAtLeast("base-port", basePort, 1);
     List<String> racks = IntStream.range(0, rackCount).mapToObj(index -> "rack-" + index).toList();
-    List<NodeEntry> brokers =
-        new ClusterLayout(new ClusterDescriptor("", List.of(), racks, "", basePort, settings))
-            .growRole(NodeRole.BROKER, brokerCount)
-            .nodes;
-    String bootstrapServers =
-        Endpoint.joinEndpoints(brokers.stream().map(NodeEntry::getEndpoint).toList());
-    return new ClusterDescriptor(bootstrapServers, brokers, racks, "", basePort, settings);
+    return new ClusterLayout(new ClusterDescriptor("", List.of(), racks, "", basePort, settings))
+        .growRole(NodeRole.BROKER, brokerCount)
+        .buildDescriptor();
   }
 
   /** Adds nodes until the role has {@code nodeCount}, each on the lowest ports that are unused. */
@@ -52,22 +50,32 @@ public final class ClusterLayout {
   /** Adds the broker that has {@code port} on this host in the bootstrap servers. */
   ClusterLayout addBroker(int port) {
     NodeEntry broker = createNode(NodeRole.BROKER, port);
-    BrokerTopology topology = descriptor.createTopology();
-    topology.getNodeId(broker.getEndpoint());
+    BrokerPorts.requireListed(broker.getEndpoint(), descriptor.bootstrapServers());
     addNode(broker);
     return this;
   }
 
+  /** Appends new brokers to the bootstrap servers. */
   public ClusterDescriptor buildDescriptor() {
-    return descriptor.withNodes(List.copyOf(nodes));
+    Set<Endpoint> servers = new LinkedHashSet<>(descriptor.listBootstrapServers());
+    nodes.stream()
+        .filter(node -> node.role() == NodeRole.BROKER)
+        .forEach(broker -> servers.add(broker.getEndpoint()));
+    return descriptor.withNodes(List.copyOf(nodes)).withBootstrapServers(List.copyOf(servers));
   }
 
   private NodeEntry createNode(NodeRole role, int port) {
-    int index = countNodes(role);
+    int index =
+        nodes.stream()
+            .filter(node -> node.role() == role)
+            .mapToInt(
+                node -> Integer.parseInt(node.id().substring(node.id().lastIndexOf('-') + 1)) + 1)
+            .max()
+            .orElse(0);
     String id = descriptor.idPrefix() + role.getCommandName() + "-" + index;
     String httpScheme = descriptor.settings().credentialsDir() == null ? "http" : "https";
     String url =
-        (role == NodeRole.BROKER ? "kafka" : httpScheme)
+        (role == NodeRole.BROKER && !LogSwitch.usesStore() ? "kafka" : httpScheme)
             + "://"
             + new Endpoint(descriptor.settings().host(), port);
     String rack = descriptor.racks().get(index % descriptor.racks().size());

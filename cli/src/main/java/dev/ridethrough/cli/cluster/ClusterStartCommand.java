@@ -1,8 +1,8 @@
 package dev.ridethrough.cli.cluster;
 
+import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.Endpoint;
 import java.util.List;
-import dev.ridethrough.runtime.config.ConfigurationException;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,10 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Option(names = "--racks", paramLabel = "N", description = "Racks to deal each role to.")
   private @Nullable Integer rackCount;
 
-  @Option(names = "--brokers", paramLabel = "N", description = "Brokers to run; 0 for your own Kafka.")
+  @Option(
+      names = "--brokers",
+      paramLabel = "N",
+      description = "Brokers to run; may grow later. 0 for your own Kafka.")
   private @Nullable Integer brokerCount;
 
   @Option(
@@ -84,14 +87,19 @@ final class ClusterStartCommand implements Callable<Integer> {
       if (bootstrapServers == null) {
         throw new ConfigurationException("brokers=0 requires --bootstrap-servers");
       }
-      brokers = brokers.withBootstrapServers(Endpoint.joinEndpoints(bootstrapServers));
+      brokers = brokers.withBootstrapServers(bootstrapServers);
     }
     return launchOptions.addNodes(brokers, 2, 3);
   }
 
   private ClusterDescriptor resumeCluster(ClusterDescriptor cluster) {
     LaunchOptions.warnIfIgnored("racks", rackCount, cluster.racks().size());
-    LaunchOptions.warnIfIgnored("brokers", brokerCount, cluster.listNodes(NodeRole.BROKER).size());
-    return launchOptions.updateCluster(cluster);
+    ClusterLayout layout = new ClusterLayout(cluster);
+    if (brokerCount != null && !cluster.listNodes(NodeRole.BROKER).isEmpty()) {
+      layout.growRole(NodeRole.BROKER, brokerCount);
+    }
+    ClusterDescriptor grown = layout.buildDescriptor();
+    LaunchOptions.warnIfIgnored("brokers", brokerCount, grown.listNodes(NodeRole.BROKER).size());
+    return launchOptions.updateCluster(grown);
   }
 }

@@ -32,7 +32,7 @@ public record NodeEntry(
 
   /** Returns the endpoint that accepts connections once the process has checked its options. */
   Endpoint getStartupEndpoint() {
-    return role == NodeRole.BROKER
+    return url.startsWith("kafka:")
         ? BrokerTopology.getWitnessEndpoint(getEndpoint())
         : getEndpoint();
   }

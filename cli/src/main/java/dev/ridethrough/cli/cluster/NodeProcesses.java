@@ -2,6 +2,7 @@ package dev.ridethrough.cli.cluster;
 
 import dev.ridethrough.cli.cluster.ClusterLauncher.Lifetime;
 import dev.ridethrough.cli.config.LoggingConfigurator;
+import dev.ridethrough.runtime.config.LogSwitch;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,7 +40,11 @@ final class NodeProcesses {
     // Only cluster.json configures the node, whichever shell starts it again.
     environment
         .keySet()
-        .removeIf(name -> name.startsWith("RIDETHROUGH_") && !name.endsWith("JAVA_OPTIONS"));
+        .removeIf(
+            name ->
+                name.startsWith("RIDETHROUGH_")
+                    && !name.endsWith("JAVA_OPTIONS")
+                    && !name.equals(LogSwitch.VARIABLE));
     environment.merge(
         "RIDETHROUGH_JAVA_OPTIONS",
         String.join(" ", sizeOptions),

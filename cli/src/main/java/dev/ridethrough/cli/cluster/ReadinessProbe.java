@@ -2,6 +2,7 @@ package dev.ridethrough.cli.cluster;
 
 import dev.ridethrough.cli.broker.BrokerTopology;
 import dev.ridethrough.cli.broker.ReplicaStatus;
+import dev.ridethrough.runtime.config.LogSwitch;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.RetryingAdmin;
 import dev.ridethrough.runtime.security.Credentials;
@@ -11,9 +12,11 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** Asks nodes whether they are ready. A broker is ready once it is in sync on all partitions. */
 final class ReadinessProbe implements AutoCloseable {
@@ -21,7 +24,7 @@ final class ReadinessProbe implements AutoCloseable {
 
   private final BrokerTopology topology;
   private final HttpClient httpClient;
-  private final RetryingAdmin retryingAdmin;
+  private final @Nullable RetryingAdmin retryingAdmin;
 
   ReadinessProbe(ClusterDescriptor cluster) {
     Credentials credentials = cluster.settings().loadCredentials();
@@ -35,13 +38,15 @@ final class ReadinessProbe implements AutoCloseable {
     topology = cluster.createTopology();
     httpClient = builder.build();
     retryingAdmin =
-        new RetryingAdmin(
-            KafkaClientSettings.fromConnection(cluster.bootstrapServers(), credentials, null));
+        LogSwitch.usesStore()
+            ? null
+            : new RetryingAdmin(
+                KafkaClientSettings.fromConnection(cluster.bootstrapServers(), credentials, null));
   }
 
   boolean isReady(NodeEntry node) throws InterruptedException {
     try {
-      return node.role() == NodeRole.BROKER ? isBrokerReady(node) : isHttpReady(node);
+      return node.url().startsWith("kafka:") ? isBrokerReady(node) : isHttpReady(node);
     } catch (IOException | ExecutionException | TimeoutException _) {
       return false;
     }
@@ -51,7 +56,7 @@ final class ReadinessProbe implements AutoCloseable {
       throws InterruptedException, ExecutionException, TimeoutException {
     int nodeId = topology.getNodeId(node.getEndpoint());
     return Ports.isListening(node.getEndpoint())
-        && retryingAdmin
+        && Objects.requireNonNull(retryingAdmin)
             .submitCall(admin -> ReplicaStatus.fetchStatus(admin, topology, nodeId))
             .get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
             .inSync();
@@ -66,6 +71,8 @@ final class ReadinessProbe implements AutoCloseable {
   @Override
   public void close() {
     httpClient.shutdownNow();
-    retryingAdmin.close();
+    if (retryingAdmin != null) {
+      retryingAdmin.close();
+    }
   }
 }

@@ -28,6 +28,15 @@ public final class BrokerPorts {
     return List.of(broker, getMigrationEndpoint(broker), getTransportEndpoint(broker));
   }
 
+  /** Throws {@link ConfigurationException} unless {@code broker} is one of the servers. */
+  public static void requireListed(Endpoint broker, String bootstrapServers) {
+    if (!Endpoint.parseEndpoints(bootstrapServers).contains(broker)) {
+      throw new ConfigurationException(
+          "the broker's address %s is not in bootstrap-servers=%s"
+              .formatted(broker, bootstrapServers));
+    }
+  }
+
   /** Returns the transport addresses of the bootstrap servers, in their order. */
   public static List<String> listTransportAddresses(NodeConfig config) {
     return Endpoint.parseEndpoints(config.bootstrapServers()).stream()

@@ -28,7 +28,9 @@ public record Endpoint(String host, int port) {
 
   /** Parses a comma-separated list. */
   public static List<Endpoint> parseEndpoints(String text) {
-    return Arrays.stream(text.split(",")).map(Endpoint::parseEndpoint).toList();
+    return text.isEmpty()
+        ? List.of()
+        : Arrays.stream(text.split(",")).map(Endpoint::parseEndpoint).toList();
   }
 
   /** Formats a list as Kafka's {@code bootstrap.servers}. */

@@ -17,7 +17,12 @@ import java.util.Map;
  * @param time that gateway's clock, against which a client can judge the age of a result
  */
 record ClusterView(
-    String gateway, Instant time, List<Node> nodes, List<String> jobs, long falseSuspicionCount) {
+    String gateway,
+    Instant time,
+    List<Node> nodes,
+    List<BrokerView> brokers,
+    List<String> jobs,
+    long falseSuspicionCount) {
 
   /** A worker or gateway, with the number of partitions that it runs and that it backs up. */
   record Node(
@@ -31,7 +36,7 @@ record ClusterView(
       int standbyCount) {}
 
   /** Call it on the event loop. */
-  static ClusterView fromState(String gatewayId, ClusterState state) {
+  static ClusterView fromState(String gatewayId, ClusterState state, List<BrokerView> brokers) {
     Map<NodeIdentity, Integer> primaryCounts = new HashMap<>();
     Map<NodeIdentity, Integer> standbyCounts = new HashMap<>();
     for (JobState job : state.listUserJobs()) {
@@ -57,6 +62,6 @@ record ClusterView(
             .toList();
     List<String> jobNames = state.listUserJobs().stream().map(job -> job.getPlan().name()).toList();
     return new ClusterView(
-        gatewayId, Instant.now(), nodes, jobNames, state.getFalseSuspicionCount());
+        gatewayId, Instant.now(), nodes, brokers, jobNames, state.getFalseSuspicionCount());
   }
 }

@@ -36,14 +36,17 @@ public final class GatewayServer {
   private final NodeRuntime runtime;
   private final GatewayNode gateway;
   private final AgentCaller caller;
+  private final BrokerRoutes brokerRoutes;
   private final Future<?> warmUp;
 
   private GatewayServer(NodeConfig config, List<Path> externalKafkaConfigFiles, Future<?> warmUp) {
     this.config = config;
     this.runtime = new NodeRuntime(config, NodeIdentity.Role.GATEWAY);
-    this.endpointSettings = new EndpointSettings(config, externalKafkaConfigFiles, runtime::hasKafkaLog);
+    this.endpointSettings =
+        new EndpointSettings(config, externalKafkaConfigFiles, runtime::hasKafkaLog);
     this.gateway = new GatewayNode(runtime.getEnvironment());
     this.caller = new AgentCaller(runtime);
+    this.brokerRoutes = new BrokerRoutes(config, runtime);
     this.warmUp = warmUp;
   }
 
@@ -85,6 +88,7 @@ public final class GatewayServer {
             ingestRoutes,
             resultRoutes,
             new JobRoutes(caller, gateway, runtime.getEnvironment().log(), endpointSettings))
+        .register("/v1/brokers", brokerRoutes)
         .get("/v1/cluster", this::sendCluster)
         .register(new StaticRoutes());
   }
@@ -96,7 +100,8 @@ public final class GatewayServer {
   private void sendCluster(ServerRequest request, ServerResponse response) {
     ClusterView view =
         caller.callAndRead(
-            gateway::readClusterState, state -> ClusterView.fromState(config.id(), state));
+            gateway::readClusterState,
+            state -> ClusterView.fromState(config.id(), state, brokerRoutes.listBrokers()));
     JsonResponses.sendJson(response, Status.OK_200, view);
   }
 

@@ -1,8 +1,5 @@
 package dev.ridethrough.runtime.http;
 
-import dev.ridethrough.runtime.kafka.EndpointSettings;
-import java.util.Optional;
-import dev.ridethrough.runtime.config.ConfigurationException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.control.ClusterState;
@@ -15,6 +12,8 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.status.JobStatusReport;
 import dev.ridethrough.core.status.PartitionStatus;
+import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobFileException;
 import dev.ridethrough.sql.JobPlanner;
@@ -29,6 +28,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -96,7 +96,8 @@ final class JobRoutes implements HttpService {
     int workerCount = caller.callAndRead(gateway::readClusterState, JobRoutes::countWorkers);
     int brokerCount = caller.callAgent(TOPIC_CHANGE_TIMEOUT, log::getBrokerCount);
     try {
-      JobPlan plan = JobPlanner.planJob(sourceText, new ClusterSize(brokerCount, Math.max(1, workerCount)));
+      JobPlan plan =
+          JobPlanner.planJob(sourceText, new ClusterSize(brokerCount, Math.max(1, workerCount)));
       Optional.ofNullable(plan.source().kafka()).ifPresent(endpointSettings::chooseSettings);
       Optional.ofNullable(plan.resultSink()).ifPresent(endpointSettings::chooseSettings);
       return plan;

@@ -1,8 +1,5 @@
 package dev.ridethrough.runtime.kafka;
 
-import java.util.Optional;
-import java.util.function.BooleanSupplier;
-import java.util.Objects;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.NodeConfig;
@@ -12,7 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -24,23 +24,29 @@ public final class EndpointSettings {
 
   private static final String DEFAULT_KEY = "ridethrough.default";
 
-  private record ExternalCluster(Set<String> servers, Map<String, Object> properties, boolean isDefault) {}
+  private record ExternalCluster(
+      Set<String> servers, Map<String, Object> properties, boolean isDefault) {}
 
   private final NodeConfig config;
   private final List<ExternalCluster> clusters;
   private final BooleanSupplier hasKafkaLog;
 
   /** Each file holds the client properties of one cluster, with its {@code bootstrap.servers}. */
-  public EndpointSettings(NodeConfig config, List<Path> externalConfigFiles, BooleanSupplier hasKafkaLog) {
+  public EndpointSettings(
+      NodeConfig config, List<Path> externalConfigFiles, BooleanSupplier hasKafkaLog) {
     this.hasKafkaLog = hasKafkaLog;
     this.config = config;
     this.clusters = externalConfigFiles.stream().map(EndpointSettings::readCluster).toList();
     if (clusters.stream().filter(ExternalCluster::isDefault).count() > 1) {
-      throw new ConfigurationException("several files of external-kafka-config have %s=true".formatted(DEFAULT_KEY));
+      throw new ConfigurationException(
+          "several files of external-kafka-config have %s=true".formatted(DEFAULT_KEY));
     }
   }
 
-  /** Throws {@link ConfigurationException} if {@code endpoint} names no servers, and there is no default. */
+  /**
+   * Throws {@link ConfigurationException} if {@code endpoint} names no servers, and there is no
+   * default.
+   */
   public KafkaClientSettings chooseSettings(KafkaEndpoint endpoint) {
     String servers = endpoint.bootstrapServers();
     if (servers == null) {
@@ -56,7 +62,8 @@ public final class EndpointSettings {
   }
 
   private KafkaClientSettings chooseDefaultSettings(KafkaEndpoint endpoint) {
-    Optional<ExternalCluster> cluster = clusters.stream().filter(ExternalCluster::isDefault).findFirst();
+    Optional<ExternalCluster> cluster =
+        clusters.stream().filter(ExternalCluster::isDefault).findFirst();
     if (cluster.isPresent()) {
       return new KafkaClientSettings(cluster.get().properties);
     }
@@ -64,8 +71,9 @@ public final class EndpointSettings {
       return KafkaClientSettings.fromNodeConfig(config);
     }
     throw new ConfigurationException(
-        ("topic=%s has no bootstrap_servers, and this cluster's brokers are not Kafka; name the servers in"
-                + " the job file, or give the gateways an --external-kafka-config file with %s=true")
+        ("topic=%s has no bootstrap_servers, and this cluster's brokers are not Kafka; name the"
+             + " servers in the job file, or give the gateways an --external-kafka-config file with"
+             + " %s=true")
             .formatted(endpoint.topic(), DEFAULT_KEY));
   }
 
@@ -79,7 +87,8 @@ public final class EndpointSettings {
     String isDefault = Objects.toString(properties.remove(DEFAULT_KEY), "false").strip();
     if (!isDefault.equals("true") && !isDefault.equals("false")) {
       throw new ConfigurationException(
-          "external-kafka-config=%s has %s=%s; expected true or false".formatted(file, DEFAULT_KEY, isDefault));
+          "external-kafka-config=%s has %s=%s; expected true or false"
+              .formatted(file, DEFAULT_KEY, isDefault));
     }
     return new ExternalCluster(parseServers(servers), properties, isDefault.equals("true"));
   }

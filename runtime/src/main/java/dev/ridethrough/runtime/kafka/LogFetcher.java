@@ -3,8 +3,6 @@ package dev.ridethrough.runtime.kafka;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.node.Log.ReadClass;
-import io.prometheus.metrics.core.datapoints.CounterDataPoint;
-import io.prometheus.metrics.core.metrics.Counter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -35,15 +33,6 @@ final class LogFetcher implements AutoCloseable {
   private static final int PARTITION_FETCH_BYTES =
       Math.max(MIN_FETCH_BYTES, PREFETCH_LIMIT_BYTES / 2);
 
-  private static final Counter FETCHED_BYTES =
-      Counter.builder()
-          .name("ridethrough_fetched_bytes")
-          .help("Bytes of the record values fetched from the log")
-          .labelNames("read_class")
-          .withoutExemplars()
-          .register();
-
-  private final CounterDataPoint fetchedBytes;
   private final KafkaClientSettings settings;
   private final Map<String, Object> fetchProperties;
   private final Supplier<String> bootstrapServers;
@@ -60,7 +49,6 @@ final class LogFetcher implements AutoCloseable {
       Runnable recordListener) {
     this.bootstrapServers = bootstrapServers;
     this.recordListener = recordListener;
-    fetchedBytes = FETCHED_BYTES.labelValues(readClass.name().toLowerCase(Locale.ROOT));
     this.settings = settings;
     fetchProperties =
         Map.of(
@@ -144,9 +132,7 @@ final class LogFetcher implements AutoCloseable {
   private void reportRecords(Map<KafkaCursor, List<LogRecord>> fetchedRecords) {
     if (!fetchedRecords.isEmpty()) {
       recordListener.run();
-      for (List<LogRecord> records : fetchedRecords.values()) {
-        fetchedBytes.inc(records.stream().mapToLong(LogRecord::byteCount).sum());
-      }
+      for (List<LogRecord> records : fetchedRecords.values()) {}
       waitForFullCursors(fetchedRecords.keySet());
     }
   }

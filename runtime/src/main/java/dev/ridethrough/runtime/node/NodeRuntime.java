@@ -1,28 +1,28 @@
 package dev.ridethrough.runtime.node;
 
+import dev.ridethrough.broker.BrokerLog;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.runtime.config.NodeConfig;
-import dev.ridethrough.runtime.kafka.KafkaClientSettings;
-import dev.ridethrough.runtime.kafka.KafkaLog;
 import dev.ridethrough.runtime.transport.NettyTransport;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Connects one agent to Kafka, TCP and the system clock, and runs it on an event loop. */
+/** Connects one agent to the log, TCP and the system clock, and runs it on an event loop. */
 public final class NodeRuntime implements AutoCloseable {
   private final EventLoop eventLoop = new EventLoop("event-loop");
   private final NettyTransport transport;
-  private final KafkaLog log;
+  private final LogConnection log;
   private final NodeEnvironment environment;
 
-  /** Binds the transport's port. Kafka need not be reachable yet. */
+  /** Binds the transport's port. The log need not be reachable yet. */
   public NodeRuntime(NodeConfig config, NodeIdentity.Role role) {
     transport =
         new NettyTransport(
@@ -39,16 +39,18 @@ public final class NodeRuntime implements AutoCloseable {
             config.rack(),
             transport.getAddress(),
             config.getUrl());
-    log = new KafkaLog(KafkaClientSettings.fromNodeConfig(config), eventLoop, eventLoop::wakeUp);
+    MemoryPool memory =
+        new MemoryPool(MemoryPool.computeCapacityBytes(Runtime.getRuntime().maxMemory()));
+    log = new LogConnection(config, eventLoop, transport, memory);
     environment =
         new NodeEnvironment(
             identity,
             new SystemClock(),
             new SplittableRandom(seeds.nextLong()),
-            log,
+            log.getLog(),
             transport,
             new BackgroundTaskRunner(eventLoop),
-            new MemoryPool(MemoryPool.computeCapacityBytes(Runtime.getRuntime().maxMemory())));
+            memory);
   }
 
   /** Returns the environment, for one thread: the caller's until the agent starts. */
@@ -58,12 +60,17 @@ public final class NodeRuntime implements AutoCloseable {
 
   /** Callable from any thread. */
   public boolean hasKafkaLog() {
-    return environment.log() instanceof KafkaLog;
+    return log.isKafka();
+  }
+
+  /** Returns null on Kafka, and until a bootstrap server has answered. Callable from any thread. */
+  public @Nullable BrokerLog findBrokerLog() {
+    return log.findBrokerLog();
   }
 
   /** Runs {@code agent} on the event loop. An uncaught exception there halts the process. */
   public void startAgent(Agent agent) {
-    eventLoop.startAgent(agent);
+    eventLoop.startAgent(() -> agent.doWork() + log.doWork());
   }
 
   /** Runs {@code call} on the event loop. The future completes on that thread. */

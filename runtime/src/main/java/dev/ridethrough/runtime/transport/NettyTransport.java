@@ -139,7 +139,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   private EventLoop getThread(Channel channel) {
     return switch (channel) {
-      case HEARTBEAT, RAFT, ORDERED, ORDERED_REPLY -> heartbeatThread;
+      case HEARTBEAT, RAFT, ORDERED, ORDERED_REPLY, STORE_REQUEST, STORE_REPLY -> heartbeatThread;
       default -> bulkThread;
     };
   }

@@ -52,9 +52,13 @@ class EndpointSettingsTest {
   void usesOnlyAMarkedFileAsTheDefaultWithoutAKafkaLog() throws IOException {
     hasKafkaLog = false;
     KafkaEndpoint endpoint = new KafkaEndpoint("topic", null);
-    assertThatThrownBy(() -> createSettings("bootstrap.servers=a.invalid:1").chooseSettings(endpoint))
+    assertThatThrownBy(
+            () -> createSettings("bootstrap.servers=a.invalid:1").chooseSettings(endpoint))
         .hasMessageContaining("topic=topic has no bootstrap_servers");
-    assertThat(createSettings("bootstrap.servers=a.invalid:1\nridethrough.default=true").chooseSettings(endpoint).createConsumerProperties())
+    assertThat(
+            createSettings("bootstrap.servers=a.invalid:1\nridethrough.default=true")
+                .chooseSettings(endpoint)
+                .createConsumerProperties())
         .containsEntry("bootstrap.servers", "a.invalid:1");
   }
 
@@ -63,6 +67,7 @@ class EndpointSettingsTest {
     Path logFile = Files.writeString(directory.resolve("log"), "security.protocol=SSL");
     return new EndpointSettings(
         new NodeConfig("node", "rack", listen, listen, 0, "log.invalid:1", null, logFile),
-        List.of(Files.writeString(directory.resolve("external"), externalProperties)), () -> hasKafkaLog);
+        List.of(Files.writeString(directory.resolve("external"), externalProperties)),
+        () -> hasKafkaLog);
   }
 }

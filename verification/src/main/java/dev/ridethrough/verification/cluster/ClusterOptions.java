@@ -24,8 +24,23 @@ public record ClusterOptions(
   /** The defaults of {@code cluster start}: 3 workers, 3 racks, 2 gateways and 3 brokers. */
   public static final ClusterOptions DEFAULT = ofSize(3, 3, 2, 3);
 
-  public ClusterOptions(int workerCount, int rackCount, int gatewayCount, int brokerCount, @Nullable Integer basePort, Path parentDirectory, List<String> extraArguments) {
-    this(workerCount, rackCount, gatewayCount, brokerCount, basePort, parentDirectory, extraArguments, KafkaUse.NONE);
+  public ClusterOptions(
+      int workerCount,
+      int rackCount,
+      int gatewayCount,
+      int brokerCount,
+      @Nullable Integer basePort,
+      Path parentDirectory,
+      List<String> extraArguments) {
+    this(
+        workerCount,
+        rackCount,
+        gatewayCount,
+        brokerCount,
+        basePort,
+        parentDirectory,
+        extraArguments,
+        KafkaUse.NONE);
   }
 
   public static ClusterOptions ofSize(
@@ -43,10 +58,19 @@ public record ClusterOptions(
         brokerCount,
         basePort,
         parentDirectory,
-        List.of(arguments), kafkaUse);
+        List.of(arguments),
+        kafkaUse);
   }
 
   public ClusterOptions withKafka(KafkaUse use) {
-    return new ClusterOptions(workerCount, rackCount, gatewayCount, brokerCount, basePort, parentDirectory, extraArguments, use);
+    return new ClusterOptions(
+        workerCount,
+        rackCount,
+        gatewayCount,
+        brokerCount,
+        basePort,
+        parentDirectory,
+        extraArguments,
+        use);
   }
 }

@@ -1,12 +1,10 @@
 package dev.ridethrough.verification.cluster;
 
-import java.util.Objects;
-import java.io.UncheckedIOException;
-import java.util.stream.Stream;
-import java.io.IOException;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.http.ApiClient;
 import dev.ridethrough.verification.http.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,10 +12,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -147,7 +147,10 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public List<Node> listNodes() {
-    return Stream.concat(listKafkaNodes().stream(), readDescriptor().get("nodes").valueStream().map(Node::parseNode)).toList();
+    return Stream.concat(
+            listKafkaNodes().stream(),
+            readDescriptor().get("nodes").valueStream().map(Node::parseNode))
+        .toList();
   }
 
   public List<Node> listNodes(Role role) {

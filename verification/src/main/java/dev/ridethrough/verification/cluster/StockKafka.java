@@ -1,27 +1,30 @@
 package dev.ridethrough.verification.cluster;
 
 import dev.ridethrough.verification.Waits;
-import java.util.Properties;
-import java.util.stream.IntStream;
-import java.nio.file.Path;
-import java.io.InputStream;
 import java.io.IOException;
-import java.io.Writer;
-import java.util.List;
-import java.time.Duration;
-import java.util.concurrent.ConcurrentHashMap;
-import java.nio.file.Files;
-import java.net.URI;
-import java.net.InetAddress;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.Map;
-import org.apache.kafka.common.Uuid;
-import java.net.Socket;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
+import java.io.Writer;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
 
-/** An unmodified Apache Kafka on loopback, run from this module's class path. Every broker is a controller too. */
+/**
+ * An unmodified Apache Kafka on loopback, run from this module's class path. Every broker is a
+ * controller too.
+ */
 public final class StockKafka implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final String HOST = "127.0.0.1";
@@ -48,7 +51,9 @@ public final class StockKafka implements AutoCloseable {
   }
 
   public String getBootstrapServers() {
-    return IntStream.range(0, brokerCount).mapToObj(this::formatAddress).collect(Collectors.joining(","));
+    return IntStream.range(0, brokerCount)
+        .mapToObj(this::formatAddress)
+        .collect(Collectors.joining(","));
   }
 
   /** Returns the brokers, each in a rack of its own. */
@@ -74,7 +79,10 @@ public final class StockKafka implements AutoCloseable {
     IntStream.range(0, brokerCount).forEach(index -> waitForPort(basePort + index));
   }
 
-  /** Starts a broker if it is dead. It listens only once there is a quorum, which this does not wait for. */
+  /**
+   * Starts a broker if it is dead. It listens only once there is a quorum, which this does not wait
+   * for.
+   */
   void startBroker(int index) {
     spawnBroker(index);
     waitForPort(basePort + brokerCount + index);
@@ -98,14 +106,20 @@ public final class StockKafka implements AutoCloseable {
         createProperties(index).store(writer, null);
       }
       if (Files.notExists(directory.resolve(formatId(index), "log", "meta.properties"))) {
-        List<String> format = buildCommand("kafka.tools.StorageTool", "format", "--cluster-id=" + clusterId, "--config=" + configFile);
+        List<String> format =
+            buildCommand(
+                "kafka.tools.StorageTool",
+                "format",
+                "--cluster-id=" + clusterId,
+                "--config=" + configFile);
         Commands.runCommand(format, Map.of()).requireSuccess();
       }
       processes.put(
           index,
           new ProcessBuilder(buildCommand("kafka.Kafka", configFile.toString()))
               .redirectErrorStream(true)
-              .redirectOutput(Redirect.appendTo(logDirectory.resolve(formatId(index) + ".out").toFile()))
+              .redirectOutput(
+                  Redirect.appendTo(logDirectory.resolve(formatId(index) + ".out").toFile()))
               .start());
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -120,7 +134,10 @@ public final class StockKafka implements AutoCloseable {
     properties.put("node.id", Integer.toString(index));
     properties.put("broker.rack", "rack-" + index);
     properties.put("log.dirs", directory.resolve(formatId(index), "log").toString());
-    properties.put("listeners", "BROKER://%s,CONTROLLER://%s".formatted(formatAddress(index), formatAddress(brokerCount + index)));
+    properties.put(
+        "listeners",
+        "BROKER://%s,CONTROLLER://%s"
+            .formatted(formatAddress(index), formatAddress(brokerCount + index)));
     properties.put(
         "controller.quorum.voters",
         IntStream.range(0, brokerCount)
@@ -137,7 +154,9 @@ public final class StockKafka implements AutoCloseable {
   private static List<String> buildCommand(String... arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of("-Xmx1g", "-XX:ActiveProcessorCount=4", "-cp", System.getProperty("java.class.path")));
+    command.addAll(
+        List.of(
+            "-Xmx1g", "-XX:ActiveProcessorCount=4", "-cp", System.getProperty("java.class.path")));
     command.addAll(List.of(arguments));
     return command;
   }

@@ -1,9 +1,9 @@
 package dev.ridethrough.verification.run;
 
-import dev.ridethrough.verification.cluster.KafkaUse;
 import dev.ridethrough.generator.DurationConverter;
 import dev.ridethrough.generator.WorkloadOptions;
 import dev.ridethrough.verification.cluster.ClusterOptions;
+import dev.ridethrough.verification.cluster.KafkaUse;
 import dev.ridethrough.verification.job.JobOptions;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -62,6 +62,7 @@ public final class TestbedOptions {
         parentDirectory,
         workerJavaOptions == null
             ? List.of()
-            : List.of("--worker-java-options=" + workerJavaOptions), usesKafka ? KafkaUse.LOG : KafkaUse.NONE);
+            : List.of("--worker-java-options=" + workerJavaOptions),
+        usesKafka ? KafkaUse.LOG : KafkaUse.NONE);
   }
 }

@@ -1,6 +1,5 @@
 package dev.ridethrough.verification.deployment;
 
-import dev.ridethrough.verification.cluster.StockKafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.verification.Waits;
@@ -10,6 +9,7 @@ import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.cluster.Node;
 import dev.ridethrough.verification.cluster.PortRange;
 import dev.ridethrough.verification.cluster.Role;
+import dev.ridethrough.verification.cluster.StockKafka;
 import dev.ridethrough.verification.http.ApiClient;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -50,6 +50,11 @@ final class CountingJob {
         () -> client.postRecords(NAME, "text/csv", body, headers).status() == 200);
   }
 
+  /** Counts a batch that the cluster already holds. */
+  void skipBatch() {
+    batchCount++;
+  }
+
   void closeWindow(ApiClient client) {
     client.postWatermark(NAME, START_MILLIS + WINDOW_MILLIS);
   }

@@ -50,6 +50,11 @@ record Machine(Path directory, List<String> joinArguments) implements AutoClosea
     runClusterCommand("join", joinArguments).requireSuccess();
   }
 
+  void startCluster() {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    runClusterCommand("start", List.of()).requireSuccess();
+  }
+
   /** Ignores the exit code, because a slow machine reaches the warm-up's timeout. */
   void warmUpCluster() {
     runClusterCommand("warm-up", List.of());

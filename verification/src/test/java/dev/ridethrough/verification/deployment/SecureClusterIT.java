@@ -1,8 +1,5 @@
 package dev.ridethrough.verification.deployment;
 
-import dev.ridethrough.verification.cluster.StockKafka;
-import java.util.ArrayList;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,12 +7,15 @@ import dev.ridethrough.generator.Credentials;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.Commands;
 import dev.ridethrough.verification.cluster.PortRange;
+import dev.ridethrough.verification.cluster.StockKafka;
 import dev.ridethrough.verification.http.ApiClient;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -116,8 +116,7 @@ class SecureClusterIT {
   void writesAndReadsAnExternalClusterUnderTls() {
     ApiClient admin = createClient(machines.getFirst().getUrl("gateway"), "admin");
     String endpoint =
-        "{topic: external, bootstrap_servers: '%s'}"
-            .formatted(kafka.getBootstrapServers());
+        "{topic: external, bootstrap_servers: '%s'}".formatted(kafka.getBootstrapServers());
     admin
         .submitJob(ENDPOINT_JOB.formatted("writer", "", "results: {kafka: " + endpoint + "}"))
         .requireStatus(201);
@@ -184,7 +183,9 @@ class SecureClusterIT {
   }
 
   private static Path writeExternalConfig() throws IOException {
-    List<String> lines = new ArrayList<>(List.of("bootstrap.servers=" + kafka.getBootstrapServers(), "security.protocol=SSL"));
+    List<String> lines =
+        new ArrayList<>(
+            List.of("bootstrap.servers=" + kafka.getBootstrapServers(), "security.protocol=SSL"));
     createTlsProperties().forEach((key, value) -> lines.add(key + "=" + value));
     return Files.write(directory.resolve("external.properties"), lines);
   }

@@ -1,6 +1,5 @@
 package dev.ridethrough.verification.ingest;
 
-import dev.ridethrough.verification.cluster.KafkaUse;
 import static dev.ridethrough.verification.faults.StoredBatch.BASE_OFFSET_LOW_BYTE;
 import static dev.ridethrough.verification.ingest.CountingJob.HISTORY_MILLIS;
 import static dev.ridethrough.verification.ingest.CountingJob.WINDOW_MILLIS;
@@ -9,12 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.BrokerProbe;
 import dev.ridethrough.verification.cluster.ClusterOptions;
+import dev.ridethrough.verification.cluster.KafkaUse;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.cluster.Node;
 import dev.ridethrough.verification.cluster.Role;
 import dev.ridethrough.verification.faults.StoredBatch;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
@@ -40,7 +39,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
-/** In a user's Kafka, the log of an open window is corrupted, and then a new process has to read it. */
+/**
+ * In a user's Kafka, the log of an open window is corrupted, and then a new process has to read it.
+ */
 class CorruptLogIT {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int REQUEST_COUNT = 20;

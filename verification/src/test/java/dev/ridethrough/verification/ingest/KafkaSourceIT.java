@@ -1,12 +1,12 @@
 package dev.ridethrough.verification.ingest;
 
-import dev.ridethrough.verification.cluster.KafkaUse;
 import static dev.ridethrough.verification.ingest.CountingJob.HISTORY_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.ClusterOptions;
 import dev.ridethrough.verification.cluster.Commands;
+import dev.ridethrough.verification.cluster.KafkaUse;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.cluster.Node;
 import dev.ridethrough.verification.cluster.Role;
@@ -55,7 +55,8 @@ class KafkaSourceIT {
   static void startCluster() {
     cluster =
         LocalCluster.startCluster(
-            ClusterOptions.ofSize(1, 1, 2, 1).withKafka(KafkaUse.ENDPOINTS)
+            ClusterOptions.ofSize(1, 1, 2, 1)
+                .withKafka(KafkaUse.ENDPOINTS)
                 .withExtraArguments("--gateway-java-options=-Xmx512m"));
   }
 

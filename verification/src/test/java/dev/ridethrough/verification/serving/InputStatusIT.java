@@ -73,8 +73,7 @@ class InputStatusIT {
         SalesJob.formatYaml(name, "results: {kafka: {topic: %s_sink}}".formatted(name))
             .replace("  event_time:", "  kafka: {topic: %s_source}\n  event_time:".formatted(name));
     try (Admin admin =
-        Admin.create(
-            Map.of("bootstrap.servers", SharedCluster.getCluster().getKafkaServers()))) {
+        Admin.create(Map.of("bootstrap.servers", SharedCluster.getCluster().getKafkaServers()))) {
       NewTopic sinkTopic =
           new NewTopic(name + "_sink", 1, (short) 1).configs(Map.of("max.message.bytes", "100"));
       admin.createTopics(List.of(sinkTopic)).all().get();

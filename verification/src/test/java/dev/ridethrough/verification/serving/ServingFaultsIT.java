@@ -1,11 +1,11 @@
 package dev.ridethrough.verification.serving;
 
-import dev.ridethrough.verification.cluster.KafkaUse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.ClusterOptions;
 import dev.ridethrough.verification.cluster.Commands;
+import dev.ridethrough.verification.cluster.KafkaUse;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.cluster.Node;
 import dev.ridethrough.verification.cluster.Role;
@@ -39,7 +39,8 @@ class ServingFaultsIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = LocalCluster.startCluster(ClusterOptions.ofSize(2, 2, 2, 1).withKafka(KafkaUse.ENDPOINTS));
+    cluster =
+        LocalCluster.startCluster(ClusterOptions.ofSize(2, 2, 2, 1).withKafka(KafkaUse.ENDPOINTS));
   }
 
   @AfterAll

@@ -1,0 +1,116 @@
+package dev.ridethrough.migration;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.config.Endpoint;
+import dev.ridethrough.runtime.config.JsonFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.Utils;
+
+/** The Kafka log that release 0.1.0 left in a broker's data directory. It may be absent. */
+final class KafkaDirectory {
+  private static final Pattern PARTITION_NAME = Pattern.compile("(.+)-(\\d{1,9})");
+
+  /** The replicas of Ridethrough's topics on one disk. */
+  record Inventory(boolean hasKafkaLog, List<Replica> replicas) {}
+
+  private final Path directory;
+  private final Path metaFile;
+
+  KafkaDirectory(Path dataDirectory) {
+    directory = dataDirectory.resolve("log");
+    metaFile = directory.resolve("meta.properties");
+  }
+
+  static String formatName(LogPartition partition) {
+    return partition.topic() + "-" + partition.index();
+  }
+
+  /** Omits the users' own topics. */
+  List<LogPartition> listPartitions() throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .map(file -> PARTITION_NAME.matcher(file.getFileName().toString()))
+          .filter(Matcher::matches)
+          .map(name -> new LogPartition(name.group(1), Integer.parseInt(name.group(2))))
+          .filter(KafkaDirectory::isRidethroughPartition)
+          .toList();
+    }
+  }
+
+  /** Makes release 0.1.0 refuse this directory, by a format version that it does not know. */
+  void fenceOldRelease() {
+    if (Files.isDirectory(directory)) {
+      JsonFiles.writeFile(directory.resolve("history.json"), 2, Map.of());
+    }
+  }
+
+  Inventory scanInventory(String brokerAddress) throws IOException {
+    List<Replica> replicas = new ArrayList<>();
+    for (LogPartition partition : listPartitions()) {
+      replicas.add(ReplicaScan.scanReplica(brokerAddress, partition, resolvePartition(partition)));
+    }
+    return new Inventory(Files.exists(metaFile), replicas);
+  }
+
+  /** Release 0.1.0 derived Kafka's cluster ID from the first three bootstrap servers. */
+  void checkClusterId(String bootstrapServers) throws IOException {
+    String controllers =
+        Endpoint.joinEndpoints(
+            Endpoint.parseEndpoints(bootstrapServers).stream().limit(3).toList());
+    UUID id = UUID.nameUUIDFromBytes(("cluster@" + controllers).getBytes(UTF_8));
+    String expectedId =
+        new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits()).toString();
+    if (Files.exists(metaFile)
+        && !expectedId.equals(Utils.loadProps(metaFile.toString()).getProperty("cluster.id"))) {
+      throw new ConfigurationException(
+          "%s belongs to a cluster whose first brokers are not %s; migrate it with its old --bootstrap-servers"
+              .formatted(metaFile, controllers));
+    }
+  }
+
+  byte[] readExtent(LogPartition partition, Extent extent) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(extent.byteCount());
+    Path file = ReplicaScan.getSegmentFile(resolvePartition(partition), extent.segmentOffset());
+    try (FileChannel channel = FileChannel.open(file)) {
+      Utils.readFullyOrFail(channel, bytes, extent.position(), file.toString());
+    }
+    return bytes.array();
+  }
+
+  /** Leaves the users' own topics and Kafka's metadata, so that a stock Kafka can serve them. */
+  void deleteRidethroughPartitions() throws IOException {
+    for (LogPartition partition : listPartitions()) {
+      Utils.delete(resolvePartition(partition).toFile());
+    }
+  }
+
+  private Path resolvePartition(LogPartition partition) throws IOException {
+    if (!isRidethroughPartition(partition)) {
+      throw new IOException("topic=%s is not one of Ridethrough's".formatted(partition.topic()));
+    }
+    return directory.resolve(formatName(partition));
+  }
+
+  private static boolean isRidethroughPartition(LogPartition partition) {
+    return partition.equals(Topics.CONTROL) || Topics.findJobId(partition.topic()).isPresent();
+  }
+}

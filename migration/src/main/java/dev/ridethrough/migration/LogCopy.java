@@ -1,0 +1,237 @@
+package dev.ridethrough.migration;
+
+import dev.ridethrough.broker.ordered.BrokerMetadata;
+import dev.ridethrough.broker.ordered.OrderedClient;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.log.TopicSpec;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.migration.CopyPlan.Piece;
+import dev.ridethrough.migration.KafkaDirectory.Inventory;
+import dev.ridethrough.migration.PeerCalls.Reply;
+import dev.ridethrough.migration.PeerCalls.Request;
+import dev.ridethrough.runtime.config.BrokerPorts;
+import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.node.NodeRuntime;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies Ridethrough's topics from all brokers' Kafka directories into the new log, with their
+ * offsets and timestamps. Repeating it, even after the cut-over, changes no record.
+ */
+final class LogCopy {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogCopy.class);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  private final PeerCalls peers;
+  private final NodeRuntime runtime;
+  private final Log log;
+
+  private LogCopy(PeerCalls peers, NodeRuntime runtime) {
+    this.peers = peers;
+    this.runtime = runtime;
+    log = runtime.getEnvironment().log();
+  }
+
+  /** Returns once the cut-over is committed, by this call or by an earlier one. */
+  static void copyLog(NodeConfig broker, PeerCalls peers) throws InterruptedException {
+    NodeConfig config =
+        broker.withTransportPort(BrokerPorts.getMigrationEndpoint(broker.listen()).port());
+    try (NodeRuntime runtime = new NodeRuntime(config, NodeIdentity.Role.GATEWAY)) {
+      runtime.startAgent(() -> 0);
+      LogCopy copy = new LogCopy(peers, runtime);
+      // The write makes the listing current. After the cut-over, the Kafka logs may be partly
+      // deleted.
+      copy.createTopic(Migration.START_TOPIC, 1);
+      if (!copy.callUntilSuccess(copy.log::listTopics).contains(Migration.CUT_OVER_TOPIC)) {
+        copy.copyPartitions(planCopies(BrokerPorts.listTransportAddresses(broker), peers));
+      }
+    } catch (CancellationException _) {
+      LOGGER.info("Another broker reports that the log has already been copied");
+    }
+  }
+
+  private static List<CopyPlan> planCopies(List<String> addresses, PeerCalls peers) {
+    List<Inventory> inventories =
+        addresses.stream()
+            .map(
+                address ->
+                    Objects.requireNonNull(
+                        callBroker(peers, address, Request.INVENTORY).inventory()))
+            .toList();
+    return planCopies(inventories);
+  }
+
+  /**
+   * Throws {@link ConfigurationException} unless the disks hold every acknowledged ordered record.
+   */
+  static List<CopyPlan> planCopies(List<Inventory> inventories) {
+    long logCount = inventories.stream().filter(Inventory::hasKafkaLog).count();
+    if (inventories.size() - logCount > 1) {
+      throw new ConfigurationException(
+          "only %d of %d brokers have a Kafka log, so records may be missing; restore the others' directories"
+              .formatted(logCount, inventories.size()));
+    }
+    List<CopyPlan> plans =
+        inventories.stream()
+            .flatMap(inventory -> inventory.replicas().stream())
+            .collect(Collectors.groupingBy(Replica::partition))
+            .values()
+            .stream()
+            .map(CopyPlan::planCopy)
+            .toList();
+    for (CopyPlan plan : plans) {
+      OptionalLong lostOffset = plan.findLostOffset();
+      if (lostOffset.isPresent() && !isInput(plan.partition())) {
+        throw new ConfigurationException(
+            "offset=%d of %s is corrupt or missing on every broker; restore one replica from a backup"
+                .formatted(lostOffset.getAsLong(), KafkaDirectory.formatName(plan.partition())));
+      }
+    }
+    return plans;
+  }
+
+  private void copyPartitions(List<CopyPlan> plans) throws InterruptedException {
+    createTopic(Migration.START_TOPIC, 1);
+    Map<String, Integer> partitionCounts = new TreeMap<>();
+    for (CopyPlan plan : plans) {
+      partitionCounts.put(getOrderedTopic(plan.partition()), 1);
+      partitionCounts.merge(plan.partition().topic(), plan.partition().index() + 1, Math::max);
+    }
+    for (Map.Entry<String, Integer> topic : partitionCounts.entrySet()) {
+      createTopic(topic.getKey(), topic.getValue());
+    }
+    for (CopyPlan plan : plans) {
+      copyPartition(plan);
+    }
+    createTopic(Migration.CUT_OVER_TOPIC, 1);
+  }
+
+  private void createTopic(String name, int partitionCount) throws InterruptedException {
+    TopicSpec topic = new TopicSpec(name, partitionCount, !BrokerMetadata.isInputTopic(name));
+    this.<Integer>callUntilSuccess(callback -> log.createTopics(List.of(topic), callback));
+  }
+
+  private void copyPartition(CopyPlan plan) throws InterruptedException {
+    LogPartition partition = plan.partition();
+    this.<Long>callUntilSuccess(
+        callback ->
+            getClient().importEndOffset(getOrderedTopic(partition), plan.startOffset(), callback));
+    long nextOffset = plan.startOffset();
+    for (Piece piece : plan.pieces()) {
+      // InputUpgrade reports an unreadable record as lost input.
+      for (; nextOffset < piece.startOffset(); nextOffset++) {
+        importRecords(partition, List.of(new LogRecord(nextOffset, 0, new byte[1])));
+      }
+      List<LogRecord> records = fetchRecords(partition, piece);
+      importRecords(partition, records);
+      if (isInput(partition)) {
+        appendLabeledInput(partition, records);
+      }
+      nextOffset = piece.endOffset();
+    }
+    LOGGER.info(
+        "Copied {} from offset={} to offset={}",
+        KafkaDirectory.formatName(partition),
+        plan.startOffset(),
+        nextOffset);
+  }
+
+  /** Gateways of this release have written such records if they ran on the old brokers. */
+  private void appendLabeledInput(LogPartition partition, List<LogRecord> records)
+      throws InterruptedException {
+    for (LogRecord record : records) {
+      if (record.value()[0] != 1) {
+        this.<Long>callUntilSuccess(
+            callback ->
+                log.appendRecord(
+                    partition,
+                    record.timestampMillis(),
+                    record.value(),
+                    Log.AppendMode.IMMEDIATE,
+                    callback));
+      }
+    }
+  }
+
+  private List<LogRecord> fetchRecords(LogPartition partition, Piece piece) {
+    Reply reply =
+        callBroker(peers, piece.brokerAddress(), new Request(false, partition, piece.extent()));
+    List<LogRecord> records = new ArrayList<>();
+    for (RecordBatch batch :
+        MemoryRecords.readableRecords(ByteBuffer.wrap(Objects.requireNonNull(reply.bytes())))
+            .batches()) {
+      batch.ensureValid();
+      for (var record : batch) {
+        if (record.offset() >= piece.startOffset() && record.offset() < piece.endOffset()) {
+          records.add(
+              new LogRecord(record.offset(), record.timestamp(), Utils.toArray(record.value())));
+        }
+      }
+    }
+    return records;
+  }
+
+  private void importRecords(LogPartition partition, List<LogRecord> records)
+      throws InterruptedException {
+    this.<Long>callUntilSuccess(
+        callback -> getClient().importRecords(getOrderedTopic(partition), records, callback));
+  }
+
+  private OrderedClient getClient() {
+    return Objects.requireNonNull(runtime.findBrokerLog()).getOrderedClient();
+  }
+
+  private <T> T callUntilSuccess(Consumer<Callback<T>> call) throws InterruptedException {
+    while (true) {
+      try {
+        return runtime.callAsync(call).get();
+      } catch (ExecutionException failure) {
+        LOGGER.info("Repeating a step of the migration: {}", failure.getMessage());
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  /** Throws {@link CancellationException} if the broker knows of the cut-over. */
+  private static Reply callBroker(PeerCalls peers, String address, Request request) {
+    Reply reply = peers.callUntilAnswered(address, request);
+    if (reply.state() == PeerCalls.State.FINISHED) {
+      throw new CancellationException();
+    }
+    return reply;
+  }
+
+  /** Input of format version 1 depends on its order, which the block store does not keep. */
+  private static String getOrderedTopic(LogPartition partition) {
+    return isInput(partition)
+        ? Topics.getMigratedInput(
+                Topics.findJobId(partition.topic()).orElseThrow(), partition.index())
+            .topic()
+        : partition.topic();
+  }
+
+  private static boolean isInput(LogPartition partition) {
+    return BrokerMetadata.isInputTopic(partition.topic());
+  }
+}

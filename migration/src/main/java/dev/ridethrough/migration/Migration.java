@@ -1,0 +1,200 @@
+package dev.ridethrough.migration;
+
+import dev.ridethrough.broker.ordered.BrokerMetadata;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.migration.PeerCalls.Reply;
+import dev.ridethrough.migration.PeerCalls.Request;
+import dev.ridethrough.migration.PeerCalls.State;
+import dev.ridethrough.runtime.broker.BrokerServer;
+import dev.ridethrough.runtime.broker.SenderFilter;
+import dev.ridethrough.runtime.config.BrokerPorts;
+import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.config.Endpoint;
+import dev.ridethrough.runtime.config.JsonFiles;
+import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.node.ProcessExit;
+import dev.ridethrough.runtime.node.ServerProbe;
+import dev.ridethrough.runtime.security.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One broker's part in replacing the Kafka log of release 0.1.0. See {@code
+ * journal/log-migration.md}.
+ *
+ * <p>A broker that has such a log, or hears from one that has, admits only other migrating brokers.
+ * The first bootstrap server copies the records, and then creates {@link #CUT_OVER_TOPIC}. Nothing
+ * is deleted before that, and every step can be repeated after a crash.
+ */
+public final class Migration implements SenderFilter {
+  /** The first topic of a migrated cluster. */
+  static final String START_TOPIC = "ridethrough.migration-start";
+
+  static final String CUT_OVER_TOPIC = "ridethrough.migration-end";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Migration.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int MARKER_FORMAT_VERSION = 2;
+
+  private interface Task {
+    void runTask() throws IOException, InterruptedException;
+  }
+
+  private final NodeConfig config;
+  private final BrokerServer server;
+  private final KafkaDirectory kafkaDirectory;
+  private final Path markerFile;
+  private final PeerCalls peers;
+  private final Set<String> admittedAddresses = ConcurrentHashMap.newKeySet();
+  private final CompletableFuture<KafkaDirectory.Inventory> inventory = new CompletableFuture<>();
+  private volatile boolean isMigrating;
+  private boolean hasFinished;
+
+  private Migration(NodeConfig config, Path dataDirectory, BrokerServer server) {
+    this.config = config;
+    this.server = server;
+    kafkaDirectory = new KafkaDirectory(dataDirectory);
+    markerFile = dataDirectory.resolve("migrating.json");
+    peers = new PeerCalls(server.getTransport());
+  }
+
+  /**
+   * Starts or resumes the migration if {@code dataDirectory} needs one, and answers other brokers
+   * in any case.
+   */
+  public static SenderFilter attachToServer(
+      NodeConfig config, Path dataDirectory, BrokerServer server) throws IOException {
+    Migration migration = new Migration(config, dataDirectory, server);
+    if (Files.exists(migration.markerFile)
+        || !migration.kafkaDirectory.listPartitions().isEmpty()) {
+      migration.kafkaDirectory.checkClusterId(config.bootstrapServers());
+      requireOldBrokersStopped(config.bootstrapServers(), config.credentials());
+      migration.startMigration();
+    }
+    migration.peers.startServing(migration::handleRequest);
+    return migration;
+  }
+
+  @Override
+  public boolean admitsAll() {
+    return !isMigrating;
+  }
+
+  @Override
+  public boolean admitsSender(String address) {
+    return admitsAll() || admittedAddresses.contains(address);
+  }
+
+  /** Throws {@link ConfigurationException} if one of the servers still runs Kafka. */
+  public static void requireOldBrokersStopped(
+      String bootstrapServers, @Nullable Credentials credentials) {
+    for (Endpoint broker : Endpoint.parseEndpoints(bootstrapServers)) {
+      if (ServerProbe.detectProtocol(broker, credentials) == ServerProbe.Protocol.KAFKA) {
+        throw new ConfigurationException(
+            "broker=%s still runs release 0.1.0; stop all nodes on all machines before you start this release"
+                .formatted(broker));
+      }
+    }
+  }
+
+  private synchronized void startMigration() {
+    LOGGER.info(
+        "Migrating the Kafka log of release 0.1.0; this needs all of bootstrap-servers={}",
+        config.bootstrapServers());
+    JsonFiles.writeFile(markerFile, MARKER_FORMAT_VERSION, Map.of());
+    kafkaDirectory.fenceOldRelease();
+    isMigrating = true;
+    String ownAddress = server.getTransport().getAddress();
+    Endpoint copier = Endpoint.parseEndpoints(config.bootstrapServers()).getFirst();
+    admittedAddresses.add(ownAddress);
+    admittedAddresses.add(BrokerPorts.getMigrationEndpoint(copier).toString());
+    startTask(
+        () -> {
+          inventory.complete(kafkaDirectory.scanInventory(ownAddress));
+          if (copier.equals(config.advertise())) {
+            LogCopy.copyLog(config, peers);
+            finishMigration();
+          }
+        });
+    BrokerPorts.listTransportAddresses(config)
+        .forEach(address -> startTask(() -> pollBroker(address)));
+  }
+
+  /** A broker joins Raft only after its answer, so none with an empty disk lets a gateway write. */
+  private void pollBroker(String address) throws IOException, InterruptedException {
+    while (isMigrating) {
+      State state = peers.fetchState(address).orElse(null);
+      if (state == State.FINISHED || server.getMetadata().findTopic(CUT_OVER_TOPIC).isPresent()) {
+        inventory.join();
+        finishMigration();
+      } else if (state == State.MIGRATING && admittedAddresses.add(address)) {
+        LOGGER.info("The broker at {} has joined the migration", address);
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private synchronized void finishMigration() throws IOException {
+    if (!hasFinished) {
+      hasFinished = true;
+      kafkaDirectory.deleteRidethroughPartitions();
+      Files.delete(markerFile);
+      isMigrating = false;
+      LOGGER.info("The migration has finished");
+    }
+  }
+
+  private Reply handleRequest(Request request) throws IOException {
+    State state = joinMigration();
+    if (state == State.MIGRATING && request.needsInventory()) {
+      return new Reply(state, inventory.join(), null);
+    }
+    if (state == State.MIGRATING && request.partition() != null && request.extent() != null) {
+      return readExtent(request.partition(), request.extent());
+    }
+    return new Reply(state, null, null);
+  }
+
+  private synchronized Reply readExtent(LogPartition partition, Extent extent) throws IOException {
+    return hasFinished
+        ? new Reply(State.FINISHED, null, null)
+        : new Reply(State.MIGRATING, null, kafkaDirectory.readExtent(partition, extent));
+  }
+
+  private synchronized State joinMigration() {
+    BrokerMetadata metadata = server.getMetadata();
+    if (hasFinished || metadata.findTopic(CUT_OVER_TOPIC).isPresent()) {
+      return State.FINISHED;
+    }
+    if (!isMigrating) {
+      if (!metadata.topics().isEmpty() && metadata.findTopic(START_TOPIC).isEmpty()) {
+        return State.UNRELATED;
+      }
+      startMigration();
+    }
+    return State.MIGRATING;
+  }
+
+  private static void startTask(Task task) {
+    Thread.ofPlatform()
+        .daemon()
+        .name("migration")
+        .start(
+            () -> {
+              try {
+                task.runTask();
+              } catch (IOException | InterruptedException | RuntimeException cause) {
+                ProcessExit.haltAfterFailure(cause);
+              }
+            });
+  }
+}

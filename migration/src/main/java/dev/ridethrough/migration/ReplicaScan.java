@@ -1,0 +1,133 @@
+package dev.ridethrough.migration;
+
+import dev.ridethrough.core.log.LogPartition;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the intact record batches in the directory of one Kafka partition. It changes no file. */
+final class ReplicaScan {
+  private static final int MAX_EXTENT_BYTES = 1 << 20;
+  private static final int CHECKPOINT_HEADER_LINE_COUNT = 2;
+  private static final Pattern SEGMENT_NAME = Pattern.compile("(\\d{20})\\.log");
+
+  private final Path directory;
+  private final List<Extent> extents = new ArrayList<>();
+
+  private ReplicaScan(Path directory) {
+    this.directory = directory;
+  }
+
+  static Replica scanReplica(String brokerAddress, LogPartition partition, Path directory)
+      throws IOException {
+    ReplicaScan scan = new ReplicaScan(directory);
+    List<Long> segmentOffsets = scan.listSegmentOffsets();
+    for (long segmentOffset : segmentOffsets) {
+      scan.scanSegment(segmentOffset);
+    }
+    return new Replica(
+        brokerAddress,
+        partition,
+        scan.readLeaderEpochs(),
+        segmentOffsets.isEmpty() ? 0 : segmentOffsets.getFirst(),
+        scan.extents);
+  }
+
+  static Path getSegmentFile(Path directory, long segmentOffset) {
+    return directory.resolve(String.format(Locale.ROOT, "%020d.log", segmentOffset));
+  }
+
+  private List<Long> listSegmentOffsets() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .map(file -> SEGMENT_NAME.matcher(file.getFileName().toString()))
+          .filter(Matcher::matches)
+          .map(name -> Long.parseLong(name.group(1)))
+          .sorted()
+          .toList();
+    }
+  }
+
+  private NavigableMap<Long, Integer> readLeaderEpochs() {
+    NavigableMap<Long, Integer> epochs = new TreeMap<>();
+    try {
+      List<String> lines = Files.readAllLines(directory.resolve("leader-epoch-checkpoint"));
+      for (String line : lines.subList(CHECKPOINT_HEADER_LINE_COUNT, lines.size())) {
+        String[] fields = line.split(" ", -1);
+        int epoch = Integer.parseInt(fields[0]);
+        long startOffset = Long.parseLong(fields[1]);
+        // As in Kafka, an entry replaces the earlier ones that do not precede it.
+        epochs.tailMap(startOffset).clear();
+        epochs.values().removeIf(earlierEpoch -> earlierEpoch >= epoch);
+        epochs.put(startOffset, epoch);
+      }
+      return epochs;
+    } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException _) {
+      return new TreeMap<>();
+    }
+  }
+
+  private void scanSegment(long segmentOffset) throws IOException {
+    ByteBuffer segment =
+        ByteBuffer.wrap(Files.readAllBytes(getSegmentFile(directory, segmentOffset)));
+    long expectedOffset = segmentOffset;
+    boolean followsInvalidBatch = false;
+    for (RecordBatch batch = findBatch(segment); batch != null; batch = findBatch(segment)) {
+      // The checksum does not cover the base offset.
+      boolean isValid =
+          batch.magic() == RecordBatch.CURRENT_MAGIC_VALUE
+              && batch.isValid()
+              && (followsInvalidBatch
+                  ? batch.baseOffset() > expectedOffset
+                  : batch.baseOffset() == expectedOffset);
+      if (isValid) {
+        expectedOffset = batch.nextOffset();
+        addExtent(
+            new Extent(
+                segmentOffset,
+                segment.position(),
+                batch.sizeInBytes(),
+                batch.partitionLeaderEpoch(),
+                batch.baseOffset(),
+                expectedOffset));
+      }
+      followsInvalidBatch = !isValid;
+      segment.position(segment.position() + batch.sizeInBytes());
+    }
+  }
+
+  /**
+   * Returns the batch at the position of {@code segment}, unless its header is torn or malformed.
+   */
+  private static @Nullable RecordBatch findBatch(ByteBuffer segment) {
+    try {
+      var batches = MemoryRecords.readableRecords(segment.slice()).batchIterator();
+      return batches.hasNext() ? batches.next() : null;
+    } catch (KafkaException _) {
+      return null;
+    }
+  }
+
+  private void addExtent(Extent extent) {
+    if (!extents.isEmpty()
+        && extents.getLast().isFollowedBy(extent)
+        && extents.getLast().byteCount() + extent.byteCount() <= MAX_EXTENT_BYTES) {
+      extents.add(extents.removeLast().appendExtent(extent));
+    } else {
+      extents.add(extent);
+    }
+  }
+}

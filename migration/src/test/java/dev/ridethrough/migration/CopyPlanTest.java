@@ -1,0 +1,148 @@
+package dev.ridethrough.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A log is written as the leader epoch of each offset, with one batch for each. */
+class CopyPlanTest {
+  private static final int BATCH_BYTES = encodeBatch(0, 0).length;
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "a follower lags, 00, 0000, 000, 0000",
+    "an old leader has a longer tail, 000000, 0011, 001, 0011",
+    "two old leaders diverge, 0000, 011, 02, 02",
+  })
+  void followsTheLatestLeader(
+      String name, String first, String second, String third, String expected) throws IOException {
+    writeLogs(first, second, third);
+    assertThat(planLog()).as(name).isEqualTo(expected);
+  }
+
+  @Test
+  void followsALeaderThatAppendedNothing() throws IOException {
+    writeLogs("001", "0000", "0000");
+    Files.writeString(getFile(1, "leader-epoch-checkpoint"), "0\n2\n0 0\n2 4\n");
+    assertThat(planLog()).isEqualTo("0000");
+  }
+
+  @Test
+  void toleratesAnyFlippedBitOnOneReplica() throws IOException {
+    writeLogs("0011", "0011", "000");
+    for (Path file : List.of(getSegment(0), getFile(0, "leader-epoch-checkpoint"))) {
+      for (int bitIndex = 0; bitIndex < Files.size(file) * Byte.SIZE; bitIndex++) {
+        flipBit(file, bitIndex);
+        assertThat(planLog()).as("bitIndex=%d of %s", bitIndex, file).isEqualTo("0011");
+        flipBit(file, bitIndex);
+      }
+    }
+  }
+
+  @Test
+  void dropsATornTail() throws IOException {
+    writeLogs("000");
+    Files.write(
+        getSegment(0), Arrays.copyOf(Files.readAllBytes(getSegment(0)), 3 * BATCH_BYTES - 1));
+    assertThat(planLog()).isEqualTo("00");
+  }
+
+  @Test
+  void omitsTrimmedRecords() throws IOException {
+    writeLogs("0", "00111", "00111");
+    for (int broker = 1; broker <= 2; broker++) {
+      Files.writeString(getFile(broker, "leader-epoch-checkpoint"), "0\n1\n1 3\n");
+    }
+    assertThat(planLog()).isEqualTo("11");
+  }
+
+  @Test
+  void refusesARecordThatIsCorruptEverywhere() throws IOException {
+    writeLogs("000", "000");
+    flipBit(getSegment(0), 2 * BATCH_BYTES * Byte.SIZE - 1);
+    flipBit(getSegment(1), 2 * BATCH_BYTES * Byte.SIZE - 1);
+    assertThatThrownBy(this::planLog).hasMessageContaining("offset=1 of ridethrough.control-0");
+  }
+
+  @Test
+  void refusesTwoLostDisks() throws IOException {
+    writeLogs("00");
+    Files.createDirectory(directory.resolve("1"));
+    assertThat(planLog()).isEqualTo("00");
+    Files.createDirectory(directory.resolve("2"));
+    assertThatThrownBy(this::planLog).hasMessageContaining("only 1 of 3 brokers");
+  }
+
+  private String planLog() throws IOException {
+    List<KafkaDirectory.Inventory> inventories = new ArrayList<>();
+    for (int broker = 0; Files.exists(directory.resolve("" + broker)); broker++) {
+      inventories.add(
+          new KafkaDirectory(directory.resolve("" + broker)).scanInventory("" + broker));
+    }
+    return LogCopy.planCopies(inventories).getFirst().pieces().stream()
+        .map(
+            piece ->
+                Integer.toString(piece.extent().leaderEpoch())
+                    .repeat((int) (piece.endOffset() - piece.startOffset())))
+        .collect(Collectors.joining());
+  }
+
+  private void writeLogs(String... logs) throws IOException {
+    for (int broker = 0; broker < logs.length; broker++) {
+      ByteArrayOutputStream segment = new ByteArrayOutputStream();
+      Map<Integer, String> entries = new TreeMap<>();
+      for (int offset = 0; offset < logs[broker].length(); offset++) {
+        int epoch = logs[broker].charAt(offset) - '0';
+        segment.writeBytes(encodeBatch(offset, epoch));
+        entries.putIfAbsent(epoch, epoch + " " + offset + "\n");
+      }
+      Files.createDirectories(getSegment(broker).getParent());
+      Files.write(getSegment(broker), segment.toByteArray());
+      Files.writeString(
+          getFile(broker, "leader-epoch-checkpoint"),
+          "0\n" + entries.size() + "\n" + String.join("", entries.values()));
+      Files.writeString(getFile(broker, "../meta.properties"), "cluster.id=test");
+    }
+  }
+
+  private static byte[] encodeBatch(long offset, int epoch) {
+    return Utils.toArray(
+        MemoryRecords.withRecords(offset, Compression.NONE, epoch, new SimpleRecord(new byte[] {1}))
+            .buffer());
+  }
+
+  private static void flipBit(Path file, int bitIndex) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bitIndex / Byte.SIZE] ^= (byte) (1 << bitIndex % Byte.SIZE);
+    Files.write(file, bytes, StandardOpenOption.WRITE);
+  }
+
+  private Path getSegment(int broker) {
+    return getFile(broker, "00000000000000000000.log");
+  }
+
+  private Path getFile(int broker, String name) {
+    return directory.resolve("" + broker, "log", "ridethrough.control-0", name);
+  }
+}

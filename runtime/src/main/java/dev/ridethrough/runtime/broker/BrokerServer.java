@@ -1,0 +1,164 @@
+package dev.ridethrough.runtime.broker;
+
+import dev.ridethrough.broker.disk.Disk;
+import dev.ridethrough.broker.disk.FileDisk;
+import dev.ridethrough.broker.disk.ThreadDiskQueue;
+import dev.ridethrough.broker.ordered.BrokerMetadata;
+import dev.ridethrough.broker.ordered.OrderedClient;
+import dev.ridethrough.broker.ordered.OrderedServer;
+import dev.ridethrough.broker.store.BlockStore;
+import dev.ridethrough.broker.store.StoreEnvironment;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.node.Transport;
+import dev.ridethrough.runtime.config.BrokerPorts;
+import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.http.NodeRouting;
+import dev.ridethrough.runtime.node.EventLoop;
+import dev.ridethrough.runtime.node.HttpServers;
+import dev.ridethrough.runtime.node.SystemClock;
+import dev.ridethrough.runtime.transport.NettyTransport;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Runs an {@link OrderedServer} and a {@link BlockStore}, and serves their metrics and health
+ * probes. Each has its own event loop, so that no input frame delays Raft.
+ */
+public final class BrokerServer {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+
+  private final NodeConfig config;
+  private final BrokerFiles files;
+  private final EventLoop raftLoop = new EventLoop("raft");
+  private final EventLoop storeLoop = new EventLoop("store");
+  private final NettyTransport transport;
+
+  /** Locked for the life of the process, as release 0.1.0 does. */
+  private final FileChannel lockFile;
+
+  private volatile BrokerMetadata metadata = BrokerMetadata.EMPTY;
+
+  /** Locks the data directory, and binds the transport's port. */
+  public BrokerServer(NodeConfig config, BrokerFiles files) throws IOException {
+    this.config = config;
+    this.files = files;
+    lockFile =
+        FileChannel.open(
+            Files.createDirectories(files.dataDirectory()).resolve(".lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE);
+    if (lockFile.tryLock() == null) {
+      throw new ConfigurationException("another broker uses data-dir=" + files.dataDirectory());
+    }
+    transport =
+        new NettyTransport(
+            BrokerPorts.getTransportEndpoint(config.listen()),
+            config.advertise().host(),
+            config.credentials(),
+            storeLoop);
+  }
+
+  public NettyTransport getTransport() {
+    return transport;
+  }
+
+  /** Returns a copy that may be stale. Callable from any thread. */
+  public BrokerMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Returns once the HTTP server is listening. The broker then runs until the process exits. */
+  public void startServer(SenderFilter senderFilter) throws IOException {
+    OrderedServer orderedServer =
+        createOrderedServer(new LoopTransport(transport, raftLoop, senderFilter));
+    Transport storeTransport = new LoopTransport(transport, storeLoop, senderFilter);
+    OrderedClient client =
+        new OrderedClient(
+            BrokerPorts.listTransportAddresses(config),
+            new SystemClock(),
+            createRandom(),
+            storeTransport);
+    BlockStore store = createStore(storeTransport, client);
+    raftLoop.startAgent(orderedServer);
+    storeLoop.startAgent(
+        () -> {
+          metadata = client.getMetadata();
+          return store.doWork() + client.doWork();
+        });
+
+    Supplier<BrokerStatus> statusSupplier =
+        () ->
+            new BrokerStatus(
+                config.id(),
+                readState(raftLoop, orderedServer::getStatus),
+                readState(storeLoop, store::getStatus),
+                metadata);
+    PrometheusRegistry.defaultRegistry.register(
+        (MultiCollector) () -> statusSupplier.get().createMetrics());
+    NodeRouting routing =
+        new NodeRouting(
+            config, () -> statusSupplier.get().isReady() && senderFilter.admitsAll(), List::of);
+    HttpServers.startServer(config, server -> routing.configureServer(server, _ -> {}));
+  }
+
+  private OrderedServer createOrderedServer(Transport raftTransport) throws IOException {
+    Disk disk = new FileDisk(files.dataDirectory().resolve("ordered"));
+    Path witness = WitnessDirectory.openDirectory(files.witnessFile(), transport.getAddress());
+    return new OrderedServer(
+        new OrderedServer.Config(
+            config.id(),
+            transport.getAddress(),
+            config.rack(),
+            BrokerPorts.listTransportAddresses(config),
+            files.trustsDisk()),
+        new SystemClock(),
+        createRandom(),
+        raftTransport,
+        new OrderedServer.Storage(
+            new ThreadDiskQueue("raft-journal", disk, raftLoop),
+            new ThreadDiskQueue("raft-blobs", disk, raftLoop),
+            witness == null ? null : new FileDisk(witness)));
+  }
+
+  private BlockStore createStore(Transport storeTransport, OrderedClient client)
+      throws IOException {
+    Disk disk = new FileDisk(files.dataDirectory().resolve("blocks"));
+    MemoryPool memory =
+        new MemoryPool(MemoryPool.computeCapacityBytes(Runtime.getRuntime().maxMemory()));
+    BlockStore store =
+        new BlockStore(
+            BlockStore.Config.createDefault(config.id()),
+            new StoreEnvironment(
+                new SystemClock(), createRandom(), storeTransport, memory, client::getMetadata),
+            threadName -> new ThreadDiskQueue(threadName, disk, storeLoop));
+    store.setReleaseHandler(
+        (topic, partitionIndex, stores) ->
+            client.releaseEarlierStores(topic, partitionIndex, stores, Callback.ignoreOutcome()));
+    return store;
+  }
+
+  private static <T> T readState(EventLoop eventLoop, Supplier<T> reader) {
+    return CompletableFuture.supplyAsync(reader, eventLoop)
+        .orTimeout(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  private static RandomGenerator createRandom() {
+    return new SplittableRandom(new SecureRandom().nextLong());
+  }
+}
