@@ -135,8 +135,11 @@ final class ElectionTimer {
     long timeoutMillis = getLeaderTimeoutMillis() + QUORUM_TIMEOUT_MARGIN_MILLIS;
     int liveVoterCount = 1;
     for (RaftEndpoint voter : node.state().remoteVotingMembers()) {
-      liveVoterCount +=
-          peers.hasReportedWithin(MemberEndpoint.getAddress(voter), timeoutMillis) ? 1 : 0;
+      String address = MemberEndpoint.getAddress(voter);
+      if (peers.hasReportedWithin(address, timeoutMillis)
+          && peers.findReport(address).orElseThrow().term() == term) {
+        liveVoterCount++;
+      }
     }
     if (liveVoterCount < node.state().leaderElectionQuorumSize()
         && nowMillis - contactMillis >= timeoutMillis) {

@@ -1,8 +1,10 @@
 package dev.ridethrough.broker.raft;
 
+import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.report.RaftGroupMembers;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -37,6 +39,17 @@ public record Members(long index, List<String> voters, List<String> learners) {
 
   public boolean hasMember(String address) {
     return voters.contains(address) || learners.contains(address);
+  }
+
+  Members changeMember(String address, MembershipChangeMode mode) {
+    List<String> newVoters = new ArrayList<>(voters);
+    List<String> newLearners = new ArrayList<>(learners);
+    newVoters.remove(address);
+    newLearners.remove(address);
+    if (mode != MembershipChangeMode.REMOVE_MEMBER) {
+      (mode == MembershipChangeMode.ADD_LEARNER ? newLearners : newVoters).add(address);
+    }
+    return new Members(index, newVoters, newLearners);
   }
 
   Members withIndex(long newIndex) {

@@ -61,7 +61,10 @@ final class RaftCodec {
         .createLogEntryBuilder()
         .setIndex(reader.readVarLong())
         .setTerm(reader.readVarInt())
-        .setOperation(reader.readBoolean() ? readMemberChange(reader) : reader.readBytes())
+        .setOperation(
+            reader.readBoolean()
+                ? createMemberChange(reader.readString(), MEMBERS.readValue(reader))
+                : reader.readBytes())
         .build();
   }
 
@@ -69,12 +72,11 @@ final class RaftCodec {
    * The lists define the change. MicroRaft uses the mode only to terminate a node that applies its
    * own removal, which a member that was added again must survive.
    */
-  private static Object readMemberChange(ByteReader reader) {
-    RaftEndpoint endpoint = new MemberEndpoint(reader.readString());
-    RaftGroupMembersView view = MEMBERS.readValue(reader).toView();
+  static UpdateRaftGroupMembersOp createMemberChange(String address, Members members) {
+    RaftGroupMembersView view = members.toView();
     return MODELS
         .createUpdateRaftGroupMembersOpBuilder()
-        .setEndpoint(endpoint)
+        .setEndpoint(new MemberEndpoint(address))
         .setMode(MembershipChangeMode.ADD_LEARNER)
         .setMembers(view.getMembers())
         .setVotingMembers(view.getVotingMembers())

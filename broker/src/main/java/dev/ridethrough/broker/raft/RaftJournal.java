@@ -30,6 +30,7 @@ final class RaftJournal implements RaftStore {
   /** Rewriting the state from memory repairs any corruption of the file. */
   private static final long REWRITE_INTERVAL_MILLIS = 30_000;
 
+  private static final long MAX_VOTE_DELAY_MILLIS = 2_000;
   private static final int MAX_WAITING_ACTIONS = 256;
 
   private final DiskQueue disk;
@@ -48,6 +49,7 @@ final class RaftJournal implements RaftStore {
   private long snapshotIndex;
   private long writeMillis;
   private long rewriteMillis = Long.MIN_VALUE;
+  private long voteDeadlineMillis = Long.MIN_VALUE;
   private boolean isChanged = true;
   private boolean hasFailed;
 
@@ -72,6 +74,13 @@ final class RaftJournal implements RaftStore {
 
   int getDurableTerm() {
     return lastFrame == null ? 0 : lastFrame.term();
+  }
+
+  /**
+   * Returns when a voter with an equally slow disk will have synced its vote in the latest term.
+   */
+  long getVoteDeadlineMillis() {
+    return voteDeadlineMillis;
   }
 
   void markChanged() {
@@ -141,6 +150,11 @@ final class RaftJournal implements RaftStore {
   }
 
   private void handleSync(JournalFrame frame, List<Runnable> actions) {
+    if (lastFrame != null && frame.term() > lastFrame.term()) {
+      long nowMillis = clock.getMonotonicMillis();
+      voteDeadlineMillis =
+          nowMillis + Math.min(MAX_VOTE_DELAY_MILLIS, 3 * (nowMillis - writeMillis));
+    }
     currentFrameActions = null;
     lastFrame = frame;
     hasFailed = false;

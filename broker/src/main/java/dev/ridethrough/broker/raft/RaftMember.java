@@ -140,9 +140,11 @@ final class RaftMember implements io.microraft.transport.Transport {
     node.replicate(entry);
   }
 
+  /** The library's own method refuses to add a learner that was ever an initial member. */
   void changeMembers(String address, MembershipChangeMode mode) {
-    node.changeMembership(
-        new MemberEndpoint(address), mode, state.committedGroupMembers().getLogIndex());
+    node.replicate(
+        RaftCodec.createMemberChange(
+            address, Members.fromGroup(state.committedGroupMembers()).changeMember(address, mode)));
   }
 
   void resignLeadership() {
@@ -158,7 +160,7 @@ final class RaftMember implements io.microraft.transport.Transport {
       journal.markChanged();
     }
     executor.runDueTimer(nowMillis);
-    timer.checkTimeouts(node, () -> journal.isDurable() && isEligible());
+    timer.checkTimeouts(node, () -> journal.isDurable() && !isAwaitingVotes() && isEligible());
     if (state.role() == RaftRole.LEADER && nowMillis >= broadcastMillis) {
       broadcastMillis = nowMillis + COMMIT_BROADCAST_INTERVAL_MILLIS;
       node.broadcastAppendEntriesRequest();
@@ -188,6 +190,13 @@ final class RaftMember implements io.microraft.transport.Transport {
     return own.voters().contains(context.address())
         && context.peers().findLatestMembers(own).voters().contains(context.address())
         && fence.permitsCandidate(getPosition());
+  }
+
+  /** Returns whether an election is waiting for the voters' disks. Another would cancel it. */
+  private boolean isAwaitingVotes() {
+    return state.leader() == null
+        && (journal.getDurableTerm() < state.term()
+            || context.clock().getMonotonicMillis() < journal.getVoteDeadlineMillis());
   }
 
   private boolean isFollowing(String address) {
@@ -248,6 +257,7 @@ final class RaftMember implements io.microraft.transport.Transport {
                   && MemberEndpoint.getAddress(message.getSender()).compareTo(context.address())
                       > 0);
       return fence.permitsCandidate(position)
+          && !isAwaitingVotes()
           && !(ranksLower && isEligible() && timer.preemptRival(node));
     }
     return !(message instanceof PreVoteResponse) || isEligible();

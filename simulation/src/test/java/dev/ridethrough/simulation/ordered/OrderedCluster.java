@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.broker.disk.DiskQueue;
 import dev.ridethrough.broker.ordered.OrderedClient;
 import dev.ridethrough.broker.ordered.OrderedServer;
+import dev.ridethrough.core.log.LogCursor;
+import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -220,6 +222,13 @@ final class OrderedCluster {
     call.accept(Callback.of(result::complete, result::completeExceptionally));
     waitUntil("a callback", result::isDone);
     return result.join();
+  }
+
+  LogRecord awaitRecord(LogCursor cursor) {
+    List<LogRecord> records = new ArrayList<>();
+    waitUntil(
+        "a record", () -> Optional.ofNullable(cursor.pollRecord()).map(records::add).isPresent());
+    return records.getFirst();
   }
 
   /** Creates the history's topic, and starts a client in each rack. */
