@@ -90,6 +90,15 @@ public final class BrokerLog implements Log, Agent {
   }
 
   @Override
+  public void readLastOffset(
+      LogPartition partition, long timestampMillis, byte[] marker, Callback<Long> callback) {
+    orderedClient.getOffsetRange(
+        partition.topic(),
+        Callback.of(
+            range -> callback.handleSuccess(range.endOffset() - 1), callback::handleFailure));
+  }
+
+  @Override
   public void trimBefore(LogPartition partition, long offset, Callback<Long> callback) {
     orderedClient.trimBefore(partition.topic(), offset, callback);
   }

@@ -61,17 +61,12 @@ public final class ControlClient implements Agent {
             Math.max(0, environment.clock().getEpochMillis()),
             record.encodeRecord(),
             Log.AppendMode.IMMEDIATE,
-            Callback.of(
-                offset -> {
-                  long nowMillis = environment.clock().getMonotonicMillis();
-                  waiters.add(new Waiter(offset, nowMillis + APPLY_TIMEOUT_MILLIS, callback));
-                },
-                callback::handleFailure));
+            deferUntilApplied(callback));
   }
 
   /**
    * Completes once the state includes every record that was durable before this call. Concurrent
-   * calls share one append.
+   * calls share one request.
    */
   public void awaitBarrier(Callback<Long> callback) {
     nextBarrierCallbacks.add(callback);
@@ -82,7 +77,7 @@ public final class ControlClient implements Agent {
     if (!ready && startup.isDue()) {
       continueStartup();
     }
-    int workCount = (topicExists ? reader.applyRecords() : 0) + completeWaiters() + appendBarrier();
+    int workCount = (topicExists ? reader.applyRecords() : 0) + completeWaiters() + startBarrier();
     if (ready && workCount > 0) {
       reader.writeSnapshotIfDue();
     }
@@ -91,6 +86,15 @@ public final class ControlClient implements Agent {
 
   long getNextOffset() {
     return reader.getNextOffset();
+  }
+
+  private Callback<Long> deferUntilApplied(Callback<Long> callback) {
+    return Callback.of(
+        offset -> {
+          long nowMillis = environment.clock().getMonotonicMillis();
+          waiters.add(new Waiter(offset, nowMillis + APPLY_TIMEOUT_MILLIS, callback));
+        },
+        callback::handleFailure);
   }
 
   private void continueStartup() {
@@ -124,15 +128,14 @@ public final class ControlClient implements Agent {
     return completedCount;
   }
 
-  private int appendBarrier() {
+  private int startBarrier() {
     if (barrierInFlight || nextBarrierCallbacks.isEmpty()) {
       return 0;
     }
     List<Callback<Long>> callbacks = nextBarrierCallbacks;
     nextBarrierCallbacks = new ArrayList<>();
     barrierInFlight = true;
-    appendRecord(
-        new ControlRecord.Barrier(),
+    Callback<Long> sharedCallback =
         Callback.of(
             offset -> {
               barrierInFlight = false;
@@ -141,7 +144,21 @@ public final class ControlClient implements Agent {
             cause -> {
               barrierInFlight = false;
               callbacks.forEach(callback -> callback.handleFailure(cause));
-            }));
+            });
+    ControlRecord marker = new ControlRecord.Barrier();
+    if (ready) {
+      long epochMillis = Math.max(0, environment.clock().getEpochMillis());
+      environment
+          .log()
+          .readLastOffset(
+              Topics.CONTROL,
+              epochMillis,
+              marker.encodeRecord(),
+              deferUntilApplied(sharedCallback));
+    } else {
+      // The topic may be empty.
+      appendRecord(marker, sharedCallback);
+    }
     return 1;
   }
 }

@@ -63,6 +63,16 @@ public interface Log {
   void getOffsetRange(LogPartition partition, Callback<OffsetRange> callback);
 
   /**
+   * Reports the offset of a record that precedes none that was durable before this call. The
+   * partition must be ordered and not empty. A log without linearizable reads appends {@code
+   * marker}.
+   */
+  default void readLastOffset(
+      LogPartition partition, long timestampMillis, byte[] marker, Callback<Long> callback) {
+    appendRecord(partition, timestampMillis, marker, AppendMode.IMMEDIATE, callback);
+  }
+
+  /**
    * Deletes the records before {@code offset}, and reports the new start offset. Records that the
    * log stores in one batch with {@code offset} may remain.
    */

@@ -81,6 +81,12 @@ final class DeferredLog implements Log {
   }
 
   @Override
+  public void readLastOffset(
+      LogPartition partition, long timestampMillis, byte[] marker, Callback<Long> callback) {
+    forwardCall(callback, log -> log.readLastOffset(partition, timestampMillis, marker, callback));
+  }
+
+  @Override
   public void trimBefore(LogPartition partition, long offset, Callback<Long> callback) {
     forwardCall(callback, log -> log.trimBefore(partition, offset, callback));
   }

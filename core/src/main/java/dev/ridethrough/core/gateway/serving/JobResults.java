@@ -33,6 +33,9 @@ final class JobResults {
 
   private static final long STREAM_BARRIER_INTERVAL_MILLIS = 1_000;
 
+  /** How often reads expire old results within one retention period. */
+  private static final int EXPIRIES_PER_RETENTION = 100;
+
   /** A version, its offsets and its entries in two trees. */
   private static final long WINDOW_INDEX_BYTES = 256;
 
@@ -62,7 +65,14 @@ final class JobResults {
     this.partition = Topics.getResults(jobId);
     this.fragmentStore = fragmentStore;
     this.reader = new ResultReader(environment, partition, plan, fragmentStore);
-    this.barrier = new ReadBarrier(environment, partition, new ResultRecordCodec(plan));
+    this.barrier =
+        new ReadBarrier(
+            environment,
+            partition,
+            new ResultRecordCodec(plan),
+            Math.min(
+                IDLE_BARRIER_INTERVAL_MILLIS,
+                plan.resultRetentionMillis() / EXPIRIES_PER_RETENTION));
     this.indexMemory =
         environment
             .memory()

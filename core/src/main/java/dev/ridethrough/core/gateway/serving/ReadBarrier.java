@@ -10,19 +10,18 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Proves that a fold holds every record that was durable when a request arrived: it appends a
- * record after the arrival, and waits until the fold has applied it. Asking for the end offset
- * would not do, because a deposed leader reports a stale one. Requests share appends.
+ * Proves that a fold holds every record that was durable when a request arrived: it reads the last
+ * offset after the arrival, and waits until the fold has applied it. Requests share attempts.
  */
 final class ReadBarrier {
   static final long TIMEOUT_MILLIS = 5_000;
 
-  /** An append that takes longer is not waited for, since it may be stuck at a dead leader. */
+  /** An attempt that takes longer is not waited for, since it may be stuck at a dead leader. */
   private static final long RESEND_MILLIS = 1_000;
 
   private static final long FAILURE_BACKOFF_MILLIS = 100;
 
-  /** Served by append number {@code firstAttempt} or a later one. */
+  /** Served by attempt number {@code firstAttempt} or a later one. */
   private record Waiter(long firstAttempt, long deadlineMillis, Callback<Long> callback) {}
 
   private record DurableAttempt(long attempt, long sentAtMillis) {}
@@ -32,12 +31,20 @@ final class ReadBarrier {
   private final ResultRecordCodec codec;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private final SortedMap<Long, DurableAttempt> attemptsByOffset = new TreeMap<>();
+  private final long markerIntervalMillis;
+  private long nextMarkerMillis = Long.MIN_VALUE;
   private long nextAttempt;
   private long nextSendMillis = Long.MIN_VALUE;
   private long lastSendMillis;
   private long provenAtMillis;
 
-  ReadBarrier(NodeEnvironment environment, LogPartition partition, ResultRecordCodec codec) {
+  /** Only a barrier record expires results, so one attempt in each interval appends one. */
+  ReadBarrier(
+      NodeEnvironment environment,
+      LogPartition partition,
+      ResultRecordCodec codec,
+      long markerIntervalMillis) {
+    this.markerIntervalMillis = markerIntervalMillis;
     this.environment = environment;
     this.partition = partition;
     this.codec = codec;
@@ -56,7 +63,7 @@ final class ReadBarrier {
     return environment.clock().getMonotonicMillis() - provenAtMillis;
   }
 
-  /** Also appends a barrier without a request, {@code idleIntervalMillis} after the last one. */
+  /** Also starts an attempt without a request, {@code idleIntervalMillis} after the last one. */
   int doWork(long foldNextOffset, long idleIntervalMillis) {
     long nowMillis = environment.clock().getMonotonicMillis();
     int workCount = 0;
@@ -75,7 +82,7 @@ final class ReadBarrier {
     if ((!waiters.isEmpty() || nowMillis - lastSendMillis >= idleIntervalMillis)
         && nowMillis >= nextSendMillis
         && attemptsByOffset.isEmpty()) {
-      appendBarrier(nowMillis);
+      startAttempt(nowMillis);
       workCount++;
     }
     return workCount;
@@ -93,7 +100,8 @@ final class ReadBarrier {
         "the gateway has not caught up with the results log; retry, or use another gateway");
   }
 
-  private void appendBarrier(long nowMillis) {
+  private void startAttempt(long nowMillis) {
+    boolean isMarkerDue = nowMillis >= nextMarkerMillis;
     long attempt = nextAttempt++;
     lastSendMillis = nowMillis;
     nextSendMillis = nowMillis + RESEND_MILLIS;
@@ -102,17 +110,18 @@ final class ReadBarrier {
         Callback.of(
             offset -> {
               attemptsByOffset.put(offset, new DurableAttempt(attempt, nowMillis));
+              nextMarkerMillis = isMarkerDue ? nowMillis + markerIntervalMillis : nextMarkerMillis;
               nextSendMillis = Long.MIN_VALUE;
             },
             _ ->
                 nextSendMillis = Math.min(nextSendMillis, lastSendMillis + FAILURE_BACKOFF_MILLIS));
-    environment
-        .log()
-        .appendRecord(
-            partition,
-            epochMillis,
-            codec.encodeBarrier(epochMillis),
-            Log.AppendMode.IMMEDIATE,
-            callback);
+    byte[] marker = codec.encodeBarrier(epochMillis);
+    if (isMarkerDue) {
+      environment
+          .log()
+          .appendRecord(partition, epochMillis, marker, Log.AppendMode.IMMEDIATE, callback);
+    } else {
+      environment.log().readLastOffset(partition, epochMillis, marker, callback);
+    }
   }
 }
