@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.ridethrough</groupId>
+      <artifactId>ridethrough-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.ridethrough</groupId>
       <artifactId>ridethrough-client</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -4,6 +4,7 @@ import dev.ridethrough.benchmarks.flink.VersusFlinkCommand;
 import dev.ridethrough.benchmarks.formats.FormatsBenchmark;
 import dev.ridethrough.benchmarks.interfaces.InterfacesCommand;
 import dev.ridethrough.benchmarks.operator.OperatorBenchmarks;
+import dev.ridethrough.benchmarks.store.StoreBenchmark;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -26,6 +27,7 @@ import picocli.CommandLine.ScopeType;
       TradeScenario.class,
       OperatorBenchmarks.class,
       FormatsBenchmark.class,
+      StoreBenchmark.class,
       VersusFlinkCommand.class,
       InterfacesCommand.class,
     })
