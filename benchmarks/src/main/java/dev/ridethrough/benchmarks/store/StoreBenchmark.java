@@ -1,27 +1,13 @@
 package dev.ridethrough.benchmarks.store;
 
-import java.nio.ByteBuffer;
-import java.util.concurrent.Callable;
-import dev.ridethrough.core.node.Callback;
-import java.util.function.Consumer;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
+import static dev.ridethrough.benchmarks.Scenario.computeRatio;
+
 import dev.ridethrough.core.log.InputPosition;
-import java.util.LinkedHashMap;
-import java.util.List;
-import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
-import java.util.Map;
-import java.nio.file.NoSuchFileException;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import dev.ridethrough.core.log.TopicSpec;
-import java.util.TreeMap;
-import static dev.ridethrough.benchmarks.Scenario.computeRatio;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.ClusterOptions;
 import dev.ridethrough.verification.cluster.LocalCluster;
@@ -29,15 +15,32 @@ import dev.ridethrough.verification.cluster.Node;
 import dev.ridethrough.verification.cluster.Role;
 import dev.ridethrough.verification.history.Distribution;
 import dev.ridethrough.verification.run.Progress;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Open-loop appends and one reader on three real brokers, without a job. */
-@Command(name = "block-store", description = "The brokers' CPU for each GB of input, and the delays with one broker frozen.")
+@Command(
+    name = "block-store",
+    description = "The brokers' CPU for each GB of input, and the delays with one broker frozen.")
 public final class StoreBenchmark implements Callable<Integer> {
   private static final String TOPIC = "benchmark.input";
   private static final long RETENTION_MILLIS = 10_000;
@@ -74,7 +77,9 @@ public final class StoreBenchmark implements Callable<Integer> {
     new SplittableRandom().nextBytes(template);
     Map<String, @Nullable Object> report = new LinkedHashMap<>();
     report.put("scenario", "block-store");
-    ClusterOptions options = new ClusterOptions(3, 3, 1, 3, basePort, ClusterOptions.DEFAULT.parentDirectory(), List.of());
+    ClusterOptions options =
+        new ClusterOptions(
+            3, 3, 1, 3, basePort, ClusterOptions.DEFAULT.parentDirectory(), List.of());
     try (LocalCluster cluster = LocalCluster.startCluster(options);
         LogClient writer = new LogClient(cluster.getBootstrapServers(), "rack-1");
         LogClient reader = new LogClient(cluster.getBootstrapServers(), "rack-0")) {
@@ -118,10 +123,16 @@ public final class StoreBenchmark implements Callable<Integer> {
       if (nowMillis >= nextTrimMillis) {
         nextTrimMillis = nowMillis + 1_000;
         InputPosition end = new InputPosition(0, nowMillis - RETENTION_MILLIS);
-        writer.submitCall(log -> log.trimInput(new LogPartition(TOPIC, 0), end, Callback.ignoreOutcome()));
+        writer.submitCall(
+            log -> log.trimInput(new LogPartition(TOPIC, 0), end, Callback.ignoreOutcome()));
       }
     }
-    Waits.waitUntil("all appends and reads", TIMEOUT, () -> Math.min(appendDelaysMillis.size(), readDelaysMillis.size()) == burstCount * partitionCount);
+    Waits.waitUntil(
+        "all appends and reads",
+        TIMEOUT,
+        () ->
+            Math.min(appendDelaysMillis.size(), readDelaysMillis.size())
+                == burstCount * partitionCount);
     return new Delays(summarizeDelays(appendDelaysMillis), summarizeDelays(readDelaysMillis));
   }
 
@@ -133,13 +144,16 @@ public final class StoreBenchmark implements Callable<Integer> {
           System.currentTimeMillis(),
           ByteBuffer.wrap(template.clone()).putLong(recordId).putLong(dueNanos).array(),
           Log.AppendMode.IMMEDIATE,
-          Callback.of(_ -> appendDelaysMillis.put(recordId, (System.nanoTime() - dueNanos) / 1_000_000), _ -> violationCount.incrementAndGet()));
+          Callback.of(
+              _ -> appendDelaysMillis.put(recordId, (System.nanoTime() - dueNanos) / 1_000_000),
+              _ -> violationCount.incrementAndGet()));
     }
   }
 
   private void checkRecord(LogRecord record) {
     ByteBuffer value = ByteBuffer.wrap(record.buffer(), record.startIndex(), record.byteCount());
-    readDelaysMillis.putIfAbsent(value.getLong(), (System.nanoTime() - value.getLong()) / 1_000_000);
+    readDelaysMillis.putIfAbsent(
+        value.getLong(), (System.nanoTime() - value.getLong()) / 1_000_000);
     if (!value.equals(ByteBuffer.wrap(template).position(2 * Long.BYTES))) {
       violationCount.incrementAndGet();
     }
@@ -159,7 +173,8 @@ public final class StoreBenchmark implements Callable<Integer> {
     return recordCount * recordBytes * 1_000 / (endNanos.get() - startNanos);
   }
 
-  private static void reportCpu(Map<String, @Nullable Object> report, Map<String, Double> cpuSeconds, double gigabytes) {
+  private static void reportCpu(
+      Map<String, @Nullable Object> report, Map<String, Double> cpuSeconds, double gigabytes) {
     Map<String, @Nullable Object> byThread = new TreeMap<>();
     double totalSeconds = 0;
     for (Map.Entry<String, Double> thread : cpuSeconds.entrySet()) {
@@ -180,7 +195,8 @@ public final class StoreBenchmark implements Callable<Integer> {
         for (Path task : tasks.toList()) {
           try {
             String name = Files.readString(task.resolve("comm")).replaceAll("[-#]*\\d|\\s", "");
-            long nanos = Long.parseLong(Files.readString(task.resolve("schedstat")).split(" ", -1)[0]);
+            long nanos =
+                Long.parseLong(Files.readString(task.resolve("schedstat")).split(" ", -1)[0]);
             cpuSeconds.merge(name, nanos / 1e9, Double::sum);
           } catch (NoSuchFileException _) {
             // The thread has ended since the listing.

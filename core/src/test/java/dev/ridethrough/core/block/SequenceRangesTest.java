@@ -11,6 +11,20 @@ import net.jqwik.api.Property;
 
 class SequenceRangesTest {
   @Property(seed = "1", tries = 300)
+  void removesLikeBitSet(@ForAll long bits, @ForAll long removedBits) {
+    SequenceRanges ranges = convertBits(bits);
+    ranges.removeAll(convertBits(removedBits));
+    assertThat(ranges).isEqualTo(convertBits(bits & ~removedBits));
+    assertThat(ranges.countSequences()).isEqualTo(Long.bitCount(bits & ~removedBits));
+  }
+
+  private static SequenceRanges convertBits(long bits) {
+    SequenceRanges ranges = new SequenceRanges();
+    BitSet.valueOf(new long[] {bits}).stream().forEach(index -> ranges.addRange(index, index + 1));
+    return ranges;
+  }
+
+  @Property(seed = "1", tries = 300)
   void matchesBitSetAfterEncoding(@ForAll long seed) {
     Random random = new Random(seed);
     SequenceRanges ranges = new SequenceRanges();
