@@ -15,7 +15,11 @@ import java.util.Set;
  */
 final class BlobRepair {
   private static final long SWEEP_INTERVAL_MILLIS = 500;
-  private static final int MAX_DELETIONS_PER_SWEEP = 128;
+
+  /** A sweep visits every blob, so more blobs make sweeps less frequent. */
+  private static final int BLOBS_PER_SWEEP_INTERVAL = 5_000;
+
+  private static final int DELETIONS_PER_SWEEP_INTERVAL = 128;
   private static final int MAX_BACKGROUND_COPIES = 2;
   private static final int MAX_COPIES = 8;
   private static final long MIN_COPY_TIMEOUT_MILLIS = 250;
@@ -76,8 +80,9 @@ final class BlobRepair {
       context.state().getUnreleasedChunks().forEach(this::writeChunk);
     }
     if (isSweepDue) {
-      sweepMillis = nowMillis + SWEEP_INTERVAL_MILLIS;
-      sweepBlobs();
+      int intervalCount = 1 + blobs.getPresentBlobs().size() / BLOBS_PER_SWEEP_INTERVAL;
+      sweepMillis = nowMillis + intervalCount * SWEEP_INTERVAL_MILLIS;
+      sweepBlobs(intervalCount * DELETIONS_PER_SWEEP_INTERVAL);
     }
     while (copies.size() < MAX_BACKGROUND_COPIES && !missingBlobs.isEmpty()) {
       copies.putIfAbsent(missingBlobs.remove(), new Copy());
@@ -99,11 +104,11 @@ final class BlobRepair {
     }
   }
 
-  private void sweepBlobs() {
+  private void sweepBlobs(int maxDeletionCount) {
     blobs.measureUsableBytes();
     Set<BlobId> referenced = context.state().collectReferencedBlobs();
     blobs.deleteBlobs(
-        id -> context.state().isExpired(id) && !referenced.contains(id), MAX_DELETIONS_PER_SWEEP);
+        id -> context.state().isExpired(id) && !referenced.contains(id), maxDeletionCount);
     boolean isMember = context.raft().getMembers().hasMember(context.address());
     referenced.removeIf(
         id ->
@@ -171,7 +176,7 @@ final class BlobRepair {
   private void scrubNextBlob(long nowMillis) {
     if (unscrubbedBlobs.isEmpty() && nowMillis >= scrubPassMillis) {
       scrubPassMillis = nowMillis + SCRUB_INTERVAL_MILLIS;
-      unscrubbedBlobs.addAll(blobs.getPresentBlobs());
+      unscrubbedBlobs.addAll(blobs.streamFiles().toList());
     }
     if (!unscrubbedBlobs.isEmpty() && nowMillis >= scrubMillis) {
       BlobId id = unscrubbedBlobs.remove();

@@ -141,6 +141,7 @@ final class BlobStore {
     hasFailed = false;
     presentBlobs.add(id);
     syncedBlobs.add(id);
+    damagedBlobs.remove(id);
     removeWrite(id).syncHandlers().forEach(Runnable::run);
   }
 
@@ -179,9 +180,9 @@ final class BlobStore {
     return cached;
   }
 
-  /** Reads past the cache. A file that is corrupt or unreadable counts as absent from then on. */
+  /** Reads past the cache. A file that is corrupt or unreadable is absent until a read succeeds. */
   void readFile(BlobId id, Consumer<Optional<byte[]>> contentHandler) {
-    if (!presentBlobs.contains(id)) {
+    if (!presentBlobs.contains(id) && !damagedBlobs.contains(id)) {
       contentHandler.accept(Optional.empty());
       return;
     }
@@ -195,7 +196,13 @@ final class BlobStore {
           return Optional.of(content);
         },
         Callback.of(
-            contentHandler,
+            content -> {
+              if (damagedBlobs.remove(id)) {
+                presentBlobs.add(id);
+                cacheListener.run();
+              }
+              contentHandler.accept(content);
+            },
             cause -> {
               if (presentBlobs.contains(id)) {
                 LOGGER.warn(
@@ -210,9 +217,13 @@ final class BlobStore {
             }));
   }
 
-  /** Deletes at most {@code maxCount} of the matching files, damaged ones included. */
+  /** Returns the blobs that have a file, damaged ones first. */
+  Stream<BlobId> streamFiles() {
+    return Stream.concat(damagedBlobs.stream(), presentBlobs.stream());
+  }
+
   void deleteBlobs(Predicate<BlobId> isGarbage, int maxCount) {
-    Stream.concat(damagedBlobs.stream(), presentBlobs.stream())
+    streamFiles()
         .filter(id -> isGarbage.test(id) && !isWriting(id))
         .limit(maxCount)
         .toList()

@@ -34,7 +34,7 @@ sealed interface Command
       implements TopicCommand {
     @Override
     public int measureBytes() {
-      return topic.length() + records.stream().mapToInt(StoredRecord::measureInlineBytes).sum();
+      return topic.length() + StoredRecord.sumInlineBytes(records);
     }
   }
 

@@ -112,7 +112,7 @@ final class FetchService {
         context.link().sendMessage(waiting.address, reply);
         readers.fetches.remove(waiting.fetch.cursorId(), waiting);
         readers.replyCount++;
-        byteCount += reply.records().stream().mapToLong(StoredRecord::measureInlineBytes).sum();
+        byteCount += StoredRecord.sumInlineBytes(reply.records());
       }
     }
   }

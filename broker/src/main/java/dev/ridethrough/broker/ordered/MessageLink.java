@@ -36,7 +36,9 @@ final class MessageLink {
     if (addresses.isEmpty()) {
       return;
     }
-    byte[] bytes = ENVELOPES.encodeValue(new Envelope(VERSION, message));
+    int expectedBytes =
+        message instanceof Message.Records reply ? StoredRecord.sumInlineBytes(reply.records()) : 0;
+    byte[] bytes = ENVELOPES.encodeValue(new Envelope(VERSION, message), expectedBytes);
     Transport.Channel channel =
         switch (message) {
           case Message.Response _ ->

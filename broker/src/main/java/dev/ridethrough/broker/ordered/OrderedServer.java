@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A broker's part in the ordered topics and the metadata. Every broker runs one, on an event loop
- * of its own; the leader decides which of them vote. See {@code docs/log.md}.
+ * of its own; the leader decides which of them vote. See {@code docs/ordered-topics.md}.
  */
 public final class OrderedServer implements Agent {
   /**

@@ -51,7 +51,7 @@ final class OrderedTopic {
     snapshot.chunks().forEach(chunk -> chunks.put(chunk.number(), chunk));
     snapshot.payloads().forEach(payload -> payloads.put(payload.offset(), payload.blob()));
     tail = new ArrayList<>(snapshot.tail());
-    tailBytes = measureRecords(tail);
+    tailBytes = StoredRecord.sumInlineBytes(tail);
   }
 
   Snapshot createSnapshot() {
@@ -68,10 +68,6 @@ final class OrderedTopic {
         List.copyOf(chunks.values()),
         payloadList,
         tail);
-  }
-
-  private static int measureRecords(List<StoredRecord> records) {
-    return records.stream().mapToInt(StoredRecord::measureInlineBytes).sum();
   }
 
   long getStartOffset() {
@@ -151,7 +147,7 @@ final class OrderedTopic {
       chunks.clear();
       tail.subList(0, (int) (startOffset - tailOffset)).clear();
       tailOffset = startOffset;
-      tailBytes = measureRecords(tail);
+      tailBytes = StoredRecord.sumInlineBytes(tail);
     }
     return Outcome.fromValues(startOffset);
   }

@@ -1,5 +1,6 @@
 package dev.ridethrough.broker.ordered;
 
+import java.util.List;
 import java.util.Optional;
 
 /** A record of an ordered topic. If it has a {@code payload}, that blob holds its value. */
@@ -16,6 +17,10 @@ record StoredRecord(long timestampMillis, Optional<BlobId> payload, byte[] value
 
   static StoredRecord fromPayload(long timestampMillis, BlobId payload) {
     return new StoredRecord(timestampMillis, Optional.of(payload), new byte[0]);
+  }
+
+  static int sumInlineBytes(List<StoredRecord> records) {
+    return records.stream().mapToInt(StoredRecord::measureInlineBytes).sum();
   }
 
   /** Returns the approximate size without the payload. */

@@ -312,7 +312,7 @@ public final class RaftReplica {
         return;
       }
       // The only voter commits every configuration itself, so no peer can know a later one.
-      if (isLeader()
+      if (member.getState().role() == RaftRole.LEADER
           && member.getState().votingMemberCount() == 1
           && report.committedMembers().index() > getEffectiveMembers().index()) {
         throw new IllegalStateException(

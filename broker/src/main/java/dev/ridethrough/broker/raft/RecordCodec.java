@@ -86,7 +86,12 @@ public final class RecordCodec<T> {
   }
 
   public byte[] encodeValue(T value) {
-    ByteWriter writer = new ByteWriter(256);
+    return encodeValue(value, 0);
+  }
+
+  /** {@code expectedBytes} saves the repeated growth of the buffer. */
+  public byte[] encodeValue(T value, int expectedBytes) {
+    ByteWriter writer = new ByteWriter(256 + expectedBytes);
     writeValue(writer, value);
     // A large final array grows the buffer to the exact length, which saves its second copy.
     return writer.getLength() == writer.getBuffer().length

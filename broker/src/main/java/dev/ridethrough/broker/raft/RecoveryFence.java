@@ -24,6 +24,9 @@ final class RecoveryFence {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryFence.class);
   private static final long REPORT_TIMEOUT_MILLIS = 5_000;
 
+  /** How long the only voter listens for brokers that joined after its disk was last current. */
+  private static final long DISCOVERY_MILLIS = 700;
+
   /** The term and, for an empty log, the configuration with which the member starts. */
   record Admission(int term, Members members) {}
 
@@ -65,6 +68,10 @@ final class RecoveryFence {
     PeerReport best = own;
     for (PeerReport report : peers.listReports()) {
       best = best.position().isBefore(report.position()) ? report : best;
+    }
+    if (best.effectiveMembers().voters().equals(List.of(address))
+        && peers.getActiveMillis() < DISCOVERY_MILLIS) {
+      return null;
     }
     Set<String> silentAddresses = new TreeSet<>(best.committedMembers().listAddresses());
     silentAddresses.addAll(best.effectiveMembers().listAddresses());

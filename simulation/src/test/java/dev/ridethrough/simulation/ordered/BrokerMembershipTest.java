@@ -9,6 +9,7 @@ import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
 import dev.ridethrough.broker.ordered.OrderedClient;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.TopicSpec;
+import dev.ridethrough.simulation.environment.SimulatedDisk;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -102,6 +103,22 @@ class BrokerMembershipTest {
     cluster.scheduler.runFor(2_000);
     assertThat(listStoreSets()).allMatch(stores -> stores.currentStores().size() == 3);
     checkRecords(500);
+  }
+
+  @Test
+  void refillsTheFoundingBrokerInsteadOfFoundingAnotherCluster() {
+    startCluster(1);
+    cluster.addBroker();
+    cluster.addBroker();
+    waitForVoters("broker0", "broker1", "broker2");
+    cluster.scheduler.runFor(2_000);
+    OrderedCluster.Machine founder = cluster.machines.getFirst();
+    cluster.cutPower(founder);
+    founder.disk = new SimulatedDisk(cluster.scheduler);
+    cluster.startBroker(founder);
+    cluster.waitUntilHealthy();
+    checkRecords(500);
+    cluster.readHistory(history);
   }
 
   @Test
