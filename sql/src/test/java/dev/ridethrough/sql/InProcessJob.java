@@ -18,6 +18,7 @@ import dev.ridethrough.core.result.ResultBuilder;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.operator.Completeness;
+import dev.ridethrough.core.state.operator.GainHistory;
 import dev.ridethrough.core.state.operator.PartialMerger;
 import dev.ridethrough.core.state.operator.ScaleHints;
 import dev.ridethrough.core.state.operator.Segment;
@@ -72,6 +73,7 @@ final class InProcessJob {
           List.of(mergeExactPartials(reduction, startMillis, endMillis));
       ScaleHints hints =
           ScaleHints.fromMergers(plan, reduction.aggregationIndex(), sizeMillis, exactMergers);
+      GainHistory gains = new GainHistory();
       PartialMerger root = new PartialMerger(plan, reduction);
       for (int partition = 0; partition < plan.layout().partitionCount(); partition++) {
         long coveredMillis =
@@ -84,10 +86,10 @@ final class InProcessJob {
                 plan.layout().partitionCount(),
                 coveredMillis,
                 sizeMillis,
-                random.nextBoolean(),
+                random.nextBoolean() ? gains : null,
                 random.nextBoolean() ? hints : null);
         PartialMerger leaf = new PartialMerger(plan, reduction);
-        leaf.addPartial(recoverPartial(partition, startMillis, completeness, random));
+        leaf.addPartial(recoverPartial(partition, startMillis, completeness));
         root.addPartial(leaf.encodePartial());
       }
       tables.add(root.buildTable());
@@ -120,18 +122,17 @@ final class InProcessJob {
         Map.of("status", Settings.formatChoice(result.status()), "groups", groups));
   }
 
-  private byte[] recoverPartial(
-      int partition, long startMillis, Completeness completeness, RandomGenerator random) {
+  private byte[] recoverPartial(int partition, long startMillis, Completeness completeness) {
     Reduction reduction = completeness.reductions().getFirst();
     long backupMillis = startMillis + completeness.coveredMillis();
     AggregationState primary = new AggregationState(plan, reduction.aggregationIndex(), partition);
     Segment prefix = foldBlocks(primary, partition, startMillis, backupMillis);
-    int keyCount = primary.getKeyCount();
-    int heldKeyCount = random.nextBoolean() ? keyCount : random.nextInt(keyCount + 1);
+
     AggregationState standby = new AggregationState(plan, reduction.aggregationIndex(), partition);
-    standby.appendKeys(primary.encodeKeys(0, heldKeyCount));
-    Segment restored =
-        standby.decodeBackup(primary.encodeBackup(List.of(prefix), heldKeyCount, completeness));
+    standby.appendKeys(primary.encodeKeys(0, primary.getKeyCount()));
+    Segment restored = standby.decodeBackup(primary.encodeBackup(List.of(prefix), completeness));
+    // Closing the prefix alone records small gains, so that later partitions omit too much.
+    primary.encodePartial(reduction, List.of(prefix));
     Segment suffix =
         foldBlocks(standby, partition, backupMillis, startMillis + completeness.windowMillis());
     return standby.encodePartial(reduction, List.of(restored, suffix));

@@ -1,28 +1,19 @@
 package dev.ridethrough.benchmarks.operator;
 
 import dev.ridethrough.core.block.Block;
-import dev.ridethrough.core.block.InputRecordCodec;
-import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.QueryPlan;
-import dev.ridethrough.core.plan.Reduction;
-import dev.ridethrough.core.result.ReducedTable;
-import dev.ridethrough.core.result.ResultBuilder;
-import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.state.operator.Completeness;
+import dev.ridethrough.core.state.operator.GainHistory;
 import dev.ridethrough.core.state.operator.ScaleHints;
 import dev.ridethrough.core.state.operator.Segment;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -87,39 +78,45 @@ final class AvailabilityBenchmark implements Callable<Integer> {
 
   private List<Outcome> measureAggregation(
       GridwellInput input, PartitionedAggregation aggregation) {
-    long paneMillis = input.getPlan().paneMillis();
-    Segment[] previousWindow = aggregation.createSegments();
-    for (long startMillis = 0; startMillis < windowMillis; startMillis += paneMillis) {
-      PartitionedAggregation.addSegments(
-          previousWindow, foldRange(input, aggregation, startMillis, startMillis + paneMillis));
-    }
+
     Map<HintSource, ScaleHints> hints = new HashMap<>();
-    hints.put(HintSource.WINDOW, aggregation.computeHints(previousWindow, windowMillis));
+    Map<HintSource, GainHistory> gains = new HashMap<>();
+    // The first window gives the hints, and the second the evidence for omitting light keys.
+    runWindow(input, aggregation, 0, hints, gains);
+    runWindow(input, aggregation, windowMillis, hints, gains);
+    return runWindow(input, aggregation, 2 * windowMillis, hints, gains);
+  }
+
+  private List<Outcome> runWindow(
+      GridwellInput input,
+      PartitionedAggregation aggregation,
+      long startMillis,
+      Map<HintSource, ScaleHints> hints,
+      Map<HintSource, GainHistory> gains) {
     Segment[] window = aggregation.createSegments();
     Map<Integer, Segment[]> suffixes = new TreeMap<>();
     List<Backup> backups = new ArrayList<>();
     for (int step = 1; step <= STEP_COUNT; step++) {
       long coveredMillis = step * windowMillis / STEP_COUNT;
-      long endMillis = windowMillis + coveredMillis;
+      long endMillis = startMillis + coveredMillis;
       Segment[] rows =
           foldRange(
-              input, aggregation, windowMillis + (step - 1) * windowMillis / STEP_COUNT, endMillis);
+              input, aggregation, startMillis + (step - 1) * windowMillis / STEP_COUNT, endMillis);
       PartitionedAggregation.addSegments(window, rows);
       suffixes.values().forEach(suffix -> PartitionedAggregation.addSegments(suffix, rows));
       if (backupSteps.contains(step)) {
         suffixes.put(step, aggregation.createSegments());
-        long paneEndMillis = endMillis / paneMillis * paneMillis;
-        hints.put(
-            HintSource.PANE,
-            aggregation.computeHints(
-                foldRange(input, aggregation, paneEndMillis - paneMillis, paneEndMillis),
-                paneMillis));
+        hints.put(HintSource.PANE, computePaneHints(input, aggregation, endMillis));
         for (HintSource source : HintSource.values()) {
           for (boolean omitsLightKeys :
               aggregation.hasMembers() ? List.of(false, true) : List.of(false)) {
             Completeness completeness =
                 aggregation.createCompleteness(
-                    coveredMillis, windowMillis, omitsLightKeys, hints.get(source));
+                    1,
+                    coveredMillis,
+                    windowMillis,
+                    omitsLightKeys ? gains.computeIfAbsent(source, _ -> new GainHistory()) : null,
+                    hints.get(source));
             backups.add(
                 new Backup(
                     step, source, omitsLightKeys, aggregation.encodeBackups(window, completeness)));
@@ -128,12 +125,12 @@ final class AvailabilityBenchmark implements Callable<Integer> {
       }
     }
     Map<String, WindowResult> exactResults =
-        buildResults(input.getPlan(), aggregation, List.<Segment[]>of(window), true);
+        aggregation.buildResults(List.<Segment[]>of(window), windowMillis, true);
+    hints.put(HintSource.WINDOW, aggregation.computeHints(window, windowMillis));
     return backups.stream()
         .map(
             backup ->
                 restoreBackup(
-                    input.getPlan(),
                     aggregation,
                     backup,
                     Objects.requireNonNull(suffixes.get(backup.step())),
@@ -142,7 +139,6 @@ final class AvailabilityBenchmark implements Callable<Integer> {
   }
 
   private Outcome restoreBackup(
-      JobPlan plan,
       PartitionedAggregation aggregation,
       Backup backup,
       Segment[] suffix,
@@ -156,76 +152,30 @@ final class AvailabilityBenchmark implements Callable<Integer> {
                     aggregation.getState(partition).decodeBackup(backup.bytes().get(partition)))
             .toArray(Segment[]::new);
     Map<String, WindowResult> results =
-        buildResults(plan, aggregation, List.of(restored, suffix), false);
-    long unavailableCount = 0;
-    long violationCount = 0;
-    for (Map.Entry<String, WindowResult> entry : exactResults.entrySet()) {
-      List<WindowResult.Group> groups =
-          Objects.requireNonNull(results.get(entry.getKey())).groups();
-      List<WindowResult.Group> exactGroups = entry.getValue().groups();
-      for (int index = 0; index < exactGroups.size(); index++) {
-        if (groups.isEmpty() || groups.get(index).status() == ResultStatus.UNAVAILABLE) {
-          unavailableCount++;
-        } else if (!containsGroup(groups.get(index), exactGroups.get(index))) {
-          violationCount++;
-        }
-      }
-    }
+        aggregation.buildResults(List.of(restored, suffix), windowMillis, false);
+    ResultComparison comparison = ResultComparison.compareResults(results, exactResults);
     return new Outcome(
         List.copyOf(results.keySet()),
         100 * backup.step() / STEP_COUNT,
         backup.hints(),
         backup.omitsLightKeys(),
         backup.bytes().stream().mapToLong(bytes -> bytes.length).sum(),
-        unavailableCount,
-        violationCount);
+        comparison.unavailableGroupCount(),
+        comparison.violationCount());
   }
 
-  /** Returns whether the last column's bounds contain the exact value at each position. */
-  private static boolean containsGroup(WindowResult.Group group, WindowResult.Group exactGroup) {
-    return group.key().equals(exactGroup.key())
-        && group.rows().size() == exactGroup.rows().size()
-        && IntStream.range(0, group.rows().size())
-            .allMatch(
-                index -> {
-                  BigDecimal value =
-                      (BigDecimal)
-                          Objects.requireNonNull(exactGroup.rows().get(index).values().getLast());
-                  WindowResult.Bounds bounds =
-                      Objects.requireNonNull(group.rows().get(index).bounds().getLast());
-                  return bounds.lower().compareTo(value) <= 0
-                      && value.compareTo(bounds.upper()) <= 0;
-                });
-  }
-
-  private Map<String, WindowResult> buildResults(
-      JobPlan plan, PartitionedAggregation aggregation, List<Segment[]> parts, boolean exact) {
-    Map<String, WindowResult> results = new LinkedHashMap<>();
-    for (int queryIndex = 0; queryIndex < plan.queries().size(); queryIndex++) {
-      QueryPlan query = plan.queries().get(queryIndex);
-      Reduction reduction = query.reductions().getFirst();
-      if (query.window().sizeMillis() == windowMillis
-          && reduction.aggregationIndex() == aggregation.getIndex()) {
-        ReducedTable table =
-            aggregation
-                .mergePartials(reduction, aggregation.encodePartials(reduction, parts))
-                .buildTable();
-        results.put(
-            query.name(),
-            new ResultBuilder(plan, queryIndex)
-                .buildResult(2 * windowMillis, 0, exact, List.of(table)));
-      }
-    }
-    return results;
+  /** Returns the hints of the last whole pane before {@code endMillis}, or else of the first. */
+  private static ScaleHints computePaneHints(
+      GridwellInput input, PartitionedAggregation aggregation, long endMillis) {
+    long paneMillis = input.getPlan().paneMillis();
+    long paneEndMillis = Math.max(1, endMillis / paneMillis) * paneMillis;
+    return aggregation.computeHints(
+        foldRange(input, aggregation, paneEndMillis - paneMillis, paneEndMillis), paneMillis);
   }
 
   private static Segment[] foldRange(
       GridwellInput input, PartitionedAggregation aggregation, long fromMillis, long toMillis) {
-    InputRecordCodec codec = new InputRecordCodec(input.getPlan());
-    List<Block> blocks =
-        input.encodeBlocks(fromMillis, toMillis).stream()
-            .map(block -> (Block) codec.decodeRecord(block.bytes()))
-            .toList();
+    List<Block> blocks = input.createBlocks(fromMillis, toMillis);
     Segment[] segments = aggregation.createSegments();
     aggregation
         .listPartitions()

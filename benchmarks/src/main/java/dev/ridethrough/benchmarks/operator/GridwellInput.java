@@ -1,8 +1,10 @@
 package dev.ridethrough.benchmarks.operator;
 
+import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.BlockEncoder;
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.block.EncodedBlock;
+import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.generator.Population;
@@ -79,6 +81,13 @@ final class GridwellInput {
                 encoder.encodeBlocks(
                     convertBatch(generateBatch(sequence)), sequence, Long.MAX_VALUE))
         .flatMap(List::stream)
+        .toList();
+  }
+
+  List<Block> createBlocks(long fromMillis, long toMillis) {
+    InputRecordCodec codec = new InputRecordCodec(plan);
+    return encodeBlocks(fromMillis, toMillis).stream()
+        .map(block -> (Block) codec.decodeRecord(block.bytes()))
         .toList();
   }
 

@@ -185,10 +185,9 @@ final class OperatorBenchmark implements Callable<Integer> {
     Map<String, Completeness> variants = new LinkedHashMap<>();
     variants.put("exact", Completeness.EXACT);
     variants.put(
-        "rounded", aggregation.createCompleteness(coveredMillis, 2 * coveredMillis, false, hints));
-    variants.put(
-        "heavy",
-        aggregation.createCompleteness(coveredMillis, coveredMillis * 10 / 9, true, hints));
+        "rounded",
+        aggregation.createCompleteness(1, coveredMillis, 2 * coveredMillis, null, hints));
+
     variants.forEach(
         (name, completeness) -> {
           List<byte[]> backups = new ArrayList<>();

@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "operators",
     description = "Measures the operators without a cluster.",
-    subcommands = {OperatorBenchmark.class, AvailabilityBenchmark.class})
+    subcommands = {OperatorBenchmark.class, AvailabilityBenchmark.class, CheckpointBenchmark.class})
 public final class OperatorBenchmarks {}

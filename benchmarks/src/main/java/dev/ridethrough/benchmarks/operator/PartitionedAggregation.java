@@ -1,14 +1,21 @@
 package dev.ridethrough.benchmarks.operator;
 
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.result.ReducedTable;
+import dev.ridethrough.core.result.ResultBuilder;
+import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.operator.Completeness;
+import dev.ridethrough.core.state.operator.GainHistory;
 import dev.ridethrough.core.state.operator.PartialMerger;
 import dev.ridethrough.core.state.operator.ScaleHints;
 import dev.ridethrough.core.state.operator.Segment;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -93,18 +100,44 @@ final class PartitionedAggregation {
     return ScaleHints.decodeHints(plan, aggregationIndex, bytes);
   }
 
-  /** Returns the completeness that spends the job's whole error budget on all partitions. */
+  /** Returns the result of each query of this aggregation and window size, by name. */
+  Map<String, WindowResult> buildResults(List<Segment[]> parts, long windowMillis, boolean exact) {
+    Map<String, WindowResult> results = new LinkedHashMap<>();
+    for (int queryIndex = 0; queryIndex < plan.queries().size(); queryIndex++) {
+      QueryPlan query = plan.queries().get(queryIndex);
+      Reduction reduction = query.reductions().getFirst();
+      if (query.window().sizeMillis() == windowMillis
+          && reduction.aggregationIndex() == getIndex()) {
+        ReducedTable table =
+            mergePartials(reduction, encodePartials(reduction, parts)).buildTable();
+        results.put(
+            query.name(),
+            new ResultBuilder(plan, queryIndex)
+                .buildResult(2 * windowMillis, 0, exact, List.of(table)));
+      }
+    }
+    return results;
+  }
+
+  /**
+   * Returns the completeness that spends {@code budgetShare} of the job's error budget on all
+   * partitions.
+   */
   Completeness createCompleteness(
-      long coveredMillis, long windowMillis, boolean omitsLightKeys, @Nullable ScaleHints hints) {
+      double budgetShare,
+      long coveredMillis,
+      long windowMillis,
+      @Nullable GainHistory gains,
+      @Nullable ScaleHints hints) {
     double relativeError = plan.queries().getFirst().errorBudget().relative().doubleValue();
     return new Completeness(
         listReductions(),
-        relativeError,
+        budgetShare * relativeError,
         0,
         states.length,
         coveredMillis,
         windowMillis,
-        omitsLightKeys,
+        gains,
         hints);
   }
 
@@ -112,9 +145,7 @@ final class PartitionedAggregation {
   List<byte[]> encodeBackups(Segment[] segments, Completeness completeness) {
     return listPartitions()
         .mapToObj(
-            partition ->
-                states[partition].encodeBackup(
-                    List.of(segments[partition]), states[partition].getKeyCount(), completeness))
+            partition -> states[partition].encodeBackup(List.of(segments[partition]), completeness))
         .toList();
   }
 }

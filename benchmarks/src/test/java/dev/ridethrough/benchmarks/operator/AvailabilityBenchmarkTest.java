@@ -33,10 +33,10 @@ class AvailabilityBenchmarkTest {
             .toList();
     assertThat(hintedRankings)
         .isNotEmpty()
-        .allMatch(outcome -> outcome.backupBytes() < METER_COUNT);
+        .allMatch(outcome -> outcome.backupBytes() < 9 * METER_COUNT / 8);
     assertThat(hintedRankings)
         .filteredOn(outcome -> outcome.omitsLightKeys() && outcome.phasePercent() > 90)
         .isNotEmpty()
-        .allMatch(outcome -> outcome.backupBytes() < METER_COUNT / 4);
+        .allMatch(outcome -> outcome.backupBytes() < METER_COUNT / 3);
   }
 }

@@ -65,6 +65,25 @@ public final class ByteReader {
     return (long) ByteWriter.LONG_VIEW.get(buffer, skipBytes(Long.BYTES));
   }
 
+  /**
+   * Fills the first {@code byteCount} little-endian bytes of {@code words}, and zeroes the rest of
+   * the last word.
+   */
+  public void readWords(long[] words, int byteCount) {
+    int start = skipBytes(byteCount);
+    int wordCount = byteCount / Long.BYTES;
+    for (int index = 0; index < wordCount; index++) {
+      words[index] = (long) ByteWriter.LONG_VIEW.get(buffer, start + index * Long.BYTES);
+    }
+    if (byteCount % Long.BYTES > 0) {
+      long word = 0;
+      for (int index = byteCount - 1; index >= wordCount * Long.BYTES; index--) {
+        word = word << Byte.SIZE | buffer[start + index] & 0xFF;
+      }
+      words[wordCount] = word;
+    }
+  }
+
   public long readVarLong() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {

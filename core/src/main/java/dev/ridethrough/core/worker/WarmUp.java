@@ -68,7 +68,7 @@ public final class WarmUp {
   /** Folds the rows, restores them from a backup, and merges the partials of both copies. */
   private ReducedTable reduceRows(Reduction reduction, double relativeError) {
     Completeness completeness =
-        new Completeness(List.of(reduction), relativeError, 0, 1, 99, 100, true, null);
+        new Completeness(List.of(reduction), relativeError, 0, 1, 99, 100, null, null);
     AggregationState primary = new AggregationState(plan, reduction.aggregationIndex(), 0);
     Segment pane = primary.createSegment();
     blocks.forEach(pane::addRows);
@@ -78,8 +78,7 @@ public final class WarmUp {
     AggregationState standby = new AggregationState(plan, reduction.aggregationIndex(), 0);
     int keyCount = primary.getKeyCount();
     standby.appendKeys(primary.encodeKeys(0, keyCount));
-    Segment restored =
-        standby.decodeBackup(primary.encodeBackup(List.of(window), keyCount, completeness));
+    Segment restored = standby.decodeBackup(primary.encodeBackup(List.of(window), completeness));
 
     PartialMerger leaf = new PartialMerger(plan, reduction);
     leaf.addPartial(primary.encodePartial(reduction, List.of(pane)));

@@ -65,11 +65,19 @@ final class Accumulator {
 
   /** Must be called after elements of {@link #getLows} have been made larger in magnitude. */
   void measureMagnitude() {
+    maxMagnitude = hasCarries() ? Double.POSITIVE_INFINITY : mergeMagnitudeBits() + 1.0;
+  }
+
+  /**
+   * Returns a limit such that each element of {@link #getLows} is from {@code ~limit} to {@code
+   * limit}.
+   */
+  long mergeMagnitudeBits() {
     long magnitudeBits = 0;
     for (long low : lows) {
       magnitudeBits |= low ^ low >> 63;
     }
-    maxMagnitude = hasCarries() ? Double.POSITIVE_INFINITY : magnitudeBits + 1.0;
+    return magnitudeBits;
   }
 
   BitVector getNonNullSlots() {
@@ -236,6 +244,21 @@ final class Accumulator {
     return accumulator;
   }
 
+  void writeCarries(ByteWriter writer, int[] slots) {
+    IntegerCodec.writeLongs(
+        writer, Arrays.stream(slots).mapToLong(this::getCarry).toArray(), slots.length);
+  }
+
+  static long[] readCarries(ByteReader reader, int count) {
+    long[] carries = IntegerCodec.readLongs(reader, count);
+    for (long carry : carries) {
+      if (carry > MAX_DECODED_CARRY || carry < -MAX_DECODED_CARRY) {
+        throw new FormatException("carry=%d exceeds limit=%d".formatted(carry, MAX_DECODED_CARRY));
+      }
+    }
+    return carries;
+  }
+
   long getRetainedBytes() {
     return (long) Long.BYTES * lows.length * (hasCarries() ? 2 : 1)
         + nonNullSlots.getRetainedBytes();
@@ -254,13 +277,7 @@ final class Accumulator {
     accumulator.nonNullSlots.setRange(0, count);
     accumulator.lows = IntegerCodec.readLongs(reader, count);
     if (reader.readBoolean()) {
-      accumulator.carries = IntegerCodec.readLongs(reader, count);
-      for (long carry : accumulator.carries) {
-        if (carry > MAX_DECODED_CARRY || carry < -MAX_DECODED_CARRY) {
-          throw new FormatException(
-              "carry=%d exceeds limit=%d".formatted(carry, MAX_DECODED_CARRY));
-        }
-      }
+      accumulator.carries = readCarries(reader, count);
     }
     accumulator.measureMagnitude();
     return accumulator;
@@ -300,7 +317,7 @@ final class Accumulator {
     return carries == null ? 0 : carries[slot];
   }
 
-  private void setCarry(int slot, long carry) {
+  void setCarry(int slot, long carry) {
     if (carries == null) {
       if (carry == 0) {
         return;

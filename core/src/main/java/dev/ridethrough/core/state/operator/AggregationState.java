@@ -41,11 +41,6 @@ public final class AggregationState {
     buffer = new RowBuffer(this, plan.listLogColumns(), partition);
   }
 
-  /** Returns whether a backup decodes to an exact segment. */
-  public static boolean isExactBackup(byte[] backup) {
-    return BackupDecoder.readExactFlag(new ByteReader(backup));
-  }
-
   public Segment createSegment() {
     return new Segment(this);
   }
@@ -65,7 +60,7 @@ public final class AggregationState {
    * Encodes the keys with IDs in {@code [fromId, toId)}, for a replica with {@code fromId} keys.
    */
   public byte[] encodeKeys(int fromId, int toId) {
-    Objects.checkFromToIndex(fromId, toId, getKeyCount());
+    Objects.checkFromToIndex(fromId, toId, toId <= getFoldedKeyCount() ? toId : getKeyCount());
     ByteWriter writer = new ByteWriter().writeByte(KEYS_VERSION).writeVarLong(fromId);
     dictionary.writeKeys(writer, IntStream.range(fromId, toId).toArray());
     return writer.toByteArray();
@@ -113,17 +108,45 @@ public final class AggregationState {
     return true;
   }
 
-  /**
-   * Encodes the sum of disjoint parts for a standby that holds the first {@code heldKeyCount} keys.
-   */
-  public byte[] encodeBackup(List<Segment> parts, int heldKeyCount, Completeness completeness) {
-    return BackupEncoder.encodeBackup(
-        Snapshot.fromSegments(this, parts), heldKeyCount, completeness);
+  /** Encodes the sum of disjoint parts, for a replica that holds every key folded by then. */
+  public byte[] encodeBackup(List<Segment> parts, Completeness completeness) {
+    return new BackupEncoder(Snapshot.fromSegments(this, parts), completeness, null, null)
+        .encodeBackup();
   }
 
-  /** Restores a backup on the replica. Keys that the backup has inline are added to this state. */
+  /**
+   * Encodes a segment that still receives rows, as an increment if few keys have changed.
+   *
+   * @param allowsIncrement whether the replica holds every earlier checkpoint of {@code segment}
+   * @param earlierParts the rest of the longer windows that the checkpoint must serve too. It omits
+   *     only keys that the latest backup of each of them omitted.
+   */
+  public byte[] encodeCheckpoint(
+      Segment segment,
+      Completeness completeness,
+      boolean allowsIncrement,
+      List<Segment> earlierParts) {
+    Snapshot snapshot = Snapshot.fromSegments(this, List.of(segment));
+    boolean isDense = snapshot.table().keyIds() == null;
+    BitVector changedKeys = snapshot.tracker().takeChangedKeys(isDense);
+    BitVector omittableKeys =
+        earlierParts.stream()
+            .map(part -> part.getTracker().getOmittedKeys())
+            .reduce(BitVector::intersectBits)
+            .orElse(null);
+    return new BackupEncoder(
+            snapshot, completeness, allowsIncrement && isDense ? changedKeys : null, omittableKeys)
+        .encodeBackup();
+  }
+
+  /** Restores a whole backup on the replica. */
   public Segment decodeBackup(byte[] backup) {
-    return BackupDecoder.decodeBackup(this, backup);
+    return decodeBackups(List.of(backup));
+  }
+
+  /** Restores a whole checkpoint and the increments that followed it. */
+  public Segment decodeBackups(List<byte[]> backups) {
+    return BackupDecoder.decodeBackups(this, backups);
   }
 
   /** Encodes a reduction of the sum of disjoint parts, for a {@link PartialMerger}. */

@@ -2,70 +2,111 @@ package dev.ridethrough.core.state.operator;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.FormatException;
-import dev.ridethrough.core.plan.Measure;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** Restores a segment from what {@link BackupEncoder} wrote. */
+/** Restores what {@link BackupEncoder} wrote, directly into the arrays of a segment. */
 final class BackupDecoder {
-  private BackupDecoder() {}
 
-  static boolean readExactFlag(ByteReader reader) {
-    reader.checkVersion("backup", BackupEncoder.VERSION);
-    return reader.readBoolean();
+  private final ByteReader reader;
+  private final SlotGroups groups;
+  private final int slotCount;
+
+  private BackupDecoder(ByteReader reader, SlotGroups groups, int slotCount) {
+    this.reader = reader;
+    this.groups = groups;
+    this.slotCount = slotCount;
   }
 
-  static Segment decodeBackup(AggregationState state, byte[] bytes) {
-    List<Measure.Kind> kinds = state.getSchema().measureKinds();
-    KeyDictionary dictionary = state.getDictionary();
-    ByteReader reader = new ByteReader(bytes);
-    boolean exact = readExactFlag(reader);
-    int[] keyIds = readKeys(reader, dictionary);
-    int[] valuePositions = IntegerCodec.readIndexes(reader, keyIds.length);
-    int[] keyGroups = dictionary.listGroupIds(keyIds);
-    IdNumbering numbering = new IdNumbering(dictionary.getGroupCount(), keyIds.length);
-    numbering.resolveIds(keyGroups, keyGroups.length);
-    int[] groupIds = numbering.listIds();
-    @Nullable Omission[] omissions = Omission.readOmissions(reader, groupIds.length, kinds.size());
-    int[][] shifts = new int[kinds.size()][];
-    Arrays.setAll(
-        shifts, _ -> IntegerCodec.readInts(reader, groupIds.length, RoundingPolicy.MAX_SHIFT + 1));
-    MeasureColumn[] values = MeasureColumn.readColumns(reader, kinds, valuePositions.length);
-    int[] valueGroups = IntMapping.selectAscending(keyGroups, valuePositions);
-    for (int index = 0; index < values.length; index++) {
-      values[index].dequantizeBounds(valueGroups, shifts[index]);
-    }
-
-    Segment segment = state.createSegment();
-    for (int group = 0; group < groupIds.length; group++) {
-      if (omissions[group] != null) {
-        segment.getOmissions().put(groupIds[group], omissions[group]);
+  /** {@code backups} are a whole backup and its increments, each of which replaces some keys. */
+  static Segment decodeBackups(AggregationState state, List<byte[]> backups) {
+    KeySlots slots = KeySlots.createDense(state.getSchema().measureKinds());
+    boolean exact = true;
+    for (int index = 0; index < backups.size(); index++) {
+      ByteReader reader = new ByteReader(backups.get(index));
+      BackupHeader header = BackupHeader.readFrom(reader);
+      exact &= header.exact();
+      int keyCount = readKeyCount(reader, state.getDictionary());
+      int slotCount = IntegerCodec.checkRange(reader.readVarLong(), keyCount + 1);
+      int[] keyIds = reader.readOptional(() -> IntegerCodec.readInts(reader, slotCount, keyCount));
+      if (header.incremental() != index > 0 || (keyIds != null && backups.size() > 1)) {
+        throw new FormatException(
+            "backup at index=%d of count=%d has incremental=%s and sparse=%s"
+                .formatted(index, backups.size(), header.incremental(), keyIds != null));
+      }
+      new BackupDecoder(reader, SlotGroups.fromSlots(state, slotCount, keyIds), slotCount)
+          .readSlots(slots, header.omitsValues());
+      if (keyIds != null) {
+        MeasureColumn[] measures = slots.getMeasures();
+        slots = new KeySlots(state.getSchema().measureKinds());
+        slots.addEntries(keyIds, measures, state.getDictionary().getKeyCount());
       }
     }
-    if (!segment.getOmissions().isEmpty()) {
-      Snapshot.addOmittedBounds(state.getSchema(), values, valueGroups, omissions, -1);
-    }
-    int[] valueKeyIds = IntMapping.selectAscending(keyIds, valuePositions);
-    if (valueKeyIds.length < keyIds.length) {
-      // A member without a kept value stores 0, which is not NULL.
-      segment.addEntries(keyIds, MeasureColumn.createZeros(kinds, keyIds.length), exact);
-    }
-    segment.addEntries(valueKeyIds, values, exact);
-    return segment;
+    return new Segment(state, slots, exact);
   }
 
-  private static int[] readKeys(ByteReader reader, KeyDictionary dictionary) {
+  private static int readKeyCount(ByteReader reader, KeyDictionary dictionary) {
     int heldKeyCount = reader.readVarInt();
     if (heldKeyCount > dictionary.getKeyCount()) {
       throw new FormatException(
           "backup has heldKeyCount=%d, but the dictionary has keyCount=%d"
               .formatted(heldKeyCount, dictionary.getKeyCount()));
     }
-    int[] heldIds = IntegerCodec.readIndexes(reader, heldKeyCount);
-    int[] inlineIds = dictionary.resolveKeys(reader);
-    int[] keyIds = Arrays.copyOf(heldIds, heldIds.length + inlineIds.length);
-    System.arraycopy(inlineIds, 0, keyIds, heldIds.length, inlineIds.length);
-    return keyIds;
+    return heldKeyCount;
+  }
+
+  private void readSlots(KeySlots slots, boolean omitsValues) {
+    slots.ensureCapacity(slotCount);
+    BitVector listedSlots = readBits();
+    BitVector keptSlots = omitsValues ? readBits().intersectBits(listedSlots) : listedSlots;
+
+    slots.getPresentSlots().addAll(listedSlots);
+    for (MeasureColumn column : slots.getMeasures()) {
+      BitVector nullSlots = readBits().intersectBits(keptSlots);
+      BitVector nonNullSlots = listedSlots.subtractBits(nullSlots);
+      if (omitsValues) {
+        // Whole words are faster to fill, so the kept slots are filled too, and then overwritten.
+        fillSlots(column, nonNullSlots.getWords(0), reader.readVarLong() & Long.MAX_VALUE);
+      }
+      new BackupColumn(
+              keptSlots.subtractBits(nullSlots),
+              groups.groupOfSlot(),
+              reader.readOptional(this::readShifts))
+          .readColumn(reader, column);
+      column.markOverwritten(nonNullSlots);
+    }
+  }
+
+  private static void fillSlots(MeasureColumn column, long[] words, long limit) {
+    column.separateBounds();
+    for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+      fillWord(words[wordIndex], wordIndex << 6, column.getLower().getLows(), ~limit);
+      fillWord(words[wordIndex], wordIndex << 6, column.getUpper().getLows(), limit);
+    }
+  }
+
+  private static void fillWord(long word, int firstSlot, long[] values, long value) {
+    if (word == -1) {
+      Arrays.fill(values, firstSlot, firstSlot + Long.SIZE, value);
+      return;
+    }
+    for (long bits = word; bits != 0; bits &= bits - 1) {
+      values[firstSlot + Long.numberOfTrailingZeros(bits)] = value;
+    }
+  }
+
+  private BitVector readBits() {
+    return BitmapCodec.readBits(reader, slotCount);
+  }
+
+  private int[] readShifts() {
+    int[] order = groups.listInPortableOrder();
+    int count = IntegerCodec.checkRange(reader.readVarLong(), order.length + 1);
+    int[] shifts = IntegerCodec.readInts(reader, count, RoundingPolicy.MAX_SHIFT + 1);
+    int[] shiftsByGroup = new int[groups.groupIds().length];
+    for (int position = 0; position < count; position++) {
+      shiftsByGroup[order[position]] = shifts[position];
+    }
+    return shiftsByGroup;
   }
 }

@@ -1,88 +1,96 @@
 package dev.ridethrough.core.state.operator;
 
 import dev.ridethrough.core.codec.ByteWriter;
-import dev.ridethrough.core.plan.Reduction;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a snapshot as a backup, which {@link BackupDecoder} reads. In order:
  *
  * <ol>
- *   <li>the version, and whether the backup is exact;
- *   <li>the listed keys: IDs for those that the standby holds, then the others inline;
- *   <li>the positions, among the listed keys, of those whose values are kept;
- *   <li>the omissions, and each measure's shifts, by group in order of first appearance;
- *   <li>the kept values, each shifted right by its group's shift.
+ *   <li>the {@link BackupHeader};
+ *   <li>the listed keys: all present ones, or in an increment those that have changed;
+ *   <li>those among them whose values are kept;
+ *   <li>for each measure, its NULL slots, the limit of the omitted values, each group's shift, and
+ *       the kept values.
  * </ol>
  */
 final class BackupEncoder {
-  static final int VERSION = 1;
 
-  private BackupEncoder() {}
+  private final Snapshot snapshot;
+  private final MemberTable table;
+  private final boolean incremental;
+  private final BitVector listedSlots;
+  private final OmissionPolicy.Selection omission;
+  private final BitVector keptSlots;
+  private final int[][] shiftsByMeasure;
 
-  static byte[] encodeBackup(Snapshot snapshot, int heldKeyCount, Completeness completeness) {
-    MemberTable table = snapshot.table();
-    List<RankingForecast> forecasts = new ArrayList<>();
-    for (Reduction reduction : completeness.reductions()) {
-      if (completeness.allowsError()
-          && reduction instanceof Reduction.TopMembers ranking
-          && forecasts.stream().noneMatch(forecast -> forecast.ranking().equals(ranking))) {
-        forecasts.add(RankingForecast.fromSnapshot(snapshot, ranking, completeness));
-      }
-    }
-    OmissionPolicy.Selection selection =
-        new OmissionPolicy(snapshot, completeness, forecasts).selectMembers(heldKeyCount);
-    int[] listedSlots = selection.listedSlots();
-    int[] valueSlots = IntMapping.selectAscending(listedSlots, selection.valuePositions());
+  /**
+   * Chooses what the backup keeps.
+   *
+   * @param changedKeys the keys of an increment of a dense snapshot, or null for a whole backup
+   * @param omittableKeys restricts the keys whose values may be omitted, unless it is null
+   */
+  BackupEncoder(
+      Snapshot snapshot,
+      Completeness completeness,
+      @Nullable BitVector changedKeys,
+      @Nullable BitVector omittableKeys) {
+    this.snapshot = snapshot;
+    table = snapshot.table();
+    incremental = changedKeys != null;
+    listedSlots = changedKeys == null ? table.presentSlots() : changedKeys;
+    OmissionPolicy omissionPolicy = new OmissionPolicy(snapshot, completeness, listedSlots);
+    List<RankingForecast> forecasts = omissionPolicy.forecastRankings();
+    omission = omissionPolicy.selectSlots(forecasts, omittableKeys);
+    keptSlots = listedSlots.subtractBits(omission.slots());
+    RoundingPolicy rounding = new RoundingPolicy(snapshot, completeness, forecasts);
+    shiftsByMeasure = new int[table.measures().length][];
+    Arrays.setAll(shiftsByMeasure, index -> rounding.chooseShifts(index, keptSlots.countBits()));
+  }
 
-    int[][] shifts =
-        chooseShifts(new RoundingPolicy(snapshot, completeness, forecasts), table, valueSlots);
+  byte[] encodeBackup() {
+    boolean omitsValues = omission.slots().countBits() > 0;
     boolean exact =
         snapshot.exact()
-            && Arrays.stream(selection.omissions()).allMatch(Objects::isNull)
-            && Arrays.stream(shifts).flatMapToInt(Arrays::stream).allMatch(shift -> shift == 0);
-
-    ByteWriter writer = new ByteWriter().writeByte(VERSION).writeBoolean(exact);
-    writeKeys(writer, snapshot.dictionary(), table.listKeyIds(listedSlots), heldKeyCount);
-    IntegerCodec.writeIndexes(writer, selection.valuePositions());
-    IdNumbering numbering = new IdNumbering(table.groupCount(), listedSlots.length);
-    for (int index = 0;
-        index < listedSlots.length && numbering.getCount() < table.groupCount();
-        index++) {
-      numbering.resolveId(table.groupOfSlot()[listedSlots[index]]);
+            && !omitsValues
+            && Arrays.stream(shiftsByMeasure).allMatch(shifts -> shifts.length == 0);
+    int expectedBytes = 256 + table.slotCount() / 4 + 3 * keptSlots.countBits();
+    ByteWriter writer = new ByteWriter(expectedBytes);
+    new BackupHeader(exact, incremental, omitsValues).writeTo(writer);
+    writeKeys(writer);
+    if (omitsValues) {
+      BitmapCodec.writeBits(writer, keptSlots, table.slotCount());
     }
-    int[] groups = numbering.listIds();
-    Omission.writeOmissions(writer, selection.omissions(), groups, shifts.length);
-    MeasureColumn[] values = MeasureColumn.selectSlots(table.measures(), valueSlots);
-    for (int index = 0; index < values.length; index++) {
-      IntegerCodec.writeInts(writer, IntMapping.selectValues(shifts[index], groups), groups.length);
-      values[index].quantizeBounds(valueSlots, table.groupOfSlot(), shifts[index]);
+    for (int index = 0; index < shiftsByMeasure.length; index++) {
+      writeMeasure(writer, index, omitsValues);
     }
-    MeasureColumn.writeColumns(writer, values, valueSlots.length);
+    snapshot.tracker().setOmittedKeys(table.keyIds() == null ? omission.slots() : new BitVector());
     return writer.toByteArray();
   }
 
-  private static int[][] chooseShifts(RoundingPolicy policy, MemberTable table, int[] valueSlots) {
-    int[] valueCounts = new int[table.groupCount()];
-    int[] groupOfSlot = table.groupOfSlot();
-    for (int slot : valueSlots) {
-      valueCounts[groupOfSlot[slot]]++;
-    }
-    int[][] shifts = new int[table.measures().length][];
-    Arrays.setAll(shifts, index -> policy.chooseShifts(index, valueCounts));
-    return shifts;
+  private void writeKeys(ByteWriter writer) {
+    writer.writeVarLong(snapshot.dictionary().getKeyCount()).writeVarLong(table.slotCount());
+    writer.writeOptional(table.keyIds(), ids -> IntegerCodec.writeInts(writer, ids, ids.length));
+    BitmapCodec.writeBits(writer, listedSlots, table.slotCount());
   }
 
-  private static void writeKeys(
-      ByteWriter writer, KeyDictionary dictionary, int[] keyIds, int heldKeyCount) {
-    int position = Arrays.binarySearch(keyIds, heldKeyCount);
-    int heldCount = position >= 0 ? position : -position - 1;
-    writer.writeVarLong(heldKeyCount);
-    IntegerCodec.writeIndexes(writer, IntArrays.trim(keyIds, heldCount));
-    dictionary.writeKeys(writer, Arrays.copyOfRange(keyIds, heldCount, keyIds.length));
+  private void writeMeasure(ByteWriter writer, int measureIndex, boolean omitsValues) {
+    MeasureColumn column = table.measures()[measureIndex];
+    BitVector nullSlots = keptSlots.subtractBits(column.getLower().getNonNullSlots());
+    BitmapCodec.writeBits(writer, nullSlots, table.slotCount());
+    if (omitsValues) {
+      writer.writeVarLong(omission.limitsByMeasure()[measureIndex]);
+    }
+    int[] shifts = shiftsByMeasure[measureIndex].length == 0 ? null : shiftsByMeasure[measureIndex];
+    writer.writeOptional(shifts, values -> writeShifts(writer, values));
+    new BackupColumn(keptSlots.subtractBits(nullSlots), table.groupOfSlot(), shifts)
+        .writeColumn(writer, column);
+  }
+
+  private void writeShifts(ByteWriter writer, int[] shiftsByGroup) {
+    int[] shifts = IntMapping.selectValues(shiftsByGroup, snapshot.groups().listInPortableOrder());
+    IntegerCodec.writeInts(writer.writeVarLong(shifts.length), shifts, shifts.length);
   }
 }

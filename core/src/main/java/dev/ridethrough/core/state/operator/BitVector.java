@@ -61,10 +61,24 @@ final class BitVector {
     }
   }
 
-  void removeAll(BitVector other) {
+  /** Returns a new vector with the bits of this one that {@code other} lacks. */
+  BitVector subtractBits(BitVector other) {
+    BitVector difference = new BitVector();
+    difference.words = words.clone();
     for (int index = 0; index < Math.min(words.length, other.words.length); index++) {
-      words[index] &= ~other.words[index];
+      difference.words[index] &= ~other.words[index];
     }
+    return difference;
+  }
+
+  /** Returns a new vector with the bits that both have. */
+  BitVector intersectBits(BitVector other) {
+    BitVector intersection = new BitVector();
+    intersection.words = Arrays.copyOf(words, Math.min(words.length, other.words.length));
+    for (int index = 0; index < intersection.words.length; index++) {
+      intersection.words[index] &= other.words[index];
+    }
+    return intersection;
   }
 
   int countBits() {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param absoluteError likewise, in the declared unit of each measure's column
  * @param coveredMillis the span of event time that the backup's rows cover
  * @param windowMillis the size of the window in which they will be served
- * @param omitsLightKeys whether to omit the values of members that cannot reach their ranking
+ * @param gains the evidence on which the values of light members are omitted; null to keep all
  */
 public record Completeness(
     List<Reduction> reductions,
@@ -24,24 +24,23 @@ public record Completeness(
     int fanIn,
     long coveredMillis,
     long windowMillis,
-    boolean omitsLightKeys,
+    @Nullable GainHistory gains,
     @Nullable ScaleHints hints) {
-  public static final Completeness EXACT = new Completeness(List.of(), 0, 0, 1, 1, 1, false, null);
+  public static final Completeness EXACT = new Completeness(List.of(), 0, 0, 1, 1, 1, null, null);
 
   boolean allowsError() {
     return !reductions.isEmpty() && (relativeError > 0 || absoluteError > 0);
   }
 
   Optional<ScaleHints.Estimate> findEstimate(
-      Reduction reduction, int measureIndex, Snapshot snapshot, double localScale) {
+      Reduction reduction, int measureIndex, Snapshot snapshot) {
     return hints == null
         ? Optional.empty()
-        : hints.findEstimate(reduction, measureIndex, snapshot, localScale, coveredMillis);
+        : hints.findEstimate(reduction, measureIndex, snapshot, coveredMillis, windowMillis);
   }
 
-  /** Returns the window's remaining time as a multiple of the covered time. */
-  double getRemainingRatio() {
-    return Math.max(0, windowMillis - coveredMillis) / Math.max(1.0, coveredMillis);
+  double getRemainingFraction() {
+    return Math.max(0, 1 - (double) coveredMillis / windowMillis);
   }
 
   /** Returns {@code absoluteError} in the unscaled unit of a measure. */

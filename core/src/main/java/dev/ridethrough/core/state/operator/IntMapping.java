@@ -12,13 +12,6 @@ final class IntMapping {
     return indexes;
   }
 
-  /**
-   * As {@link #selectValues} for strictly ascending indexes; it may return {@code values} itself.
-   */
-  static int[] selectAscending(int[] values, int[] indexes) {
-    return indexes.length == values.length ? values : selectValues(values, indexes);
-  }
-
   /** Returns {@code values[index]} for each of {@code indexes}. */
   static int[] selectValues(int[] values, int[] indexes) {
     int[] selection = new int[indexes.length];

@@ -217,24 +217,13 @@ final class IntegerCodec {
 
   private static void writeWords(ByteWriter writer, long[] words, long bitCount) {
     int byteCount = Math.toIntExact(Math.ceilDiv(bitCount, Byte.SIZE));
-    writer.writeVarLong(byteCount);
-    for (int index = 0; index < byteCount >>> 3; index++) {
-      writer.writeLong(words[index]);
-    }
-    for (int index = byteCount & ~7; index < byteCount; index++) {
-      writer.writeByte((int) (words[index >>> 3] >>> index * Byte.SIZE));
-    }
+    writer.writeVarLong(byteCount).writeWords(words, byteCount);
   }
 
   private static long[] readWords(ByteReader reader) {
     int byteCount = checkRange(reader.readVarLong(), reader.getRemainingBytes() + 1);
     long[] words = allocateWords((long) byteCount * Byte.SIZE);
-    for (int index = 0; index < byteCount >>> 3; index++) {
-      words[index] = reader.readLong();
-    }
-    for (int index = byteCount & ~7; index < byteCount; index++) {
-      words[index >>> 3] |= (long) reader.readByte() << index * Byte.SIZE;
-    }
+    reader.readWords(words, byteCount);
     return words;
   }
 }

@@ -2,6 +2,7 @@ package dev.ridethrough.core.state.operator;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * Maps an aggregation's keys to dense IDs. Groups have their own table; a member key is a group ID
@@ -11,6 +12,12 @@ final class KeyDictionary {
   private final AggregationSchema schema;
   private final KeyTable groups;
   private final KeyTable members;
+
+  /** The groups of the first {@code orderedMemberCount} members, in order of appearance. */
+  private final IntArrayList orderedGroups = new IntArrayList();
+
+  private final BitVector isGroupOrdered = new BitVector();
+  private int orderedMemberCount;
 
   KeyDictionary(AggregationSchema schema) {
     this.schema = schema;
@@ -67,19 +74,37 @@ final class KeyDictionary {
   /** Reads keys that are all new, and appends them without indexing them. */
   void appendKeys(ByteReader reader) {
     getKeyTable().getKeys().appendRows(readKeyRows(reader));
+    orderNewGroups();
   }
 
-  /** Reads keys and returns their IDs, inserting those that are absent. */
-  int[] resolveKeys(ByteReader reader) {
-    return getKeyTable().resolveKeys(readKeyRows(reader));
+  /** Returns the groups in the order of their first members, which every replica shares. */
+  int[] listGroupsByFirstMember() {
+    orderNewGroups();
+    return orderedGroups.toIntArray();
   }
 
   long getRetainedBytes() {
-    return groups.getRetainedBytes() + members.getRetainedBytes();
+    return groups.getRetainedBytes()
+        + members.getRetainedBytes()
+        + (long) Integer.BYTES * orderedGroups.elements().length;
   }
 
   KeyTable getKeyTable() {
     return schema.hasMembers() ? members : groups;
+  }
+
+  private void orderNewGroups() {
+    int[] groupIds = getMemberKeys().getGroupIds();
+    int memberCount = getMemberKeys().getRowCount();
+    for (int id = orderedMemberCount;
+        id < memberCount && orderedGroups.size() < getGroupCount();
+        id++) {
+      if (!isGroupOrdered.isSet(groupIds[id])) {
+        isGroupOrdered.setBit(groupIds[id]);
+        orderedGroups.add(groupIds[id]);
+      }
+    }
+    orderedMemberCount = memberCount;
   }
 
   private RowSet readKeyRows(ByteReader reader) {

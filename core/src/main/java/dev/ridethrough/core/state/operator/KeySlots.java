@@ -28,6 +28,12 @@ final class KeySlots {
     measures = MeasureColumn.createColumns(kinds, 0);
   }
 
+  static KeySlots createDense(List<Measure.Kind> kinds) {
+    KeySlots slots = new KeySlots(kinds);
+    slots.sparseSlots = null;
+    return slots;
+  }
+
   boolean isDense() {
     return sparseSlots == null;
   }
@@ -160,7 +166,7 @@ final class KeySlots {
     }
   }
 
-  private void ensureCapacity(int requiredSlotCount) {
+  void ensureCapacity(int requiredSlotCount) {
     slotCount = Math.max(slotCount, requiredSlotCount);
     for (MeasureColumn measure : measures) {
       measure.ensureCapacity(slotCount);

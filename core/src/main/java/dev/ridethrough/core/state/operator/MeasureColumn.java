@@ -32,14 +32,6 @@ final class MeasureColumn {
     return columns;
   }
 
-  static MeasureColumn[] createZeros(List<Measure.Kind> kinds, int slotCount) {
-    MeasureColumn[] columns = createColumns(kinds, slotCount);
-    for (MeasureColumn column : columns) {
-      column.lower.getNonNullSlots().setRange(0, slotCount);
-    }
-    return columns;
-  }
-
   /** Returns columns whose slot {@code i} is a copy of {@code slots[i]}. */
   static MeasureColumn[] selectSlots(MeasureColumn[] columns, int[] slots) {
     return Arrays.stream(columns)
@@ -113,47 +105,12 @@ final class MeasureColumn {
     upper = lower;
   }
 
-  void addBounds(int slot, long lowerValue, long upperValue) {
-    if (lowerValue != upperValue) {
-      separateBounds();
-    }
-    lower.addValue(slot, lowerValue);
-    if (!isExact()) {
-      upper.addValue(slot, upperValue);
-    }
-  }
-
-  /** Shifts both bounds of slot {@code i} right by the shift of {@code sourceSlots[i]}'s group. */
-  void quantizeBounds(int[] sourceSlots, int[] groupOfSlot, int[] shifts) {
-    if (Arrays.stream(shifts).allMatch(shift -> shift == 0)) {
-      return;
-    }
+  /** Must be called after {@code slots} have been written into the arrays of the bounds. */
+  void markOverwritten(BitVector slots) {
     for (Accumulator bound : isExact() ? List.of(lower) : List.of(lower, upper)) {
-      long[] values = bound.getLows();
-      for (int slot = 0; slot < sourceSlots.length; slot++) {
-        values[slot] >>= shifts[groupOfSlot[sourceSlots[slot]]];
-      }
+      bound.getNonNullSlots().addAll(slots);
+      bound.measureMagnitude();
     }
-  }
-
-  /** Replaces quantized bounds with the widest bounds from which they could have come. */
-  void dequantizeBounds(int[] groupOfSlot, int[] shifts) {
-    if (Arrays.stream(shifts).allMatch(shift -> shift == 0)) {
-      return;
-    }
-    separateBounds();
-    long[] lowers = lower.getLows();
-    long[] uppers = upper.getLows();
-    for (int slot = 0; slot < groupOfSlot.length; slot++) {
-      int shift = lower.isNull(slot) ? 0 : shifts[groupOfSlot[slot]];
-      lowers[slot] <<= shift;
-      uppers[slot] = uppers[slot] << shift | (1L << shift) - 1;
-      if (lowers[slot] > uppers[slot] && shift > 0) {
-        throw new FormatException("slot=%d overflows with shift=%d".formatted(slot, shift));
-      }
-    }
-    lower.measureMagnitude();
-    upper.measureMagnitude();
   }
 
   void addRows(int[] slots, LongVector input, int rowCount) {
@@ -183,7 +140,7 @@ final class MeasureColumn {
     return lower.getRetainedBytes() + (isExact() ? 0 : upper.getRetainedBytes());
   }
 
-  private void separateBounds() {
+  void separateBounds() {
     if (isExact()) {
       upper = lower.copySlots();
     }

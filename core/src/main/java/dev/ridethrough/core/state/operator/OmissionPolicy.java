@@ -1,204 +1,172 @@
 package dev.ridethrough.core.state.operator;
 
 import dev.ridethrough.core.plan.Reduction;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the members whose values a backup omits (<em>light</em> members), and those among them
- * that it does not list at all, and computes the certificate of each group.
+ * Chooses the members whose values a backup omits. A member is <em>light</em> if its magnitude is
+ * within a limit, a fraction of the median expected cut-off. Light members are omitted from the
+ * groups whose cut-off is well above every score that a light member has reached in earlier
+ * windows. The limit, against which each omitted value was compared, is the certificate.
  */
 final class OmissionPolicy {
-  /** Omitted bounds stay below this magnitude, so that sums of certificates fit in a long. */
-  static final long MAX_OMITTED_MAGNITUDE = 1L << 40;
+  /** The limit, as a share of the median hinted cut-off for the covered time. */
+  private static final double LIGHT_SHARE = 1.0 / 6;
+
+  /** A group omits nothing if the limit exceeds this share of its own cut-off. */
+  private static final double MAX_LIGHT_SHARE = 0.5;
+
+  /** The limit is doubled if more than this share of the members exceed it. */
+  private static final double MAX_HEAVY_SHARE = 0.1;
+
+  /** A final cut-off must exceed the limit by this multiple of the highest score in the history. */
+  private static final double GAIN_MARGIN = 1.3;
 
   /**
-   * The outcome. Slots are in order of key ID.
+   * The outcome.
    *
-   * @param listedSlots the members whose presence is kept; every non-empty group has one
-   * @param valuePositions the indexes into {@code listedSlots} of the members with kept values
-   * @param omissions by group
+   * @param limitsByMeasure both bounds of each of {@code slots} are from {@code ~limit} to {@code
+   *     limit}
    */
-  record Selection(int[] listedSlots, int[] valuePositions, @Nullable Omission[] omissions) {}
+  record Selection(BitVector slots, long[] limitsByMeasure) {}
 
   private final Snapshot snapshot;
   private final MemberTable table;
   private final Completeness completeness;
-  private final List<RankingForecast> forecasts;
+  private final BitVector listedSlots;
+  private final boolean canOmit;
 
-  OmissionPolicy(Snapshot snapshot, Completeness completeness, List<RankingForecast> forecasts) {
+  OmissionPolicy(Snapshot snapshot, Completeness completeness, BitVector listedSlots) {
     this.snapshot = snapshot;
     this.completeness = completeness;
-    this.forecasts = forecasts;
+    this.listedSlots = listedSlots;
     table = snapshot.table();
+    canOmit = completeness.allowsError() && snapshot.schema().hasMembers() && hasOnlyPlainSums();
   }
 
-  Selection selectMembers(int heldKeyCount) {
-    int[] slots = table.presentSlots().listIndexes();
-    if (table.keyIds() != null) {
-      IntArrays.quickSort(slots, (left, right) -> table.getKeyId(left) - table.getKeyId(right));
-    }
-    if (!canOmit(slots.length)) {
-      return new Selection(slots, IntMapping.createIdentity(slots.length), snapshot.omissions());
-    }
-    BitVector keptSlots = findKeptSlots(slots);
-    int[] memberCounts = table.countNonNullMembers();
-    int[] unlistedCounts = new int[table.groupCount()];
-    int[] listedSlots = listMembers(slots, keptSlots, heldKeyCount, memberCounts, unlistedCounts);
-    int[] valuePositions = new int[keptSlots.countBits()];
-    long[] keptWords = keptSlots.getWords(table.slotCount());
-    for (int position = 0, count = 0; count < valuePositions.length; position++) {
-      int slot = listedSlots[position];
-      valuePositions[count] = position;
-      count += (int) (keptWords[slot >>> 6] >>> slot & 1);
-    }
-    return new Selection(
-        listedSlots, valuePositions, certifyGroups(keptSlots, memberCounts, unlistedCounts));
-  }
-
-  /** Returns the slots that stay listed, and counts the others in {@code unlistedCounts}. */
-  private int[] listMembers(
-      int[] slots,
-      BitVector keptSlots,
-      int heldKeyCount,
-      int[] memberCounts,
-      int[] unlistedCounts) {
-    boolean countsMembers =
-        completeness.reductions().stream().anyMatch(Reduction.DistinctCount.class::isInstance);
-    // A distinct count lists every key that the standby holds, which costs less than a bit.
-    int listedCount = countsMembers ? slots.length : 0;
-    while (listedCount > 0 && table.getKeyId(slots[listedCount - 1]) >= heldKeyCount) {
-      listedCount--;
-    }
-    long[] allowances = computeAllowances(memberCounts, countsMembers);
-    for (int position = listedCount; position < slots.length; position++) {
-      int slot = slots[position];
-      int group = table.groupOfSlot()[slot];
-      if (unlistedCounts[group] < allowances[group]
-          && !keptSlots.isSet(slot)
-          && !table.isNullMember(slot)) {
-        unlistedCounts[group]++;
-      } else {
-        slots[listedCount++] = slot;
+  List<RankingForecast> forecastRankings() {
+    List<RankingForecast> forecasts = new ArrayList<>();
+    for (Reduction reduction : completeness.reductions()) {
+      if (completeness.allowsError() && reduction instanceof Reduction.TopMembers ranking) {
+        forecasts.add(forecastRanking(ranking));
       }
     }
-    return IntArrays.trim(slots, listedCount);
+    return forecasts;
   }
 
-  /** A certificate can describe only additive values that are not NULL and fit in a long. */
-  private boolean canOmit(int presentCount) {
-    AggregationSchema schema = snapshot.schema();
-    boolean isRequested = completeness.omitsLightKeys() || forecasts.isEmpty();
-    return isRequested
-        && completeness.allowsError()
-        && schema.hasMembers()
-        && IntStream.range(0, schema.getMeasureCount()).allMatch(schema::isAdditive)
-        && Arrays.stream(table.measures())
-            .allMatch(
-                measure ->
-                    !measure.hasCarries()
-                        && measure.getLower().getNonNullSlots().countBits() == presentCount);
-  }
-
-  /** Returns the members that may reach a ranking, or whose values are too large to omit. */
-  private BitVector findKeptSlots(int[] slots) {
-    BitVector keptSlots = new BitVector();
-
+  /** Without a ranking, no reduction reads the values, so all are omitted. */
+  Selection selectSlots(List<RankingForecast> forecasts, @Nullable BitVector omittableKeys) {
+    BitVector slots = canOmit ? listedSlots : new BitVector();
+    if (omittableKeys != null) {
+      slots = table.keyIds() == null ? slots.intersectBits(omittableKeys) : new BitVector();
+    }
     for (RankingForecast forecast : forecasts) {
-      boolean descending = forecast.ranking().descending();
-      long[] values =
-          table.measures()[forecast.ranking().measureIndex()].getOptimistic(descending).getLows();
-      long complement = descending ? 0 : -1;
-      long[] minScores = new long[table.groupCount()];
-
-      Arrays.setAll(minScores, group -> forecast.computeMinScore(group));
-      Arrays.stream(table.listSlotsAbove(values, complement, minScores)).forEach(keptSlots::setBit);
-      // A member that is as heavy in the other direction may turn, and would widen the certificate.
-      Arrays.stream(table.listSlotsAbove(values, ~complement, minScores))
-          .forEach(keptSlots::setBit);
+      slots = slots.intersectBits(forecast.omittableSlots());
     }
-    for (MeasureColumn measure : table.measures()) {
-      if (Math.max(measure.getLower().getMaxMagnitude(), measure.getUpper().getMaxMagnitude())
-          <= MAX_OMITTED_MAGNITUDE) {
-        continue;
-      }
-      long[] lowers = measure.getLower().getLows();
-      long[] uppers = measure.getUpper().getLows();
-      for (int slot : slots) {
-        if (lowers[slot] < -MAX_OMITTED_MAGNITUDE || uppers[slot] > MAX_OMITTED_MAGNITUDE) {
-          keptSlots.setBit(slot);
-        }
-      }
+    long[] limits = new long[table.measures().length];
+    if (slots.countBits() > 0) {
+      Arrays.setAll(limits, index -> findLimit(forecasts, index));
     }
-    return keptSlots;
+    return new Selection(slots, limits);
   }
 
-  /** Returns, by group, how many members may be unlisted. It is less than the group's count. */
-  private long[] computeAllowances(int[] memberCounts, boolean countsMembers) {
-    long[] allowances = new long[memberCounts.length];
-    if (completeness.reductions().stream()
-        .anyMatch(
-            reduction ->
-                reduction instanceof Reduction.DistinctCount count && !count.partitionLocal())) {
-      return allowances;
-    }
-    double absoluteShare = completeness.absoluteError() / Math.max(1, completeness.fanIn());
-    for (int group = 0; group < allowances.length; group++) {
-      Omission previous = snapshot.omissions()[group];
-      double budget = Math.max(absoluteShare, completeness.relativeError() * memberCounts[group]);
-      long allowance =
-          countsMembers
-              ? (long) budget - (previous == null ? 0 : previous.memberCount())
-              : Long.MAX_VALUE;
-      allowances[group] = Math.min(allowance, memberCounts[group] - 1);
-    }
-    return allowances;
-  }
-
-  private @Nullable Omission[] certifyGroups(
-      BitVector keptSlots, int[] memberCounts, int[] unlistedCounts) {
-    BitVector lightSlots = new BitVector();
-    lightSlots.addAll(table.presentSlots());
-    lightSlots.removeAll(keptSlots);
-    int[] slots = lightSlots.listIndexes();
-    long[][] bounds = new long[table.measures().length][];
-    Arrays.setAll(bounds, index -> computeBounds(table.measures()[index], slots));
-    @Nullable Omission[] omissions = snapshot.omissions().clone();
-    for (int group = 0; group < omissions.length; group++) {
-      Omission omission =
-          new Omission(
-              unlistedCounts[group],
-              memberCounts[group],
-              new long[bounds.length],
-              new long[bounds.length]);
-      boolean losesInformation = unlistedCounts[group] > 0;
-      for (int index = 0; index < bounds.length; index++) {
-        omission.lowerBounds()[index] = bounds[index][2 * group];
-        omission.upperBounds()[index] = bounds[index][2 * group + 1];
-        losesInformation |= bounds[index][2 * group] != bounds[index][2 * group + 1];
-      }
-      if (losesInformation) {
-        omissions[group] =
-            omissions[group] == null ? omission : omission.includeOmission(omissions[group]);
+  private long findLimit(List<RankingForecast> forecasts, int measureIndex) {
+    for (RankingForecast forecast : forecasts) {
+      if (forecast.ranking().measureIndex() == measureIndex) {
+        return forecast.limit();
       }
     }
-    return omissions;
+    MeasureColumn measure = table.measures()[measureIndex];
+    return measure.getLower().mergeMagnitudeBits() | measure.getUpper().mergeMagnitudeBits();
   }
 
-  /** Returns, for each group, the lower and then the upper bound of 0 and its given slots. */
-  private long[] computeBounds(MeasureColumn measure, int[] slots) {
-    long[] bounds = new long[2 * table.groupCount()];
-    long[] lowers = measure.getLower().getLows();
-    long[] uppers = measure.getUpper().getLows();
-    int[] groupOfSlot = table.groupOfSlot();
-    for (int slot : slots) {
-      int index = 2 * groupOfSlot[slot];
-      bounds[index] = Math.min(bounds[index], lowers[slot]);
-      bounds[index + 1] = Math.max(bounds[index + 1], uppers[slot]);
+  /** A limit can describe only additive values that are not NULL and fit in a long. */
+  private boolean hasOnlyPlainSums() {
+    for (int index = 0; index < table.measures().length; index++) {
+      MeasureColumn measure = table.measures()[index];
+      if (!snapshot.schema().isAdditive(index)
+          || measure.hasCarries()
+          || listedSlots.subtractBits(measure.getLower().getNonNullSlots()).countBits() > 0) {
+        return false;
+      }
     }
-    return bounds;
+    return table.measures().length > 0;
+  }
+
+  private RankingForecast forecastRanking(Reduction.TopMembers ranking) {
+    GainHistory gains = completeness.gains();
+    Optional<RankingForecast> forecast =
+        gains == null || !canOmit
+            ? Optional.empty()
+            : completeness
+                .findEstimate(ranking, ranking.measureIndex(), snapshot)
+                .map(estimate -> forecastOmission(ranking, estimate, gains));
+    return forecast.orElseGet(() -> RankingForecast.fromSnapshot(snapshot, ranking, completeness));
+  }
+
+  /** Reads every listed value once; the rest of the forecast reads only the heavy members. */
+  private RankingForecast forecastOmission(
+      Reduction.TopMembers ranking, ScaleHints.Estimate estimate, GainHistory gains) {
+    double[] hinted = estimate.scaleMagnitudes(Double.POSITIVE_INFINITY);
+    long limit = (long) (LIGHT_SHARE * RankingForecast.computeScale(hinted));
+    BitVector lightSlots = findLightSlots(table.measures()[ranking.measureIndex()], limit);
+    if (lightSlots.countBits() < (1 - MAX_HEAVY_SHARE) * listedSlots.countBits()
+        && limit < Long.MAX_VALUE / 2) {
+      limit *= 2;
+      lightSlots = findLightSlots(table.measures()[ranking.measureIndex()], limit);
+    }
+    GainHistory.Key key =
+        GainHistory.Key.fromRemainingFraction(ranking, completeness.getRemainingFraction());
+    BitVector allLightSlots = lightSlots;
+    if (table.keyIds() == null) {
+      // The keys that an increment does not list are as light as they were.
+      allLightSlots = snapshot.tracker().findLightKeys(ranking).subtractBits(listedSlots);
+      allLightSlots.addAll(lightSlots);
+      snapshot
+          .tracker()
+          .addTrial(new BackupTracker.Trial(gains, key, estimate.scale(), allLightSlots));
+    }
+    double[] firstScores =
+        findFirstScores(ranking, table.presentSlots().subtractBits(allLightSlots));
+    double[] cutOffs = estimate.scaleMagnitudes(RankingForecast.computeScale(firstScores));
+    double minCutOff =
+        (limit + GAIN_MARGIN * gains.estimateMaxScore(key) * estimate.scale())
+            / estimate.remainingGrowth();
+    byte[] omittingGroups = new byte[cutOffs.length];
+    for (int group = 0; group < cutOffs.length; group++) {
+      // A group without a heavy member may have fallen far below its hint.
+      double cutOff = firstScores[group] > limit ? cutOffs[group] : 0;
+      boolean omits = cutOff > minCutOff && limit < MAX_LIGHT_SHARE * cutOff;
+      omittingGroups[group] = (byte) (omits ? 1 : 0);
+      cutOffs[group] = RankingForecast.HINT_SHARE * cutOff;
+    }
+    return new RankingForecast(
+        ranking, cutOffs, SlotFilters.selectGroups(lightSlots, table, omittingGroups), limit);
+  }
+
+  private BitVector findLightSlots(MeasureColumn measure, long limit) {
+    BitVector slots =
+        listedSlots.subtractBits(SlotFilters.findLargeValues(measure.getLower().getLows(), limit));
+    return measure.isExact()
+        ? slots
+        : slots.subtractBits(SlotFilters.findLargeValues(measure.getUpper().getLows(), limit));
+  }
+
+  /** A group without a heavy member gets the lowest positive score, which lowers the scale. */
+  private double[] findFirstScores(Reduction.TopMembers ranking, BitVector heavySlots) {
+    long[] values = table.getRankedValues(ranking).getLows();
+    long complement = ranking.descending() ? 0 : -1;
+    long[] maxScores = new long[table.groupCount()];
+    for (int slot : heavySlots.listIndexes()) {
+      int group = table.groupOfSlot()[slot];
+      maxScores[group] = Math.max(maxScores[group], values[slot] ^ complement);
+    }
+    double[] scores = new double[maxScores.length];
+    Arrays.setAll(scores, group -> Math.max(Double.MIN_NORMAL, (double) maxScores[group]));
+    return scores;
   }
 }

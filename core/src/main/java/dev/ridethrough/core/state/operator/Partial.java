@@ -15,10 +15,10 @@ import java.util.stream.Stream;
  * <ul>
  *   <li>AllKeys: the group values are the measures, then for each measure the total of the
  *       partitions in which it is negative. There are no members.
- *   <li>DistinctCount: the group values are {@link #UNLISTED_COUNT} and {@link #MINIMUM_COUNT}. The
- *       members are listed unless the count is partition-local.
- *   <li>TopMembers: the group values are {@link #UNLISTED_BOUND} and {@link #UNBOUNDED}. The
- *       members are each group's first, with their measures.
+ *   <li>DistinctCount: the group value is {@link #UNLISTED_COUNT}. The members are listed unless
+ *       the count is partition-local.
+ *   <li>TopMembers: the group value is {@link #UNLISTED_BOUND}. The members are each group's first,
+ *       with their measures.
  * </ul>
  *
  * @param scales by measure, the sum of the partitions' statistics of scale; see {@link ScaleHints}
@@ -32,16 +32,10 @@ record Partial(
   /** The number of members to add to the listed ones. */
   static final int UNLISTED_COUNT = 0;
 
-  /** A lower bound of the whole count, or NULL. */
-  static final int MINIMUM_COUNT = 1;
-
   /** The best optimistic bound of the unlisted members; NULL if exact values exclude them all. */
   static final int UNLISTED_BOUND = 0;
 
-  /** Not NULL if the listed members or their measures cannot be certified. */
-  static final int UNBOUNDED = 1;
-
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   static List<Measure.Kind> listGroupKinds(AggregationSchema schema, Reduction reduction) {
     return switch (reduction) {
@@ -50,9 +44,9 @@ record Partial(
                   schema.measureKinds().stream(),
                   schema.measureKinds().stream().map(_ -> Measure.Kind.SUM))
               .toList();
-      case Reduction.DistinctCount _ -> List.of(Measure.Kind.SUM, Measure.Kind.MAX);
+      case Reduction.DistinctCount _ -> List.of(Measure.Kind.SUM);
       case Reduction.TopMembers ranking ->
-          List.of(ranking.descending() ? Measure.Kind.MAX : Measure.Kind.MIN, Measure.Kind.MAX);
+          List.of(ranking.descending() ? Measure.Kind.MAX : Measure.Kind.MIN);
     };
   }
 

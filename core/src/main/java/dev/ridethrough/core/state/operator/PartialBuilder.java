@@ -84,16 +84,8 @@ final class PartialBuilder {
     int[] slotCounts = table.memberKeys().getColumn(0).hasNulls() ? table.countSlots() : counts;
     int[] groups = listGroups(group -> slotCounts[group] > 0);
     for (int group : groups) {
-      Omission omission = snapshot.omissions()[group];
-      long omittedCount = omission == null ? 0 : omission.memberCount();
-      long minimumCount = omission == null ? 0 : omission.minimumMemberCount();
-      if (reduction.partitionLocal()) {
-        groupValues[Partial.UNLISTED_COUNT].addBounds(
-            group, Math.max(counts[group], minimumCount), counts[group] + omittedCount);
-      } else {
-        groupValues[Partial.UNLISTED_COUNT].addBounds(group, 0, omittedCount);
-        groupValues[Partial.MINIMUM_COUNT].addBounds(group, minimumCount, minimumCount);
-      }
+      int unlistedCount = reduction.partitionLocal() ? counts[group] : 0;
+      groupValues[Partial.UNLISTED_COUNT].getLower().addValue(group, unlistedCount);
     }
     int[] slots =
         reduction.partitionLocal()
@@ -110,27 +102,8 @@ final class PartialBuilder {
     int[] groups = listGroups(group -> selection.getSize(group) > 0);
     scales[ranking.measureIndex()] = RankingForecast.computeScale(selection.estimateFirstScores());
     Accumulator bounds = groupValues[Partial.UNLISTED_BOUND].getLower();
-    Accumulator unbounded = groupValues[Partial.UNBOUNDED].getLower();
     addUnlistedBounds(table, ranking, slots, bounds);
-    for (int group : groups) {
-      Omission omission = snapshot.omissions()[group];
-      if (omission != null) {
-        long[] omittedBounds =
-            ranking.descending() ? omission.upperBounds() : omission.lowerBounds();
-        bounds.addValue(group, omittedBounds[ranking.measureIndex()]);
-        if (omission.memberCount() > 0 && selection.getSize(group) < ranking.limit()) {
-          unbounded.addValue(group, 1);
-        }
-      }
-    }
-    for (int slot : slots) {
-      // The omitted rows may hold a value for a measure that is NULL in the listed ones.
-      int group = table.groupOfSlot()[slot];
-      if (snapshot.omissions()[group] != null
-          && Arrays.stream(table.measures()).anyMatch(measure -> measure.getLower().isNull(slot))) {
-        unbounded.addValue(group, 1);
-      }
-    }
+    snapshot.tracker().concludeTrials(ranking, table, slots);
     return assemblePartial(groups, slots, MeasureColumn.selectSlots(table.measures(), slots));
   }
 

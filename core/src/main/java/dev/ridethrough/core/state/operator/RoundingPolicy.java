@@ -35,28 +35,31 @@ final class RoundingPolicy {
     this.forecasts = forecasts;
   }
 
-  /** Returns the shift of each group; all are 0 if rounding would not shorten the backup. */
-  int[] chooseShifts(int measureIndex, int[] valueCounts) {
+  /**
+   * Returns the shift of each group; none if rounding would not shorten {@code valueCount} values.
+   */
+  int[] chooseShifts(int measureIndex, int valueCount) {
     MeasureColumn measure = snapshot.table().measures()[measureIndex];
-    int[] shifts = new int[valueCounts.length];
+
     if (!completeness.allowsError()
         || measure.hasCarries()
         || !snapshot.schema().isNumeric(measureIndex)) {
-      return shifts;
+      return new int[0];
     }
     double[] budgets =
         snapshot.schema().hasMembers()
             ? computeRankingBudgets(measureIndex)
             : computeSumBudgets(measureIndex);
     double widthFactor = measure.isExact() ? 2 : 2 * SECOND_BACKUP_SHARE;
-    long savedBits = 0;
+    int[] shifts = new int[budgets.length];
+    long shiftSum = 0;
     for (int group = 0; group < shifts.length; group++) {
       long step = (long) (widthFactor * budgets[group]);
       shifts[group] = Math.min(MAX_SHIFT, 63 - Long.numberOfLeadingZeros(Math.max(1, step)));
-      savedBits +=
-          valueCounts[group] == 0 ? 0 : (long) shifts[group] * valueCounts[group] - SHIFT_BITS;
+      shiftSum += shifts[group];
     }
-    return savedBits > 0 ? shifts : new int[shifts.length];
+    double savedBits = (double) shiftSum * valueCount / Math.max(1, shifts.length);
+    return savedBits > (double) SHIFT_BITS * shifts.length ? shifts : new int[0];
   }
 
   /** A member lives in one partition, so the widths of a ranking do not add over partitions. */
@@ -98,9 +101,9 @@ final class RoundingPolicy {
       Reduction reduction = new Reduction.AllKeys(snapshot.schema().aggregationIndex());
       double localScale = PartialBuilder.sumMagnitudes(snapshot.table(), measureIndex);
       Optional<ScaleHints.Estimate> estimate =
-          completeness.findEstimate(reduction, measureIndex, snapshot, localScale);
+          completeness.findEstimate(reduction, measureIndex, snapshot);
       if (estimate.isPresent()) {
-        double[] shares = estimate.get().magnitudes();
+        double[] shares = estimate.get().scaleMagnitudes(localScale);
         Arrays.setAll(shares, group -> shares[group] / fanIn);
         return shares;
       }

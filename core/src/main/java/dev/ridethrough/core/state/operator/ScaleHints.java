@@ -16,7 +16,7 @@ import java.util.Optional;
  * on its own rows, and the ratio of the two converts the hint.
  */
 public final class ScaleHints {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   /** The number of significant bits of an encoded magnitude, which is rounded down. */
   private static final int MAGNITUDE_BITS = 5;
@@ -31,22 +31,32 @@ public final class ScaleHints {
    * The hint for one measure of one reduction.
    *
    * @param scale the partitions' mean of {@link Partial#scales}
-   * @param firstScores by group, the highest score of a ranking; 0 for a sum
    * @param magnitudes by group: a ranking's cut-off, or the magnitude of a sum; 0 if unusable
    */
   record Hint(
-      Reduction reduction,
-      int measureIndex,
-      double scale,
-      KeyTable groups,
-      double[] firstScores,
-      double[] magnitudes) {}
+      Reduction reduction, int measureIndex, double scale, KeyTable groups, double[] magnitudes) {}
 
   /**
-   * A hint converted to the covered time of a snapshot, by its groups; 0 for an unknown group.
-   * Magnitudes are low estimates.
+   * A hint for the groups of a snapshot.
+   *
+   * @param magnitudes as in the hint; 0 for an unknown group
+   * @param timeFactor the most by which they grow from the hint's window to the covered time
+   * @param remainingGrowth the factor by which they are expected to grow from then to the window's
+   *     end
    */
-  record Estimate(double[] firstScores, double[] magnitudes) {}
+  record Estimate(double[] magnitudes, double scale, double timeFactor, double remainingGrowth) {
+    /**
+     * Returns low estimates of the magnitudes for the covered time.
+     *
+     * @param localScale the snapshot's own value of the statistic in {@link Partial#scales}
+     */
+    double[] scaleMagnitudes(double localScale) {
+      double ratio = Math.min(localScale / scale, timeFactor);
+      double[] scaled = new double[magnitudes.length];
+      Arrays.setAll(scaled, group -> ratio * magnitudes[group]);
+      return scaled;
+    }
+  }
 
   private final long windowMillis;
   private final List<Hint> hints;
@@ -90,13 +100,12 @@ public final class ScaleHints {
     return writer.writeList(hints, hint -> writeHint(writer, hint)).toByteArray();
   }
 
-  /** {@code localScale} is the snapshot's own value of the statistic in {@link Partial#scales}. */
   Optional<Estimate> findEstimate(
       Reduction reduction,
       int measureIndex,
       Snapshot snapshot,
-      double localScale,
-      long coveredMillis) {
+      long coveredMillis,
+      long servedWindowMillis) {
     return hints.stream()
         .filter(
             hint ->
@@ -106,15 +115,19 @@ public final class ScaleHints {
         .findFirst()
         .map(
             hint -> {
-              double ratio = localScale / hint.scale();
-              double lowRatio = Math.min(ratio, computeTimeFactor(coveredMillis));
+              double timeFactor = computeTimeFactor(Math.max(1, coveredMillis));
               int[] rows =
                   hint.groups()
                       .findKeys(
-                          snapshot.dictionary().getGroupKeys().selectRows(snapshot.groupIds()));
+                          snapshot
+                              .dictionary()
+                              .getGroupKeys()
+                              .selectRows(snapshot.groups().groupIds()));
               return new Estimate(
-                  scaleRows(hint.firstScores(), rows, ratio),
-                  scaleRows(hint.magnitudes(), rows, lowRatio));
+                  selectRows(hint.magnitudes(), rows),
+                  hint.scale(),
+                  timeFactor,
+                  computeTimeFactor(servedWindowMillis) / timeFactor);
             });
   }
 
@@ -124,12 +137,10 @@ public final class ScaleHints {
     return Math.min(ratio, Math.pow(ratio, TIME_EXPONENT));
   }
 
-  private static double[] scaleRows(double[] values, int[] rows, double ratio) {
-    double[] scaled = new double[rows.length];
-    for (int index = 0; index < rows.length; index++) {
-      scaled[index] = rows[index] == KeyTable.ABSENT ? 0 : ratio * values[rows[index]];
-    }
-    return scaled;
+  private static double[] selectRows(double[] values, int[] rows) {
+    double[] selection = new double[rows.length];
+    Arrays.setAll(selection, index -> rows[index] == KeyTable.ABSENT ? 0 : values[rows[index]]);
+    return selection;
   }
 
   private static Hint createRankingHint(
@@ -138,18 +149,17 @@ public final class ScaleHints {
         partial.memberValues()[ranking.measureIndex()].getPessimistic(ranking.descending());
     double[] cutOffs = new double[partial.groups().getRowCount()];
     int[] memberCounts = new int[cutOffs.length];
-    double[] firstScores = new double[cutOffs.length];
+
     for (int row = 0; row < partial.members().getRowCount(); row++) {
       int group = partial.members().getGroupIds()[row];
       double score = ranking.descending() ? values.estimateValue(row) : -values.estimateValue(row);
-      firstScores[group] = Math.max(firstScores[group], score);
+
       if (++memberCounts[group] == ranking.limit()) {
         cutOffs[group] = Math.max(0, score);
       }
     }
     double scale = partial.scales()[ranking.measureIndex()] / partitionCount;
-    return new Hint(
-        ranking, ranking.measureIndex(), scale, copyGroups(partial), firstScores, cutOffs);
+    return new Hint(ranking, ranking.measureIndex(), scale, copyGroups(partial), cutOffs);
   }
 
   private static Hint createSumHint(
@@ -165,13 +175,7 @@ public final class ScaleHints {
       magnitudes[group] = Math.max(0, Math.abs(total) - CANCELLATION_WEIGHT * cancelled);
     }
     double scale = partial.scales()[measureIndex] / partitionCount;
-    return new Hint(
-        reduction,
-        measureIndex,
-        scale,
-        copyGroups(partial),
-        new double[magnitudes.length],
-        magnitudes);
+    return new Hint(reduction, measureIndex, scale, copyGroups(partial), magnitudes);
   }
 
   private static KeyTable copyGroups(Partial partial) {
@@ -188,10 +192,9 @@ public final class ScaleHints {
     }
     writer.writeLong(Double.doubleToLongBits(hint.scale()));
     hint.groups().getKeys().writeRows(writer);
-    for (double[] values : List.of(hint.firstScores(), hint.magnitudes())) {
-      long[] codes = Arrays.stream(values).mapToLong(ScaleHints::encodeMagnitude).toArray();
-      IntegerCodec.writeLongs(writer, codes, codes.length);
-    }
+    long[] codes =
+        Arrays.stream(hint.magnitudes()).mapToLong(ScaleHints::encodeMagnitude).toArray();
+    IntegerCodec.writeLongs(writer, codes, codes.length);
   }
 
   private static Hint readHint(ByteReader reader, AggregationSchema schema) {
@@ -203,9 +206,9 @@ public final class ScaleHints {
             : new Reduction.AllKeys(schema.aggregationIndex());
     double scale = Double.longBitsToDouble(reader.readLong());
     RowSet groups = schema.createGroupRows().readRows(reader, 0);
-    double[] firstScores = readMagnitudes(reader, groups.getRowCount());
+
     double[] magnitudes = readMagnitudes(reader, groups.getRowCount());
-    return new Hint(reduction, measureIndex, scale, new KeyTable(groups), firstScores, magnitudes);
+    return new Hint(reduction, measureIndex, scale, new KeyTable(groups), magnitudes);
   }
 
   private static double[] readMagnitudes(ByteReader reader, int count) {

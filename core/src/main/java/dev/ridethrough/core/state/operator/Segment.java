@@ -1,20 +1,13 @@
 package dev.ridethrough.core.state.operator;
 
 import dev.ridethrough.core.block.Block;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The measures of one partition over some set of rows, exact or with certified intervals.
- *
- * <p>A member's interval is its stored bounds plus the bounds of its group's {@link Omission}; an
- * absent member has the omission's bounds alone. A member whose value a backup kept is stored less
- * those bounds. Hence two segments are added by adding what they store, whichever members each has.
- */
+/** The measures of one partition over some set of rows, exact or with certified intervals. */
 public final class Segment {
   private final AggregationState state;
   private KeySlots slots;
-  private Int2ObjectMap<Omission> omissionsByGroupId = new Int2ObjectOpenHashMap<>(0);
+  private @Nullable BackupTracker tracker;
   private boolean empty = true;
   private boolean exact = true;
   private boolean released;
@@ -25,6 +18,14 @@ public final class Segment {
   Segment(AggregationState state) {
     this.state = state;
     slots = new KeySlots(state.getSchema().measureKinds());
+  }
+
+  /** Takes ownership of decoded {@code slots}. */
+  Segment(AggregationState state, KeySlots slots, boolean exact) {
+    this.state = state;
+    this.slots = slots;
+    this.exact = exact;
+    empty = slots.getPresentSlots().countBits() == 0;
   }
 
   /** Adds this partition's rows of a block that has not been added before. */
@@ -39,9 +40,9 @@ public final class Segment {
     other.checkOwner(state);
     if (!other.empty) {
       slots.addAll(other.getSlots(), state.getFoldedKeyCount());
-      other.omissionsByGroupId.forEach(
-          (groupId, omission) ->
-              omissionsByGroupId.merge(groupId, omission, Omission::addOmission));
+      if (tracker != null) {
+        tracker.takeChangedKeys(false);
+      }
       empty = false;
       exact &= other.exact;
     }
@@ -72,8 +73,7 @@ public final class Segment {
   }
 
   public long getRetainedBytes() {
-    long omissionBytes = 96 + 2L * Long.BYTES * state.getSchema().getMeasureCount();
-    return slots.getRetainedBytes() + omissionBytes * omissionsByGroupId.size();
+    return slots.getRetainedBytes() + (tracker == null ? 0 : tracker.getRetainedBytes());
   }
 
   /** Frees the segment's memory. Later use of the segment throws IllegalStateException. */
@@ -81,7 +81,7 @@ public final class Segment {
     if (!released) {
       state.releaseSlots(slots);
       slots = new KeySlots(state.getSchema().measureKinds());
-      omissionsByGroupId.clear();
+      tracker = null;
       released = true;
     }
   }
@@ -98,8 +98,11 @@ public final class Segment {
     return slots;
   }
 
-  Int2ObjectMap<Omission> getOmissions() {
-    return omissionsByGroupId;
+  BackupTracker getTracker() {
+    if (tracker == null) {
+      tracker = new BackupTracker();
+    }
+    return tracker;
   }
 
   void countBufferedRows(int rowCount) {
@@ -119,22 +122,15 @@ public final class Segment {
       slots.prepareRows(bufferedRowCount, keyCount, prefetcher);
       bufferedRowCount = 0;
     }
+    if (tracker != null) {
+      tracker.recordRows(keyIds, rowCount, keyCount);
+    }
     slots.addRows(keyIds, inputs, rowCount, keyCount);
-  }
-
-  /** Adds decoded entries, in the stored form, and overwrites {@code keyIds}. */
-  void addEntries(int[] keyIds, MeasureColumn[] measures, boolean exactEntries) {
-    slots.addEntries(keyIds, measures, state.getDictionary().getKeyCount());
-    empty &= keyIds.length == 0;
-    exact &= exactEntries;
   }
 
   /** Moves the segment to a compacted dictionary, given the new IDs by old ID. */
   void renumberKeys(int[] newKeyIds, int[] newGroupIds, int keyCount) {
     slots.renumberKeys(IntMapping.selectValues(newKeyIds, slots.listKeyIds()), keyCount);
-    Int2ObjectMap<Omission> renumbered = new Int2ObjectOpenHashMap<>(omissionsByGroupId.size());
-    omissionsByGroupId.forEach(
-        (groupId, omission) -> renumbered.put(newGroupIds[groupId], omission));
-    omissionsByGroupId = renumbered;
+    tracker = null;
   }
 }

@@ -7,7 +7,6 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,7 +17,6 @@ final class TableBuilder {
   private final Partial partial;
   private final List<ReducedTable.Row> rows = new ArrayList<>();
   private final Map<List<@Nullable Object>, BigInteger> unlistedBounds = new LinkedHashMap<>();
-  private final Set<List<@Nullable Object>> unboundedGroups = new LinkedHashSet<>();
 
   private TableBuilder(Partial partial) {
     this.partial = partial;
@@ -31,7 +29,7 @@ final class TableBuilder {
       case Reduction.DistinctCount _ -> builder.addCountRows();
       case Reduction.TopMembers _ -> builder.addMemberRows();
     }
-    return new ReducedTable(builder.rows, builder.unlistedBounds, builder.unboundedGroups);
+    return new ReducedTable(builder.rows, builder.unlistedBounds, Set.of());
   }
 
   private void addGroupRows(int measureCount) {
@@ -48,14 +46,13 @@ final class TableBuilder {
       listedCounts[partial.members().getGroupIds()[row]]++;
     }
     MeasureColumn unlistedCounts = partial.groupValues()[Partial.UNLISTED_COUNT];
-    Accumulator minimumCounts = partial.groupValues()[Partial.MINIMUM_COUNT].getLower();
+
     for (int group = 0; group < listedCounts.length; group++) {
       BigInteger listedCount = BigInteger.valueOf(listedCounts[group]);
       BigInteger lowerBound = listedCount.add(unlistedCounts.getLower().getValue(group));
       BigInteger upperBound = listedCount.add(unlistedCounts.getUpper().getValue(group));
       List<@Nullable Interval> values = new ArrayList<>();
-      values.add(
-          new Interval(lowerBound.max(minimumCounts.getValue(group).min(upperBound)), upperBound));
+      values.add(new Interval(lowerBound, upperBound));
       rows.add(new ReducedTable.Row(partial.groups().listValues(group), values));
     }
   }
@@ -70,10 +67,6 @@ final class TableBuilder {
     Accumulator bounds = partial.groupValues()[Partial.UNLISTED_BOUND].getLower();
     for (int group : bounds.getNonNullSlots().listIndexes()) {
       unlistedBounds.put(partial.groups().listValues(group), bounds.getValue(group));
-    }
-    for (int group :
-        partial.groupValues()[Partial.UNBOUNDED].getLower().getNonNullSlots().listIndexes()) {
-      unboundedGroups.add(partial.groups().listValues(group));
     }
   }
 

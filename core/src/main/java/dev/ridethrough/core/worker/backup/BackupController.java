@@ -2,6 +2,7 @@ package dev.ridethrough.core.worker.backup;
 
 import dev.ridethrough.core.plan.RecoveryPlan.ControllerInput;
 import dev.ridethrough.core.state.operator.Completeness;
+import dev.ridethrough.core.state.operator.GainHistory;
 import dev.ridethrough.core.state.operator.ScaleHints;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
 import java.util.List;
@@ -31,9 +32,6 @@ final class BackupController {
   /** At this ratio, rounding saves nothing that matters beside the input. */
   private static final double EXACT_RATE_RATIO = 256;
 
-  /** With fewer rows for each key in a window, one more row can lift an omitted key to the top. */
-  private static final double MIN_OMISSION_ROWS_PER_KEY = 6;
-
   /**
    * Scales the safety factor for catching up, which has priority and so varies less than replay.
    */
@@ -44,8 +42,6 @@ final class BackupController {
 
   /** The rise in input for which the standby gets the key dictionary in advance. */
   private static final double SURGE_FACTOR = 4;
-
-  private static final double MAX_STEADY_TREND = 1.25;
 
   /**
    * One operator instance at one moment.
@@ -158,13 +154,13 @@ final class BackupController {
    * Returns how much of {@code coveredMillis} of input a backup keeps. Each lossy backup in a chain
    * of failures gets half of the budget that the ones before it left.
    *
-   * @param allowsOmission false to keep every key
+   * @param gains the evidence for omitting values, or null to keep all
    */
   Completeness chooseCompleteness(
       Load load,
       long coveredMillis,
       int lossCount,
-      boolean allowsOmission,
+      @Nullable GainHistory gains,
       @Nullable ScaleHints hints) {
     if (!uses(ControllerInput.ERROR_BUDGET)
         || !operator.errorBudget().allowsError()
@@ -172,20 +168,8 @@ final class BackupController {
       return Completeness.EXACT;
     }
     double share = Math.scalb(1.0, -1 - lossCount);
-    // Omitting keys rests on a prediction, so it is done only where it saves bytes that matter.
-    double paneBytes =
-        load.conditions().backupBytesPerSecond()
-            * paneMillis
-            / 1e3
-            / load.conditions().eventSpeed();
-    boolean omitsLightKeys =
-        allowsOmission
-            && uses(ControllerInput.WINDOW_PHASE)
-            && !load.conditions().isLimitedBackfill()
-            && load.trend() < MAX_STEADY_TREND
-            && getRateRatio(load) * operator.window().sizeMillis() / paneMillis
-                >= MIN_OMISSION_ROWS_PER_KEY
-            && load.keyCount() > paneBytes / 8;
+    boolean knowsPhase =
+        uses(ControllerInput.WINDOW_PHASE) && !load.conditions().isLimitedBackfill();
     return new Completeness(
         operator.reductions(),
         share * operator.errorBudget().relative().doubleValue(),
@@ -193,7 +177,7 @@ final class BackupController {
         uses(ControllerInput.FAN_IN) ? load.conditions().fanIn() : 1,
         coveredMillis,
         operator.window().sizeMillis(),
-        omitsLightKeys,
+        knowsPhase ? gains : null,
         hints);
   }
 

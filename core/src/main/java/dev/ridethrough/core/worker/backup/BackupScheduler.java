@@ -5,6 +5,7 @@ import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.RecoveryPlan;
+import dev.ridethrough.core.state.operator.GainHistory;
 import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.status.OperatorStatus;
 import dev.ridethrough.core.worker.merge.MergeService;
@@ -33,6 +34,7 @@ public final class BackupScheduler {
   private final BackupCap cap;
   private final boolean capped;
   private final Map<Integer, PartitionBackups> partitions = new TreeMap<>();
+  private final Map<Integer, GainHistory> gainsByOperator = new TreeMap<>();
   private final Deque<BackupTask> tasks = new ArrayDeque<>();
   private InputTotals input = new InputTotals(0, 0);
   private long nextPlanningMillis = Long.MIN_VALUE;
@@ -70,6 +72,7 @@ public final class BackupScheduler {
             job.getPlan(),
             state,
             mergeService,
+            index -> gainsByOperator.computeIfAbsent(index, _ -> new GainHistory()),
             estimateConditions(job),
             sessionNumbers));
   }

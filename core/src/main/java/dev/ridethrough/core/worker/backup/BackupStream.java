@@ -6,7 +6,7 @@ import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.plan.WindowEnds;
-import dev.ridethrough.core.state.operator.AggregationState;
+import dev.ridethrough.core.state.operator.BackupHeader;
 import dev.ridethrough.core.state.operator.Completeness;
 import dev.ridethrough.core.state.operator.Segment;
 import dev.ridethrough.core.state.partition.BlockDeduplicator;
@@ -17,12 +17,11 @@ import dev.ridethrough.core.state.partition.SliceContent;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** Sends one partition's backups to one standby, and tracks what that standby holds. */
 final class BackupStream {
@@ -32,9 +31,6 @@ final class BackupStream {
   private record SliceKey(int operatorIndex, long lastEndMillis) {}
 
   private record HeldSlice(TimeRanges panes, boolean exact, int incrementCount) {}
-
-  /** An open pane's backup of each aggregation. */
-  record EncodedPane(List<byte[]> segments, boolean omitsLightKeys) {}
 
   private final NodeEnvironment environment;
   private final UUID jobId;
@@ -47,8 +43,7 @@ final class BackupStream {
   private final Map<SliceKey, HeldSlice> heldSlices = new HashMap<>();
   private final Map<Integer, TimeRanges> heldPanesByOperator = new HashMap<>();
   private final List<BackupEntry> pendingEntries = new ArrayList<>();
-  private Map<Pane, Integer> heldIdCounts = Map.of();
-  private final BitSet lossyCheckpointAggregations = new BitSet();
+  private Map<Pane, HeldPane> heldPanes = Map.of();
   private long checkpointSealedTimeMillis;
   private long checkpointRowCount;
   private long nextSequence;
@@ -102,7 +97,9 @@ final class BackupStream {
   boolean holdsApproximation(OperatorPlan operator, long endMillis) {
     HeldSlice held = heldSlices.get(new SliceKey(operator.index(), endMillis));
     return (held != null && !held.exact())
-        || (holdsCheckpoint() && lossyCheckpointAggregations.get(operator.aggregationIndex()));
+        || (holdsCheckpoint()
+            && heldPanes.values().stream()
+                .anyMatch(pane -> pane.isLossy(operator.aggregationIndex())));
   }
 
   /** Returns the rows of the open panes that no usable checkpoint holds. */
@@ -145,7 +142,12 @@ final class BackupStream {
         incrementCount = held.incrementCount() + 1;
       }
     }
-    byte[] segment = encodeSegments(operator.aggregationIndex(), segments, completeness);
+    byte[] segment =
+        state
+            .listAggregations()
+            .get(operator.aggregationIndex())
+            .encodeBackup(segments, completeness);
+    addAllKeys(operator.aggregationIndex());
     pendingEntries.add(
         new BackupEntry.Window(
             operator.index(),
@@ -157,7 +159,8 @@ final class BackupStream {
     long sealedTimeMillis = state.getLiveAssembler().getSealedTimeMillis();
     heldSlices.keySet().removeIf(old -> old.lastEndMillis() <= sealedTimeMillis);
     heldSlices.put(
-        key, new HeldSlice(slice.panes(), AggregationState.isExactBackup(segment), incrementCount));
+        key,
+        new HeldSlice(slice.panes(), BackupHeader.fromBackup(segment).exact(), incrementCount));
     TimeRanges expiredPanes = TimeRanges.of(0, sealedTimeMillis - operator.window().sizeMillis());
     heldPanesByOperator.put(
         operator.index(),
@@ -166,33 +169,31 @@ final class BackupStream {
   }
 
   /** Adds the open panes. */
-  void addCheckpoint(Function<Pane, EncodedPane> encoder) {
-    lossyCheckpointAggregations.clear();
+  void addCheckpoint(BiFunction<Pane, HeldPane, List<byte[]>> encoder) {
     PaneAssembler live = state.getLiveAssembler();
     List<BackupEntry.OpenPane> panes = new ArrayList<>();
-    Map<Pane, Integer> idCounts = new HashMap<>();
+    Map<Pane, HeldPane> openPanes = new HashMap<>();
     for (Pane pane : live.listOpenPanes()) {
-      EncodedPane encoded = encoder.apply(pane);
-      for (int index = 0; index < heldKeyCounts.length; index++) {
-        if (!AggregationState.isExactBackup(encoded.segments().get(index))) {
-          lossyCheckpointAggregations.set(index);
-        }
-      }
+      HeldPane held = heldPanes.getOrDefault(pane, new HeldPane(heldKeyCounts.length));
+      List<byte[]> backups = encoder.apply(pane, held);
       BlockDeduplicator deduplicator = pane.getDeduplicator();
-      int knownIdCount = heldIdCounts.getOrDefault(pane, 0);
+      int knownIdCount = held.replaceBlockIdCount(deduplicator.getIdCount());
       panes.add(
           new BackupEntry.OpenPane(
               pane.getStartMillis(),
               pane.getRowCount(),
               pane.getLossCount() + 1,
-              pane.omitsLightKeys() || encoded.omitsLightKeys(),
+              pane.omitsLightKeys() || held.omitsLightKeys(),
               knownIdCount,
               deduplicator.listIds(knownIdCount),
               deduplicator.getAdmittedLimits(),
-              encoded.segments()));
-      idCounts.put(pane, deduplicator.getIdCount());
+              backups));
+      openPanes.put(pane, held);
     }
-    heldIdCounts = idCounts;
+    heldPanes = openPanes;
+    for (int index = 0; index < heldKeyCounts.length; index++) {
+      addAllKeys(index);
+    }
     checkpointSealedTimeMillis = live.getSealedTimeMillis();
     checkpointRowCount = live.countOpenRows();
     pendingEntries.add(
@@ -223,11 +224,11 @@ final class BackupStream {
     return bytes.length;
   }
 
-  byte[] encodeSegments(int aggregationIndex, List<Segment> segments, Completeness completeness) {
-    return state
-        .listAggregations()
-        .get(aggregationIndex)
-        .encodeBackup(segments, heldKeyCounts[aggregationIndex], completeness);
+  /** Encoding folds the buffered rows, so the keys are added after it and before its entry. */
+  private void addAllKeys(int aggregationIndex) {
+    while (countUnheldKeys(aggregationIndex) > 0) {
+      addKeys(aggregationIndex);
+    }
   }
 
   private boolean holdsCheckpoint() {

@@ -1,6 +1,7 @@
 package dev.ridethrough.core.worker.backup;
 
 import dev.ridethrough.core.state.operator.AggregationState;
+import dev.ridethrough.core.state.operator.BackupHeader;
 import dev.ridethrough.core.state.operator.Segment;
 import dev.ridethrough.core.state.partition.Pane;
 import dev.ridethrough.core.state.partition.PaneAssembler;
@@ -28,7 +29,9 @@ final class CheckpointCopy {
       pane.blockIds().addAll(entry.blockIds());
       for (int index = 0; index < entry.segments().size(); index++) {
         byte[] backup = entry.segments().get(index);
-        pane.backups().get(index).clear();
+        if (!BackupHeader.fromBackup(backup).incremental()) {
+          pane.backups().get(index).clear();
+        }
         pane.backups().get(index).add(backup);
       }
       panes.put(entry.startMillis(), pane);
@@ -91,7 +94,7 @@ final class CheckpointCopy {
     PaneCopy copy = getPaneCopy(entry);
     List<Segment> segments = new ArrayList<>();
     for (int index = 0; index < aggregations.size(); index++) {
-      segments.add(aggregations.get(index).decodeBackup(copy.backups().get(index).getFirst()));
+      segments.add(aggregations.get(index).decodeBackups(copy.backups().get(index)));
     }
     Pane pane =
         new Pane(

@@ -2,7 +2,9 @@ package dev.ridethrough.core.worker.backup;
 
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
+import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.operator.Completeness;
+import dev.ridethrough.core.state.operator.Segment;
 import dev.ridethrough.core.state.partition.Pane;
 import dev.ridethrough.core.state.partition.PartitionState;
 import java.util.ArrayList;
@@ -21,47 +23,57 @@ final class OpenPaneEncoder {
     this.operators = operators;
   }
 
-  BackupStream.EncodedPane encodePane(BackupStream stream, Pane pane, long eventTimeMillis) {
-    boolean allowsOmission = allowsOmission(stream, pane);
-    boolean omitsLightKeys = false;
-    List<byte[]> segments = new ArrayList<>();
-    for (int index = 0; index < plan.aggregations().size(); index++) {
-      int aggregationIndex = index;
-      List<OperatorBackups> readers = listReaders(aggregationIndex);
-      OperatorBackups shortest = readers.getFirst();
-      // Rows arrive later than their event time, so the clock alone overstates the pane's phase.
-      long coveredMillis =
-          Math.clamp(
-              Math.min(
-                  eventTimeMillis - pane.getStartMillis(),
-                  shortest.estimateSpanMillis(pane.getRowCount())),
-              1,
-              plan.paneMillis());
-      Completeness completeness =
-          chooseCompleteness(readers, pane, coveredMillis, allowsOmission && isOnePane(shortest));
-      omitsLightKeys |= completeness.omitsLightKeys();
-      shortest.measureBackup(
-          () -> {
-            segments.add(
-                stream.encodeSegments(
-                    aggregationIndex, List.of(pane.getSegment(aggregationIndex)), completeness));
-            return segments.getLast().length;
-          });
+  /** Returns a backup of each aggregation, and records them in {@code held}. */
+  List<byte[]> encodePane(BackupStream stream, Pane pane, HeldPane held, long eventTimeMillis) {
+    // A key that is light in the pane may be heavy in a longer window. Either all of those have
+    // time to read the pane again, or the checkpoint keeps what their own backups kept.
+    boolean servesLongerWindows =
+        operators.stream()
+            .anyMatch(operator -> !isOnePane(operator) && !operator.canReplayOpenPane(stream));
+    boolean allowsOmission =
+        plan.recovery().backupMode() == BackupMode.ADAPTIVE
+            && pane.getStartMillis() == state.getLiveAssembler().getSealedTimeMillis();
+    if (servesLongerWindows && held.omitsLightKeys()) {
+      held.discardBackups();
     }
-    return new BackupStream.EncodedPane(segments, omitsLightKeys);
-  }
-
-  /** A key that is light in the pane may be heavy in a longer window, which must not need it. */
-  private boolean allowsOmission(BackupStream stream, Pane pane) {
-    return plan.recovery().backupMode() == BackupMode.ADAPTIVE
-        && pane.getStartMillis() == state.getLiveAssembler().getSealedTimeMillis()
-        && operators.stream()
-            .allMatch(operator -> isOnePane(operator) || operator.canReplayOpenPane(stream));
+    List<byte[]> backups = new ArrayList<>();
+    for (AggregationState aggregation : state.listAggregations()) {
+      int index = backups.size();
+      List<OperatorBackups> readers = listReaders(index);
+      List<Segment> earlierParts = new ArrayList<>();
+      boolean omits = allowsOmission && isOnePane(readers.getFirst());
+      for (OperatorBackups reader : readers) {
+        if (servesLongerWindows && !isOnePane(reader)) {
+          omits &= earlierParts.addAll(reader.listTumblingWindowParts());
+        }
+      }
+      Completeness completeness = chooseCompleteness(readers, pane, eventTimeMillis, omits);
+      Segment segment = pane.getSegment(index);
+      readers
+          .getFirst()
+          .measureBackup(
+              () -> {
+                backups.add(
+                    aggregation.encodeCheckpoint(
+                        segment, completeness, held.allowsIncrement(index), earlierParts));
+                return backups.getLast().length;
+              });
+      held.addBackup(index, backups.getLast(), !servesLongerWindows);
+    }
+    return backups;
   }
 
   /** Returns the strictest choice of the readers, the first of which has the shortest window. */
   private Completeness chooseCompleteness(
-      List<OperatorBackups> readers, Pane pane, long coveredMillis, boolean allowsOmission) {
+      List<OperatorBackups> readers, Pane pane, long eventTimeMillis, boolean allowsOmission) {
+    // Rows arrive later than their event time, so the clock alone overstates the pane's phase.
+    long coveredMillis =
+        Math.clamp(
+            Math.min(
+                eventTimeMillis - pane.getStartMillis(),
+                readers.getFirst().estimateSpanMillis(pane.getRowCount())),
+            1,
+            plan.paneMillis());
     List<Completeness> choices =
         readers.stream()
             .map(
@@ -80,7 +92,7 @@ final class OpenPaneEncoder {
         shortest.fanIn(),
         coveredMillis,
         shortest.windowMillis(),
-        shortest.omitsLightKeys(),
+        shortest.gains(),
         shortest.hints());
   }
 

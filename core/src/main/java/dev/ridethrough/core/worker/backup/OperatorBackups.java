@@ -7,6 +7,8 @@ import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.state.operator.Completeness;
+import dev.ridethrough.core.state.operator.GainHistory;
+import dev.ridethrough.core.state.operator.Segment;
 import dev.ridethrough.core.state.partition.InputRate;
 import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.state.partition.SliceContent;
@@ -28,6 +30,7 @@ final class OperatorBackups {
   private final PartitionState state;
   private final BackupController controller;
   private final MergeService mergeService;
+  private final GainHistory gains;
   private BackupController.Load load;
   private long backupCount;
   private long backupBytes;
@@ -39,12 +42,14 @@ final class OperatorBackups {
       PartitionState state,
       BackupController controller,
       MergeService mergeService,
+      GainHistory gains,
       RecoveryConditions conditions) {
     this.clock = clock;
     this.operator = operator;
     this.state = state;
     this.controller = controller;
     this.mergeService = mergeService;
+    this.gains = gains;
     load = new BackupController.Load(0, 1, 0, conditions);
   }
 
@@ -74,6 +79,17 @@ final class OperatorBackups {
     return operator
         .findSlice(getSealedTimeMillis(), lastEndMillis)
         .filter(slice -> !stream.getHeldPanes(getPlan()).containsAll(slice.panes()));
+  }
+
+  /** Returns the segments of the sealed panes of the next window to end; none if it hops. */
+  List<Segment> listTumblingWindowParts() {
+    WindowSpec window = getPlan().window();
+    return window.slideMillis() < window.sizeMillis()
+        ? List.of()
+        : operator
+            .findSlice(getSealedTimeMillis(), getNextEnd())
+            .map(SliceContent::segments)
+            .orElse(List.of());
   }
 
   /** Returns the risk of the next window to end, which has the most panes and the least time. */
@@ -111,7 +127,7 @@ final class OperatorBackups {
         load,
         Math.max(1, coveredMillis),
         lossCount,
-        allowsOmission,
+        allowsOmission ? gains : null,
         mergeService.findHints(getPlan()));
   }
 
@@ -174,7 +190,7 @@ final class OperatorBackups {
     String kept =
         completeness.equals(Completeness.EXACT)
             ? "exact"
-            : completeness.omitsLightKeys() && ranks ? "heavy_keys" : "rounded";
+            : completeness.gains() != null && ranks ? "heavy_keys" : "rounded";
     if (mode == BackupMode.NONE) {
       return new OperatorStatus.Policy("never", null, kept, 0);
     }

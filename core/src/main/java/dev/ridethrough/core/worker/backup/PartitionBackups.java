@@ -8,6 +8,7 @@ import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.operator.Completeness;
+import dev.ridethrough.core.state.operator.GainHistory;
 import dev.ridethrough.core.state.partition.PaneAssembler;
 import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.state.partition.SliceContent;
@@ -17,6 +18,7 @@ import dev.ridethrough.core.worker.merge.MergeService;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,7 @@ final class PartitionBackups {
       JobPlan plan,
       PartitionState state,
       MergeService mergeService,
+      IntFunction<GainHistory> gainsByOperator,
       RecoveryConditions conditions,
       IntSupplier sessionNumbers) {
     this.environment = environment;
@@ -74,7 +77,13 @@ final class PartitionBackups {
               operator.getPlan(), plan.paneMillis(), plan.recovery().ignoredInputs(), safetyFactor);
       operators.add(
           new OperatorBackups(
-              environment.clock(), operator, state, controller, mergeService, conditions));
+              environment.clock(),
+              operator,
+              state,
+              controller,
+              mergeService,
+              gainsByOperator.apply(operator.getPlan().index()),
+              conditions));
     }
     paneEncoder = new OpenPaneEncoder(plan, state, operators);
     backedTimeMillis = state.getLiveAssembler().getSealedTimeMillis();
@@ -283,7 +292,8 @@ final class PartitionBackups {
 
   private void addCheckpoint(BackupStream target) {
     if (canCheckpoint()) {
-      target.addCheckpoint(pane -> paneEncoder.encodePane(target, pane, eventTimeMillis));
+      target.addCheckpoint(
+          (pane, held) -> paneEncoder.encodePane(target, pane, held, eventTimeMillis));
     }
   }
 

@@ -79,8 +79,7 @@ class AggregationStateTest {
     for (Segment segment : List.of(early, addKeys(40_000, 40_003))) {
       assertThat(segment.getPresentKeyCount()).isEqualTo(3);
       assertThat(segment.getRetainedBytes()).isLessThan(1000);
-      assertThat(state.encodeBackup(List.of(segment), 50_000, Completeness.EXACT))
-          .hasSizeLessThan(100);
+      assertThat(state.encodeBackup(List.of(segment), Completeness.EXACT)).hasSizeLessThan(100);
     }
   }
 
@@ -112,7 +111,7 @@ class AggregationStateTest {
 
   @Test
   void replicaRejectsKeysAndBackupsThatSkipKeys() {
-    byte[] backup = state.encodeBackup(List.of(addKeys(0, 10)), 10, Completeness.EXACT);
+    byte[] backup = state.encodeBackup(List.of(addKeys(0, 10)), Completeness.EXACT);
     AggregationState replica = createReplica(plan, 0, state, 4);
     assertThatThrownBy(() -> replica.appendKeys(state.encodeKeys(5, 10)))
         .isInstanceOf(FormatException.class)

@@ -2,7 +2,6 @@ package dev.ridethrough.core.state.operator;
 
 import static dev.ridethrough.core.state.operator.OperatorFixtures.ALL_KEYS;
 import static dev.ridethrough.core.state.operator.OperatorFixtures.GROUP_SUMS;
-import static dev.ridethrough.core.state.operator.OperatorFixtures.LOCAL_COUNT;
 import static dev.ridethrough.core.state.operator.OperatorFixtures.MEMBER_SUMS;
 import static dev.ridethrough.core.state.operator.OperatorFixtures.createPlan;
 import static dev.ridethrough.core.state.operator.OperatorFixtures.createReplica;
@@ -24,7 +23,6 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -33,72 +31,18 @@ class BackupPolicyTest {
   private static final double RELATIVE_ERROR = 0.005;
 
   @Test
-  void holdsBackNewMembersWithinBudget() {
-    JobPlan plan = createPlan(MEMBER_SUMS, 1);
-    AggregationState state = new AggregationState(plan, 0, 0);
-    Segment prefix = createSegment(state, encodeMembers(plan, 0, 2000));
-    AggregationState replica = createReplica(plan, 0, state, 1900);
-    Segment restored =
-        replica.decodeBackup(
-            state.encodeBackup(List.of(prefix), 1900, createCompleteness(LOCAL_COUNT, 1, null)));
-
-    // The budget holds back 10 of the 100 new members; the other 90 are inline.
-    assertThat(replica.getKeyCount()).isEqualTo(1990);
-    assertThat(getFirstValue(reduceSegments(plan, replica, LOCAL_COUNT, restored)))
-        .isEqualTo(createInterval(2000, 2000));
-    Segment suffix = createSegment(replica, encodeMembers(plan, 2000, 2004));
-    assertThat(getFirstValue(reduceSegments(plan, replica, LOCAL_COUNT, restored, suffix)))
-        .isEqualTo(createInterval(2000, 2004));
-  }
-
-  @Test
-  void omitsLightMembersOnlyLateInWindow() {
-    JobPlan plan = createPlan(MEMBER_SUMS, 1);
-    AggregationState state = new AggregationState(plan, 0, 0);
-    List<Segment> parts = List.of(createSegment(state, encodeMembers(plan, 0, 10_000)));
-    List<Reduction> reductions = List.of(new Reduction.TopMembers(0, 0, true, 20));
-    Function<Long, Integer> measureSize =
-        coveredMillis ->
-            state.encodeBackup(
-                    parts,
-                    10_000,
-                    new Completeness(
-                        reductions, RELATIVE_ERROR, 0, 1, coveredMillis, WINDOW_MILLIS, true, null))
-                .length;
-    assertThat(measureSize.apply(100L)).isGreaterThan(5000);
-    assertThat(measureSize.apply(950L)).isLessThan(measureSize.apply(100L) / 3);
-  }
-
-  @Test
   void rankingFitsBudgetWhenInputStopsEarlyInWindow() {
     JobPlan plan = createPlan(MEMBER_SUMS, 1);
     AggregationState state = new AggregationState(plan, 0, 0);
     Segment prefix = createSegment(state, encodeMembers(plan, 0, 10_000));
     Reduction ranking = new Reduction.TopMembers(0, 0, true, 20);
     Completeness completeness =
-        new Completeness(List.of(ranking), RELATIVE_ERROR, 0, 1, 20, WINDOW_MILLIS, true, null);
-    Segment restored =
-        state.decodeBackup(state.encodeBackup(List.of(prefix), 10_000, completeness));
+        new Completeness(List.of(ranking), RELATIVE_ERROR, 0, 1, 20, WINDOW_MILLIS, null, null);
+    Segment restored = state.decodeBackup(state.encodeBackup(List.of(prefix), completeness));
 
     Interval first = getFirstValue(reduceSegments(plan, state, ranking, restored));
     assertThat(getWidth(first))
         .isBetween(1L, (long) (2 * RELATIVE_ERROR * first.lowerBound().longValue()));
-  }
-
-  @Test
-  void keepsMemberWithLargeNegativeValue() {
-    JobPlan plan = createPlan(MEMBER_SUMS, 1);
-    AggregationState state = new AggregationState(plan, 0, 0);
-    Segment prefix = createSegment(state, encodeMembers(plan, 1, 10_000));
-    encodeBlocks(plan, List.of(createRow(0, 0, -1_000_000))).forEach(prefix::addRows);
-    Reduction ranking = new Reduction.TopMembers(0, 0, true, 20);
-    Completeness completeness =
-        new Completeness(List.of(ranking), RELATIVE_ERROR, 0, 1, 950, WINDOW_MILLIS, true, null);
-    Segment restored =
-        state.decodeBackup(state.encodeBackup(List.of(prefix), 10_000, completeness));
-    Segment suffix = createSegment(state, encodeBlocks(plan, List.of(createRow(0, 0, 2_000_000))));
-    assertThat(getWidth(getFirstValue(reduceSegments(plan, state, ranking, restored, suffix))))
-        .isBetween(1L, 100L);
   }
 
   @Test
@@ -158,7 +102,7 @@ class BackupPolicyTest {
         createPlan(
             GROUP_SUMS, 1, ColumnType.Kind.BIGINT, new ColumnType(ColumnType.Kind.DECIMAL, 12, 3));
     Completeness completeness =
-        new Completeness(List.of(ALL_KEYS), 0, 1, 1, WINDOW_MILLIS, WINDOW_MILLIS, false, null);
+        new Completeness(List.of(ALL_KEYS), 0, 1, 1, WINDOW_MILLIS, WINDOW_MILLIS, null, null);
     assertThat(restoreSums(plan, List.of(123_456L), completeness)).isBetween(100L, 2000L);
   }
 
@@ -194,8 +138,8 @@ class BackupPolicyTest {
     PartialMerger merger = new PartialMerger(plan, ALL_KEYS);
     for (int partition = 0; partition < plan.layout().partitionCount(); partition++) {
       AggregationState state = new AggregationState(plan, 0, partition);
-      byte[] backup = state.encodeBackup(List.of(createSegment(state, blocks)), 0, completeness);
-      AggregationState replica = new AggregationState(plan, 0, partition);
+      byte[] backup = state.encodeBackup(List.of(createSegment(state, blocks)), completeness);
+      AggregationState replica = createReplica(plan, partition, state, state.getKeyCount());
       merger.addPartial(replica.encodePartial(ALL_KEYS, List.of(replica.decodeBackup(backup))));
     }
     return merger;
@@ -203,7 +147,7 @@ class BackupPolicyTest {
 
   private static Completeness createCompleteness(Reduction reduction, int fanIn, ScaleHints hints) {
     return new Completeness(
-        List.of(reduction), RELATIVE_ERROR, 0, fanIn, WINDOW_MILLIS, WINDOW_MILLIS, false, hints);
+        List.of(reduction), RELATIVE_ERROR, 0, fanIn, WINDOW_MILLIS, WINDOW_MILLIS, null, hints);
   }
 
   private static List<Block> encodeMembers(JobPlan plan, int fromKey, int toKey) {

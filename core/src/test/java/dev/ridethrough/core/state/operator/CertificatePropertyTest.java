@@ -3,8 +3,9 @@ package dev.ridethrough.core.state.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.plan.Reduction;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class CertificatePropertyTest {
@@ -13,29 +14,38 @@ class CertificatePropertyTest {
   @Test
   void tablesAreExactAfterExactBackups() {
     for (long seed = 0; seed < SEED_COUNT / 4; seed++) {
-      assertThat(runJob(-seed, false)).as("exactness with seed=%d", -seed).isTrue();
+      assertThat(runJob(-seed, false).isExact()).as("exactness with seed=%d", -seed).isTrue();
     }
   }
 
   @Test
   void boundsContainTrueValuesAfterRepeatedTakeovers() {
-    long approximateCount =
-        LongStream.range(0, SEED_COUNT).filter(seed -> !runJob(seed, true)).count();
+    long approximateCount = 0;
+    List<BackupHeader> headers = new ArrayList<>();
+    for (long seed = 0; seed < SEED_COUNT; seed++) {
+      RandomJob job = runJob(seed, true);
+      approximateCount += job.isExact() ? 0 : 1;
+      headers.addAll(job.headers);
+    }
     assertThat(approximateCount).isGreaterThan(SEED_COUNT / 4);
+    assertThat(headers)
+        .filteredOn(header -> header.incremental() && header.omitsValues())
+        .hasSizeGreaterThan(SEED_COUNT / 50);
   }
 
-  /** Checks every reduction after random steps, and returns whether the job stayed exact. */
-  private static boolean runJob(long seed, boolean allowsError) {
+  /** Checks every reduction after random steps. */
+  private static RandomJob runJob(long seed, boolean allowsError) {
     try {
       SplittableRandom random = new SplittableRandom(~seed);
       RandomJob job = new RandomJob(seed);
       job.addRows();
       ScaleHints hints = job.createHints();
       for (int step = 1; step <= 12; step++) {
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(9)) {
           case 0, 1, 2 -> job.addRows();
           case 3 -> job.addUnrelatedKeys();
           case 4 -> job.mergeSegments();
+          case 5 -> job.restoreCheckpoints(hints, allowsError);
           default -> job.restorePartition(hints, allowsError);
         }
         if (step % 4 == 0) {
@@ -45,7 +55,7 @@ class CertificatePropertyTest {
           }
         }
       }
-      return job.isExact();
+      return job;
     } catch (AssertionError | RuntimeException cause) {
       throw new AssertionError("seed=%d failed".formatted(seed), cause);
     }

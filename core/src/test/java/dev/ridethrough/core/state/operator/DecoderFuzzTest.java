@@ -30,10 +30,10 @@ class DecoderFuzzTest {
           bytes -> new AggregationState(job.plan, 0, 0).appendKeys(bytes));
       fuzzDecoder(hints.encodeHints(), bytes -> ScaleHints.decodeHints(job.plan, 0, bytes));
       fuzzDecoder(
-          state.encodeBackup(job.getParts(0), heldKeyCount, job.createCompleteness(hints)),
+          state.encodeBackup(job.getParts(0), job.createCompleteness(hints)),
           bytes -> {
             AggregationState replica =
-                OperatorFixtures.createReplica(job.plan, 0, state, heldKeyCount);
+                OperatorFixtures.createReplica(job.plan, 0, state, state.getKeyCount());
             replica.encodePartial(job.reductions.getLast(), List.of(replica.decodeBackup(bytes)));
           });
       for (Reduction reduction : job.reductions) {

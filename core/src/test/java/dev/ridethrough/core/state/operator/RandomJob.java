@@ -28,6 +28,7 @@ final class RandomJob {
 
   final JobPlan plan;
   final List<Reduction> reductions = new ArrayList<>();
+  final List<BackupHeader> headers = new ArrayList<>();
   final ReferenceModel model;
   private final SplittableRandom random;
   private final boolean hasTextKeys;
@@ -76,12 +77,16 @@ final class RandomJob {
 
   /** Adds rows to a new or an existing segment of each partition. */
   void addRows() {
-    List<List<Object>> rows = createRows(chooseValue(1, 10, 200, 1500));
+    addRows(chooseValue(1, 10, 200, 1500), true);
+  }
+
+  private void addRows(int rowCount, boolean allowsNewSegment) {
+    List<List<Object>> rows = createRows(rowCount);
     rows.forEach(model::addRow);
     List<Block> blocks = OperatorFixtures.encodeBlocks(plan, rows);
     for (int partition = 0; partition < states.length; partition++) {
       List<Segment> segments = parts.get(partition);
-      if (segments.isEmpty() || random.nextBoolean()) {
+      if (segments.isEmpty() || (allowsNewSegment && random.nextBoolean())) {
         segments.add(states[partition].createSegment());
       }
       blocks.forEach(segments.get(random.nextInt(segments.size()))::addRows);
@@ -114,26 +119,46 @@ final class RandomJob {
     int partition = random.nextInt(states.length);
     AggregationState state = states[partition];
     List<Segment> segments = parts.get(partition);
-    int replicaKeyCount =
-        random.nextBoolean() ? state.getKeyCount() : random.nextInt(state.getKeyCount() + 1);
     AggregationState replica =
-        OperatorFixtures.createReplica(plan, partition, state, replicaKeyCount);
+        OperatorFixtures.createReplica(plan, partition, state, state.getKeyCount());
     int splitIndex = random.nextInt(segments.size() + 1);
     List<Segment> restored = new ArrayList<>();
     for (List<Segment> subset :
         List.of(segments.subList(0, splitIndex), segments.subList(splitIndex, segments.size()))) {
-      int heldKeyCount =
-          random.nextBoolean() ? replicaKeyCount : random.nextInt(replicaKeyCount + 1);
+
       byte[] backup =
-          state.encodeBackup(
-              subset, heldKeyCount, allowsError ? createCompleteness(hints) : Completeness.EXACT);
+          state.encodeBackup(subset, allowsError ? createCompleteness(hints) : Completeness.EXACT);
       restored.add(replica.decodeBackup(backup));
-      assertThat(restored.getLast().isExact()).isEqualTo(AggregationState.isExactBackup(backup));
+      assertThat(restored.getLast().isExact()).isEqualTo(BackupHeader.fromBackup(backup).exact());
+      headers.add(BackupHeader.fromBackup(backup));
       assertThat(restored.getLast().isEmpty())
           .isEqualTo(subset.stream().allMatch(Segment::isEmpty));
     }
     states[partition] = replica;
     parts.set(partition, restored);
+  }
+
+  /** Moves one partition to a replica, from checkpoints of a segment that rows keep changing. */
+  void restoreCheckpoints(ScaleHints hints, boolean allowsError) {
+    int partition = random.nextInt(states.length);
+    AggregationState state = states[partition];
+    Segment pane = state.createSegment();
+    parts.get(partition).forEach(pane::addSegment);
+    parts.set(partition, new ArrayList<>(List.of(pane)));
+    List<byte[]> chain = new ArrayList<>();
+    for (int count = random.nextInt(2, 5); count > 0; count--) {
+      addRows(chooseValue(1, 10, 200), false);
+      byte[] backup =
+          state.encodeCheckpoint(
+              pane, allowsError ? createCompleteness(hints) : Completeness.EXACT, true, List.of());
+      headers.add(BackupHeader.fromBackup(backup));
+      if (!headers.getLast().incremental()) {
+        chain.clear();
+      }
+      chain.add(backup);
+    }
+    states[partition] = OperatorFixtures.createReplica(plan, partition, state, state.getKeyCount());
+    parts.get(partition).set(0, states[partition].decodeBackups(chain));
   }
 
   /** Merges the partitions through a tree of two levels. */
@@ -165,8 +190,21 @@ final class RandomJob {
         chooseValue(1, 4),
         chooseValue(0, 100, 900, 1000, 1000),
         1000,
-        random.nextInt(4) > 0,
-        random.nextBoolean() ? hints : null);
+        random.nextInt(4) > 0 ? createOptimisticHistory() : null,
+        random.nextInt(4) > 0 ? hints : null);
+  }
+
+  /** Returns a history in which no light member has gained anything. */
+  private GainHistory createOptimisticHistory() {
+    GainHistory gains = new GainHistory();
+    for (Reduction reduction : reductions) {
+      for (int count = 0; count < GainHistory.MIN_SAMPLE_COUNT; count++) {
+        if (reduction instanceof Reduction.TopMembers ranking) {
+          gains.addSample(new GainHistory.Key(ranking, GainHistory.MAX_PHASE), 0);
+        }
+      }
+    }
+    return gains;
   }
 
   private AggregationPlan createAggregation() {

@@ -68,10 +68,11 @@ class RestoredPaneTest {
     List<List<Object>> rows =
         LongStream.range(0, 1_000).mapToObj(key -> createRow(key, 0, 1_001 * key)).toList();
     Completeness completeness =
-        new Completeness(List.of(RANKING), 0.01, 0, 1, 950, PANE_MILLIS, omitsLightKeys, null);
+        new Completeness(List.of(RANKING), 0.01, 0, 1, 950, PANE_MILLIS, null, null);
     byte[] backup =
         primary.encodeBackup(
-            List.of(createSegment(primary, encodeBlocks(plan, rows))), 0, completeness);
+            List.of(createSegment(primary, encodeBlocks(plan, rows))), completeness);
+    state.listAggregations().getFirst().appendKeys(primary.encodeKeys(0, primary.getKeyCount()));
     Segment segment = state.listAggregations().getFirst().decodeBackup(backup);
     PaneAssembler live = state.getLiveAssembler();
     live.restoreCheckpoint(

@@ -38,7 +38,7 @@ class WindowOperatorTest {
   private static final List<Reduction> REDUCTIONS =
       List.of(new Reduction.TopMembers(0, 0, true, 5), LOCAL_COUNT);
   private static final Completeness LOSSY =
-      new Completeness(REDUCTIONS, 0.1, 0, 1, PANE_MILLIS, PANE_MILLIS, false, null);
+      new Completeness(REDUCTIONS, 0.1, 0, 1, PANE_MILLIS, PANE_MILLIS, null, null);
   private static final TimeRanges ALL_ENDS = TimeRanges.of(0, Long.MAX_VALUE);
   private static final WindowSpec HOUR_BY_SECOND = new WindowSpec(3_600_000, PANE_MILLIS);
 
@@ -192,9 +192,10 @@ class WindowOperatorTest {
     Instance restoreStandby(long timeMillis, Completeness completeness) {
       Instance standby = new Instance(window);
       standby.skipWindows(exactEnds);
+      standby.aggregation.appendKeys(aggregation.encodeKeys(0, aggregation.getKeyCount()));
       for (SliceContent slice :
           operator.streamUnheldSlices(timeMillis, TimeRanges.EMPTY).toList()) {
-        byte[] backup = aggregation.encodeBackup(slice.segments(), 0, completeness);
+        byte[] backup = aggregation.encodeBackup(slice.segments(), completeness);
         standby.operator.restoreSlice(
             slice.lastEndMillis(), slice.panes(), standby.aggregation.decodeBackup(backup), 1);
       }
@@ -214,7 +215,7 @@ class WindowOperatorTest {
 
     void addCheckpointedPane(long startMillis, Completeness completeness) {
       byte[] backup =
-          aggregation.encodeBackup(List.of(createPane(startMillis).getSegment(0)), 0, completeness);
+          aggregation.encodeBackup(List.of(createPane(startMillis).getSegment(0)), completeness);
       addPane(new Pane(startMillis, List.of(aggregation.decodeBackup(backup)), 0, 1, false));
       emitWindows(Long.MAX_VALUE);
     }

@@ -6,6 +6,7 @@ import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.state.operator.Completeness;
+import dev.ridethrough.core.state.operator.GainHistory;
 import dev.ridethrough.core.worker.backup.BackupController.Load;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
 import java.math.BigDecimal;
@@ -58,9 +59,12 @@ class BackupControllerTest {
     Load fewKeys = createLoad(200, REPLAY_ROWS_PER_SECOND, 1, 48);
 
     assertThat(listBackupTimes(controller, fewKeys)).hasSize(29);
-    assertThat(controller.chooseCompleteness(fewKeys, 290_000, 0, true, null))
+    assertThat(controller.chooseCompleteness(fewKeys, 290_000, 0, new GainHistory(), null))
         .isEqualTo(Completeness.EXACT);
-    assertThat(controller.chooseCompleteness(load, 290_000, 0, true, null).relativeError())
+    assertThat(
+            controller
+                .chooseCompleteness(load, 290_000, 0, new GainHistory(), null)
+                .relativeError())
         .isPositive();
   }
 
@@ -75,19 +79,27 @@ class BackupControllerTest {
   void dividesBudgetAmongFanIn() {
     Load wide = createLoad(KEY_COUNT, REPLAY_ROWS_PER_SECOND, 1, 200);
 
-    assertThat(controller.chooseCompleteness(load, 290_000, 0, true, null).fanIn()).isEqualTo(48);
-    assertThat(controller.chooseCompleteness(wide, 290_000, 0, true, null).fanIn()).isEqualTo(200);
+    assertThat(controller.chooseCompleteness(load, 290_000, 0, new GainHistory(), null).fanIn())
+        .isEqualTo(48);
+    assertThat(controller.chooseCompleteness(wide, 290_000, 0, new GainHistory(), null).fanIn())
+        .isEqualTo(200);
   }
 
   @Test
   void scalesPrecisionWithErrorBudget() {
     ErrorBudget loose = new ErrorBudget(new BigDecimal("0.05"), BigDecimal.TEN);
 
-    assertThat(createController(ErrorBudget.ZERO).chooseCompleteness(load, 290_000, 0, true, null))
+    assertThat(
+            createController(ErrorBudget.ZERO)
+                .chooseCompleteness(load, 290_000, 0, new GainHistory(), null))
         .isEqualTo(Completeness.EXACT);
-    assertThat(controller.chooseCompleteness(load, 290_000, 0, true, null).relativeError())
+    assertThat(
+            controller
+                .chooseCompleteness(load, 290_000, 0, new GainHistory(), null)
+                .relativeError())
         .isEqualTo(0.0025);
-    assertThat(createController(loose).chooseCompleteness(load, 290_000, 0, true, null))
+    assertThat(
+            createController(loose).chooseCompleteness(load, 290_000, 0, new GainHistory(), null))
         .extracting(Completeness::relativeError, Completeness::absoluteError)
         .containsExactly(0.025, 5.0);
   }
@@ -99,32 +111,11 @@ class BackupControllerTest {
             .mapToDouble(
                 losses ->
                     controller
-                        .chooseCompleteness(load, 290_000, losses, true, null)
+                        .chooseCompleteness(load, 290_000, losses, new GainHistory(), null)
                         .relativeError())
             .sum();
 
     assertThat(totalError).isLessThan(0.005);
-  }
-
-  @Test
-  void keepsEveryKeyDuringSurgeOrWhenStateIsSmall() {
-    Load surge = new Load(ROWS_PER_MILLI, 2, KEY_COUNT, load.conditions());
-    Load small = createLoad(20_000, REPLAY_ROWS_PER_SECOND, 1, 48);
-
-    assertThat(controller.chooseCompleteness(load, 290_000, 0, true, null).omitsLightKeys())
-        .isTrue();
-    assertThat(controller.chooseCompleteness(surge, 290_000, 0, true, null).omitsLightKeys())
-        .isFalse();
-    assertThat(controller.chooseCompleteness(small, 290_000, 0, true, null).omitsLightKeys())
-        .isFalse();
-  }
-
-  @Test
-  void keepsEveryKeyWhenWindowHasFewRowsForEachKey() {
-    Load sparse = createLoad(20 * KEY_COUNT, REPLAY_ROWS_PER_SECOND, 1, 48);
-
-    assertThat(controller.chooseCompleteness(sparse, 290_000, 0, true, null).omitsLightKeys())
-        .isFalse();
   }
 
   @Test
@@ -149,8 +140,8 @@ class BackupControllerTest {
     Load limited = createBackfillLoad(200_000);
 
     assertThat(listBackupTimes(controller, limited)).hasSize(29);
-    assertThat(controller.chooseCompleteness(limited, 290_000, 0, true, null).omitsLightKeys())
-        .isFalse();
+    assertThat(controller.chooseCompleteness(limited, 290_000, 0, new GainHistory(), null).gains())
+        .isNull();
     assertThat(listBackupTimes(controller, createBackfillLoad(REPLAY_ROWS_PER_SECOND)))
         .containsExactly(290_000L);
   }

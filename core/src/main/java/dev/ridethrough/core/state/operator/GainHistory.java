@@ -1,0 +1,53 @@
+package dev.ridethrough.core.state.operator;
+
+import dev.ridethrough.core.plan.Reduction;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The highest scores with which the members of one operator ended their windows after a backup had
+ * found them light, by how much of the window remained. One worker's partitions share it. Scores
+ * are relative to the scale of the {@link ScaleHints}.
+ */
+public final class GainHistory {
+  /** Phases are equal steps of the square root of the remaining time, with which noise grows. */
+  static final int MAX_PHASE = 10;
+
+  static final int MIN_SAMPLE_COUNT = 4;
+
+  /** The weight that the highest score keeps after each further sample. */
+  private static final double DECAY = 0.995;
+
+  /** A higher {@code phase} has more of the window ahead of it. */
+  record Key(Reduction.TopMembers ranking, int phase) {
+    static Key fromRemainingFraction(Reduction.TopMembers ranking, double remainingFraction) {
+      return new Key(
+          ranking, Math.max(1, (int) Math.ceil(MAX_PHASE * Math.sqrt(remainingFraction))));
+    }
+  }
+
+  private record Samples(long count, double maxScore) {}
+
+  private final Map<Key, Samples> samplesByKey = new HashMap<>();
+
+  void addSample(Key key, double score) {
+    samplesByKey.merge(
+        key,
+        new Samples(1, score),
+        (old, _) -> new Samples(old.count() + 1, Math.max(score, DECAY * old.maxScore())));
+  }
+
+  /** Returns infinity until enough backups at this phase or an earlier one have been observed. */
+  double estimateMaxScore(Key key) {
+    double maxScore = 0;
+    long sampleCount = 0;
+    for (int phase = key.phase(); phase <= MAX_PHASE && sampleCount < MIN_SAMPLE_COUNT; phase++) {
+      Samples samples = samplesByKey.get(new Key(key.ranking(), phase));
+      if (samples != null) {
+        sampleCount += samples.count();
+        maxScore = Math.max(maxScore, samples.maxScore());
+      }
+    }
+    return sampleCount < MIN_SAMPLE_COUNT ? Double.POSITIVE_INFINITY : maxScore;
+  }
+}

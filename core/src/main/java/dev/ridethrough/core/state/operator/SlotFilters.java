@@ -1,0 +1,78 @@
+package dev.ridethrough.core.state.operator;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** Predicates over all slots of a table, without a branch on the data. */
+final class SlotFilters {
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int CHUNK_SLOT_COUNT = 4096;
+
+  /** Moves the lowest bits of a long's eight bytes into its highest byte. */
+  private static final long BIT_GATHER_MULTIPLIER = 0x0102040810204080L;
+
+  private SlotFilters() {}
+
+  /**
+   * Returns the slots whose value is below {@code ~limit} or above {@code limit}, which is not
+   * negative.
+   */
+  static BitVector findLargeValues(long[] values, long limit) {
+    BitVector slots = new BitVector();
+    long[] words = slots.getWords(values.length);
+    byte[] flags = new byte[CHUNK_SLOT_COUNT];
+    for (int firstSlot = 0; firstSlot < values.length; firstSlot += CHUNK_SLOT_COUNT) {
+      int count = Math.min(CHUNK_SLOT_COUNT, values.length - firstSlot);
+      flagLargeValues(values, firstSlot, count, limit, flags);
+      packFlags(flags, count, words, firstSlot >>> 6);
+    }
+    return slots;
+  }
+
+  /** Returns those of {@code slots} whose group has 1, and not 0, in {@code flagsByGroup}. */
+  static BitVector selectGroups(BitVector slots, MemberTable table, byte[] flagsByGroup) {
+    BitVector members = new BitVector();
+    if (Arrays.equals(flagsByGroup, new byte[flagsByGroup.length])) {
+      return members;
+    }
+    long[] words = members.getWords(table.slotCount());
+    byte[] flags = new byte[CHUNK_SLOT_COUNT];
+    for (int firstSlot = 0; firstSlot < table.slotCount(); firstSlot += CHUNK_SLOT_COUNT) {
+      int count = Math.min(CHUNK_SLOT_COUNT, table.slotCount() - firstSlot);
+      flagMembers(table.groupOfSlot(), firstSlot, count, flagsByGroup, flags);
+      packFlags(flags, count, words, firstSlot >>> 6);
+    }
+    return members.intersectBits(slots);
+  }
+
+  /** The compiler vectorizes this loop. */
+  private static void flagLargeValues(
+      long[] values, int firstSlot, int count, long limit, byte[] flags) {
+    for (int index = 0; index < count; index++) {
+      long value = values[firstSlot + index];
+      flags[index] = (byte) (limit - (value ^ value >> 63) >>> 63);
+    }
+  }
+
+  private static void flagMembers(
+      int[] groupOfSlot, int firstSlot, int count, byte[] flagsByGroup, byte[] flags) {
+    for (int index = 0; index < count; index++) {
+      flags[index] = flagsByGroup[groupOfSlot[firstSlot + index]];
+    }
+  }
+
+  private static void packFlags(byte[] flags, int count, long[] words, int firstWordIndex) {
+    Arrays.fill(flags, count, flags.length, (byte) 0);
+    for (int start = 0; start < count; start += Long.SIZE) {
+      long word = 0;
+      for (int offset = 0; offset < Long.SIZE; offset += Byte.SIZE) {
+        word |=
+            (long) LONG_VIEW.get(flags, start + offset) * BIT_GATHER_MULTIPLIER >>> 56 << offset;
+      }
+      words[firstWordIndex + (start >>> 6)] = word;
+    }
+  }
+}
