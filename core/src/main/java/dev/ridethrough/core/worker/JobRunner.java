@@ -67,6 +67,7 @@ final class JobRunner {
   private final ReplayPause replayPause;
   private final PartitionHost host;
   private final HedgePolicy hedges;
+  private final TakeoverTimeline timeline;
   private final List<WorkScheduler.Task> tasks;
   private JobState job;
   private FinishedWindows finished;
@@ -108,6 +109,7 @@ final class JobRunner {
             operators.stream().map(OperatorPlan::window).toList());
     host = new PartitionHost(environment, mergeService, standbyStore, backups, live, replay);
     replayIdleAtMillis = environment.clock().getMonotonicMillis();
+    timeline = new TakeoverTimeline(environment.clock());
     hedges = new HedgePolicy(environment, context.peerMonitor(), speed);
     onTimeAtMillis = replayIdleAtMillis;
     tasks =
@@ -273,10 +275,24 @@ final class JobRunner {
             + mergeService.getQueuedBytes());
   }
 
+  private int startPartitions() {
+    if (!host.isStartingPartitions()) {
+      timeline.logIfComplete(job.getPlan().name(), () -> !live.isCatchingUp());
+      return 0;
+    }
+    long startNanos = environment.clock().getNanos();
+    int workCount =
+        host.startPartitions(job, finished, StepDeadline.startStep(environment.clock()));
+    if (job.isLive()) {
+      timeline.recordRestore(startNanos);
+    }
+    return workCount;
+  }
+
   private int runLiveStep() {
-    StepDeadline deadline = StepDeadline.startStep(environment.clock());
+
     long pauseTimeMillis = findLivePauseTimeMillis();
-    int workCount = host.startPartitions(job, finished, deadline);
+    int workCount = startPartitions();
     long dueTimeMillis = Math.min(pauseTimeMillis, findDueTimeMillis());
     workCount +=
         host.emitPendingWindows(true, pauseTimeMillis)
@@ -359,6 +375,9 @@ final class JobRunner {
     speed.recordFold(
         rowCount, workCount == 0 ? 0 : environment.clock().getNanos() - startNanos, isLive);
     counters.addRows(rowCount, isLive);
+    if (isLive && workCount > 0) {
+      timeline.recordRead(rowCount, environment.clock().getNanos() - startNanos);
+    }
     return workCount;
   }
 
