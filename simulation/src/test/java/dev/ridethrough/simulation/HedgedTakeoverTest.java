@@ -109,6 +109,16 @@ class HedgedTakeoverTest {
     assertThat(sumMetric(WorkerMetrics::hedgeCount)).isBetween(8L, 2L * (4 + 80 / 4));
   }
 
+  @Test
+  void movesStandbysAwayFromWorkerWithoutSpareCpu() {
+    NodeIdentity loaded = job.getAssignment(0).standby();
+    findWorker(loaded).setInputRecordNanos(35_000_000);
+    runJob(50_000);
+    assertThat(IntStream.range(0, 12).mapToObj(job::getAssignment).map(Assignment::standby))
+        .doesNotContain(loaded)
+        .doesNotContainNull();
+  }
+
   private void runJob(long durationMillis) {
     for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
       CountingJob.postRows(gateway, job, scheduler.getEpochMillis());

@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -103,6 +104,12 @@ public final class ClusterState {
     return others.isEmpty() ? null : others.get(random.nextInt(others.size()));
   }
 
+  /** Returns the last {@link ControlRecord.NodeLoad} of {@code worker}, or 0. */
+  public int getPartitionLoadPpm(NodeIdentity worker) {
+    NodeState member = membership.findMember(worker);
+    return member == null ? 0 : Objects.requireNonNullElse(member.partitionLoadPpm(), 0);
+  }
+
   public boolean isMember(NodeIdentity node) {
     return membership.findMember(node) != null;
   }
@@ -155,6 +162,11 @@ public final class ClusterState {
           updateJob(ready.jobId(), job -> placement.markReady(job, ready));
       case NodeJoined join -> addMember(join, offset, timeMillis, placement);
       case NodeDraining drain -> drainMember(drain.node());
+      case ControlRecord.NodeLoad load -> {
+        if (membership.applyLoad(load)) {
+          schedule.requestRebalance();
+        }
+      }
       case NodeLeft leave -> placement.removeMember(leave.node(), Status.LEFT);
       case NodeSuspected report -> applyReport(report, placement);
       case SuspicionRefuted refutation -> membership.applyRefutation(refutation, offset);

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = ControlRecord.PartitionsReady.class, name = "partitions_ready"),
   @JsonSubTypes.Type(value = ControlRecord.NodeJoined.class, name = "node_joined"),
   @JsonSubTypes.Type(value = ControlRecord.NodeDraining.class, name = "node_draining"),
+  @JsonSubTypes.Type(value = ControlRecord.NodeLoad.class, name = "node_load"),
   @JsonSubTypes.Type(value = ControlRecord.NodeLeft.class, name = "node_left"),
   @JsonSubTypes.Type(value = ControlRecord.NodeSuspected.class, name = "node_suspected"),
   @JsonSubTypes.Type(value = ControlRecord.SuspicionRefuted.class, name = "suspicion_refuted"),
@@ -83,6 +84,12 @@ public sealed interface ControlRecord {
 
   /** Requests that all work moves away from a member. */
   record NodeDraining(NodeIdentity node) implements NodeRecord {}
+
+  /**
+   * States the mean share of a worker's time, in millionths, that one partition's live input takes,
+   * or 0 if the worker is lightly loaded.
+   */
+  record NodeLoad(NodeIdentity node, int partitionLoadPpm) implements ControlRecord {}
 
   /** Removes a member at its own request. */
   record NodeLeft(NodeIdentity node) implements NodeRecord {}

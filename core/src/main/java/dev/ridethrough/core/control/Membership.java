@@ -52,13 +52,22 @@ final class Membership {
 
   /** Records a join or a departure. */
   void changeMembership(NodeIdentity identity, Status status, long offset, long timeMillis) {
-    putNode(new NodeState(identity, status, offset, timeMillis, List.of(), offset));
+    putNode(new NodeState(identity, status, offset, timeMillis, List.of(), offset, null));
     if (nodes.size() - ring.listMembers().size() > MAX_DEPARTED_COUNT) {
       nodes.values().stream()
           .filter(node -> !node.hasMembership())
           .min(Comparator.comparingLong(NodeState::sinceOffset))
           .ifPresent(oldest -> nodes.remove(oldest.identity().id()));
     }
+  }
+
+  /** Returns false if the sender is not a member. */
+  boolean applyLoad(ControlRecord.NodeLoad load) {
+    NodeState member = findMember(load.node());
+    if (member != null) {
+      putNode(member.withPartitionLoad(load.partitionLoadPpm()));
+    }
+    return member != null;
   }
 
   void markDraining(NodeState member) {

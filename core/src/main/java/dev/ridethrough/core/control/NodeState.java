@@ -2,6 +2,7 @@ package dev.ridethrough.core.control;
 
 import dev.ridethrough.core.node.NodeIdentity;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest incarnation of one node ID.
@@ -10,6 +11,7 @@ import java.util.List;
  * @param sinceMillis the append time of that record
  * @param reporters the watchers whose failure reports stand
  * @param refutedOffset the control offset of the last refutation or join
+ * @param partitionLoadPpm the worker's last {@link ControlRecord.NodeLoad}, or null
  */
 public record NodeState(
     NodeIdentity identity,
@@ -17,7 +19,8 @@ public record NodeState(
     long sinceOffset,
     long sinceMillis,
     List<NodeIdentity> reporters,
-    long refutedOffset) {
+    long refutedOffset,
+    @Nullable Integer partitionLoadPpm) {
   /** ACTIVE and DRAINING nodes are members. A FAILED node may join again. */
   public enum Status {
     ACTIVE,
@@ -31,11 +34,23 @@ public record NodeState(
   }
 
   NodeState withStatus(Status newStatus) {
-    return new NodeState(identity, newStatus, sinceOffset, sinceMillis, reporters, refutedOffset);
+    return new NodeState(
+        identity, newStatus, sinceOffset, sinceMillis, reporters, refutedOffset, partitionLoadPpm);
   }
 
   NodeState withReporters(List<NodeIdentity> newReporters, long newRefutedOffset) {
     return new NodeState(
-        identity, status, sinceOffset, sinceMillis, newReporters, newRefutedOffset);
+        identity,
+        status,
+        sinceOffset,
+        sinceMillis,
+        newReporters,
+        newRefutedOffset,
+        partitionLoadPpm);
+  }
+
+  NodeState withPartitionLoad(int loadPpm) {
+    return new NodeState(
+        identity, status, sinceOffset, sinceMillis, reporters, refutedOffset, loadPpm);
   }
 }

@@ -6,9 +6,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses standbys so that the partitions of any one rack spread evenly over the other racks. A
- * standby is replaced only if it is invalid or overloaded, because a new one needs the whole key
- * dictionary.
+ * Chooses standbys so that the partitions of any one rack spread over the other racks, each worker
+ * up to its {@link TakeoverQuota}. A standby is replaced only if it is invalid or overloaded,
+ * because a new one needs the whole key dictionary.
  */
 final class StandbySelector {
   private static final int COUNT_BITS = 20;
@@ -20,6 +20,7 @@ final class StandbySelector {
   private final JobState job;
   private final int[] rackWorkerCounts;
   private final int[] rackPartitionCounts;
+  private final Map<Integer, TakeoverQuota> quotasByRack = new HashMap<>();
 
   StandbySelector(LoadTable table) {
     this.table = table;
@@ -65,7 +66,7 @@ final class StandbySelector {
       WorkerLoad primary = getPrimary(partition);
       WorkerLoad best = findBestStandby(partition);
       if (best != null
-          && best.takeoverCounts[primary.rackIndex] < getTakeoverQuota(primary)
+          && best.takeoverCounts[primary.rackIndex] < getTakeoverQuota(primary).getQuota(best)
           && changeCounts.merge(primary.identity.id(), 1, Integer::sum)
               <= Math.ceilDiv(primary.partitions.size(), 8)) {
         setStandby(partition, best);
@@ -83,15 +84,20 @@ final class StandbySelector {
   }
 
   private boolean isOverloaded(WorkerLoad standby, WorkerLoad primary) {
-    int quota = getTakeoverQuota(primary);
+    int quota = getTakeoverQuota(primary).getQuota(standby);
     return standby.takeoverCounts[primary.rackIndex] > quota + quota / 8;
   }
 
-  /** Returns an even share of the partitions of the rack of {@code primary}. */
-  private int getTakeoverQuota(WorkerLoad primary) {
-    int outsideCount = countWorkersOutsideRack(primary);
-    int workerCount = outsideCount > 0 ? outsideCount : table.listEligibleWorkers().size();
-    return Math.ceilDiv(rackPartitionCounts[primary.rackIndex], Math.max(1, workerCount));
+  private TakeoverQuota getTakeoverQuota(WorkerLoad primary) {
+    boolean hasOneRack = countWorkersOutsideRack(primary) == 0;
+    return quotasByRack.computeIfAbsent(
+        primary.rackIndex,
+        rackIndex ->
+            TakeoverQuota.dividePartitions(
+                rackPartitionCounts[rackIndex],
+                table.listEligibleWorkers().stream()
+                    .filter(worker -> hasOneRack || worker.rackIndex != rackIndex)
+                    .toList()));
   }
 
   private int countWorkersOutsideRack(WorkerLoad worker) {
@@ -100,7 +106,7 @@ final class StandbySelector {
 
   private @Nullable WorkerLoad findBestStandby(int partition) {
     WorkerLoad primary = getPrimary(partition);
-    int quota = getTakeoverQuota(primary);
+    TakeoverQuota quota = getTakeoverQuota(primary);
     WorkerLoad best = null;
     long bestCost = Long.MAX_VALUE;
     List<WorkerLoad> candidates = table.listEligibleWorkers();
@@ -109,11 +115,13 @@ final class StandbySelector {
     long firstIndex =
         (long) partition * candidates.size() / job.getPartitionCount() - MIN_CANDIDATE_COUNT / 2;
     for (int index = 0; index < candidates.size(); index++) {
-      if (index >= MIN_CANDIDATE_COUNT && best != null && isSuitable(best, primary, quota)) {
+      if (index >= MIN_CANDIDATE_COUNT
+          && best != null
+          && isSuitable(best, primary, quota.getQuota(best))) {
         break;
       }
       WorkerLoad candidate = candidates.get(Math.floorMod(firstIndex + index, candidates.size()));
-      long cost = computeCost(candidate, primary, partition, quota);
+      long cost = computeCost(candidate, primary, partition, quota.getQuota(candidate));
       if (candidate != primary && cost < bestCost) {
         best = candidate;
         bestCost = cost;
@@ -142,6 +150,7 @@ final class StandbySelector {
                 || table.countSiblings(candidate.standbyPartitions, partition) > 0);
     long cost = candidate.rackIndex == primary.rackIndex ? 1 : 0;
     cost = cost << 1 | (candidate.atRisk ? 1 : 0);
+    cost = cost << 1 | (belowQuota ? 0 : 1);
     cost = cost << 1 | (sharesFetch ? 0 : 1);
     cost = cost << COUNT_BITS | takeoverCount;
     return cost << COUNT_BITS | candidate.standbyPartitions.size();

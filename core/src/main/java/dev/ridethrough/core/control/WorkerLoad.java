@@ -3,12 +3,14 @@ package dev.ridethrough.core.control;
 import dev.ridethrough.core.node.NodeIdentity;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Objects;
 
 /** What one worker holds while one job is being placed. */
 final class WorkerLoad {
   final NodeIdentity identity;
   final int rackIndex;
   final boolean draining;
+  final int partitionLoadPpm;
 
   /** Whether the worker is suspected, or another worker of its rack has just failed. */
   final boolean atRisk;
@@ -28,6 +30,7 @@ final class WorkerLoad {
   WorkerLoad(NodeState node, int rackIndex, boolean rackFailing) {
     this.identity = node.identity();
     this.rackIndex = rackIndex;
+    this.partitionLoadPpm = Objects.requireNonNullElse(node.partitionLoadPpm(), 0);
     this.draining = node.status() == NodeState.Status.DRAINING;
     this.atRisk = rackFailing || !node.reporters().isEmpty();
   }

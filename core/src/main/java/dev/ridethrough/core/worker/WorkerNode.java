@@ -28,6 +28,7 @@ public final class WorkerNode implements Agent {
   private final WorkerSpeed speed;
   private final WorkCounters counters = new WorkCounters();
   private final WorkerContext context;
+  private final LoadReporter loadReporter;
   private final Map<UUID, JobHost> jobs = new LinkedHashMap<>();
   private int backupSessionCount;
   private long appliedVersion = Long.MIN_VALUE;
@@ -44,6 +45,7 @@ public final class WorkerNode implements Agent {
             member.getPeerMonitor(),
             new WorkScheduler(environment.clock()),
             () -> backupSessionCount++);
+    loadReporter = new LoadReporter(environment, member.getControlClient(), speed);
     MergeRelay.setHandler(environment, this::handleMergeMessage);
     environment.transport().setHandler(Transport.Channel.BACKUP, this::handleBackupMessage);
   }
@@ -78,6 +80,7 @@ public final class WorkerNode implements Agent {
     }
     workCount += context.scheduler().runNextStep();
     MemoryReclaimer.reclaimMemory(environment.memory(), jobs.values());
+    loadReporter.reportChange();
     member.setOverdueMillis(overdueMillis);
     member.setInputStalled(isInputStalled);
     long stepNanos = environment.clock().getNanos() - startNanos;

@@ -57,6 +57,28 @@ class PlacementTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"40000,40000,4,4", "75000,30000,2,5", "99000,0,0,6", "110000,110000,4,4"})
+  void spreadsLostRackBySpareCpu(
+      int firstLoadPpm, int otherLoadPpm, int expectedFirstCount, int expectedMaxCount) {
+    List<NodeIdentity> workers = topic.joinWorkers(6, 3);
+    JobState job = topic.submitJob("job", 48, 6);
+    topic.runUntilBalanced();
+    NodeIdentity first = workers.getFirst();
+    for (NodeIdentity worker : workers) {
+      topic.appendRecord(
+          new ControlRecord.NodeLoad(worker, worker.equals(first) ? firstLoadPpm : otherLoadPpm));
+    }
+    topic.runUntilBalanced();
+
+    topic.failWorker(workers.get(1), first);
+    topic.failWorker(workers.get(4), first);
+    assertThat(listAssignments(job))
+        .filteredOn(assignment -> first.equals(assignment.primary()))
+        .hasSize(8 + expectedFirstCount);
+    assertThat(countPrimaries(job).getMax()).isEqualTo(8 + expectedMaxCount);
+  }
+
   @Test
   void changesOnlyAssignmentsOfFailedWorker() {
     List<NodeIdentity> workers = topic.joinWorkers(30, 3);

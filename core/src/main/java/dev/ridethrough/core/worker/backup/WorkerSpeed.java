@@ -77,7 +77,7 @@ public final class WorkerSpeed {
   }
 
   /** Returns the fraction of time that live input takes. */
-  double getLiveUtilization() {
+  public double getLiveUtilization() {
     return Math.min(1, liveNanos / elapsedNanos);
   }
 }
