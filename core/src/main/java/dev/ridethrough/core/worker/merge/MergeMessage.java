@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A message on the merge channel. */
 public sealed interface MergeMessage {
-  int VERSION = 1;
+  int VERSION = 2;
 
   UUID jobId();
 

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MergeService {
   /** The memory that merging a batch may allocate, as a multiple of its encoded size. */
-  private static final long BATCH_EXPANSION_FACTOR = 8;
+  static final long BATCH_EXPANSION_FACTOR = 8;
 
   private final class Merger {
     final List<OperatorMerger> operatorMergers = new ArrayList<>();
@@ -103,7 +103,7 @@ public final class MergeService {
 
   /** Delivers a partition's batch to its leaf merger, wherever that is or moves. */
   public void sendBatch(PartialBatch batch) {
-    outbox.addBatch(tree.getLeafMerger(batch.inputIndex()), batch);
+    outbox.addBatch(tree.getLeafMerger(batch.getFirstInput()), batch);
   }
 
   /** Returns the size of the partials that wait for their window's exact result. */
@@ -164,7 +164,12 @@ public final class MergeService {
     }
   }
 
-  /** While {@code holdsBacklog}, the tree is kept free for the windows that are due. */
+  /** While {@code isEmitting}, partitions' batches wait briefly for others to be combined with. */
+public void setEmitting(boolean isEmitting) {
+outbox.setLingering(isEmitting);
+}
+
+/** While {@code holdsBacklog}, the tree is kept free for the windows that are due. */
   public int doWork(boolean holdsBacklog) {
     int workCount =
         deliveries.isEmpty()
@@ -205,7 +210,7 @@ public final class MergeService {
     OperatorMerger operatorMerger = merger.operatorMergers.get(delivery.batch().operatorIndex());
     compactWindowsIfNeeded();
     boolean isHedge = assignment.epoch() == delivery.epoch() && !isLocal(assignment);
-    boolean accepted = admitsBatch(operatorMerger, delivery.batch(), isHedge);
+    boolean accepted = operatorMerger.canAddBatch(delivery.batch()) && admitsBatch(operatorMerger, delivery.batch(), isHedge);
     if (accepted) {
       operatorMerger.addBatch(delivery.batch());
     }
@@ -271,19 +276,9 @@ public final class MergeService {
       hintChannel.publishHints(job, operator, batch);
       return;
     }
-    List<WindowPartial> partials = new ArrayList<>();
-    batch
-        .windows()
-        .forEach(
-            (endMillis, window) ->
-                partials.add(
-                    new WindowPartial(
-                        endMillis,
-                        window.closedAtMillis(),
-                        window.reductions().stream().map(PartialMerger::encodePartial).toList())));
     outbox.addBatch(
         Objects.requireNonNull(tree.getParent(id)),
-        new PartialBatch(operator.index(), id.index(), batch.ends(), batch.exact(), partials));
+        new PartialBatch(operator.index(), id.index(), batch.ends(), batch.exact(), batch.encodePartials()));
   }
 
   private boolean isLocal(Assignment assignment) {

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.worker.merge;
 
+import java.util.ArrayList;
 import dev.ridethrough.core.state.operator.PartialMerger;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
@@ -20,7 +21,13 @@ record MergedBatch(TimeRanges ends, boolean exact, NavigableMap<Long, Window> wi
     }
   }
 
-  static long countBytes(List<PartialMerger> reductions) {
+  List<WindowPartial> encodePartials() {
+List<WindowPartial> partials = new ArrayList<>();
+windows.forEach((endMillis, window) -> partials.add(new WindowPartial(endMillis, window.closedAtMillis(), window.reductions().stream().map(PartialMerger::encodePartial).toList())));
+return partials;
+}
+
+static long countBytes(List<PartialMerger> reductions) {
     return reductions.stream()
         .mapToLong(reduction -> REDUCTION_OVERHEAD_BYTES + reduction.getRetainedBytes())
         .sum();

@@ -124,8 +124,14 @@ final class OperatorMerger {
     return windows.containsKey(endMillis);
   }
 
-  void addBatch(PartialBatch batch) {
-    int input = batch.inputIndex() - firstInput;
+  /** Returns false if some inputs of {@code batch}, but not all, have answered one of its windows. */
+boolean canAddBatch(PartialBatch batch) {
+TimeRanges newEnds = findNewEnds(batch);
+return batch.inputIndexes().stream().allMatch(input -> findNewEnds(batch, input).equals(newEnds));
+}
+
+/** Requires {@link #canAddBatch}. */
+void addBatch(PartialBatch batch) { List<Integer> inputs = batch.inputIndexes().stream().map(index -> index - firstInput).toList();
     TimeRanges newEnds = findNewEnds(batch);
     for (WindowPartial partial : batch.partials()) {
       if (!newEnds.containsTime(partial.endMillis())) {
@@ -136,18 +142,20 @@ final class OperatorMerger {
       if (batch.exact()) {
         window.addExactPartial(partial.reductions());
       } else {
-        window.approximatePartials.put(input, partial);
+        window.approximatePartials.put(inputs.getFirst(), partial);
       }
     }
     if (batch.exact()) {
-      exactEndsByInput[input] = exactEndsByInput[input].addRanges(batch.ends());
+      for (int input : inputs) {
+exactEndsByInput[input] = exactEndsByInput[input].addRanges(batch.ends());
+}
       hasNewExactInput = true;
     }
     WindowEnds.selectWindows(windows, newEnds)
         .forEach(
             (endMillis, window) -> {
               if (batch.exact()) {
-                window.approximatePartials.remove(input);
+                inputs.forEach(window.approximatePartials::remove);
               }
               if (!window.approximatePartials.isEmpty()) {
                 changedApproximateEnds.add(endMillis);
@@ -176,7 +184,11 @@ final class OperatorMerger {
   }
 
   private TimeRanges findNewEnds(PartialBatch batch) {
-    TimeRanges answeredEnds = exactEndsByInput[batch.inputIndex() - firstInput];
+    return findNewEnds(batch, batch.getFirstInput());
+}
+
+private TimeRanges findNewEnds(PartialBatch batch, int inputIndex) {
+TimeRanges answeredEnds = exactEndsByInput[inputIndex - firstInput];
     return batch.ends().subtractRanges(answeredEnds).subtractRanges(completedEnds);
   }
 

@@ -6,23 +6,26 @@ import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
 
 /**
- * What one input of a merger says about some windows of one operator.
+ * What some inputs of a merger together say about some windows of one operator.
  *
- * @param inputIndex a partition, or the index of a merger one level down
+ * @param inputIndexes partitions, or a merger one level down; only an exact batch has several
  * @param ends the windows that this batch answers; one without a partial has no rows
  * @param exact whether every partial is exact
  */
 public record PartialBatch(
     int operatorIndex,
-    int inputIndex,
+    List<Integer> inputIndexes,
     TimeRanges ends,
     boolean exact,
     List<WindowPartial> partials) {
-  static PartialBatch readFrom(ByteReader reader) {
+  public PartialBatch(int operatorIndex, int inputIndex, TimeRanges ends, boolean exact, List<WindowPartial> partials) {
+this(operatorIndex, List.of(inputIndex), ends, exact, partials);
+}
+
+static PartialBatch readFrom(ByteReader reader) {
     return new PartialBatch(
         reader.readVarInt(),
-        reader.readVarInt(),
-        TimeRanges.readFrom(reader),
+        reader.readList(reader::readVarInt), TimeRanges.readFrom(reader),
         reader.readBoolean(),
         reader.readList(
             () ->
@@ -33,7 +36,7 @@ public record PartialBatch(
   }
 
   void writeTo(ByteWriter writer) {
-    ends.writeTo(writer.writeVarLong(operatorIndex).writeVarLong(inputIndex));
+    ends.writeTo(writer.writeVarLong(operatorIndex).writeList(inputIndexes, index -> writer.writeVarLong(index)));
     writer.writeBoolean(exact);
     writer.writeList(
         partials,
@@ -44,7 +47,11 @@ public record PartialBatch(
                 .writeList(partial.reductions(), writer::writeBytes));
   }
 
-  long getLastEndMillis() {
+  public int getFirstInput() {
+return inputIndexes.getFirst();
+}
+
+long getLastEndMillis() {
     return ends.ranges().getLast().endMillis() - 1;
   }
 

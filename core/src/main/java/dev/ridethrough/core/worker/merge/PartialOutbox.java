@@ -1,5 +1,9 @@
 package dev.ridethrough.core.worker.merge;
 
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.JobState;
@@ -38,12 +42,20 @@ final class PartialOutbox {
   private static final long PROBE_INTERVAL_MILLIS = 5_000;
 
   private static final int ENTRY_OVERHEAD_BYTES = 256;
+private static final long MAX_LINGER_MILLIS = 100;
+
+/** Bounds the step that combines batches to about 10 ms. */
+private static final long MAX_COMBINED_BYTES = 1 << 20;
 
   private static final class Entry {
     final MergerId target;
     final PartialBatch batch;
     final int byteCount;
-    final long addedAtMillis;
+    long firstSentAtMillis;
+
+/** The entries that the latest attempt carried, if it carried several. */
+List<Entry> combinedEntries = List.of();
+
     OptionalLong sentEpoch = OptionalLong.empty();
     boolean acknowledged;
 
@@ -63,8 +75,7 @@ final class PartialOutbox {
     /** When the copy is sent again; Long.MAX_VALUE once the alternate has answered. */
     long hedgeRetryAtMillis;
 
-    Entry(MergerId target, PartialBatch batch, long addedAtMillis) {
-      this.addedAtMillis = addedAtMillis;
+    Entry(MergerId target, PartialBatch batch) {
       this.target = target;
       this.batch = batch;
       byteCount = batch.countBytes() + ENTRY_OVERHEAD_BYTES;
@@ -74,7 +85,10 @@ final class PartialOutbox {
   /** Each lane has its own limit of unacknowledged bytes, so that a backlog delays no other. */
   private record Lane(MergerId target, BatchPriority priority) {}
 
-  private final NodeEnvironment environment;
+  /** Exact batches with equal keys can be combined. */
+private record CombinationKey(MergerId target, int operatorIndex, TimeRanges ends) {}
+
+private final NodeEnvironment environment;
   private final ControlClient controlClient;
   private final JobMemory memory;
   private final MergeHedger hedger;
@@ -86,6 +100,8 @@ final class PartialOutbox {
   private long mergedBytes;
   private long nextScanMillis = Long.MIN_VALUE;
   private long nextHedgeScanMillis = Long.MIN_VALUE;
+private boolean lingering;
+private long lingerEndMillis = Long.MAX_VALUE;
 
   PartialOutbox(
       NodeEnvironment environment,
@@ -110,14 +126,21 @@ final class PartialOutbox {
   }
 
   void addBatch(MergerId target, PartialBatch batch) {
-    Entry entry = new Entry(target, batch, environment.clock().getMonotonicMillis());
+    Entry entry = new Entry(target, batch);
     hedger.recordBatch(batch);
     entries.put(nextSequence++, entry);
     countEntry(entry, 1);
     nextScanMillis = Long.MIN_VALUE;
   }
 
-  void handleAcknowledgement(MergeMessage.Acknowledgement acknowledgement) {
+  void setLingering(boolean isLingering) {
+lingering = isLingering;
+if (!isLingering && lingerEndMillis != Long.MAX_VALUE) {
+nextScanMillis = Long.MIN_VALUE;
+}
+}
+
+void handleAcknowledgement(MergeMessage.Acknowledgement acknowledgement) {
     Entry hedgedEntry = entries.get(toggleHedgeSequence(acknowledgement.sequence()));
     if (hedgedEntry != null) {
       hedgedEntry.hedgeRetryAtMillis = Long.MAX_VALUE;
@@ -125,6 +148,10 @@ final class PartialOutbox {
     Entry entry = entries.get(acknowledgement.sequence());
     if (entry != null && entry.sentEpoch.equals(OptionalLong.of(acknowledgement.epoch()))) {
       recordIncarnation(entry.target, acknowledgement.incarnation());
+if (!entry.combinedEntries.isEmpty()) {
+answerCombinedEntries(entry, acknowledgement.accepted());
+return;
+}
       entry.acknowledged |= acknowledgement.accepted();
       entry.unansweredCount = 0;
       entry.retryIntervalMillis = FIRST_RETRY_MILLIS / 2;
@@ -173,6 +200,10 @@ final class PartialOutbox {
     nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
     int sentCount = 0;
     long laneLimitBytes = getLaneLimitBytes(job);
+boolean lingers = lingering && nowMillis < lingerEndMillis;
+lingerEndMillis = lingers ? lingerEndMillis : Long.MAX_VALUE;
+Map<CombinationKey, List<Long>> combinableSequences = new LinkedHashMap<>();
+long combinedBytes = 0;
     Map<Lane, Long> unacknowledgedBytes = new HashMap<>();
     for (Map.Entry<Long, Entry> item : entries.entrySet()) {
       Entry entry = item.getValue();
@@ -191,29 +222,65 @@ final class PartialOutbox {
       if (isLaneFull || isHeld || (sentToCurrent && nowMillis < entry.retryAtMillis)) {
         continue;
       }
-      entry.sentEpoch = OptionalLong.of(assignment.epoch());
-      entry.acknowledged = false;
-      entry.retryIntervalMillis =
-          sentToCurrent
-              ? Math.min(MAX_RETRY_MILLIS, 2 * entry.retryIntervalMillis)
-              : FIRST_RETRY_MILLIS;
-      entry.retryAtMillis = nowMillis + entry.retryIntervalMillis;
-      if (!sentToCurrent) {
-        entry.alternate = null;
-        if (job.isLive() && hedger.isSilent(assignment.primary())) {
-          entry.retryAtMillis = nowMillis + SILENT_RETRY_MILLIS;
-        }
-      }
-      MergeMessage delivery =
-          new MergeMessage.Delivery(
-              job.getId(), item.getKey(), assignment.epoch(), entry.target, entry.batch);
-      entry.unansweredCount = sentToCurrent ? entry.unansweredCount : 0;
-      Route route = chooseRoute(assignment.primary(), entry.unansweredCount++);
-      MergeRelay.sendMessage(environment, route, delivery);
-      sentCount++;
-    }
-    return sentCount;
-  }
+      boolean isCombinable = entry.sentEpoch.isEmpty() && entry.target.level() == 0 && entry.batch.exact() && combinedBytes + entry.byteCount <= MAX_COMBINED_BYTES;
+combinedBytes += isCombinable ? entry.byteCount : 0;
+if (isCombinable && lingers) {
+lingerEndMillis = Math.min(lingerEndMillis, nowMillis + MAX_LINGER_MILLIS);
+continue;
+}
+startAttempt(entry, assignment.epoch(), job.isLive() && hedger.isSilent(assignment.primary()), nowMillis);
+if (isCombinable) {
+combinableSequences.computeIfAbsent(new CombinationKey(entry.target, entry.batch.operatorIndex(), entry.batch.ends()), _ -> new ArrayList<>()).add(item.getKey());
+} else {
+sendDelivery(job, item.getKey(), entry.batch);
+}
+sentCount++;
+}
+nextScanMillis = Math.min(nextScanMillis, lingerEndMillis);
+combinableSequences.forEach((key, sequences) -> sendCombined(job, finished.operators().get(key.operatorIndex), sequences));
+return sentCount;
+}
+
+private static void startAttempt(Entry entry, long epoch, boolean isSilent, long nowMillis) {
+entry.acknowledged = false;
+entry.combinedEntries = List.of();
+if (entry.sentEpoch.equals(OptionalLong.of(epoch))) {
+entry.unansweredCount++;
+entry.retryIntervalMillis = Math.min(MAX_RETRY_MILLIS, 2 * entry.retryIntervalMillis);
+entry.retryAtMillis = nowMillis + entry.retryIntervalMillis;
+return;
+}
+entry.firstSentAtMillis = nowMillis;
+entry.sentEpoch = OptionalLong.of(epoch);
+entry.alternate = null;
+entry.unansweredCount = 1;
+entry.retryIntervalMillis = FIRST_RETRY_MILLIS;
+entry.retryAtMillis = nowMillis + (isSilent ? SILENT_RETRY_MILLIS : FIRST_RETRY_MILLIS);
+}
+
+private void sendCombined(JobState job, OperatorPlan operator, List<Long> sequences) {
+List<Entry> members = sequences.stream().map(this::getEntry).toList();
+List<PartialBatch> batches = members.stream().map(entry -> entry.batch).toList();
+// A partition that was restarted on this worker emits its windows again.
+long inputCount = batches.stream().map(PartialBatch::getFirstInput).distinct().count();
+long byteCount = members.stream().mapToLong(entry -> entry.byteCount).sum();
+if (inputCount > 1 && inputCount == batches.size() && memory.hasRoom(MergeService.BATCH_EXPANSION_FACTOR * byteCount)) {
+members.getFirst().combinedEntries = members;
+sendDelivery(job, sequences.getFirst(), BatchCombiner.combineBatches(job.getPlan(), operator, batches));
+} else {
+sequences.forEach(sequence -> sendDelivery(job, sequence, getEntry(sequence).batch));
+}
+}
+
+private void sendDelivery(JobState job, long sequence, PartialBatch batch) {
+Entry entry = getEntry(sequence);
+Assignment assignment = job.getMergerAssignment(entry.target);
+MergeRelay.sendMessage(environment, chooseRoute(Objects.requireNonNull(assignment.primary()), entry.unansweredCount - 1), new MergeMessage.Delivery(job.getId(), sequence, assignment.epoch(), entry.target, batch));
+}
+
+private Entry getEntry(long sequence) {
+return Objects.requireNonNull(entries.get(sequence));
+}
 
   /** Hedges only what the primary's flow control has let pass, and only for current windows. */
   private int sendToAlternates(JobState job, FinishedWindows finished, long nowMillis) {
@@ -232,14 +299,14 @@ final class PartialOutbox {
               || hedger.requestHedge(
                   entry.batch,
                   primary,
-                  nowMillis - entry.addedAtMillis,
+                  nowMillis - entry.firstSentAtMillis,
                   entry.unansweredCount == 0);
       NodeIdentity alternate = isHedged ? hedger.findAlternate(primary) : null;
       if (alternate != null
           && (!alternate.equals(entry.alternate) || nowMillis >= entry.hedgeRetryAtMillis)) {
         entry.alternate = alternate;
         entry.hedgeRetryAtMillis =
-            nowMillis + Math.max(FIRST_RETRY_MILLIS, nowMillis - entry.addedAtMillis);
+            nowMillis + Math.max(FIRST_RETRY_MILLIS, nowMillis - entry.firstSentAtMillis);
         MergeRelay.sendMessage(
             environment,
             new Route(alternate.address(), null),
@@ -262,7 +329,20 @@ final class PartialOutbox {
     return sequence ^ Long.MIN_VALUE;
   }
 
-  /** A new incarnation lacks the batches that the previous one has acknowledged. */
+  /** After a refusal, which another worker's copy of one batch causes, each is sent by itself. */
+private void answerCombinedEntries(Entry carrier, boolean accepted) {
+for (Entry entry : carrier.combinedEntries) {
+if (entry.sentEpoch.equals(carrier.sentEpoch)) {
+entry.acknowledged |= accepted;
+entry.unansweredCount = 0;
+entry.retryAtMillis = Long.MIN_VALUE;
+}
+}
+carrier.combinedEntries = List.of();
+nextScanMillis = Long.MIN_VALUE;
+}
+
+/** A new incarnation lacks the batches that the previous one has acknowledged. */
   private void recordIncarnation(MergerId merger, long incarnation) {
     probeTimesMillis.put(merger, environment.clock().getMonotonicMillis() + PROBE_INTERVAL_MILLIS);
     Long previous = incarnations.put(merger, incarnation);

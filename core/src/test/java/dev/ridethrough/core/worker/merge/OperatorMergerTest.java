@@ -25,10 +25,8 @@ class OperatorMergerTest {
   private static final WindowSpec WINDOW = new WindowSpec(1_000, 1_000);
 
   private final JobPlan plan = OperatorFixtures.createPlan(GROUP_SUMS, 1);
-  private final OperatorMerger merger =
-      new OperatorMerger(
-          plan,
-          new OperatorPlan(0, 0, WINDOW, List.of(ALL_KEYS), List.of(0), ErrorBudget.ZERO),
+  private final OperatorPlan operator = new OperatorPlan(0, 0, WINDOW, List.of(ALL_KEYS), List.of(0), ErrorBudget.ZERO);
+private final OperatorMerger merger = new OperatorMerger(plan, operator,
           0,
           INPUT_COUNT);
   private final byte[] partial = encodePartialOfOnes();
@@ -64,7 +62,24 @@ class OperatorMergerTest {
     assertEmitsOnly(1_000);
   }
 
-  private void assertEmitsOnly(long endMillis) {
+  @Test
+void countsEachInputOfCombinedBatchesOnceAndRefusesAnOverlap() {
+PartialBatch combined = combinePartials(1, INPUT_COUNT);
+merger.addBatch(combined);
+addPartial(1, 1_000);
+
+assertThat(merger.canAddBatch(combinePartials(0, 2))).isFalse();
+assertThat(merger.canAddBatch(combined)).isTrue();
+merger.addBatch(combined);
+addPartial(0, 1_000);
+assertEmitsOnly(1_000);
+}
+
+private PartialBatch combinePartials(int firstInput, int endInput) {
+return BatchCombiner.combineBatches(plan, operator, IntStream.range(firstInput, endInput).mapToObj(input -> createBatch(input, 1_000)).toList());
+}
+
+private void assertEmitsOnly(long endMillis) {
     List<MergedBatch> batches = new ArrayList<>();
     merger.emitBatches(0, batches::add);
 
@@ -89,10 +104,13 @@ class OperatorMergerTest {
   }
 
   private void addPartial(int input, long endMillis) {
+merger.addBatch(createBatch(input, endMillis));
+}
+
+private PartialBatch createBatch(int input, long endMillis) {
     List<WindowPartial> partials = List.of(new WindowPartial(endMillis, 0, List.of(partial)));
-    merger.addBatch(
-        new PartialBatch(
-            0, input, WindowEnds.createEnds(WINDOW, endMillis, endMillis), true, partials));
+    return new PartialBatch(
+            0, input, WindowEnds.createEnds(WINDOW, endMillis, endMillis), true, partials);
   }
 
   private byte[] encodePartialOfOnes() {
