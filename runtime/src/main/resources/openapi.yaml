@@ -172,7 +172,6 @@ paths:
                 type: object
                 properties:
                   rejected: {type: array, items: {$ref: "#/components/schemas/Rejection"}}
-        warnings: {type: array, items: {type: string}}
                   next: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
   /v1/jobs/{job}/queries/{query}/results:
@@ -231,6 +230,10 @@ paths:
           in: header
           description: Resume with each window that has changed since this event.
           schema: {type: string}
+        - name: Keep-Alive-Millis
+          in: header
+          description: The interval of comment lines while there is no event. The response repeats the header.
+          schema: {type: integer, minimum: 50, maximum: 2000}
       responses:
         "200":
           description: Each event has an `id` and one `data` line with a Result.
@@ -405,6 +408,7 @@ components:
       properties:
         accepted: {type: integer}
         rejected: {type: array, items: {$ref: "#/components/schemas/Rejection"}}
+        warnings: {type: array, items: {type: string}}
     IngestStatus:
       type: object
       properties:

@@ -119,6 +119,18 @@ class ResultsContractIT {
   }
 
   @Test
+  void deliversEventsBetweenFrequentKeepAlives() {
+    try (EventStream stream =
+        second.openEventStream(job.getResultsPath("/stream"), "Keep-Alive-Millis", "50")) {
+      assertThat(stream.pollEvent(Duration.ofMillis(1_500))).isEmpty();
+      assertThat(stream.getIdleTime()).isLessThan(Duration.ofMillis(1_400));
+
+      JsonNode result = job.publishWindow(0, 1);
+      assertThat(stream.takeEvent(TIMEOUT).parseJson()).isEqualTo(result);
+    }
+  }
+
+  @Test
   void servesOthersWhileASubscriberStopsReading() throws IOException {
     URI url = second.getBaseUrl();
     try (Socket stalled = new Socket();
@@ -192,6 +204,8 @@ class ResultsContractIT {
     assertProblem(second.sendGet(job.getResultsPath("?key.item_id=x")), 400, "BIGINT");
     assertProblem(
         second.sendGet(job.getResultsPath("/stream"), "Last-Event-ID", "7"), 400, "Last-Event-ID");
+    assertProblem(
+        second.sendGet(job.getResultsPath("/stream"), "Keep-Alive-Millis", "1"), 400, "50..2000");
   }
 
   /** Uses a socket, because an HTTP client would hide a body. */

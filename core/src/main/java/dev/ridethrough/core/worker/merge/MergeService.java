@@ -8,7 +8,6 @@ import dev.ridethrough.core.control.MergerId;
 import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.StepDeadline;
-import dev.ridethrough.core.state.operator.PartialMerger;
 import dev.ridethrough.core.state.operator.ScaleHints;
 import dev.ridethrough.core.worker.memory.BufferLimit;
 import dev.ridethrough.core.worker.memory.JobMemory;
@@ -165,11 +164,11 @@ public final class MergeService {
   }
 
   /** While {@code isEmitting}, partitions' batches wait briefly for others to be combined with. */
-public void setEmitting(boolean isEmitting) {
-outbox.setLingering(isEmitting);
-}
+  public void setEmitting(boolean isEmitting) {
+    outbox.setLingering(isEmitting);
+  }
 
-/** While {@code holdsBacklog}, the tree is kept free for the windows that are due. */
+  /** While {@code holdsBacklog}, the tree is kept free for the windows that are due. */
   public int doWork(boolean holdsBacklog) {
     int workCount =
         deliveries.isEmpty()
@@ -210,7 +209,9 @@ outbox.setLingering(isEmitting);
     OperatorMerger operatorMerger = merger.operatorMergers.get(delivery.batch().operatorIndex());
     compactWindowsIfNeeded();
     boolean isHedge = assignment.epoch() == delivery.epoch() && !isLocal(assignment);
-    boolean accepted = operatorMerger.canAddBatch(delivery.batch()) && admitsBatch(operatorMerger, delivery.batch(), isHedge);
+    boolean accepted =
+        operatorMerger.canAddBatch(delivery.batch())
+            && admitsBatch(operatorMerger, delivery.batch(), isHedge);
     if (accepted) {
       operatorMerger.addBatch(delivery.batch());
     }
@@ -278,7 +279,8 @@ outbox.setLingering(isEmitting);
     }
     outbox.addBatch(
         Objects.requireNonNull(tree.getParent(id)),
-        new PartialBatch(operator.index(), id.index(), batch.ends(), batch.exact(), batch.encodePartials()));
+        new PartialBatch(
+            operator.index(), id.index(), batch.ends(), batch.exact(), batch.encodePartials()));
   }
 
   private boolean isLocal(Assignment assignment) {

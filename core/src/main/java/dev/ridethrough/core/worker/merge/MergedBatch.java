@@ -1,8 +1,8 @@
 package dev.ridethrough.core.worker.merge;
 
-import java.util.ArrayList;
 import dev.ridethrough.core.state.operator.PartialMerger;
 import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 
@@ -22,12 +22,18 @@ record MergedBatch(TimeRanges ends, boolean exact, NavigableMap<Long, Window> wi
   }
 
   List<WindowPartial> encodePartials() {
-List<WindowPartial> partials = new ArrayList<>();
-windows.forEach((endMillis, window) -> partials.add(new WindowPartial(endMillis, window.closedAtMillis(), window.reductions().stream().map(PartialMerger::encodePartial).toList())));
-return partials;
-}
+    List<WindowPartial> partials = new ArrayList<>();
+    windows.forEach(
+        (endMillis, window) ->
+            partials.add(
+                new WindowPartial(
+                    endMillis,
+                    window.closedAtMillis(),
+                    window.reductions().stream().map(PartialMerger::encodePartial).toList())));
+    return partials;
+  }
 
-static long countBytes(List<PartialMerger> reductions) {
+  static long countBytes(List<PartialMerger> reductions) {
     return reductions.stream()
         .mapToLong(reduction -> REDUCTION_OVERHEAD_BYTES + reduction.getRetainedBytes())
         .sum();

@@ -124,14 +124,18 @@ final class OperatorMerger {
     return windows.containsKey(endMillis);
   }
 
-  /** Returns false if some inputs of {@code batch}, but not all, have answered one of its windows. */
-boolean canAddBatch(PartialBatch batch) {
-TimeRanges newEnds = findNewEnds(batch);
-return batch.inputIndexes().stream().allMatch(input -> findNewEnds(batch, input).equals(newEnds));
-}
+  /**
+   * Returns false if some inputs of {@code batch}, but not all, have answered one of its windows.
+   */
+  boolean canAddBatch(PartialBatch batch) {
+    TimeRanges newEnds = findNewEnds(batch);
+    return batch.inputIndexes().stream()
+        .allMatch(input -> findNewEnds(batch, input).equals(newEnds));
+  }
 
-/** Requires {@link #canAddBatch}. */
-void addBatch(PartialBatch batch) { List<Integer> inputs = batch.inputIndexes().stream().map(index -> index - firstInput).toList();
+  /** Requires {@link #canAddBatch}. */
+  void addBatch(PartialBatch batch) {
+    List<Integer> inputs = batch.inputIndexes().stream().map(index -> index - firstInput).toList();
     TimeRanges newEnds = findNewEnds(batch);
     for (WindowPartial partial : batch.partials()) {
       if (!newEnds.containsTime(partial.endMillis())) {
@@ -147,8 +151,8 @@ void addBatch(PartialBatch batch) { List<Integer> inputs = batch.inputIndexes().
     }
     if (batch.exact()) {
       for (int input : inputs) {
-exactEndsByInput[input] = exactEndsByInput[input].addRanges(batch.ends());
-}
+        exactEndsByInput[input] = exactEndsByInput[input].addRanges(batch.ends());
+      }
       hasNewExactInput = true;
     }
     WindowEnds.selectWindows(windows, newEnds)
@@ -185,10 +189,10 @@ exactEndsByInput[input] = exactEndsByInput[input].addRanges(batch.ends());
 
   private TimeRanges findNewEnds(PartialBatch batch) {
     return findNewEnds(batch, batch.getFirstInput());
-}
+  }
 
-private TimeRanges findNewEnds(PartialBatch batch, int inputIndex) {
-TimeRanges answeredEnds = exactEndsByInput[inputIndex - firstInput];
+  private TimeRanges findNewEnds(PartialBatch batch, int inputIndex) {
+    TimeRanges answeredEnds = exactEndsByInput[inputIndex - firstInput];
     return batch.ends().subtractRanges(answeredEnds).subtractRanges(completedEnds);
   }
 

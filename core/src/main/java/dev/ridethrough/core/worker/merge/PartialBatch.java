@@ -18,14 +18,20 @@ public record PartialBatch(
     TimeRanges ends,
     boolean exact,
     List<WindowPartial> partials) {
-  public PartialBatch(int operatorIndex, int inputIndex, TimeRanges ends, boolean exact, List<WindowPartial> partials) {
-this(operatorIndex, List.of(inputIndex), ends, exact, partials);
-}
+  public PartialBatch(
+      int operatorIndex,
+      int inputIndex,
+      TimeRanges ends,
+      boolean exact,
+      List<WindowPartial> partials) {
+    this(operatorIndex, List.of(inputIndex), ends, exact, partials);
+  }
 
-static PartialBatch readFrom(ByteReader reader) {
+  static PartialBatch readFrom(ByteReader reader) {
     return new PartialBatch(
         reader.readVarInt(),
-        reader.readList(reader::readVarInt), TimeRanges.readFrom(reader),
+        reader.readList(reader::readVarInt),
+        TimeRanges.readFrom(reader),
         reader.readBoolean(),
         reader.readList(
             () ->
@@ -36,7 +42,10 @@ static PartialBatch readFrom(ByteReader reader) {
   }
 
   void writeTo(ByteWriter writer) {
-    ends.writeTo(writer.writeVarLong(operatorIndex).writeList(inputIndexes, index -> writer.writeVarLong(index)));
+    ends.writeTo(
+        writer
+            .writeVarLong(operatorIndex)
+            .writeList(inputIndexes, index -> writer.writeVarLong(index)));
     writer.writeBoolean(exact);
     writer.writeList(
         partials,
@@ -48,10 +57,10 @@ static PartialBatch readFrom(ByteReader reader) {
   }
 
   public int getFirstInput() {
-return inputIndexes.getFirst();
-}
+    return inputIndexes.getFirst();
+  }
 
-long getLastEndMillis() {
+  long getLastEndMillis() {
     return ends.ranges().getLast().endMillis() - 1;
   }
 

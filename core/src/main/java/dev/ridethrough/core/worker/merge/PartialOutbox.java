@@ -1,9 +1,5 @@
 package dev.ridethrough.core.worker.merge;
 
-import dev.ridethrough.core.time.TimeRanges;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.List;
 import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.JobState;
@@ -12,13 +8,17 @@ import dev.ridethrough.core.control.MergerId;
 import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.memory.BufferLimit;
 import dev.ridethrough.core.worker.memory.JobMemory;
 import dev.ridethrough.core.worker.merge.MergeRelay.Route;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +42,10 @@ final class PartialOutbox {
   private static final long PROBE_INTERVAL_MILLIS = 5_000;
 
   private static final int ENTRY_OVERHEAD_BYTES = 256;
-private static final long MAX_LINGER_MILLIS = 100;
+  private static final long MAX_LINGER_MILLIS = 100;
 
-/** Bounds the step that combines batches to about 10 ms. */
-private static final long MAX_COMBINED_BYTES = 1 << 20;
+  /** Bounds the step that combines batches to about 10 ms. */
+  private static final long MAX_COMBINED_BYTES = 1 << 20;
 
   private static final class Entry {
     final MergerId target;
@@ -53,8 +53,8 @@ private static final long MAX_COMBINED_BYTES = 1 << 20;
     final int byteCount;
     long firstSentAtMillis;
 
-/** The entries that the latest attempt carried, if it carried several. */
-List<Entry> combinedEntries = List.of();
+    /** The entries that the latest attempt carried, if it carried several. */
+    List<Entry> combinedEntries = List.of();
 
     OptionalLong sentEpoch = OptionalLong.empty();
     boolean acknowledged;
@@ -86,9 +86,9 @@ List<Entry> combinedEntries = List.of();
   private record Lane(MergerId target, BatchPriority priority) {}
 
   /** Exact batches with equal keys can be combined. */
-private record CombinationKey(MergerId target, int operatorIndex, TimeRanges ends) {}
+  private record CombinationKey(MergerId target, int operatorIndex, TimeRanges ends) {}
 
-private final NodeEnvironment environment;
+  private final NodeEnvironment environment;
   private final ControlClient controlClient;
   private final JobMemory memory;
   private final MergeHedger hedger;
@@ -100,8 +100,8 @@ private final NodeEnvironment environment;
   private long mergedBytes;
   private long nextScanMillis = Long.MIN_VALUE;
   private long nextHedgeScanMillis = Long.MIN_VALUE;
-private boolean lingering;
-private long lingerEndMillis = Long.MAX_VALUE;
+  private boolean lingering;
+  private long lingerEndMillis = Long.MAX_VALUE;
 
   PartialOutbox(
       NodeEnvironment environment,
@@ -134,13 +134,13 @@ private long lingerEndMillis = Long.MAX_VALUE;
   }
 
   void setLingering(boolean isLingering) {
-lingering = isLingering;
-if (!isLingering && lingerEndMillis != Long.MAX_VALUE) {
-nextScanMillis = Long.MIN_VALUE;
-}
-}
+    lingering = isLingering;
+    if (!isLingering && lingerEndMillis != Long.MAX_VALUE) {
+      nextScanMillis = Long.MIN_VALUE;
+    }
+  }
 
-void handleAcknowledgement(MergeMessage.Acknowledgement acknowledgement) {
+  void handleAcknowledgement(MergeMessage.Acknowledgement acknowledgement) {
     Entry hedgedEntry = entries.get(toggleHedgeSequence(acknowledgement.sequence()));
     if (hedgedEntry != null) {
       hedgedEntry.hedgeRetryAtMillis = Long.MAX_VALUE;
@@ -148,10 +148,10 @@ void handleAcknowledgement(MergeMessage.Acknowledgement acknowledgement) {
     Entry entry = entries.get(acknowledgement.sequence());
     if (entry != null && entry.sentEpoch.equals(OptionalLong.of(acknowledgement.epoch()))) {
       recordIncarnation(entry.target, acknowledgement.incarnation());
-if (!entry.combinedEntries.isEmpty()) {
-answerCombinedEntries(entry, acknowledgement.accepted());
-return;
-}
+      if (!entry.combinedEntries.isEmpty()) {
+        answerCombinedEntries(entry, acknowledgement.accepted());
+        return;
+      }
       entry.acknowledged |= acknowledgement.accepted();
       entry.unansweredCount = 0;
       entry.retryIntervalMillis = FIRST_RETRY_MILLIS / 2;
@@ -200,10 +200,10 @@ return;
     nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
     int sentCount = 0;
     long laneLimitBytes = getLaneLimitBytes(job);
-boolean lingers = lingering && nowMillis < lingerEndMillis;
-lingerEndMillis = lingers ? lingerEndMillis : Long.MAX_VALUE;
-Map<CombinationKey, List<Long>> combinableSequences = new LinkedHashMap<>();
-long combinedBytes = 0;
+    boolean lingers = lingering && nowMillis < lingerEndMillis;
+    lingerEndMillis = lingers ? lingerEndMillis : Long.MAX_VALUE;
+    Map<CombinationKey, List<Long>> combinableSequences = new LinkedHashMap<>();
+    long combinedBytes = 0;
     Map<Lane, Long> unacknowledgedBytes = new HashMap<>();
     for (Map.Entry<Long, Entry> item : entries.entrySet()) {
       Entry entry = item.getValue();
@@ -222,65 +222,87 @@ long combinedBytes = 0;
       if (isLaneFull || isHeld || (sentToCurrent && nowMillis < entry.retryAtMillis)) {
         continue;
       }
-      boolean isCombinable = entry.sentEpoch.isEmpty() && entry.target.level() == 0 && entry.batch.exact() && combinedBytes + entry.byteCount <= MAX_COMBINED_BYTES;
-combinedBytes += isCombinable ? entry.byteCount : 0;
-if (isCombinable && lingers) {
-lingerEndMillis = Math.min(lingerEndMillis, nowMillis + MAX_LINGER_MILLIS);
-continue;
-}
-startAttempt(entry, assignment.epoch(), job.isLive() && hedger.isSilent(assignment.primary()), nowMillis);
-if (isCombinable) {
-combinableSequences.computeIfAbsent(new CombinationKey(entry.target, entry.batch.operatorIndex(), entry.batch.ends()), _ -> new ArrayList<>()).add(item.getKey());
-} else {
-sendDelivery(job, item.getKey(), entry.batch);
-}
-sentCount++;
-}
-nextScanMillis = Math.min(nextScanMillis, lingerEndMillis);
-combinableSequences.forEach((key, sequences) -> sendCombined(job, finished.operators().get(key.operatorIndex), sequences));
-return sentCount;
-}
+      boolean isCombinable =
+          entry.sentEpoch.isEmpty()
+              && entry.target.level() == 0
+              && entry.batch.exact()
+              && combinedBytes + entry.byteCount <= MAX_COMBINED_BYTES;
+      combinedBytes += isCombinable ? entry.byteCount : 0;
+      if (isCombinable && lingers) {
+        lingerEndMillis = Math.min(lingerEndMillis, nowMillis + MAX_LINGER_MILLIS);
+        continue;
+      }
+      startAttempt(
+          entry,
+          assignment.epoch(),
+          job.isLive() && hedger.isSilent(assignment.primary()),
+          nowMillis);
+      if (isCombinable) {
+        combinableSequences
+            .computeIfAbsent(
+                new CombinationKey(entry.target, entry.batch.operatorIndex(), entry.batch.ends()),
+                _ -> new ArrayList<>())
+            .add(item.getKey());
+      } else {
+        sendDelivery(job, item.getKey(), entry.batch);
+      }
+      sentCount++;
+    }
+    nextScanMillis = Math.min(nextScanMillis, lingerEndMillis);
+    combinableSequences.forEach(
+        (key, sequences) ->
+            sendCombined(job, finished.operators().get(key.operatorIndex), sequences));
+    return sentCount;
+  }
 
-private static void startAttempt(Entry entry, long epoch, boolean isSilent, long nowMillis) {
-entry.acknowledged = false;
-entry.combinedEntries = List.of();
-if (entry.sentEpoch.equals(OptionalLong.of(epoch))) {
-entry.unansweredCount++;
-entry.retryIntervalMillis = Math.min(MAX_RETRY_MILLIS, 2 * entry.retryIntervalMillis);
-entry.retryAtMillis = nowMillis + entry.retryIntervalMillis;
-return;
-}
-entry.firstSentAtMillis = nowMillis;
-entry.sentEpoch = OptionalLong.of(epoch);
-entry.alternate = null;
-entry.unansweredCount = 1;
-entry.retryIntervalMillis = FIRST_RETRY_MILLIS;
-entry.retryAtMillis = nowMillis + (isSilent ? SILENT_RETRY_MILLIS : FIRST_RETRY_MILLIS);
-}
+  private static void startAttempt(Entry entry, long epoch, boolean isSilent, long nowMillis) {
+    entry.acknowledged = false;
+    entry.combinedEntries = List.of();
+    if (entry.sentEpoch.equals(OptionalLong.of(epoch))) {
+      entry.unansweredCount++;
+      entry.retryIntervalMillis = Math.min(MAX_RETRY_MILLIS, 2 * entry.retryIntervalMillis);
+      entry.retryAtMillis = nowMillis + entry.retryIntervalMillis;
+      return;
+    }
+    entry.firstSentAtMillis = nowMillis;
+    entry.sentEpoch = OptionalLong.of(epoch);
+    entry.alternate = null;
+    entry.unansweredCount = 1;
+    entry.retryIntervalMillis = FIRST_RETRY_MILLIS;
+    entry.retryAtMillis = nowMillis + (isSilent ? SILENT_RETRY_MILLIS : FIRST_RETRY_MILLIS);
+  }
 
-private void sendCombined(JobState job, OperatorPlan operator, List<Long> sequences) {
-List<Entry> members = sequences.stream().map(this::getEntry).toList();
-List<PartialBatch> batches = members.stream().map(entry -> entry.batch).toList();
-// A partition that was restarted on this worker emits its windows again.
-long inputCount = batches.stream().map(PartialBatch::getFirstInput).distinct().count();
-long byteCount = members.stream().mapToLong(entry -> entry.byteCount).sum();
-if (inputCount > 1 && inputCount == batches.size() && memory.hasRoom(MergeService.BATCH_EXPANSION_FACTOR * byteCount)) {
-members.getFirst().combinedEntries = members;
-sendDelivery(job, sequences.getFirst(), BatchCombiner.combineBatches(job.getPlan(), operator, batches));
-} else {
-sequences.forEach(sequence -> sendDelivery(job, sequence, getEntry(sequence).batch));
-}
-}
+  private void sendCombined(JobState job, OperatorPlan operator, List<Long> sequences) {
+    List<Entry> members = sequences.stream().map(this::getEntry).toList();
+    List<PartialBatch> batches = members.stream().map(entry -> entry.batch).toList();
+    // A partition that was restarted on this worker emits its windows again.
+    long inputCount = batches.stream().map(PartialBatch::getFirstInput).distinct().count();
+    long byteCount = members.stream().mapToLong(entry -> entry.byteCount).sum();
+    if (inputCount > 1
+        && inputCount == batches.size()
+        && memory.hasRoom(MergeService.BATCH_EXPANSION_FACTOR * byteCount)) {
+      members.getFirst().combinedEntries = members;
+      sendDelivery(
+          job,
+          sequences.getFirst(),
+          BatchCombiner.combineBatches(job.getPlan(), operator, batches));
+    } else {
+      sequences.forEach(sequence -> sendDelivery(job, sequence, getEntry(sequence).batch));
+    }
+  }
 
-private void sendDelivery(JobState job, long sequence, PartialBatch batch) {
-Entry entry = getEntry(sequence);
-Assignment assignment = job.getMergerAssignment(entry.target);
-MergeRelay.sendMessage(environment, chooseRoute(Objects.requireNonNull(assignment.primary()), entry.unansweredCount - 1), new MergeMessage.Delivery(job.getId(), sequence, assignment.epoch(), entry.target, batch));
-}
+  private void sendDelivery(JobState job, long sequence, PartialBatch batch) {
+    Entry entry = getEntry(sequence);
+    Assignment assignment = job.getMergerAssignment(entry.target);
+    MergeRelay.sendMessage(
+        environment,
+        chooseRoute(Objects.requireNonNull(assignment.primary()), entry.unansweredCount - 1),
+        new MergeMessage.Delivery(job.getId(), sequence, assignment.epoch(), entry.target, batch));
+  }
 
-private Entry getEntry(long sequence) {
-return Objects.requireNonNull(entries.get(sequence));
-}
+  private Entry getEntry(long sequence) {
+    return Objects.requireNonNull(entries.get(sequence));
+  }
 
   /** Hedges only what the primary's flow control has let pass, and only for current windows. */
   private int sendToAlternates(JobState job, FinishedWindows finished, long nowMillis) {
@@ -330,19 +352,19 @@ return Objects.requireNonNull(entries.get(sequence));
   }
 
   /** After a refusal, which another worker's copy of one batch causes, each is sent by itself. */
-private void answerCombinedEntries(Entry carrier, boolean accepted) {
-for (Entry entry : carrier.combinedEntries) {
-if (entry.sentEpoch.equals(carrier.sentEpoch)) {
-entry.acknowledged |= accepted;
-entry.unansweredCount = 0;
-entry.retryAtMillis = Long.MIN_VALUE;
-}
-}
-carrier.combinedEntries = List.of();
-nextScanMillis = Long.MIN_VALUE;
-}
+  private void answerCombinedEntries(Entry carrier, boolean accepted) {
+    for (Entry entry : carrier.combinedEntries) {
+      if (entry.sentEpoch.equals(carrier.sentEpoch)) {
+        entry.acknowledged |= accepted;
+        entry.unansweredCount = 0;
+        entry.retryAtMillis = Long.MIN_VALUE;
+      }
+    }
+    carrier.combinedEntries = List.of();
+    nextScanMillis = Long.MIN_VALUE;
+  }
 
-/** A new incarnation lacks the batches that the previous one has acknowledged. */
+  /** A new incarnation lacks the batches that the previous one has acknowledged. */
   private void recordIncarnation(MergerId merger, long incarnation) {
     probeTimesMillis.put(merger, environment.clock().getMonotonicMillis() + PROBE_INTERVAL_MILLIS);
     Long previous = incarnations.put(merger, incarnation);

@@ -25,10 +25,9 @@ class OperatorMergerTest {
   private static final WindowSpec WINDOW = new WindowSpec(1_000, 1_000);
 
   private final JobPlan plan = OperatorFixtures.createPlan(GROUP_SUMS, 1);
-  private final OperatorPlan operator = new OperatorPlan(0, 0, WINDOW, List.of(ALL_KEYS), List.of(0), ErrorBudget.ZERO);
-private final OperatorMerger merger = new OperatorMerger(plan, operator,
-          0,
-          INPUT_COUNT);
+  private final OperatorPlan operator =
+      new OperatorPlan(0, 0, WINDOW, List.of(ALL_KEYS), List.of(0), ErrorBudget.ZERO);
+  private final OperatorMerger merger = new OperatorMerger(plan, operator, 0, INPUT_COUNT);
   private final byte[] partial = encodePartialOfOnes();
 
   @Test
@@ -63,23 +62,28 @@ private final OperatorMerger merger = new OperatorMerger(plan, operator,
   }
 
   @Test
-void countsEachInputOfCombinedBatchesOnceAndRefusesAnOverlap() {
-PartialBatch combined = combinePartials(1, INPUT_COUNT);
-merger.addBatch(combined);
-addPartial(1, 1_000);
+  void countsEachInputOfCombinedBatchesOnceAndRefusesAnOverlap() {
+    PartialBatch combined = combinePartials(1, INPUT_COUNT);
+    merger.addBatch(combined);
+    addPartial(1, 1_000);
 
-assertThat(merger.canAddBatch(combinePartials(0, 2))).isFalse();
-assertThat(merger.canAddBatch(combined)).isTrue();
-merger.addBatch(combined);
-addPartial(0, 1_000);
-assertEmitsOnly(1_000);
-}
+    assertThat(merger.canAddBatch(combinePartials(0, 2))).isFalse();
+    assertThat(merger.canAddBatch(combined)).isTrue();
+    merger.addBatch(combined);
+    addPartial(0, 1_000);
+    assertEmitsOnly(1_000);
+  }
 
-private PartialBatch combinePartials(int firstInput, int endInput) {
-return BatchCombiner.combineBatches(plan, operator, IntStream.range(firstInput, endInput).mapToObj(input -> createBatch(input, 1_000)).toList());
-}
+  private PartialBatch combinePartials(int firstInput, int endInput) {
+    return BatchCombiner.combineBatches(
+        plan,
+        operator,
+        IntStream.range(firstInput, endInput)
+            .mapToObj(input -> createBatch(input, 1_000))
+            .toList());
+  }
 
-private void assertEmitsOnly(long endMillis) {
+  private void assertEmitsOnly(long endMillis) {
     List<MergedBatch> batches = new ArrayList<>();
     merger.emitBatches(0, batches::add);
 
@@ -104,13 +108,13 @@ private void assertEmitsOnly(long endMillis) {
   }
 
   private void addPartial(int input, long endMillis) {
-merger.addBatch(createBatch(input, endMillis));
-}
+    merger.addBatch(createBatch(input, endMillis));
+  }
 
-private PartialBatch createBatch(int input, long endMillis) {
+  private PartialBatch createBatch(int input, long endMillis) {
     List<WindowPartial> partials = List.of(new WindowPartial(endMillis, 0, List.of(partial)));
     return new PartialBatch(
-            0, input, WindowEnds.createEnds(WINDOW, endMillis, endMillis), true, partials);
+        0, input, WindowEnds.createEnds(WINDOW, endMillis, endMillis), true, partials);
   }
 
   private byte[] encodePartialOfOnes() {
