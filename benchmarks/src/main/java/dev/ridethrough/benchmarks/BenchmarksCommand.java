@@ -21,6 +21,8 @@ import picocli.CommandLine.ScopeType;
       NewJobScenario.class,
       RackLossScenario.class,
       AllRolesRackLossScenario.class,
+      StragglersScenario.class,
+      GrayFailuresScenario.class,
       SurgeScenario.class,
       FanInScenario.class,
       LongReplayScenario.class,

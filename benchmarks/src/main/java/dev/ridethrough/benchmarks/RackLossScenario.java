@@ -8,6 +8,8 @@ import dev.ridethrough.verification.job.JobShape;
 import dev.ridethrough.verification.run.CheckedRun;
 import dev.ridethrough.verification.run.Testbed;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -21,10 +23,15 @@ import picocli.CommandLine.Option;
 /** Repeated losses of one rack at peak load. The victims stay down until the results are exact. */
 @Command(
     name = "rack-loss",
-    description =
-        "Lose racks of workers: half silently, half within 2 s before a long window's end.")
+    description = "Lose racks of workers: half silently, half at a long window's end.")
 class RackLossScenario extends Scenario {
   private static final String JOB_NAME = "rack_loss";
+  private static final long EARLIEST_PHASE_MILLIS = -2_000;
+  private static final long LATEST_PHASE_MILLIS = 700;
+  private static final long PREPARATION_MILLIS = 1_000;
+
+  /** Victims return at most this long before a window's end, so that the return can delay it. */
+  private static final long MAX_RETURN_LEAD_MILLIS = 4_000;
 
   @Option(names = "--losses", description = "Number of losses.")
   int lossCount = 20;
@@ -48,9 +55,13 @@ class RackLossScenario extends Scenario {
   }
 
   /** Returns the nodes of one loss. */
-  List<Node> selectVictims(LocalCluster cluster, int lossIndex) {
+  List<Node> selectVictims(LocalCluster cluster, int lossIndex, Random random) {
     return cluster.listRackWorkers(
         "rack-" + lossIndex % Math.min(options.rackCount, options.workerCount));
+  }
+
+  String formatKind(int lossIndex) {
+    return isSilent(lossIndex) ? "silent" : "kill";
   }
 
   @Override
@@ -61,20 +72,20 @@ class RackLossScenario extends Scenario {
     long firstWholeEndMillis = shape.findLongWindowEnd(startMillis) + shape.longWindowMillis();
     Random random = new Random(options.workload.seed);
     try (CheckedRun run =
-        testbed.startRun(
-            JOB_NAME, startMillis, Long.MAX_VALUE, createProfile(shape, firstWholeEndMillis))) {
+            testbed.startRun(
+                JOB_NAME, startMillis, Long.MAX_VALUE, createProfile(shape, firstWholeEndMillis));
+        FaultMeasurements measurements = new FaultMeasurements(testbed, run)) {
+      List<Long> phasesMillis = choosePhases(random);
       for (int lossIndex = 0; lossIndex < lossCount; lossIndex++) {
-        long earliestMillis = System.currentTimeMillis() + 1_000;
-        long atMillis =
+        long phaseMillis = phasesMillis.get(lossIndex);
+        long earliestEndMillis = System.currentTimeMillis() + PREPARATION_MILLIS - phaseMillis;
+        long endMillis =
             isAtWindowEnd(lossIndex)
-                ? shape.findLongWindowEnd(Math.max(firstWholeEndMillis, earliestMillis + 2_000))
-                    - 100
-                    - random.nextInt(1_900)
-                : earliestMillis + random.nextLong(shape.shortWindowMillis());
-        runLoss(testbed, run, lossIndex, atMillis);
+                ? Math.max(firstWholeEndMillis, shape.findLongWindowEnd(earliestEndMillis))
+                : findShortOnlyEnd(shape, earliestEndMillis);
+        runLoss(testbed, run, measurements, lossIndex, endMillis, phaseMillis, random);
       }
-      Map<String, @Nullable Object> report =
-          run.finishRun(Testbed.RECOVERY_TIMEOUT, true).listFields();
+      Map<String, @Nullable Object> report = measurements.finishRun();
       report.put("peak_readings_per_second", options.workload.rate);
       report.put("base_readings_per_second", baseRate == null ? options.workload.rate : baseRate);
       report.put("loss_count", lossCount);
@@ -87,6 +98,25 @@ class RackLossScenario extends Scenario {
       report.put("standbys_killed", killsStandbys);
       return report;
     }
+  }
+
+  /** Returns each loss's time after its window's end: one from each equal part of the range. */
+  private List<Long> choosePhases(Random random) {
+    double stepMillis = (double) (LATEST_PHASE_MILLIS - EARLIEST_PHASE_MILLIS) / lossCount;
+    List<Long> phasesMillis = new ArrayList<>();
+    for (int index = 0; index < lossCount; index++) {
+      phasesMillis.add(
+          EARLIEST_PHASE_MILLIS + Math.round((index + random.nextDouble()) * stepMillis));
+    }
+    Collections.shuffle(phasesMillis, random);
+    return phasesMillis;
+  }
+
+  private static long findShortOnlyEnd(JobShape shape, long earliestMillis) {
+    long endMillis = shape.findShortWindowEnd(earliestMillis);
+    return endMillis % shape.longWindowMillis() == 0
+        ? endMillis + shape.shortWindowMillis()
+        : endMillis;
   }
 
   private boolean isAtWindowEnd(int lossIndex) {
@@ -111,21 +141,36 @@ class RackLossScenario extends Scenario {
             shape.longWindowMillis());
   }
 
-  private void runLoss(Testbed testbed, CheckedRun run, int lossIndex, long atMillis) {
+  private void runLoss(
+      Testbed testbed,
+      CheckedRun run,
+      FaultMeasurements measurements,
+      int lossIndex,
+      long endMillis,
+      long phaseMillis,
+      Random random) {
+    long atMillis = endMillis + phaseMillis;
     LocalCluster cluster = testbed.getCluster();
-    Waits.sleepUntil(atMillis - 1_000);
-    List<Node> rack = selectVictims(cluster, lossIndex);
+    Waits.sleepUntil(atMillis - PREPARATION_MILLIS);
+    List<Node> rack = selectVictims(cluster, lossIndex, random);
     Set<String> standbyIds =
         killsStandbys ? testbed.fetchStatus(JOB_NAME).listStandbyIds(rack) : Set.of();
     List<Node> victims =
         Stream.concat(rack.stream(), standbyIds.stream().map(cluster::getNode)).toList();
+    measurements.beginFault();
     NodeLoss loss = NodeLoss.injectLoss(testbed, run, victims, isSilent(lossIndex), atMillis);
     if (killsStandbys) {
       // Standbys are scattered, so there may be no survivor.
       Waits.sleepFor(Duration.ofSeconds(5));
     } else {
       loss.waitForExactResults();
+      long leadMillis = random.nextLong(MAX_RETURN_LEAD_MILLIS);
+      Waits.sleepUntil(
+          run.getShape().findShortWindowEnd(System.currentTimeMillis() + leadMillis) - leadMillis);
     }
+    long returnMillis = System.currentTimeMillis();
     loss.restoreVictims();
+    measurements.endFault(
+        formatKind(lossIndex), rack.getFirst().rack(), endMillis, loss.startMillis(), returnMillis);
   }
 }

@@ -2,10 +2,12 @@ package dev.ridethrough.benchmarks;
 
 import dev.ridethrough.generator.DurationConverter;
 import dev.ridethrough.generator.RateProfile;
+import dev.ridethrough.verification.faults.Sandbox;
 import dev.ridethrough.verification.run.CheckedRun;
 import dev.ridethrough.verification.run.Progress;
 import dev.ridethrough.verification.run.Testbed;
 import dev.ridethrough.verification.run.TestbedOptions;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.Duration;
@@ -39,8 +41,17 @@ public abstract class Scenario implements Callable<Integer> {
   /** Returns the figures, {@code violation_count} among them. */
   abstract Map<String, @Nullable Object> runScenario(Testbed testbed);
 
+  /** Returns whether the scenario injects disk or network faults. */
+  boolean needsSandbox() {
+    return false;
+  }
+
   @Override
-  public final Integer call() {
+  public final Integer call() throws IOException, InterruptedException {
+    if (needsSandbox() && Sandbox.findControlFile().isEmpty()) {
+      return Sandbox.runMainClass(
+          BenchmarksCommand.class, spec.root().commandLine().getParseResult().originalArgs());
+    }
     Map<String, @Nullable Object> report = new LinkedHashMap<>();
     report.put("scenario", spec.name());
     report.put("meter_count", options.workload.meterCount);

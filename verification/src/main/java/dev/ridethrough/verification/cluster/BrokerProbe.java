@@ -4,6 +4,7 @@ import dev.ridethrough.verification.Waits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,14 @@ import org.apache.kafka.common.TopicPartition;
 public record BrokerProbe(LocalCluster cluster) {
   private interface AdminCall<T> {
     T callAdmin(Admin admin) throws InterruptedException, ExecutionException;
+  }
+
+  /** Returns all brokers, the log's leader first. */
+  public List<Node> listBrokersLeaderFirst() {
+    String leaderRack = findControllerRack();
+    return cluster.listNodes(Role.BROKER).stream()
+        .sorted(Comparator.comparing(broker -> !broker.rack().equals(leaderRack)))
+        .toList();
   }
 
   /** Returns the rack of the active controller. */

@@ -4,6 +4,7 @@ import dev.ridethrough.verification.cluster.Commands;
 import dev.ridethrough.verification.cluster.Node;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 
 /**
@@ -12,7 +13,7 @@ import java.util.stream.Stream;
  * address that fault_shim.c gives it. The checker's own clients still reach every node, so an
  * isolated gateway gets the chance to serve stale results.
  */
-final class NetworkFaults {
+public final class NetworkFaults {
   /** What happens to the packets that cross the boundary. */
   enum Impairment {
     DROP_BOTH,
@@ -41,8 +42,27 @@ final class NetworkFaults {
     runTrafficControl(commands);
   }
 
+  /**
+   * Drops {@code lossPercent} of the packets from and to {@code nodes}. Not every kernel has netem,
+   * so this drops a pseudorandom subset of the values of the IP identification's low byte, which
+   * each connection increments for every packet, retransmissions included.
+   */
+  public static void dropPackets(List<Node> nodes, int lossPercent) {
+    List<String> identifications =
+        new Random(lossPercent)
+            .ints(1, 256) // Every SYN-ACK has the identification 0.
+            .distinct()
+            .limit(Math.min(255, Math.round(2.56 * lossPercent)))
+            .mapToObj(value -> "match u8 " + value + " 0xff at 5")
+            .toList();
+    List<String> commands = listQueueCommands(0);
+    commands.addAll(listPairFilters(listSourceMatches(nodes), identifications, "1:2"));
+    commands.addAll(listPairFilters(listTargetMatches(nodes), identifications, "1:2"));
+    runTrafficControl(commands);
+  }
+
   /** Drops the packets between {@code nodes} and {@code otherNodes}, and no others. */
-  static void breakLink(List<Node> nodes, List<Node> otherNodes) {
+  public static void breakLink(List<Node> nodes, List<Node> otherNodes) {
     List<String> commands = listQueueCommands(0);
     commands.addAll(
         listPairFilters(listSourceMatches(nodes), listTargetMatches(otherNodes), "1:2"));
@@ -52,7 +72,7 @@ final class NetworkFaults {
   }
 
   /** Restores the network; throws AssertionError if the impairment never applied to a packet. */
-  static void healNetwork() {
+  public static void healNetwork() {
     String statistics =
         Commands.runChecked("tc", "-s", "qdisc", "show", "dev", "lo", "parent", "1:2").stdout();
     runTrafficControl(List.of("qdisc del dev lo root"));

@@ -15,8 +15,8 @@ import java.util.Objects;
 import java.util.Optional;
 
 /**
- * Runs a verification command in a child JVM that has fault_shim.c preloaded and, where the system
- * permits one, a network namespace of its own. All nodes inherit both.
+ * Runs a command in a child JVM that has fault_shim.c preloaded and, where the system permits one,
+ * a network namespace of its own. All nodes inherit both.
  */
 public final class Sandbox {
   private static final String CONTROL_FILE_VARIABLE = "FAULT_CONTROL_FILE";
@@ -25,7 +25,7 @@ public final class Sandbox {
   private Sandbox() {}
 
   /** Returns the shim's control file if this process is inside a sandbox. */
-  static Optional<Path> findControlFile() {
+  public static Optional<Path> findControlFile() {
     return Optional.ofNullable(System.getenv(CONTROL_FILE_VARIABLE)).map(Path::of);
   }
 
@@ -35,6 +35,12 @@ public final class Sandbox {
 
   /** Returns the exit code of {@code verification/run ARGUMENTS}, and prints its output. */
   public static int runCommand(List<String> arguments) throws IOException, InterruptedException {
+    return runMainClass(VerificationCommand.class, arguments);
+  }
+
+  /** Returns the exit code of {@code mainClass}, and prints its output. */
+  public static int runMainClass(Class<?> mainClass, List<String> arguments)
+      throws IOException, InterruptedException {
     // A build needs the network, so it must precede the namespace.
     Commands.runCli("--help").requireSuccess();
     Path directory =
@@ -43,13 +49,11 @@ public final class Sandbox {
       List<String> prefix = findNamespacePrefix();
       List<String> command = new ArrayList<>(prefix);
       command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-      // The child inherits the heap limits of RUN_JAVA_OPTIONS.
+      // The child inherits the heap limits and the collector's settings.
       ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-          .filter(option -> option.startsWith("-Xm"))
+          .filter(option -> option.startsWith("-Xm") || option.startsWith("-XX:"))
           .forEach(command::add);
-      command.addAll(
-          List.of(
-              "-cp", System.getProperty("java.class.path"), VerificationCommand.class.getName()));
+      command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
       command.addAll(arguments);
       ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
       builder.environment().put("LD_PRELOAD", compileShim(directory).toString());

@@ -93,7 +93,13 @@ public final class IngestHistory {
 
   /** Returns each named batch's time from its first attempt to its answer. */
   public synchronized Distribution getLatencies() {
-    return Distribution.ofValues(latenciesMillis.stream().mapToLong(Long::longValue));
+    return getLatencies(0);
+  }
+
+  /** Returns the latencies without the first {@code skippedCount}, in the order of the answers. */
+  public synchronized Distribution getLatencies(int skippedCount) {
+    return Distribution.ofValues(
+        latenciesMillis.stream().skip(skippedCount).mapToLong(Long::longValue));
   }
 
   private ProducerProgress advanceProducer(BatchOutcome outcome) {

@@ -104,6 +104,10 @@ public final class CheckedRun implements AutoCloseable {
     return ingestHistory;
   }
 
+  public ResultHistory getResultHistory() {
+    return resultHistory;
+  }
+
   public void addFault(FaultPeriod fault) {
     faults.add(fault);
   }
@@ -138,6 +142,11 @@ public final class CheckedRun implements AutoCloseable {
   /** Returns whether every window up to {@code endMillis} has had its exact result. */
   public boolean isExactThrough(long endMillis) {
     return isReceivedThrough(endMillis, timing -> timing.exactAtMillis().isPresent());
+  }
+
+  /** Returns whether every window up to {@code endMillis} has had a usable result. */
+  public boolean isUsableThrough(long endMillis) {
+    return isReceivedThrough(endMillis, timing -> timing.usableAtMillis().isPresent());
   }
 
   /** Stops the load, if it has no end yet at the next end of a short window, and waits for that. */

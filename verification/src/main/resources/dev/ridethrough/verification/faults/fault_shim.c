@@ -2,8 +2,8 @@
  * Preloaded into every process of a fault run.
  *
  * It gives each process its own loopback source address, so that packet filters can tell the nodes
- * apart. In the one process that the control file names, it also shifts the wall clock and fails
- * writes to regular files with ENOSPC.
+ * apart. In the one process that the control file names, it also shifts the wall clock, delays
+ * syncs, and fails writes to regular files with ENOSPC.
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -23,6 +23,7 @@ struct control {
   int64_t pid;
   int64_t clock_offset_seconds;
   int64_t disk_full;
+  int64_t sync_delay_millis;
   int64_t took_effect;
 };
 
@@ -57,6 +58,30 @@ static int fail_write(int descriptor) {
     return 1;
   }
   return 0;
+}
+
+static void delay_sync(void) {
+  int64_t millis = is_target() ? control->sync_delay_millis : 0;
+  if (millis) {
+    control->took_effect = 1;
+    struct timespec delay = {.tv_sec = millis / 1000, .tv_nsec = millis % 1000 * 1000000};
+    while (nanosleep(&delay, &delay) && errno == EINTR) {}
+  }
+}
+
+int fsync(int descriptor) {
+  delay_sync();
+  return NEXT(fsync)(descriptor);
+}
+
+int fdatasync(int descriptor) {
+  delay_sync();
+  return NEXT(fdatasync)(descriptor);
+}
+
+int msync(void *address, size_t size, int flags) {
+  delay_sync();
+  return NEXT(msync)(address, size, flags);
 }
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
