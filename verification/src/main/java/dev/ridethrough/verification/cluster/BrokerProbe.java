@@ -1,109 +1,74 @@
 package dev.ridethrough.verification.cluster;
 
 import dev.ridethrough.verification.Waits;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ExecutionException;
-import java.util.stream.Collectors;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.QuorumInfo;
-import org.apache.kafka.common.TopicPartition;
+import java.util.Objects;
 
-/** Reads the brokers' state through Kafka's admin API. Failures are UncheckedIOExceptions. */
+/** Reads the state of the log's brokers, ours or Kafka's. Failures are UncheckedIOExceptions. */
 public record BrokerProbe(LocalCluster cluster) {
-  private interface AdminCall<T> {
-    T callAdmin(Admin admin) throws InterruptedException, ExecutionException;
-  }
+  private static final int REPLICA_COUNT = 3;
+  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
 
   /** Returns all brokers, the log's leader first. */
   public List<Node> listBrokersLeaderFirst() {
     String leaderRack = findControllerRack();
-    return cluster.listNodes(Role.BROKER).stream()
+    return listBrokers().stream()
         .sorted(Comparator.comparing(broker -> !broker.rack().equals(leaderRack)))
         .toList();
   }
 
-  /** Returns the rack of the active controller. */
+  /** Returns the rack of the Raft leader, or of Kafka's active controller. */
   public String findControllerRack() {
-    return runCall(
-        admin -> {
-          int leaderId = admin.describeMetadataQuorum().quorumInfo().get().leaderId();
-          return admin.describeCluster().nodes().get().stream()
-              .filter(node -> node.id() == leaderId)
-              .findFirst()
-              .orElseThrow(
-                  () -> new UncheckedIOException(new IOException("no broker has id=" + leaderId)))
-              .rack();
-        });
+    if (usesKafka()) {
+      return new KafkaProbe(cluster).findControllerRack();
+    }
+    return Waits.waitForValue(
+        "a Raft leader",
+        ELECTION_TIMEOUT,
+        () ->
+            listBrokers().stream()
+                .filter(broker -> fetchMetric(broker, "raft_leader") == 1)
+                .map(Node::rack)
+                .findFirst());
   }
 
-  /** Returns whether every broker votes and every replica is in sync, so that one may be lost. */
+  /** Returns whether all voters and replicas are current, so that one broker may be lost. */
   public boolean isFullyReplicated() {
-    int brokerCount = cluster.listNodes(Role.BROKER).size();
-    return runCall(
-        admin -> {
-          QuorumInfo quorum = admin.describeMetadataQuorum().quorumInfo().get();
-          return quorum.voters().size() == brokerCount
-              && quorum.voters().stream()
-                  .allMatch(voter -> voter.logEndOffset() >= quorum.highWatermark())
-              && admin.describeCluster().nodes().get().size() == brokerCount
-              && admin
-                  .describeTopics(admin.listTopics().names().get())
-                  .allTopicNames()
-                  .get()
-                  .values()
-                  .stream()
-                  .flatMap(topic -> topic.partitions().stream())
-                  .allMatch(partition -> partition.isr().size() == partition.replicas().size());
-        });
+    if (usesKafka()) {
+      return new KafkaProbe(cluster).isFullyReplicated();
+    }
+    return sumMetric("ready") == listBrokers().size()
+        && sumMetric("raft_voter") == countReplicas()
+        && sumMetric("under_replicated_entries") == 0;
   }
 
   /** Returns the size of one replica of the largest topic, which under load is the input log. */
   public long measureLargestTopicBytes() {
-    return runCall(
-        admin -> {
-          List<Integer> brokerIds =
-              admin.describeCluster().nodes().get().stream().map(node -> node.id()).toList();
-          Map<TopicPartition, Long> sizes = new HashMap<>();
-          admin.describeLogDirs(brokerIds).allDescriptions().get().values().stream()
-              .flatMap(directories -> directories.values().stream())
-              .flatMap(directory -> directory.replicaInfos().entrySet().stream())
-              .forEach(
-                  replica -> sizes.merge(replica.getKey(), replica.getValue().size(), Math::max));
-          return sizes.entrySet().stream()
-              .collect(
-                  Collectors.groupingBy(
-                      entry -> entry.getKey().topic(), Collectors.summingLong(Map.Entry::getValue)))
-              .values()
-              .stream()
-              .reduce(0L, Math::max);
-        });
+    return usesKafka()
+        ? new KafkaProbe(cluster).measureLargestTopicBytes()
+        : Math.round(sumMetric("input_bytes") / countReplicas());
   }
 
-  /** Uses a new client for each call, because one that has met a frozen controller can hang. */
-  private <T> T runCall(AdminCall<T> call) {
-    Admin admin =
-        Admin.create(
-            Map.of(
-                "bootstrap.servers",
-                cluster.getBootstrapServers(),
-                "request.timeout.ms",
-                2_000,
-                "default.api.timeout.ms",
-                4_000));
-    try {
-      return call.callAdmin(admin);
-    } catch (ExecutionException exception) {
-      throw new UncheckedIOException(new IOException(exception));
-    } catch (InterruptedException exception) {
-      throw Waits.convertInterruption(exception);
-    } finally {
-      admin.close(Duration.ZERO);
-    }
+  public boolean usesKafka() {
+    return !listBrokers().getFirst().url().toString().startsWith("http");
+  }
+
+  private List<Node> listBrokers() {
+    return cluster.listNodes(Role.BROKER);
+  }
+
+  private int countReplicas() {
+    return Math.min(REPLICA_COUNT, listBrokers().size());
+  }
+
+  private double sumMetric(String suffix) {
+    return listBrokers().stream().mapToDouble(broker -> fetchMetric(broker, suffix)).sum();
+  }
+
+  private double fetchMetric(Node broker, String suffix) {
+    String name = "ridethrough_broker_" + suffix;
+    return Objects.requireNonNull(cluster.getClient(broker).fetchMetrics().get(name), name);
   }
 }
