@@ -44,6 +44,7 @@ import picocli.CommandLine.Option;
 public final class StoreBenchmark implements Callable<Integer> {
   private static final String TOPIC = "benchmark.input";
   private static final long RETENTION_MILLIS = 10_000;
+  private static final long IDLE_MILLIS = 4_000;
   private static final int FROZEN_SECONDS = 5;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
@@ -90,16 +91,20 @@ public final class StoreBenchmark implements Callable<Integer> {
       }
       runLoad(writer, durationSeconds);
       List<Node> brokers = cluster.listNodes(Role.BROKER);
-      Map<String, Double> startSeconds = readCpuSecondsByThread(brokers);
-      long firstRecordId = nextRecordId;
-      report.put("no_fault", runLoad(writer, durationSeconds));
-      Map<String, Double> cpuSeconds = readCpuSecondsByThread(brokers);
-      cpuSeconds.replaceAll((name, seconds) -> seconds - startSeconds.getOrDefault(name, 0.0));
-      reportCpu(report, cpuSeconds, (nextRecordId - firstRecordId) * recordBytes / 1e9);
+      Map<String, Double> busyCores =
+          measureCores(brokers, () -> report.put("no_fault", runLoad(writer, durationSeconds)));
+      Map<String, Double> idleCores =
+          measureCores(brokers, () -> Waits.sleepUntil(System.currentTimeMillis() + IDLE_MILLIS));
+      reportCpu(report, busyCores, idleCores);
       cluster.pauseNodes(brokers.subList(0, 1));
       long frozenMillis = System.currentTimeMillis();
       report.put("frozen_broker", runLoad(writer, FROZEN_SECONDS));
-      report.put("catch_up_mb_per_second", measureCatchUp(reader, frozenMillis));
+      long recordCount = readDelaysMillis.size() / partitionCount;
+      report.put(
+          "catch_up_mb_per_second",
+          Stream.generate(() -> measureCatchUp(reader, frozenMillis, recordCount))
+              .limit(3)
+              .toList());
     }
     report.put("violation_count", violationCount.get());
     return Progress.printReport(report);
@@ -160,8 +165,7 @@ public final class StoreBenchmark implements Callable<Integer> {
   }
 
   /** Reads one partition's share of the latest load again, and returns MB/s from the opening on. */
-  private long measureCatchUp(LogClient reader, long startMillis) {
-    long recordCount = readDelaysMillis.size() / partitionCount;
+  private long measureCatchUp(LogClient reader, long startMillis, long recordCount) {
     readDelaysMillis.clear();
     reader.closeCursors();
     AtomicLong endNanos = new AtomicLong();
@@ -173,18 +177,45 @@ public final class StoreBenchmark implements Callable<Integer> {
     return recordCount * recordBytes * 1_000 / (endNanos.get() - startNanos);
   }
 
-  private static void reportCpu(
-      Map<String, @Nullable Object> report, Map<String, Double> cpuSeconds, double gigabytes) {
+  /** The store's figure leaves out what other threads take without input, mostly for heartbeats. */
+  private void reportCpu(
+      Map<String, @Nullable Object> report,
+      Map<String, Double> busyCores,
+      Map<String, Double> idleCores) {
+    double gigabytesPerSecond = bytesPerSecond / 1e9;
     Map<String, @Nullable Object> byThread = new TreeMap<>();
-    double totalSeconds = 0;
-    for (Map.Entry<String, Double> thread : cpuSeconds.entrySet()) {
-      totalSeconds += thread.getKey().contains("Compiler") ? 0 : thread.getValue();
-      if (thread.getValue() / gigabytes >= 0.02) {
-        byThread.put(thread.getKey(), computeRatio(thread.getValue(), gigabytes));
+    double totalCores = 0;
+    double storeCores = 0;
+    for (Map.Entry<String, Double> thread : busyCores.entrySet()) {
+      String name = thread.getKey();
+      double cores =
+          thread.getValue() - (name.startsWith("store") ? 0 : idleCores.getOrDefault(name, 0.0));
+      totalCores += thread.getValue();
+      storeCores += cores;
+      if (cores / gigabytesPerSecond >= 0.05) {
+        byThread.put(name, computeRatio(cores, gigabytesPerSecond));
       }
     }
-    report.put("broker_cpu_seconds_per_gb_without_compiler", computeRatio(totalSeconds, gigabytes));
-    report.put("broker_cpu_seconds_per_gb_by_thread", byThread);
+    report.put("broker_cpu_seconds_per_gb", computeRatio(totalCores, gigabytesPerSecond));
+    report.put("store_cpu_seconds_per_gb", computeRatio(storeCores, gigabytesPerSecond));
+    report.put("store_cpu_seconds_per_gb_by_thread", byThread);
+  }
+
+  /**
+   * Returns the cores that each kind of thread, JIT compilers apart, uses during {@code action}.
+   */
+  private static Map<String, Double> measureCores(List<Node> nodes, Runnable action)
+      throws IOException {
+    Map<String, Double> startSeconds = readCpuSecondsByThread(nodes);
+    long startNanos = System.nanoTime();
+    action.run();
+    double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
+    Map<String, Double> cores = readCpuSecondsByThread(nodes);
+    cores.keySet().removeIf(name -> name.contains("Compiler"));
+    cores.replaceAll(
+        (name, seconds) ->
+            Math.max(0, seconds - startSeconds.getOrDefault(name, 0.0)) / elapsedSeconds);
+    return cores;
   }
 
   /** Adds up the threads whose names differ only in digits. */

@@ -39,6 +39,9 @@ public interface Disk {
   /** Makes the file's content, size and directory entry durable. */
   void syncFile(String name) throws IOException;
 
+  /** Gives a file an unused name. A power loss may undo that until the file is synced. */
+  void renameFile(String name, String newName) throws IOException;
+
   /** Deletes the file if it exists. A power loss may undo the deletion. */
   void deleteFile(String name) throws IOException;
 

@@ -86,6 +86,8 @@ public final class FileDisk implements Disk, AutoCloseable {
       throws IOException {
     try (FileChannel channel = FileChannel.open(directory.resolve(name), WRITE, CREATE)) {
       ByteBuffer buffer = WRITE_BUFFER.get().clear();
+      // Aligned writes let the page cache allocate large pages.
+      buffer.limit(buffer.capacity() - (int) (position % buffer.capacity()));
       long nextPosition = position;
       for (ByteBuffer source : sources) {
         while (source.hasRemaining()) {
@@ -121,6 +123,12 @@ public final class FileDisk implements Disk, AutoCloseable {
       syncDirectory(directory);
       syncedEntries.add(name);
     }
+  }
+
+  @Override
+  public void renameFile(String name, String newName) throws IOException {
+    syncedEntries.remove(name);
+    Files.move(directory.resolve(name), directory.resolve(newName));
   }
 
   @Override

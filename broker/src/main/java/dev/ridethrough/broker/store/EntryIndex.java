@@ -65,9 +65,7 @@ final class EntryIndex {
     EntryHeader header = entry.header();
     StoredEntry current =
         getPartition(header.partition()).findEntry(header.writerId(), header.sequence());
-    return current != null
-        && current.segment() == entry.segment()
-        && current.position() == entry.position();
+    return entry.equals(current);
   }
 
   /** Does nothing if it holds another copy. */

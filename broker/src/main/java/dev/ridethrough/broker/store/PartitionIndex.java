@@ -38,9 +38,13 @@ final class PartitionIndex {
     }
   }
 
-  private record PageKey(long writerId, long firstSequence) {
+  private record PageKey(long writerId, long pageNumber) {
     static PageKey of(long writerId, long sequence) {
-      return new PageKey(writerId, sequence - getSlot(sequence));
+      return new PageKey(writerId, Math.floorDiv(sequence, PAGE_SIZE));
+    }
+
+    long getSequence(int slot) {
+      return pageNumber * PAGE_SIZE + slot;
     }
   }
 
@@ -146,8 +150,7 @@ final class PartitionIndex {
                 || page.segments[slot] == null
                 || !StoredEntry.isSelected(
                     start, page.timestamps[slot], page.offsets[slot], page.getDelayMillis(slot))) {
-              selected.addRange(
-                  key.writerId(), key.firstSequence() + firstSlot, key.firstSequence() + slot);
+              selected.addRange(key.writerId(), key.getSequence(firstSlot), key.getSequence(slot));
               firstSlot = slot + 1;
             }
           }
@@ -187,7 +190,7 @@ final class PartitionIndex {
         new EntryHeader(
             partition,
             key.writerId(),
-            key.firstSequence() + slot,
+            key.getSequence(slot),
             page.offsets[slot],
             page.timestamps[slot],
             byteCount);

@@ -2,6 +2,7 @@ package dev.ridethrough.broker.store;
 
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one segment file. Only {@link #file} may be used off the event loop. */
 final class Segment {
@@ -9,6 +10,9 @@ final class Segment {
 
   /** The entries that are not synced yet, by position. */
   final Map<Integer, Entry> unsyncedEntries = new TreeMap<>();
+
+  /** The dead segment whose file the first write takes over. */
+  @Nullable SegmentFile reusedFile;
 
   int syncedBytes;
 

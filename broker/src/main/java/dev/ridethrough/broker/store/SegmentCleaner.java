@@ -3,13 +3,19 @@ package dev.ridethrough.broker.store;
 import dev.ridethrough.broker.disk.DiskQueue;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.Log;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.Queue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Frees disk space, one segment at a time. It deletes segments without live entries. From a segment
- * that stays mostly dead, as when jobs with short and long windows share it, it moves the rest.
+ * Frees disk space. The file of a dead segment is reused, which halves the CPU of a write, or else
+ * deleted, one at a time. From a segment that stays mostly dead, as when jobs with short and long
+ * windows share it, it moves the rest.
  */
 final class SegmentCleaner {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentCleaner.class);
@@ -21,12 +27,21 @@ final class SegmentCleaner {
   private static final long COMPACTION_DELAY_MILLIS = 30_000;
   private static final double MIN_LIVE_SHARE = 0.25;
 
+  private static final long RATE_INTERVAL_MILLIS = 5_000;
+
+  /** Covers the pause in trimming between the ends of two 5-minute windows. */
+  private static final long SPARE_HORIZON_MILLIS = 180_000;
+
   private final Clock clock;
   private final DiskQueue queue;
   private final SegmentTable segments;
   private final SegmentWriter writer;
   private final EntryIndex index;
   private final EntryReader reader;
+  private final Queue<SegmentFile> obsoleteFiles = new ArrayDeque<>();
+  private long nextRateMillis = Long.MIN_VALUE;
+  private long sampledNumber;
+  private long recentSegmentCount;
   private long nextStepMillis = Long.MIN_VALUE;
   private long stepStartMillis;
 
@@ -47,12 +62,12 @@ final class SegmentCleaner {
     stepStartMillis = nowMillis;
     nextStepMillis = nowMillis + IDLE_MILLIS;
     Segment sparseSegment = null;
+    List<Segment> deadSegments = new ArrayList<>();
     for (Segment segment : segments.listSegments()) {
       if (segment.needsScan || segment.liveBytes > MIN_LIVE_SHARE * segment.syncedBytes) {
         segment.compactionTimeMillis = Long.MAX_VALUE;
       } else if (segment.isSealed && segment.liveBytes == 0) {
-        deleteSegment(segment);
-        return;
+        deadSegments.add(segment);
       } else if (segment.liveBytes == 0 || nowMillis >= segment.compactionTimeMillis) {
         sparseSegment = segment.isSealed ? segment : sparseSegment;
         writer.closeSegment(segment);
@@ -61,21 +76,36 @@ final class SegmentCleaner {
             Math.min(segment.compactionTimeMillis, nowMillis + COMPACTION_DELAY_MILLIS);
       }
     }
-    if (sparseSegment != null) {
+    deadSegments.forEach(this::retireSegment);
+    Deque<SegmentFile> spareFiles = segments.getSpareFiles();
+    long spareLimit = index.listPartitions().isEmpty() ? 0 : computeSpareLimit(nowMillis);
+    while (spareFiles.size() > spareLimit) {
+      obsoleteFiles.add(spareFiles.removeFirst());
+    }
+    if (!obsoleteFiles.isEmpty()) {
+      nextStepMillis = Long.MAX_VALUE;
+      segments.deleteFiles(obsoleteFiles.remove(), this::finishStep);
+    } else if (sparseSegment != null) {
       compactSegment(sparseSegment);
     }
   }
 
-  /** A file whose deletion fails is found again at the next start. */
-  private void deleteSegment(Segment segment) {
-    nextStepMillis = Long.MAX_VALUE;
+  private void retireSegment(Segment segment) {
     segments.removeSegment(segment);
-    queue.submitOperation(
-        disk -> {
-          segment.file.deleteFiles(disk);
-          return segment;
-        },
-        Callback.of(_ -> finishStep(), cause -> failStep(segment, cause)));
+    (segment.syncedBytes > 0 ? segments.getSpareFiles() : obsoleteFiles).add(segment.file);
+  }
+
+  /** Returns how many spare files the present input rate will use, as far as the disk has room. */
+  private long computeSpareLimit(long nowMillis) {
+    if (nowMillis >= nextRateMillis) {
+      recentSegmentCount =
+          nextRateMillis == Long.MIN_VALUE ? 0 : segments.getNextNumber() - sampledNumber;
+      sampledNumber = segments.getNextNumber();
+      nextRateMillis = nowMillis + RATE_INTERVAL_MILLIS;
+    }
+    return Math.min(
+        recentSegmentCount * SPARE_HORIZON_MILLIS / RATE_INTERVAL_MILLIS,
+        writer.getUsableBytes() / 2 / Log.MAX_SEGMENT_BYTES);
   }
 
   private void compactSegment(Segment segment) {
@@ -96,7 +126,7 @@ final class SegmentCleaner {
   }
 
   private void failStep(Segment segment, Exception cause) {
-    LOGGER.warn("Cannot free file={}: {}", segment.file.getName(), cause.toString());
+    LOGGER.warn("Cannot compact file={}: {}", segment.file.getName(), cause.toString());
     finishStep();
   }
 

@@ -166,12 +166,18 @@ record SegmentFile(long number, long marker) {
     }
   }
 
+  /** Takes over the file of {@code spare}, whose content is invisible under the new marker. */
+  void reuseFile(Disk disk, SegmentFile spare) throws IOException {
+    disk.deleteFile(spare.formatName("index"));
+    disk.renameFile(spare.getName(), getName());
+  }
+
   void deleteFiles(Disk disk) throws IOException {
     disk.deleteFile(formatName("index"));
     disk.deleteFile(getName());
   }
 
-  /** Returns null if the index is missing or damaged, or the segment has another size. */
+  /** Returns null if the index is missing or damaged, or the segment is truncated. */
   private @Nullable Content readIndex(Disk disk) {
     try {
       long indexBytes = disk.getFileSize(formatName("index"));
@@ -191,7 +197,7 @@ record SegmentFile(long number, long marker) {
       while (source.position() < checkedBytes) {
         rows.add(new Row(EntryHeader.readFrom(source), source.getInt()));
       }
-      return byteCount == disk.getFileSize(getName()) ? new Content(rows, byteCount) : null;
+      return byteCount <= disk.getFileSize(getName()) ? new Content(rows, byteCount) : null;
     } catch (IOException _) {
       return null;
     }

@@ -2,7 +2,9 @@ package dev.ridethrough.broker.store;
 
 import dev.ridethrough.broker.disk.DiskQueue;
 import dev.ridethrough.core.node.Callback;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +23,7 @@ final class SegmentTable {
   private final EntryIndex index;
   private final RandomGenerator random;
   private final SequencedSet<Segment> segments = new LinkedHashSet<>();
+  private final Deque<SegmentFile> spareFiles = new ArrayDeque<>();
   private long nextNumber;
   private boolean isListed;
   private boolean isLoaded;
@@ -63,13 +66,42 @@ final class SegmentTable {
   Segment createSegment() {
     Segment segment = new Segment(new SegmentFile(nextNumber++, random.nextLong()));
     segments.add(segment);
+    segment.reusedFile = spareFiles.poll();
     return segment;
+  }
+
+  long getNextNumber() {
+    return nextNumber;
+  }
+
+  /** Returns the queue itself: the files of dead segments, which await reuse or deletion. */
+  Deque<SegmentFile> getSpareFiles() {
+    return spareFiles;
   }
 
   void sealSegment(Segment segment, List<SegmentFile.Row> rows) {
     segment.isSealed = true;
+    SegmentFile unusedFile = segment.syncedBytes == 0 ? segment.reusedFile : null;
+    if (unusedFile != null) {
+      deleteFiles(unusedFile, () -> {});
+    }
     SegmentFile.Content content = new SegmentFile.Content(rows, segment.syncedBytes);
     queue.submitOperation(disk -> segment.file.writeIndex(disk, content), Callback.ignoreOutcome());
+  }
+
+  /** A file whose deletion fails is found again at the next start. */
+  void deleteFiles(SegmentFile file, Runnable completionHandler) {
+    queue.submitOperation(
+        disk -> {
+          file.deleteFiles(disk);
+          return file;
+        },
+        Callback.of(
+            _ -> completionHandler.run(),
+            cause -> {
+              LOGGER.warn("Cannot delete file={}: {}", file.getName(), cause.toString());
+              completionHandler.run();
+            }));
   }
 
   void removeSegment(Segment segment) {

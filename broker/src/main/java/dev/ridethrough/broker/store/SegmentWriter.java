@@ -198,10 +198,14 @@ final class SegmentWriter {
       }
     }
     int position = segment.syncedBytes;
+    SegmentFile reusedFile = position == 0 ? segment.reusedFile : null;
     isWriting = true;
     queue.submitOperation(
         disk -> {
           if (!entries.isEmpty()) {
+            if (reusedFile != null) {
+              segment.file.reuseFile(disk, reusedFile);
+            }
             segment.file.writeEntries(disk, position, entries);
           }
           return group;
@@ -221,7 +225,7 @@ final class SegmentWriter {
         rows.add(new SegmentFile.Row(location.header(), location.position()));
       }
       batches.removeFirst();
-      diskUsableBytes -= batch.byteCount();
+      diskUsableBytes -= segment.reusedFile == null ? batch.byteCount() : 0;
       reservation.forceResize(reservation.getSizeBytes() - batch.byteCount());
       batch.handler().accept(true);
     }

@@ -38,6 +38,19 @@ record StoredEntry(EntryHeader header, Segment segment, int position, int delayM
     return isSelected(start, header.timestampMillis(), header.offset(), delayMillis);
   }
 
+  /** Compares the locations. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof StoredEntry entry
+        && segment == entry.segment
+        && position == entry.position;
+  }
+
+  @Override
+  public int hashCode() {
+    return position + Long.hashCode(segment.file.marker());
+  }
+
   @Nullable Entry findInMemory() {
     return segment.unsyncedEntries.get(position);
   }

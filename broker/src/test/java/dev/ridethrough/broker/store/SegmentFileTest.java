@@ -91,7 +91,7 @@ final class SegmentFileTest {
     Entry entry = new Entry(header, new byte[Entry.MAX_BYTES], 0);
     Entry.writeEntry(header, List.of(record), entry.wrapBytes());
     file.writeEntries(disk, (int) disk.getFileSize(file.getName()), Collections.nCopies(7, entry));
-    SegmentFile.Content content = file.loadContent(disk);
+    SegmentFile.Content content = file.recoverContent(disk);
     assertThat(content.rows()).hasSize(10);
     assertThat(content.countDamagedBytes()).isZero();
   }

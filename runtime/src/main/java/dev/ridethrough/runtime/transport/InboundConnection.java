@@ -3,6 +3,7 @@ package dev.ridethrough.runtime.transport;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.runtime.transport.WireFormat.Handshake;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.timeout.IdleState;
@@ -29,6 +30,18 @@ final class InboundConnection extends ByteToMessageDecoder {
 
   InboundConnection(MessageDispatcher dispatcher) {
     this.dispatcher = dispatcher;
+  }
+
+  /** Reads whole chunks, and at most {@link #UNHANDLED_LIMIT_BYTES} before another peer's turn. */
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    int readBytes = OutboundConnection.CHUNK_BYTES;
+    context
+        .channel()
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(64, 2_048, readBytes)
+                .maxMessagesPerRead((int) (UNHANDLED_LIMIT_BYTES / readBytes)));
   }
 
   @Override

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * chunks, so a large one needs no buffer of its size. Confined to its Netty thread.
  */
 final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
-  private static final int CHUNK_BYTES = 128 << 10;
+  /** Larger chunks take fewer system calls and wake-ups, but more direct memory. */
+  static final int CHUNK_BYTES =
+      Math.clamp(Long.highestOneBit(Runtime.getRuntime().maxMemory() >> 11), 128 << 10, 512 << 10);
 
   /** Learns once that the connection takes no more messages. */
   @FunctionalInterface

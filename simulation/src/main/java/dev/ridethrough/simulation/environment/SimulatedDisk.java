@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A disk in memory that outlives processes. It tears, loses and corrupts writes on request. */
 public final class SimulatedDisk implements Disk {
@@ -24,6 +25,9 @@ public final class SimulatedDisk implements Disk {
     int syncedSize;
     boolean isEntrySynced;
 
+    /** The durable name of a file whose new name is not synced. */
+    @Nullable String syncedName;
+
     /** The durable content of each sector that has been written since the last sync. */
     final Map<Integer, byte[]> oldSectors = new TreeMap<>();
 
@@ -31,6 +35,7 @@ public final class SimulatedDisk implements Disk {
       StoredFile copy = new StoredFile();
       copy.content = content.clone();
       copy.size = size;
+      copy.syncedName = syncedName;
       copy.syncedSize = syncedSize;
       copy.isEntrySynced = isEntrySynced;
       copy.oldSectors.putAll(oldSectors);
@@ -86,7 +91,14 @@ public final class SimulatedDisk implements Disk {
   /** Keeps a random subset of the unsynced sectors, files and deletions. End the process first. */
   public void cutPower() {
     unsyncedDeletions.values().removeIf(_ -> scheduler.drawBoolean(0.5));
-    files.values().removeIf(file -> !file.isEntrySynced && scheduler.drawBoolean(0.5));
+    for (StoredFile file : List.copyOf(files.values())) {
+      if (!file.isEntrySynced && scheduler.drawBoolean(0.5)) {
+        files.values().remove(file);
+        if (file.syncedName != null) {
+          files.putIfAbsent(file.syncedName, file);
+        }
+      }
+    }
     unsyncedDeletions.forEach(files::putIfAbsent);
     unsyncedDeletions.clear();
     for (StoredFile file : files.values()) {
@@ -177,6 +189,15 @@ public final class SimulatedDisk implements Disk {
   @Override
   public void syncFile(String name) throws IOException {
     prepareSync(name).run();
+  }
+
+  @Override
+  public void renameFile(String name, String newName) throws IOException {
+    drawError(name);
+    StoredFile file = getFile(name);
+    files.put(newName, files.remove(name));
+    file.syncedName = file.isEntrySynced ? name : file.syncedName;
+    file.isEntrySynced = false;
   }
 
   @Override

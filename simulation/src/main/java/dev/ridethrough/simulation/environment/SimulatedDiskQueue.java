@@ -98,6 +98,12 @@ final class SimulatedDiskQueue implements DiskQueue, Disk {
   }
 
   @Override
+  public void renameFile(String name, String newName) throws IOException {
+    completeSyncs();
+    disk.renameFile(name, newName);
+  }
+
+  @Override
   public void deleteFile(String name) {
     completeSyncs();
     disk.deleteFile(name);

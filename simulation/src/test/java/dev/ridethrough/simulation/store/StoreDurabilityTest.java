@@ -112,6 +112,25 @@ final class StoreDurabilityTest {
     cluster.awaitCopies(cluster.stores, recordIds);
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void reusedFilesSurvivePowerLoss(long seed) {
+    StoreCluster cluster = new StoreCluster(seed, 1);
+    StoreNode store = cluster.stores.getFirst();
+    RecordWriter writer = new RecordWriter(cluster, "s0", StoreCluster.TOPIC, 5_000);
+    cluster.scheduler.runFor(6_000);
+    cluster.trimTopic(5_000);
+    cluster.scheduler.runFor(1_000);
+    int fileCount = store.disk.listFiles().size();
+    cluster.scheduler.runFor(cluster.scheduler.getRandom().nextLong(1_000, 2_000));
+    assertThat(store.disk.listFiles()).hasSizeBetween(fileCount - 2, fileCount + 2);
+    store.cutPower();
+    store.restartProcess();
+    writer.finishAppends();
+    assertThat(cluster.auditDisk(store, StoreCluster.TOPIC))
+        .containsAll(writer.getAcknowledgedIds(5_000));
+  }
+
   private static void damageDisk(Scheduler scheduler, StoreNode store, SimulatedDisk oldDisk) {
     SimulatedDisk disk = store.disk;
     switch (scheduler.getRandom().nextInt(3)) {
