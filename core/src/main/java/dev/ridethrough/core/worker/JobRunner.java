@@ -294,10 +294,9 @@ final class JobRunner {
     long pauseTimeMillis = findLivePauseTimeMillis();
     int workCount = startPartitions();
     long dueTimeMillis = Math.min(pauseTimeMillis, findDueTimeMillis());
-    workCount +=
-        host.emitPendingWindows(true, pauseTimeMillis)
-            ? 1
-            : measureFold(true, () -> live.readRecords(dueTimeMillis));
+    boolean hasEmitted = host.emitPendingWindows(true, pauseTimeMillis);
+    workCount += hasEmitted ? 1 : measureFold(true, () -> live.readRecords(dueTimeMillis));
+    mergeService.setEmitting(hasEmitted || live.isSealing());
     workCount += mergeService.doWork(replayPaused);
     if (workCount == 0 && dueTimeMillis < pauseTimeMillis) {
       workCount = measureFold(true, () -> live.readRecords(pauseTimeMillis));
