@@ -125,7 +125,7 @@ final class HedgePolicy {
     boolean starts;
     if (peers.isSilent(target.primary, target.otherStandby == null ? rate : ProbeRate.SLOW)) {
       starts =
-          (target.otherStandby == null || peers.isSilent(target.otherStandby))
+          (target.otherStandby == null || peers.getSilenceMillis(target.otherStandby) >= LONG_SILENCE_MILLIS)
               && (isEager || peers.getSilenceMillis(target.primary) >= LONG_SILENCE_MILLIS)
               && speed.getBusyFraction() < MAX_BUSY_FRACTION;
     } else {
