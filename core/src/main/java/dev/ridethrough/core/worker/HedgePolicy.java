@@ -33,8 +33,11 @@ final class HedgePolicy {
   /** From this long before a window's end until it is finished, a short silence starts a hedge. */
   private static final long CLOSE_LEAD_MILLIS = 1_000;
 
-  /** The silence that starts a hedge at other times, and when the budget is exhausted. */
+  /** The silence that starts a hedge at other times, or one without backups. */
   private static final long LONG_SILENCE_MILLIS = 400;
+
+  /** The silence that starts a hedge although the budget is exhausted. */
+  private static final long UNBUDGETED_SILENCE_MILLIS = 1_200;
 
   private static final long OVERDUE_MILLIS = 250;
 
@@ -121,12 +124,15 @@ final class HedgePolicy {
   }
 
   private boolean startHedge(Target target, ProbeRate rate, boolean hedgesDelay, long nowMillis) {
-    boolean isEager = rate == ProbeRate.FAST && budget.exceedsFraction(0);
+    boolean hasBudget = budget.exceedsFraction(0);
+    boolean isEager = rate == ProbeRate.FAST && hasBudget;
+    long minSilenceMillis = hasBudget ? LONG_SILENCE_MILLIS : UNBUDGETED_SILENCE_MILLIS;
     boolean starts;
     if (peers.isSilent(target.primary, target.otherStandby == null ? rate : ProbeRate.SLOW)) {
       starts =
-          (target.otherStandby == null || peers.getSilenceMillis(target.otherStandby) >= LONG_SILENCE_MILLIS)
-              && (isEager || peers.getSilenceMillis(target.primary) >= LONG_SILENCE_MILLIS)
+          (target.otherStandby == null
+                  || peers.getSilenceMillis(target.otherStandby) >= LONG_SILENCE_MILLIS)
+              && (isEager || peers.getSilenceMillis(target.primary) >= minSilenceMillis)
               && speed.getBusyFraction() < MAX_BUSY_FRACTION;
     } else {
       starts =

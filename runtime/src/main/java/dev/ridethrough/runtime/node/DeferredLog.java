@@ -164,6 +164,11 @@ final class DeferredLog implements Log {
     }
 
     @Override
+    public boolean hasReachedEnd() {
+      return cursor != null && cursor.hasReachedEnd();
+    }
+
+    @Override
     public void close() {
       isClosed = true;
       if (cursor != null) {
