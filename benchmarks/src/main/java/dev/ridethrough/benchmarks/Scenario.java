@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 
 /** A benchmark on a new local cluster. It prints its configuration and its figures as JSON. */
@@ -41,6 +42,9 @@ public abstract class Scenario implements Callable<Integer> {
   /** Returns the figures, {@code violation_count} among them. */
   abstract Map<String, @Nullable Object> runScenario(Testbed testbed);
 
+  /** Sets the options whose defaults depend on others. */
+  void deriveDefaults(ParseResult arguments) {}
+
   /** Returns whether the scenario injects disk or network faults. */
   boolean needsSandbox() {
     return false;
@@ -52,6 +56,7 @@ public abstract class Scenario implements Callable<Integer> {
       return Sandbox.runMainClass(
           BenchmarksCommand.class, spec.root().commandLine().getParseResult().originalArgs());
     }
+    deriveDefaults(spec.commandLine().getParseResult());
     Map<String, @Nullable Object> report = new LinkedHashMap<>();
     report.put("scenario", spec.name());
     report.put("meter_count", options.workload.meterCount);

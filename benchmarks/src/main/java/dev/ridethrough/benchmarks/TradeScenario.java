@@ -7,7 +7,6 @@ import dev.ridethrough.generator.DurationConverter;
 import dev.ridethrough.generator.RateProfile;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.LocalCluster;
-import dev.ridethrough.verification.cluster.Node;
 import dev.ridethrough.verification.cluster.Role;
 import dev.ridethrough.verification.run.CheckedRun;
 import dev.ridethrough.verification.run.Progress;
@@ -19,30 +18,41 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 
 /**
  * The cost and the recovery delay of each backup mode, with all workers confined to the same few
- * cores. An unpaced backfill saturates them. A live run over one long window then gives the backup
- * traffic, and the delay after a rack is killed 1 s before the window's end.
+ * cores at about half load. Each mode is one {@link TradeRun}. An unpaced backfill can also give
+ * the cost at saturation.
  */
 @Command(name = "trade", description = "Backup cost against recovery delay, for each backup mode.")
 final class TradeScenario extends Scenario {
   private static final int COMPILATION_ROUND_COUNT = 5;
+  private static final int LARGE_METER_COUNT = 25_000_000;
+  private static final double TARGET_LOAD_PERCENT = 50;
+  private static final double LOAD_TOLERANCE_PERCENT = 3;
+  private static final int MAX_CALIBRATION_COUNT = 3;
 
   /** {@code EXACT} is the adaptive mode with no error budget. */
   enum Mode {
-    ADAPTIVE(Map.of()),
-    NONE(Map.of("backup.mode", "none")),
-    FULL_3S(Map.of("backup.mode", "full", "backup.interval", "3s")),
-    FULL_60S(Map.of("backup.mode", "full", "backup.interval", "60s")),
-    EXACT(Map.of());
+    ADAPTIVE(1, Map.of()),
+    EXACT(1, Map.of()),
+    NONE(1, Map.of("backup.mode", "none")),
+    FULL_3S(2, Map.of("backup.mode", "full", "backup.interval", "3s")),
+    FULL_60S(1, Map.of("backup.mode", "full", "backup.interval", "60s")),
+    DUPLICATE(2, Map.of("backup.mode", "duplicate"));
+
+    /** Multiplies the cores of a costly mode, which then has the others' rate at a similar load. */
+    private final int coreFactor;
 
     private final Map<String, String> settings;
 
-    Mode(Map<String, String> settings) {
+    Mode(int coreFactor, Map<String, String> settings) {
+      this.coreFactor = coreFactor;
       this.settings = settings;
     }
 
@@ -55,83 +65,132 @@ final class TradeScenario extends Scenario {
   private List<Mode> modes = List.of(Mode.values());
 
   @Option(
-      names = "--worker-cores",
-      description =
-          "Cores that all workers share. Choose them, or --rate, for a load_percent near 50.")
+      names = "--other-targets",
+      split = ",",
+      converter = DurationConverter.class,
+      description = "Further delay targets for adaptive and exact, such as 2s,4s.")
+  private List<Duration> otherTargets = List.of();
+
+  @Option(names = "--losses", description = "Rack losses in each mode.")
+  private int lossCount = 5;
+
+  @Option(
+      names = "--loss-pause",
+      converter = DurationConverter.class,
+      description = "The least time from a recovery to the next loss, in which standbys get keys.")
+  private Duration lossPause = Duration.ofSeconds(20);
+
+  @Option(names = "--worker-cores", description = "Cores that all workers share.")
   private int workerCoreCount = 2;
 
   @Option(
       names = "--mode-cores",
-      description =
-          "Replaces --worker-cores in one mode's live run, such as full_3s=3, so that a costly mode"
-              + " has the same rate and load as the others.")
+      description = "The cores of one mode's live run, such as full_3s=3.")
   private Map<Mode, Integer> coreCountByMode = new HashMap<>();
+
+  @Option(
+      names = "--max-rate",
+      description = "Without --rate, the rate that gives half load is measured, up to this one.")
+  private long maxRate = 16_000_000;
 
   @Option(
       names = "--saturation-span",
       converter = DurationConverter.class,
-      description = "Event time of the backfill. 0s leaves out the saturation runs.")
-  private Duration saturationSpan = Duration.ofSeconds(40);
-
-  @Option(
-      names = "--second-window",
-      description =
-          "Measure each live job's second long window, in which the controller knows the first"
-              + " one's results.")
-  private boolean usesSecondWindow;
+      description = "Event time of a backfill that saturates the workers. 0s leaves it out.")
+  private Duration saturationSpan = Duration.ZERO;
 
   @Option(names = "--saturation-only", description = "Leave out the live runs.")
   private boolean saturationOnly;
 
-  private final Map<Mode, Double> backupBytesPerReading = new HashMap<>();
+  private boolean calibratesRate;
+  private long calibrationViolationCount;
 
   TradeScenario() {
     options.workerCount = 3;
     options.brokerCount = 1;
-    options.workload.rate = 8_000_000;
-    options.job.longWindow = Duration.ofMinutes(2);
+    options.workload.rate = 10_000_000;
+    options.job.longWindow = Duration.ofMinutes(1);
+  }
+
+  @Override
+  void deriveDefaults(ParseResult arguments) {
+    calibratesRate = !arguments.hasMatchedOption("--rate") && !saturationOnly;
+    if (options.workload.meterCount >= LARGE_METER_COUNT) {
+      options.workerCount = arguments.matchedOptionValue("--workers", 6);
+      workerCoreCount = arguments.matchedOptionValue("--worker-cores", 3);
+    }
   }
 
   @Override
   Map<String, @Nullable Object> runScenario(Testbed testbed) {
     BigDecimal budgetPercent = options.job.relativeErrorPercent;
-    Map<String, Map<String, @Nullable Object>> saturationReports = new LinkedHashMap<>();
-    Map<String, Map<String, @Nullable Object>> liveReports = new LinkedHashMap<>();
-    if (saturationSpan.isPositive()) {
-      // Unreported: on a shared core the JIT compiler takes minutes, which the first modes would
-      // pay.
-      for (int round = 0; round < COMPILATION_ROUND_COUNT; round++) {
-        runSaturation(testbed, "compilation_" + round, saturationSpan);
-      }
-      for (Mode mode : modes) {
-        selectMode(mode, budgetPercent);
-        saturationReports.put(
-            mode.getName(), runSaturation(testbed, "saturation_" + mode.getName(), saturationSpan));
-      }
+    if (calibratesRate) {
+      calibrateRate(testbed);
     }
-    for (Mode mode : saturationOnly ? List.<Mode>of() : modes) {
-      selectMode(mode, budgetPercent);
-      if (!liveReports.isEmpty()) {
-        // The previous mode's victims have restarted, and every mode must start equally warm.
-        warmUpCluster(testbed);
-      }
-      liveReports.put(mode.getName(), runLive(testbed, mode));
-    }
+    Map<String, Map<String, @Nullable Object>> saturationReports =
+        saturationSpan.isPositive() ? runSaturations(testbed, budgetPercent) : Map.of();
+    Map<String, Map<String, @Nullable Object>> live =
+        saturationOnly ? Map.of() : runLiveModes(testbed, budgetPercent);
+    live.forEach(
+        (name, modeReport) -> {
+          BigDecimal ratio = compareModes(live, name, "none", "worker_cpu_ns_per_reading");
+          modeReport.put(
+              "process_cpu_over_none_percent",
+              ratio == null ? null : ratio.subtract(BigDecimal.ONE).movePointRight(2));
+        });
+    Map<String, @Nullable Object> adaptive = live.getOrDefault("adaptive", Map.of());
     Map<String, @Nullable Object> report = new LinkedHashMap<>();
-    report.put("violation_count", sumViolations(saturationReports) + sumViolations(liveReports));
+    report.put(
+        "violation_count",
+        calibrationViolationCount + sumViolations(saturationReports) + sumViolations(live));
     report.put("readings_per_second", options.workload.rate);
     report.put("worker_core_count", workerCoreCount);
+    report.put("load_percent", adaptive.get("load_percent"));
+    report.put("recovery_delay_max_ms", adaptive.get("recovery_delay_max_ms"));
+    report.put("live_backup_cpu_percent", adaptive.get("backup_cpu_percent"));
+    report.put("process_cpu_over_none_percent", adaptive.get("process_cpu_over_none_percent"));
     report.put(
-        "backup_cpu_percent",
-        saturationReports.getOrDefault("adaptive", Map.of()).get("backup_cpu_percent"));
-    report.put("full_to_adaptive_bytes_ratio", compareToAdaptive(Mode.FULL_3S));
-    report.put("exact_to_adaptive_bytes_ratio", compareToAdaptive(Mode.EXACT));
+        "exact_to_adaptive_cpu_ratio",
+        compareModes(live, "exact", "adaptive", "backup_cpu_ns_per_reading"));
     report.put(
-        "recovery_delay_max_ms",
-        liveReports.getOrDefault("adaptive", Map.of()).get("recovery_delay_max_ms"));
+        "exact_to_adaptive_bytes_ratio",
+        compareModes(live, "exact", "adaptive", "backup_bytes_per_reading"));
+    report.put(
+        "full_to_adaptive_bytes_ratio",
+        compareModes(live, "full_3s", "adaptive", "backup_bytes_per_reading"));
     report.put("saturation", saturationReports);
-    report.put("live", liveReports);
+    report.put("live", live);
     return report;
+  }
+
+  private Map<String, Map<String, @Nullable Object>> runLiveModes(
+      Testbed testbed, BigDecimal budgetPercent) {
+    Map<String, Map<String, @Nullable Object>> reports = new LinkedHashMap<>();
+    for (Mode mode : modes) {
+      selectMode(mode, budgetPercent);
+      runLive(testbed, mode, mode.getName(), reports);
+      if (mode == Mode.ADAPTIVE || mode == Mode.EXACT) {
+        for (Duration target : otherTargets) {
+          String setting = target.toMillis() + "ms";
+          options.job.defaultSettings.put("recovery.delay_target", setting);
+          runLive(testbed, mode, mode.getName() + "_" + setting, reports);
+        }
+      }
+    }
+    return reports;
+  }
+
+  private void runLive(
+      Testbed testbed, Mode mode, String name, Map<String, Map<String, @Nullable Object>> reports) {
+    int coreCount = coreCountByMode.getOrDefault(mode, mode.coreFactor * workerCoreCount);
+    if (!reports.isEmpty() && lossCount > 0) {
+      // The previous mode's victims have restarted, and every mode must start equally warm.
+      confineWorkers(testbed.getCluster(), Integer.MAX_VALUE);
+      warmUpCluster(testbed);
+    }
+    reports.put(
+        name,
+        new TradeRun(testbed, options, coreCount).runJob("live_" + name, lossCount, lossPause));
   }
 
   private void selectMode(Mode mode, BigDecimal budgetPercent) {
@@ -140,11 +199,53 @@ final class TradeScenario extends Scenario {
     options.job.relativeErrorPercent = mode == Mode.EXACT ? BigDecimal.ZERO : budgetPercent;
   }
 
-  private @Nullable BigDecimal compareToAdaptive(Mode mode) {
-    Double bytes = backupBytesPerReading.get(mode);
-    return bytes == null
-        ? null
-        : computeRatio(bytes, backupBytesPerReading.getOrDefault(Mode.ADAPTIVE, 0.0));
+  /** Returns the quotient of {@code field} in two modes, or null if one of them did not run. */
+  private static @Nullable BigDecimal compareModes(
+      Map<String, Map<String, @Nullable Object>> reports,
+      String dividendMode,
+      String divisorMode,
+      String field) {
+    return reports.getOrDefault(dividendMode, Map.of()).get(field) instanceof BigDecimal dividend
+            && reports.getOrDefault(divisorMode, Map.of()).get(field) instanceof BigDecimal divisor
+        ? computeRatio(dividend.doubleValue(), divisor.doubleValue())
+        : null;
+  }
+
+  /** Sets the rate at which the adaptive mode takes about half of the workers' cores. */
+  private void calibrateRate(Testbed testbed) {
+    Duration longWindow = options.job.longWindow;
+    options.job.longWindow = options.job.shortWindow.multipliedBy(3);
+    for (int round = 0; round < MAX_CALIBRATION_COUNT; round++) {
+      Map<String, @Nullable Object> report =
+          new TradeRun(testbed, options, workerCoreCount)
+              .runJob("calibration_" + round, 0, lossPause);
+      calibrationViolationCount += sumViolations(Map.of("calibration", report));
+      double loadPercent =
+          ((BigDecimal) Objects.requireNonNull(report.get("load_percent"))).doubleValue();
+      long rate =
+          Math.min(maxRate, (long) (options.workload.rate * TARGET_LOAD_PERCENT / loadPercent));
+      if (Math.abs(loadPercent - TARGET_LOAD_PERCENT) <= LOAD_TOLERANCE_PERCENT
+          || rate == options.workload.rate) {
+        break;
+      }
+      options.workload.rate = rate;
+    }
+    options.job.longWindow = longWindow;
+  }
+
+  private Map<String, Map<String, @Nullable Object>> runSaturations(
+      Testbed testbed, BigDecimal budgetPercent) {
+    // Unreported: on a shared core the JIT compiler takes minutes, which the first modes would pay.
+    for (int round = 0; round < COMPILATION_ROUND_COUNT; round++) {
+      runSaturation(testbed, "compilation_" + round, saturationSpan);
+    }
+    Map<String, Map<String, @Nullable Object>> reports = new LinkedHashMap<>();
+    for (Mode mode : modes) {
+      selectMode(mode, budgetPercent);
+      reports.put(
+          mode.getName(), runSaturation(testbed, "saturation_" + mode.getName(), saturationSpan));
+    }
+    return reports;
   }
 
   private Map<String, @Nullable Object> runSaturation(
@@ -179,54 +280,7 @@ final class TradeScenario extends Scenario {
     }
   }
 
-  private Map<String, @Nullable Object> runLive(Testbed testbed, Mode mode) {
-    LocalCluster cluster = testbed.getCluster();
-    int coreCount = coreCountByMode.getOrDefault(mode, workerCoreCount);
-    confineWorkers(cluster, coreCount);
-    WindowPlan window =
-        usesSecondWindow
-            ? WindowPlan.chooseSecondWindow(options.job.createShape())
-            : WindowPlan.chooseWindow(
-                options.job.createShape(), options.job.longWindow.toMillis() / 4);
-    Waits.sleepUntil(window.startMillis() - 3_000);
-    try (UsageMonitor monitor = new UsageMonitor(cluster)) {
-      Sample first = monitor.takeSample();
-      try (CheckedRun run =
-          window.startRun(
-              testbed,
-              "live_" + mode.getName(),
-              RateProfile.ofConstantRate(options.workload.rate))) {
-        long firstCount = 0;
-        if (usesSecondWindow) {
-          Waits.sleepUntil(window.endMillis() - options.job.longWindow.toMillis());
-          first = monitor.takeSample();
-          firstCount = run.getIngestHistory().getAcceptedCount();
-        }
-        Sample caughtUp = monitor.takeSample();
-        Waits.sleepUntil(window.endMillis() - 1_500);
-        Sample last = monitor.takeSample();
-        long readingCount = run.getIngestHistory().getAcceptedCount() - firstCount;
-        List<Node> victims = cluster.listRackWorkers("rack-0");
-        NodeLoss loss =
-            NodeLoss.injectLoss(testbed, run, victims, false, window.endMillis() - 1_000);
-        loss.waitForExactResults();
-        run.finishLoad();
-        loss.recordFault();
-        Map<String, @Nullable Object> report =
-            run.finishRun(Testbed.RECOVERY_TIMEOUT, true).listFields();
-        addCosts(report, first, last, readingCount);
-        report.put("worker_core_count", coreCount);
-        report.put("load_percent", computeLoadPercent(caughtUp, last, coreCount));
-        backupBytesPerReading.put(
-            mode, last.getIncrease(Counter.BACKUP_BYTES, first) / readingCount);
-        finishJob(testbed, run, report);
-        cluster.startNodes(victims);
-        return report;
-      }
-    }
-  }
-
-  private static void addCosts(
+  static void addCosts(
       Map<String, @Nullable Object> report, Sample first, Sample last, long readingCount) {
     double cpuSeconds = last.getIncrease(Counter.WORKER_CPU_SECONDS, first);
     report.put("worker_cpu_ns_per_reading", computeRatio(1e9 * cpuSeconds, readingCount));
@@ -236,6 +290,9 @@ final class TradeScenario extends Scenario {
         computeRatio(
             100 * last.getIncrease(Counter.BACKUP_CPU_SECONDS, first),
             last.getIncrease(Counter.BUSY_SECONDS, first)));
+    report.put(
+        "backup_cpu_ns_per_reading",
+        computeRatio(1e9 * last.getIncrease(Counter.BACKUP_CPU_SECONDS, first), readingCount));
     report.put(
         "backup_bytes_per_reading",
         computeRatio(last.getIncrease(Counter.BACKUP_BYTES, first), readingCount));
@@ -248,7 +305,7 @@ final class TradeScenario extends Scenario {
         coreCount * last.getSecondsSince(first));
   }
 
-  private static Map<String, @Nullable Object> finishJob(
+  static Map<String, @Nullable Object> finishJob(
       Testbed testbed, CheckedRun run, Map<String, @Nullable Object> report) {
     Progress.printLine("job=" + run.getJobName() + " " + report);
     testbed.getCluster().getGateway(0).deleteJob(run.getJobName());

@@ -128,7 +128,7 @@ final class JobRunner {
     finished = FinishedWindows.fromJob(job, operators);
     mergeService.handleJobChange(job, finished);
     standbyStore.handleJobChange(job, finished.endsByOperator());
-    backups.handleJobChange(job);
+    backups.handleJobChange(job, finished);
     host.handleJobChange(job, finished);
   }
 
@@ -137,12 +137,10 @@ final class JobRunner {
   }
 
   void handleBackupMessage(String senderAddress, BackupMessage message) {
-    if (message.resetRequest()) {
-      backups.handleResetRequest(message);
-    } else {
+    if (!message.fromStandby()) {
       standbyStore.handleEntries(senderAddress, message);
-      backups.observeEntries(message);
     }
+    backups.handleMessage(job, senderAddress, message);
   }
 
   void runTimers() {
@@ -302,6 +300,7 @@ final class JobRunner {
       workCount = measureFold(true, () -> live.readRecords(pauseTimeMillis));
     }
     if (!live.isSealing()) {
+      workCount += measureFold(true, backups::prepareBackup);
       long startNanos = environment.clock().getNanos();
       workCount += backups.doWork(job, live.getCounters()::getTotals);
       counters.addBackupCost(backups.takeSentBytes(), environment.clock().getNanos() - startNanos);

@@ -7,8 +7,9 @@ import java.util.Collections;
 import java.util.Deque;
 
 /**
- * Limits one worker's backup traffic and CPU time for one job. The traffic cap follows the lower
- * quartile of the last ten minutes of input, so a surge does not lift it.
+ * Limits one worker's backup traffic and CPU time for one job. The traffic cap follows the usual
+ * input, which is the lower quartile of the last ten minutes. Input above that lowers the cap, down
+ * to its base.
  */
 final class BackupCap {
   private static final double INPUT_FRACTION = 0.075;
@@ -27,21 +28,18 @@ final class BackupCap {
 
   private static final double CPU_BURST_SECONDS = 10;
 
-  /** Raises the cap of a job that cannot trade precision or replay for fewer backup bytes. */
-  private static final double CONSTRAINED_FACTOR = 4;
+  /** The cap without a surge, as a multiple of its base. */
+  private static final double STEADY_FACTOR = 4;
 
-  /** The share of the burst that a task with a risk of 1 must leave. */
-  private static final double DUE_RESERVED_FRACTION = 0.7;
-
-  private static final double MAX_RESERVED_FRACTION = 0.9;
-  private static final double UNRESERVED_RISK = 2;
+  /** The share of the burst that a task must leave unless it is due. */
+  private static final double RESERVED_FRACTION = 0.9;
 
   private static final long SAMPLE_MILLIS = 5_000;
   private static final int MAX_SAMPLE_COUNT = 120;
   private static final int MIN_LATE_SAMPLE_COUNT = 24;
 
   private final Clock clock;
-  private final double factor;
+  private final boolean replayLimited;
   private final TokenBucket bytes;
   private final TokenBucket cpuSeconds;
   private final Deque<Double> samples = new ArrayDeque<>();
@@ -50,24 +48,37 @@ final class BackupCap {
   private int minSampleCount;
 
   private double baselineBytesPerSecond;
+  private double latestBytesPerSecond;
   private double jobKeyCount;
   private long sampleStartMillis;
   private long sampleStartBytes;
 
-  /** {@code joinedLate} says that the job was running before this worker, perhaps in a surge. */
-  BackupCap(Clock clock, boolean constrained, boolean joinedLate) {
+  /**
+   * Creates a cap without a history.
+   *
+   * @param replayLimited whether the job cannot trade replay for backups, so that a surge must not
+   *     lower the cap
+   * @param joinedLate whether the job was running before this worker, perhaps in a surge
+   */
+  BackupCap(Clock clock, boolean replayLimited, boolean joinedLate) {
     minSampleCount = joinedLate ? MIN_LATE_SAMPLE_COUNT : 0;
     this.clock = clock;
-    factor = constrained ? CONSTRAINED_FACTOR : 1;
+    this.replayLimited = replayLimited;
     bytes = new TokenBucket(clock, getJobBytesPerSecond(), BYTE_BURST_SECONDS);
-    cpuSeconds = new TokenBucket(clock, factor * CPU_FRACTION, CPU_BURST_SECONDS);
+    cpuSeconds = new TokenBucket(clock, getMinCpuFraction(), CPU_BURST_SECONDS);
     sampleStartMillis = clock.getMonotonicMillis();
   }
 
-  double getJobBytesPerSecond() {
+  private double getMinCpuFraction() {
+    return replayLimited ? STEADY_FACTOR * CPU_FRACTION : CPU_FRACTION;
+  }
+
+  private double getJobBytesPerSecond() {
     double minBytesPerSecond =
         Math.max(MIN_JOB_BYTES_PER_SECOND, MIN_BYTES_PER_KEY_SECOND * jobKeyCount);
-    return factor * Math.max(minBytesPerSecond, INPUT_FRACTION * baselineBytesPerSecond);
+    double base = Math.max(minBytesPerSecond, INPUT_FRACTION * baselineBytesPerSecond);
+    double surge = replayLimited ? 0 : latestBytesPerSecond - baselineBytesPerSecond;
+    return Math.clamp(STEADY_FACTOR * base - surge, base, STEADY_FACTOR * base);
   }
 
   BackupEntry.InputBaseline getBaseline() {
@@ -101,7 +112,7 @@ final class BackupCap {
   void updateCap(long inputBytes, long keyCount, double jobShare, double utilization) {
     jobKeyCount = jobShare > 0 ? keyCount / jobShare : 0;
     cpuSeconds.setRate(
-        factor * CPU_FRACTION + IDLE_CPU_FRACTION * StrictMath.pow(1 - utilization, 4));
+        getMinCpuFraction() + IDLE_CPU_FRACTION * StrictMath.pow(1 - utilization, 3));
     long elapsedMillis = clock.getMonotonicMillis() - sampleStartMillis;
     if (elapsedMillis >= SAMPLE_MILLIS) {
       if (inputBytes > sampleStartBytes && jobShare > 0) {
@@ -113,23 +124,19 @@ final class BackupCap {
     bytes.setRate(getJobBytesPerSecond() * jobShare);
   }
 
-  /**
-   * The lower a task's risk, the more of the burst it must leave. Backups that are barely due then
-   * cannot use up the tokens that the last ones before a window's end need.
-   */
   boolean admitsTask(BackupTask task) {
-    double reservedFraction =
-        Math.clamp(
-            DUE_RESERVED_FRACTION * (UNRESERVED_RISK - task.risk()), 0, MAX_RESERVED_FRACTION);
+    double reservedFraction = task.isDue() ? 0 : RESERVED_FRACTION;
     return bytes.exceedsFraction(reservedFraction) && cpuSeconds.exceedsFraction(reservedFraction);
   }
 
-  void recordCost(long byteCount, long nanos) {
-    bytes.takeTokens(byteCount);
+  /** Bytes that were not {@code due} are held to the base of the cap. */
+  void recordCost(long byteCount, long nanos, boolean due) {
+    bytes.takeTokens(due ? byteCount : STEADY_FACTOR * byteCount);
     cpuSeconds.takeTokens(nanos / 1e9);
   }
 
   private void addSample(double jobInputBytesPerSecond) {
+    latestBytesPerSecond = jobInputBytesPerSecond;
     samples.addLast(jobInputBytesPerSecond);
     if (samples.size() > MAX_SAMPLE_COUNT) {
       samples.removeFirst();

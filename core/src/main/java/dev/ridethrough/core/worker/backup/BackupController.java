@@ -1,27 +1,41 @@
 package dev.ridethrough.core.worker.backup;
 
+import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.plan.RecoveryPlan.ControllerInput;
 import dev.ridethrough.core.state.operator.Completeness;
 import dev.ridethrough.core.state.operator.GainHistory;
 import dev.ridethrough.core.state.operator.ScaleHints;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
-import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses when and how completely one operator instance backs up: as late and as coarsely as still
- * gives a usable result within the delay target if its rack fails at the worst moment. Its
- * estimates decide cost and availability only; bounds come from the backup's certificate.
+ * gives a usable result within the delay target if its rack fails at the worst moment.
+ *
+ * <p>Its cost model is that a standby restores the keys and reads the unbacked rows, with its spare
+ * time until the window closes and with all of its time afterwards. The time after the close adds
+ * to the usual delay. A <em>risk</em> is the unbacked rows over those that the target allows, and a
+ * backup is due from 1 on. Estimates decide cost and availability only, never a bound.
  */
 final class BackupController {
-  /** From a window's close to its result: the 2 s target, less the usual watermark delay. */
-  private static final long DELAY_TARGET_MILLIS = 1_500;
+  /** From a silent failure until the standby reads the log. */
+  private static final long DETECTION_MILLIS = 200;
 
-  private static final long DETECTION_MILLIS = 600;
-  private static final long PUBLICATION_MILLIS = 150;
-  private static final long MERGE_LEVEL_MILLIS = 100;
-  private static final long CHECKPOINT_LOOKAHEAD_MILLIS = 300;
+  /** The least time that is assumed for each merger, and for publication. */
+  private static final long MERGE_LEVEL_MILLIS = 50;
+
+  /** Multiplies the unbacked rows, for the CPU that fetching and compiling take during recovery. */
+  private static final double SAFETY_FACTOR = 1.5;
+
+  /** No backup is sent to save less time than this, even if the target is out of reach. */
+  private static final long MIN_SAVED_MILLIS = 100;
+
+  /** A checkpoint this shortly before the close is planned as the last one. */
+  private static final long LAST_CHECKPOINT_LEAD_MILLIS = 600;
+
+  /** Decoding a key and closing a window over it costs as much as folding this many rows. */
+  private static final double RESTORE_ROWS_PER_KEY = 0.5;
 
   /** Reading a longer open pane again is planned as replay, so that it respects the limit. */
   private static final long MAX_LIVE_PANE_MILLIS = 10_000;
@@ -31,14 +45,6 @@ final class BackupController {
 
   /** At this ratio, rounding saves nothing that matters beside the input. */
   private static final double EXACT_RATE_RATIO = 256;
-
-  /**
-   * Scales the safety factor for catching up, which has priority and so varies less than replay.
-   */
-  private static final double CATCH_UP_SAFETY_SHARE = 0.7;
-
-  /** Restoring a key and closing its windows costs as much as folding this many rows. */
-  private static final double RESTORE_ROWS_PER_KEY = 3;
 
   /** The rise in input for which the standby gets the key dictionary in advance. */
   private static final double SURGE_FACTOR = 4;
@@ -52,25 +58,20 @@ final class BackupController {
   record Load(double rowsPerMilli, double trend, long keyCount, RecoveryConditions conditions) {}
 
   private final OperatorPlan operator;
+  private final RecoveryPlan recovery;
   private final long paneMillis;
-  private final List<ControllerInput> ignoredInputs;
-  private final double safetyFactor;
+  private final long watermarkDelayMillis;
 
-  /** {@code safetyFactor} multiplies each estimated recovery time, and differs by partition. */
   BackupController(
-      OperatorPlan operator,
-      long paneMillis,
-      List<ControllerInput> ignoredInputs,
-      double safetyFactor) {
+      OperatorPlan operator, RecoveryPlan recovery, long paneMillis, long watermarkDelayMillis) {
     this.operator = operator;
+    this.recovery = recovery;
     this.paneMillis = paneMillis;
-    this.ignoredInputs = ignoredInputs;
-    this.safetyFactor = safetyFactor;
+    this.watermarkDelayMillis = watermarkDelayMillis;
   }
 
   /**
-   * Returns the time that recovery would need over the time that it would have, if the rack failed
-   * just before the next pane is sealed. A backup of the window is due from 1 on.
+   * Returns the risk of a failure just before the next pane is sealed.
    *
    * @param unbackedMillis the length of the sealed panes that the standby lacks
    * @param remainingMillis the event time from the last seal to the window's end
@@ -79,10 +80,9 @@ final class BackupController {
     if (unbackedMillis == 0) {
       return 0;
     }
-    if (backsUpEveryPane(load)) {
-      return Double.POSITIVE_INFINITY;
-    }
-    return computeRecoveryRisk(load, unbackedMillis, remainingMillis);
+    return backsUpEveryPane(load)
+        ? Double.POSITIVE_INFINITY
+        : computeReplayRisk(load, unbackedMillis, remainingMillis);
   }
 
   /**
@@ -91,23 +91,31 @@ final class BackupController {
    */
   boolean canReplayOpenPane(Load load, long unbackedMillis, long remainingMillis) {
     return remainingMillis > paneMillis
-        && computeRecoveryRisk(load, unbackedMillis + paneMillis, remainingMillis) < 1;
+        && computeReplayRisk(load, unbackedMillis, remainingMillis) < 1;
   }
 
   /**
-   * Returns the same ratio for the open panes, which a standby reads again as live work.
+   * Returns the risk, for the open panes, of a failure just before the next planning.
    *
    * @param remainingMillis the event time from now to the end of the next window
    */
   double computeCheckpointRisk(Load load, long unbackedRows, long remainingMillis) {
-    double lookaheadMillis = CHECKPOINT_LOOKAHEAD_MILLIS * load.conditions().eventSpeed();
-    double rowCount = unbackedRows + load.rowsPerMilli() * Math.min(lookaheadMillis, paneMillis);
-    double spareMillis = uses(ControllerInput.WINDOW_PHASE) ? remainingMillis - lookaheadMillis : 0;
-    double rereadMillis =
+    double lookaheadMillis =
+        BackupScheduler.PLANNING_INTERVAL_MILLIS * load.conditions().eventSpeed();
+    double rowCount =
+        unbackedRows
+            + load.rowsPerMilli()
+                * Math.clamp(Math.min(lookaheadMillis, remainingMillis), 0, paneMillis);
+    double leadMillis = getLeadMillis(load, remainingMillis);
+    return computeRisk(
+        load,
+        rowCount,
+        leadMillis <= LAST_CHECKPOINT_LEAD_MILLIS
+            ? 0
+            : leadMillis - BackupScheduler.PLANNING_INTERVAL_MILLIS,
         paneMillis > MAX_LIVE_PANE_MILLIS
-            ? 1e3 * rowCount / load.conditions().replayRowsPerSecond()
-            : CATCH_UP_SAFETY_SHARE * estimateCatchUpMillis(load, rowCount);
-    return safetyFactor * rereadMillis / getAvailableMillis(load, spareMillis);
+            ? load.conditions().replayLimitRowsPerSecond()
+            : Double.POSITIVE_INFINITY);
   }
 
   /** Returns whether a backup would ever be due, also after a surge. */
@@ -119,7 +127,8 @@ final class BackupController {
   }
 
   boolean expectsCheckpoints(Load load) {
-    return computeCheckpointRisk(load, (long) (load.rowsPerMilli() * paneMillis), 0) >= 1;
+    long paneRowCount = (long) (load.rowsPerMilli() * paneMillis);
+    return computeCheckpointRisk(load, paneRowCount, -watermarkDelayMillis) >= 1;
   }
 
   boolean backsUpEveryPane(Load load) {
@@ -139,15 +148,27 @@ final class BackupController {
     return OptionalLong.empty();
   }
 
-  /** Returns the expected time from the window's close to its result, if the rack failed now. */
+  /** Returns the expected time from the window's end to its result, if the rack failed now. */
   long estimateDelayMillis(
       Load load, long unbackedMillis, long unbackedRows, long remainingMillis) {
-    double recoveryMillis =
-        DETECTION_MILLIS
-            + estimateReplayMillis(load, unbackedMillis)
-            + estimateCatchUpMillis(load, unbackedRows + RESTORE_ROWS_PER_KEY * load.keyCount());
-    double spareMillis = getSpareMillis(load, remainingMillis);
-    return (long) (Math.max(0, recoveryMillis - spareMillis) + getDownstreamMillis(load));
+    double leadMillis = getLeadMillis(load, remainingMillis);
+    double sealedRows = load.rowsPerMilli() * unbackedMillis;
+    double rowCount = sealedRows + unbackedRows + countRestoreRows(load);
+    double overrunMillis =
+        Math.max(
+            computeOverrunMillis(load, rowCount, leadMillis, Double.POSITIVE_INFINITY),
+            computeOverrunMillis(
+                load, sealedRows, leadMillis, load.conditions().replayLimitRowsPerSecond()));
+    return getUsualDelayMillis(load) + (long) overrunMillis;
+  }
+
+  /** Returns the time from a window's end to its result without a failure. */
+  long getUsualDelayMillis(Load load) {
+    long downstreamMillis =
+        Math.max(
+            load.conditions().measuredDelayMillis() - watermarkDelayMillis,
+            MERGE_LEVEL_MILLIS * (1L + load.conditions().mergeLevels()));
+    return watermarkDelayMillis + (uses(ControllerInput.POSITION) ? downstreamMillis : 0);
   }
 
   /**
@@ -187,48 +208,63 @@ final class BackupController {
         : 1;
   }
 
-  private double computeRecoveryRisk(Load load, long unbackedMillis, long remainingMillis) {
-    long spareMillis = uses(ControllerInput.WINDOW_PHASE) ? remainingMillis - paneMillis : 0;
-    return safetyFactor
-        * estimateRecoveryMillis(load, unbackedMillis)
-        / getAvailableMillis(load, spareMillis);
+  private double computeReplayRisk(Load load, long unbackedMillis, long remainingMillis) {
+    return computeRisk(
+        load,
+        load.rowsPerMilli() * (unbackedMillis + load.trend() * paneMillis),
+        getLeadMillis(load, remainingMillis - paneMillis - watermarkDelayMillis),
+        uses(ControllerInput.REPLAY_SPEED) ? load.conditions().replayLimitRowsPerSecond() : 1);
   }
 
-  private double estimateRecoveryMillis(Load load, long unbackedMillis) {
-    return estimateReplayMillis(load, unbackedMillis)
-        + estimateCatchUpMillis(load, load.rowsPerMilli() * load.trend() * paneMillis);
-  }
-
-  private double estimateReplayMillis(Load load, long unbackedMillis) {
-    double rowsPerSecond =
-        uses(ControllerInput.REPLAY_SPEED) ? load.conditions().replayRowsPerSecond() : 1;
-    return 1e3 * load.rowsPerMilli() * unbackedMillis / rowsPerSecond;
-  }
-
-  private static double estimateCatchUpMillis(Load load, double rowCount) {
-    return 1e3 * rowCount / load.conditions().catchUpRowsPerSecond();
-  }
-
-  private double getAvailableMillis(Load load, double spareEventMillis) {
+  /** {@code leadMillis} is the real time from the failure to the window's close. */
+  private double computeRisk(
+      Load load, double rowCount, double leadMillis, double maxRowsPerSecond) {
+    double usedLeadMillis = uses(ControllerInput.WINDOW_PHASE) ? leadMillis : 0;
     double slackMillis =
-        Math.max(
-            MERGE_LEVEL_MILLIS, DELAY_TARGET_MILLIS - DETECTION_MILLIS - getDownstreamMillis(load));
-    return slackMillis + getSpareMillis(load, spareEventMillis);
+        recovery.computeDelayTargetMillis(watermarkDelayMillis)
+            - getUsualDelayMillis(load)
+            - Math.max(0, DETECTION_MILLIS - usedLeadMillis)
+            - countRestoreRows(load) / getPeakRowsPerMilli(load, Double.POSITIVE_INFINITY);
+    double allowedRows =
+        countRowsBeforeClose(load, usedLeadMillis, maxRowsPerSecond)
+            + getPeakRowsPerMilli(load, maxRowsPerSecond) * Math.max(MIN_SAVED_MILLIS, slackMillis);
+    return SAFETY_FACTOR * rowCount / allowedRows;
   }
 
-  private static double getSpareMillis(Load load, double spareEventMillis) {
+  /** Returns for how long after the close a standby is still reading {@code rowCount} rows. */
+  private static double computeOverrunMillis(
+      Load load, double rowCount, double leadMillis, double maxRowsPerSecond) {
+    double lateRows = rowCount - countRowsBeforeClose(load, leadMillis, maxRowsPerSecond);
+    return Math.max(0, DETECTION_MILLIS - leadMillis)
+        + Math.max(0, lateRows) / getPeakRowsPerMilli(load, maxRowsPerSecond);
+  }
+
+  private static double countRowsBeforeClose(
+      Load load, double leadMillis, double maxRowsPerSecond) {
+    return Math.min(load.conditions().spareRowsPerSecond(), maxRowsPerSecond)
+        * Math.max(0, leadMillis - DETECTION_MILLIS)
+        / 1e3;
+  }
+
+  private static double getPeakRowsPerMilli(Load load, double maxRowsPerSecond) {
+    return Math.min(load.conditions().peakRowsPerSecond(), maxRowsPerSecond) / 1e3;
+  }
+
+  /** A window of several panes restores its sealed panes besides the open one. */
+  private double countRestoreRows(Load load) {
+    return RESTORE_ROWS_PER_KEY
+        * load.keyCount()
+        * (operator.window().sizeMillis() > paneMillis ? 2 : 1);
+  }
+
+  /** Returns the real time until the close of a window that ends in {@code remainingMillis}. */
+  private double getLeadMillis(Load load, long remainingMillis) {
     return load.conditions().isLimitedBackfill()
         ? 0
-        : Math.max(0, spareEventMillis) / load.conditions().eventSpeed();
-  }
-
-  private long getDownstreamMillis(Load load) {
-    return uses(ControllerInput.POSITION)
-        ? PUBLICATION_MILLIS + MERGE_LEVEL_MILLIS * load.conditions().mergeLevels()
-        : 0;
+        : Math.max(0, remainingMillis + watermarkDelayMillis) / load.conditions().eventSpeed();
   }
 
   private boolean uses(ControllerInput input) {
-    return !ignoredInputs.contains(input);
+    return !recovery.ignoredInputs().contains(input);
   }
 }

@@ -37,8 +37,16 @@ sealed interface BackupEntry {
   record Checkpoint(long sealedTimeMillis, BlockSet blocks, long resumeOffset, List<OpenPane> panes)
       implements BackupEntry {}
 
-  /** Says that all backups that were due for the panes before {@code sealedTimeMillis} are sent. */
-  record Position(long sealedTimeMillis, double rowsPerMilli) implements BackupEntry {}
+  /**
+   * Says that all backups that were due for the panes before {@code sealedTimeMillis} are sent.
+   *
+   * @param assumedUtilization the standby's live utilization with which the primary plans
+   */
+  record Position(long sealedTimeMillis, double rowsPerMilli, double assumedUtilization)
+      implements BackupEntry {}
+
+  /** A standby's correction of {@link Position#assumedUtilization}. */
+  record StandbyLoad(double utilization) implements BackupEntry {}
 
   /**
    * The job's usual log traffic as the sender has measured it, for a standby that started later.
@@ -78,8 +86,9 @@ sealed interface BackupEntry {
               BlockSet.readFrom(reader),
               reader.readVarLong(),
               reader.readList(() -> readPane(reader)));
-      case 3 -> new Position(reader.readVarLong(), Double.longBitsToDouble(reader.readLong()));
+      case 3 -> new Position(reader.readVarLong(), readDouble(reader), readDouble(reader));
       case 4 -> new InputBaseline(reader.readVarLong(), reader.readVarInt());
+      case 5 -> new StandbyLoad(readDouble(reader));
       default -> throw new FormatException("backup entry has unknown kind=" + kind);
     };
   }
@@ -111,8 +120,15 @@ sealed interface BackupEntry {
           writer
               .writeByte(3)
               .writeVarLong(position.sealedTimeMillis())
-              .writeLong(Double.doubleToLongBits(position.rowsPerMilli()));
+              .writeLong(Double.doubleToLongBits(position.rowsPerMilli()))
+              .writeLong(Double.doubleToLongBits(position.assumedUtilization()));
+      case StandbyLoad load ->
+          writer.writeByte(5).writeLong(Double.doubleToLongBits(load.utilization()));
     }
+  }
+
+  private static double readDouble(ByteReader reader) {
+    return Double.longBitsToDouble(reader.readLong());
   }
 
   private static OpenPane readPane(ByteReader reader) {

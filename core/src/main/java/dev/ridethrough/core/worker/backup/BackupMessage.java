@@ -6,14 +6,14 @@ import java.util.List;
 import java.util.UUID;
 
 /**
- * A message on the backup channel: entries from a primary, or a standby's request to start again
- * because it lacks a message of the session.
+ * A message on the backup channel: entries from a primary, or a standby's load. A standby's message
+ * without entries asks to start again, because it lacks a message of the session.
  */
 public record BackupMessage(
     UUID jobId,
     int partition,
     BackupSession session,
-    boolean resetRequest,
+    boolean fromStandby,
     long sequence,
     List<BackupEntry> entries) {
   private static final int VERSION = 2;
@@ -34,7 +34,7 @@ public record BackupMessage(
     ByteWriter writer =
         new ByteWriter().writeByte(VERSION).writeUuid(jobId).writeVarLong(partition);
     writer.writeSignedVarLong(session.epoch()).writeVarLong(session.number());
-    writer.writeBoolean(resetRequest).writeVarLong(sequence);
+    writer.writeBoolean(fromStandby).writeVarLong(sequence);
     return writer.writeList(entries, entry -> entry.writeTo(writer)).toByteArray();
   }
 }

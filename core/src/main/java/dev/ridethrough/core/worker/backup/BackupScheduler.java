@@ -3,11 +3,14 @@ package dev.ridethrough.core.worker.backup;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.state.operator.GainHistory;
 import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.status.OperatorStatus;
+import dev.ridethrough.core.worker.merge.FinishedWindows;
 import dev.ridethrough.core.worker.merge.MergeService;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -18,13 +21,22 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one worker's backups of one job, the most endangered state first, within the cap. */
 public final class BackupScheduler {
-  private static final long PLANNING_INTERVAL_MILLIS = 200;
+  static final long PLANNING_INTERVAL_MILLIS = 200;
+
+  /** Backups wait for a close for at most the pane's length divided by this. */
+  private static final int CLOSE_WAIT_DIVISOR = 10;
+
+  private static final long MAX_CLOSE_WAIT_MILLIS = 1_000;
 
   /** Covers the first result after a takeover, which needs the same thread. */
   private static final long TAKEOVER_DEFERRAL_MILLIS = 3_000;
+
+  /** A standby reports its utilization if a primary assumes one that differs by more. */
+  private static final double UTILIZATION_TOLERANCE = 0.1;
 
   private final NodeEnvironment environment;
   private final MergeService mergeService;
@@ -39,6 +51,7 @@ public final class BackupScheduler {
   private InputTotals input = new InputTotals(0, 0);
   private long nextPlanningMillis = Long.MIN_VALUE;
   private long deferralEndMillis = Long.MIN_VALUE;
+  private @Nullable BackupTask preparedTask;
   private boolean positionsPending;
   private long sentBytes;
 
@@ -54,12 +67,11 @@ public final class BackupScheduler {
     this.mergeService = mergeService;
     estimator = new RecoveryEstimator(environment, speed);
     this.speed = speed;
-    boolean exactOnly =
-        plan.queries().stream().noneMatch(query -> query.errorBudget().allowsError());
+
     cap =
         new BackupCap(
             environment.clock(),
-            exactOnly || plan.recovery().maxReplayRowsPerSecond() != null,
+            plan.recovery().maxReplayRowsPerSecond() != null,
             job.getClosedTimeMillis() > 0);
     capped = plan.recovery().backupMode() == RecoveryPlan.BackupMode.ADAPTIVE;
   }
@@ -73,7 +85,7 @@ public final class BackupScheduler {
             state,
             mergeService,
             index -> gainsByOperator.computeIfAbsent(index, _ -> new GainHistory()),
-            estimateConditions(job),
+            estimateConditions(job, state.getPartition()),
             sessionNumbers));
   }
 
@@ -87,22 +99,25 @@ public final class BackupScheduler {
     tasks.clear();
   }
 
-  public void handleJobChange(JobState job) {
-    estimator.handleJobChange(job);
+  public void handleJobChange(JobState job, FinishedWindows finished) {
+    estimator.handleJobChange(job, finished.findFirstUnfinishedEndMillis());
   }
 
-  public void handleResetRequest(BackupMessage request) {
-    PartitionBackups partition = partitions.get(request.partition());
-    if (partition != null) {
-      partition.handleResetRequest(request.session());
+  /** Handles a standby's message, or what concerns this worker's own backups in a primary's. */
+  public void handleMessage(JobState job, String senderAddress, BackupMessage message) {
+    PartitionBackups partition = partitions.get(message.partition());
+    if (message.fromStandby() && message.entries().isEmpty() && partition != null) {
+      partition.handleResetRequest(message.session());
     }
-  }
-
-  /** Takes from another primary's message what concerns this worker's own backups. */
-  public void observeEntries(BackupMessage message) {
+    NodeIdentity standby = job.getAssignment(message.partition()).standby();
     for (BackupEntry entry : message.entries()) {
-      if (entry instanceof BackupEntry.InputBaseline baseline) {
-        cap.adoptBaseline(baseline);
+      switch (entry) {
+        case BackupEntry.InputBaseline baseline -> cap.adoptBaseline(baseline);
+        case BackupEntry.Position position -> correctUtilization(senderAddress, message, position);
+        case BackupEntry.StandbyLoad load
+            when standby != null && standby.address().equals(senderAddress) ->
+            estimator.setUtilization(standby, load.utilization());
+        default -> {}
       }
     }
   }
@@ -118,30 +133,50 @@ public final class BackupScheduler {
     return byteCount;
   }
 
-  /** Sends at most one backup. */
+  /** Folds the rows that the next {@link #doWork} will encode, and returns the work count. */
+  public int prepareBackup() {
+    preparedTask =
+        !tasks.isEmpty()
+                && environment.clock().getMonotonicMillis() >= deferralEndMillis
+                && (!capped || cap.admitsTask(tasks.getFirst()))
+            ? tasks.removeFirst()
+            : null;
+    if (preparedTask == null) {
+      return 0;
+    }
+    preparedTask.preparation().run();
+    return 1;
+  }
+
+  /** Sends the backup that {@link #prepareBackup} has just chosen, or else plans the next ones. */
   public int doWork(JobState job, Supplier<InputTotals> inputTotals) {
     Clock clock = environment.clock();
+    if (preparedTask != null) {
+      long startNanos = clock.getNanos();
+      int byteCount = preparedTask.sender().getAsInt();
+      cap.recordCost(byteCount, clock.getNanos() - startNanos, preparedTask.isDue());
+      sentBytes += byteCount;
+      preparedTask = null;
+      if (clock.getMonotonicMillis() < nextPlanningMillis) {
+        return 1;
+      }
+    }
+    if (positionsPending) {
+      positionsPending = false;
+      partitions.forEach(
+          (index, partition) ->
+              sentBytes +=
+                  partition.sendPosition(
+                      cap.getBaseline(),
+                      estimator.getUtilization(job.getAssignment(index).standby())));
+    }
     if (clock.getMonotonicMillis() >= nextPlanningMillis) {
       nextPlanningMillis = clock.getMonotonicMillis() + PLANNING_INTERVAL_MILLIS;
       long startNanos = clock.getNanos();
       input = inputTotals.get();
       planTasks(job);
-      cap.recordCost(0, clock.getNanos() - startNanos);
-    }
-    if (!tasks.isEmpty()
-        && clock.getMonotonicMillis() >= deferralEndMillis
-        && (!capped || cap.admitsTask(tasks.getFirst()))) {
-      long startNanos = clock.getNanos();
-      int byteCount = tasks.removeFirst().sender().getAsInt();
-      cap.recordCost(byteCount, clock.getNanos() - startNanos);
-      sentBytes += byteCount;
+      cap.recordCost(0, clock.getNanos() - startNanos, true);
       return 1;
-    }
-    if (positionsPending) {
-      positionsPending = false;
-      partitions
-          .values()
-          .forEach(partition -> sentBytes += partition.sendPosition(cap.getBaseline()));
     }
     return 0;
   }
@@ -152,16 +187,45 @@ public final class BackupScheduler {
         partitions.values().stream().mapToLong(PartitionBackups::countKeys).sum(),
         (double) partitions.size() / job.getPlan().layout().partitionCount(),
         speed.getBusyFraction());
-    RecoveryConditions conditions = estimateConditions(job);
     tasks.clear();
-    partitions.values().stream()
-        .flatMap(partition -> partition.planTasks(job, conditions).stream())
+    partitions.entrySet().stream()
+        .flatMap(
+            entry ->
+                entry.getValue().planTasks(job, estimateConditions(job, entry.getKey())).stream())
         .sorted(Comparator.comparingDouble(BackupTask::risk).reversed())
         .forEachOrdered(tasks::add);
+    long maxWaitMillis =
+        Math.min(MAX_CLOSE_WAIT_MILLIS, job.getPlan().paneMillis() / CLOSE_WAIT_DIVISOR);
+    // A seal is noticed only here, so a shorter wait would last a whole planning interval.
+    if (capped
+        && job.isLive()
+        && maxWaitMillis >= PLANNING_INTERVAL_MILLIS
+        && partitions.values().stream()
+            .anyMatch(partition -> partition.awaitsResults(job, maxWaitMillis))) {
+      tasks.clear();
+    }
     positionsPending = true;
   }
 
-  private RecoveryConditions estimateConditions(JobState job) {
-    return estimator.estimateConditions(job, partitions.size(), input, cap.getJobBytesPerSecond());
+  private void correctUtilization(
+      String primaryAddress, BackupMessage message, BackupEntry.Position position) {
+    double utilization = speed.getLiveUtilization();
+    if (Math.abs(utilization - position.assumedUtilization()) > UTILIZATION_TOLERANCE) {
+      BackupMessage reply =
+          new BackupMessage(
+              message.jobId(),
+              message.partition(),
+              message.session(),
+              true,
+              0,
+              List.of(new BackupEntry.StandbyLoad(utilization)));
+      environment
+          .transport()
+          .sendMessage(primaryAddress, Transport.Channel.BACKUP, reply.encodeMessage());
+    }
+  }
+
+  private RecoveryConditions estimateConditions(JobState job, int partition) {
+    return estimator.estimateConditions(job, partition, partitions.size(), input);
   }
 }

@@ -45,7 +45,7 @@ final class BackupStream {
   private final List<BackupEntry> pendingEntries = new ArrayList<>();
   private Map<Pane, HeldPane> heldPanes = Map.of();
   private long checkpointSealedTimeMillis;
-  private long checkpointRowCount;
+
   private long nextSequence;
 
   BackupStream(
@@ -102,10 +102,10 @@ final class BackupStream {
                 .anyMatch(pane -> pane.isLossy(operator.aggregationIndex())));
   }
 
-  /** Returns the rows of the open panes that no usable checkpoint holds. */
-  long countUnbackedRows() {
-    return Math.max(
-        0, state.getLiveAssembler().countOpenRows() - (holdsCheckpoint() ? checkpointRowCount : 0));
+  /** Returns the rows of {@code pane} that a usable checkpoint holds. */
+  long countBackedRows(Pane pane) {
+    HeldPane held = heldPanes.get(pane);
+    return held != null && holdsCheckpoint() ? held.getRowCount() : 0;
   }
 
   /** Adds the next keys that the standby lacks, and returns their size. */
@@ -188,6 +188,7 @@ final class BackupStream {
               deduplicator.listIds(knownIdCount),
               deduplicator.getAdmittedLimits(),
               backups));
+      held.setRowCount(pane.getRowCount());
       openPanes.put(pane, held);
     }
     heldPanes = openPanes;
@@ -195,7 +196,7 @@ final class BackupStream {
       addAllKeys(index);
     }
     checkpointSealedTimeMillis = live.getSealedTimeMillis();
-    checkpointRowCount = live.countOpenRows();
+
     pendingEntries.add(
         new BackupEntry.Checkpoint(
             checkpointSealedTimeMillis,
@@ -208,9 +209,10 @@ final class BackupStream {
     pendingEntries.add(entry);
   }
 
-  void addPosition(long backedTimeMillis) {
+  void addPosition(long backedTimeMillis, double standbyUtilization) {
     pendingEntries.add(
-        new BackupEntry.Position(backedTimeMillis, state.getInputRate().getRowsPerMilli()));
+        new BackupEntry.Position(
+            backedTimeMillis, state.getInputRate().getRowsPerMilli(), standbyUtilization));
   }
 
   /** Sends the added entries as one message, before the partition changes, and returns its size. */

@@ -3,9 +3,22 @@ package dev.ridethrough.core.worker.backup;
 import java.util.function.IntSupplier;
 
 /**
- * One backup message that is due.
+ * One backup message.
  *
- * @param risk orders the tasks under the cap; 0 marks work for spare capacity
+ * @param risk orders the tasks under the cap; below 1, the task is for spare capacity only
+ * @param preparation folds the buffered rows that the message will cover, which is live work
  * @param sender sends the message if it is still valid, and returns its size
  */
-record BackupTask(double risk, IntSupplier sender) {}
+record BackupTask(double risk, Runnable preparation, IntSupplier sender) {
+  BackupTask(double risk, IntSupplier sender) {
+    this(risk, () -> {}, sender);
+  }
+
+  boolean isDue() {
+    return risk >= 1;
+  }
+
+  BackupTask withPreparation(Runnable action) {
+    return new BackupTask(risk, action, sender);
+  }
+}

@@ -19,9 +19,18 @@ final class HeldPane {
 
   private final @Nullable Chain[] chains;
   private int blockIdCount;
+  private long rowCount;
 
   HeldPane(int aggregationCount) {
     chains = new Chain[aggregationCount];
+  }
+
+  long getRowCount() {
+    return rowCount;
+  }
+
+  void setRowCount(long count) {
+    rowCount = count;
   }
 
   /** Returns the previous number of block IDs that the standby holds. */

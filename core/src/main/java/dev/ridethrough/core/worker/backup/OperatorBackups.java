@@ -10,6 +10,7 @@ import dev.ridethrough.core.state.operator.Completeness;
 import dev.ridethrough.core.state.operator.GainHistory;
 import dev.ridethrough.core.state.operator.Segment;
 import dev.ridethrough.core.state.partition.InputRate;
+import dev.ridethrough.core.state.partition.Pane;
 import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.state.partition.SliceContent;
 import dev.ridethrough.core.state.partition.WindowOperator;
@@ -99,8 +100,10 @@ final class OperatorBackups {
   }
 
   double computeCheckpointRisk(BackupStream stream, long eventTimeMillis) {
-    return controller.computeCheckpointRisk(
-        load, stream.countUnbackedRows(), getNextEnd() - eventTimeMillis);
+    long unbackedRows = countUnbackedRows(stream);
+    return unbackedRows == 0
+        ? 0
+        : controller.computeCheckpointRisk(load, unbackedRows, getNextEnd() - eventTimeMillis);
   }
 
   boolean expectsCheckpoints() {
@@ -155,8 +158,11 @@ final class OperatorBackups {
     long sealedMillis = windowMillis - (endMillis - getSealedTimeMillis());
     long backedMillis = stream == null ? 0 : stream.getBackedMillis(getPlan(), endMillis);
     long unbackedMillis = Math.max(0, sealedMillis - backedMillis);
-    long unbackedRows =
-        stream == null ? state.getLiveAssembler().countOpenRows() : stream.countUnbackedRows();
+    long delayMillis =
+        plan.recovery().backupMode() == BackupMode.DUPLICATE
+            ? controller.getUsualDelayMillis(load)
+            : controller.estimateDelayMillis(
+                load, unbackedMillis, countUnbackedRows(stream), endMillis - eventTimeMillis);
     OperatorStatus.Policy policy = describePolicy(plan.recovery(), sealedMillis, unbackedMillis);
     boolean lossy = stream != null && stream.holdsApproximation(getPlan(), endMillis);
     List<String> queryNames =
@@ -173,12 +179,9 @@ final class OperatorBackups {
             load.conditions().fanIn(),
             getPlan().errorBudget().relative().doubleValue(),
             Math.clamp(1 - (double) (endMillis - eventTimeMillis) / windowMillis, 0, 1),
-            load.conditions().replayRowsPerSecond()),
+            load.conditions().getReplayRowsPerSecond()),
         new OperatorStatus.Cost(backupCount, backupBytes, backupNanos / 1e9),
-        new OperatorStatus.Risk(
-            controller.estimateDelayMillis(
-                load, unbackedMillis, unbackedRows, endMillis - eventTimeMillis),
-            lossy ? policy.relativeError() : 0));
+        new OperatorStatus.Risk(delayMillis, lossy ? policy.relativeError() : 0));
   }
 
   private OperatorStatus.Policy describePolicy(
@@ -206,6 +209,17 @@ final class OperatorBackups {
         intervalMillis.isPresent() ? intervalMillis.getAsLong() : null,
         kept,
         completeness.relativeError());
+  }
+
+  /** Returns the rows of the next window's open panes that no usable checkpoint holds. */
+  private long countUnbackedRows(@Nullable BackupStream stream) {
+    long rowCount = 0;
+    for (Pane pane : state.getLiveAssembler().listOpenPanes()) {
+      if (pane.getStartMillis() < getNextEnd()) {
+        rowCount += pane.getRowCount() - (stream == null ? 0 : stream.countBackedRows(pane));
+      }
+    }
+    return rowCount;
   }
 
   private long getUnbackedMillis(BackupStream stream) {

@@ -9,6 +9,7 @@ import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.operator.Completeness;
 import dev.ridethrough.core.state.operator.GainHistory;
+import dev.ridethrough.core.state.partition.Pane;
 import dev.ridethrough.core.state.partition.PaneAssembler;
 import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.state.partition.SliceContent;
@@ -31,7 +32,7 @@ final class PartitionBackups {
   private static final int MAX_PLANNED_SLICES = 64;
 
   /** A backup waits for the key dictionary while the standby lacks more keys than this. */
-  private static final int MAX_UNHELD_KEYS = 1_024;
+  private static final int MAX_UNHELD_KEYS = BackupStream.KEYS_PER_MESSAGE;
 
   /** A result waits for every partition, so one's keys precede the others' repeated backups. */
   private static final double NEEDED_KEYS_RISK = Double.MAX_VALUE;
@@ -55,6 +56,7 @@ final class PartitionBackups {
   private long nextFixedBackupMillis;
   private long rowCountAtFixedBackup;
   private double divergenceLimitRows;
+  private double standbyUtilization;
 
   PartitionBackups(
       NodeEnvironment environment,
@@ -69,12 +71,14 @@ final class PartitionBackups {
     this.plan = plan;
     this.state = state;
     mode = plan.recovery().backupMode();
-    // The jitter spreads the partitions' backups over neighboring panes.
-    double safetyFactor = 2 + environment.random().nextDouble();
+
     for (WindowOperator operator : state.listOperators()) {
       BackupController controller =
           new BackupController(
-              operator.getPlan(), plan.paneMillis(), plan.recovery().ignoredInputs(), safetyFactor);
+              operator.getPlan(),
+              plan.recovery(),
+              plan.paneMillis(),
+              plan.source().watermarkDelayMillis());
       operators.add(
           new OperatorBackups(
               environment.clock(),
@@ -114,12 +118,12 @@ final class PartitionBackups {
           case NONE, DUPLICATE -> List.of();
           case FULL, FIXED_INTERVAL, FIXED_DIVERGENCE ->
               isFixedBackupDue()
-                  ? List.of(new BackupTask(1, () -> sendFixedBackup(job)))
+                  ? List.of(new BackupTask(1, this::foldOpenPanes, () -> sendFixedBackup(job)))
                   : List.of();
         };
     // Where replay is limited, a standby does better to read the panes of a pending backup live.
     boolean holdsPosition =
-        conditions.isReplayLimited() && tasks.stream().anyMatch(task -> task.risk() >= 1);
+        conditions.isReplayLimited() && tasks.stream().anyMatch(BackupTask::isDue);
     if (!holdsPosition && backedTimeMillis != sealedTimeMillis) {
       backedTimeMillis = sealedTimeMillis;
       nextPositionMillis = Long.MIN_VALUE;
@@ -128,7 +132,8 @@ final class PartitionBackups {
   }
 
   /** Tells the standby the live position after a seal, and regularly so that it notices a loss. */
-  int sendPosition(BackupEntry.InputBaseline baseline) {
+  int sendPosition(BackupEntry.InputBaseline baseline, double assumedUtilization) {
+    standbyUtilization = assumedUtilization;
     long nowMillis = environment.clock().getMonotonicMillis();
     if (stream == null
         || mode == BackupMode.NONE
@@ -138,7 +143,7 @@ final class PartitionBackups {
       return 0;
     }
     nextPositionMillis = nowMillis + POSITION_INTERVAL_MILLIS;
-    stream.addPosition(backedTimeMillis);
+    stream.addPosition(backedTimeMillis, standbyUtilization);
     stream.addEntry(baseline);
     return stream.sendEntries();
   }
@@ -182,7 +187,7 @@ final class PartitionBackups {
   private List<BackupTask> planAdaptiveTasks(JobState job, BackupStream target) {
     List<BackupTask> tasks = new ArrayList<>();
     double checkpointRisk = 0;
-    if (canCheckpoint() && target.countUnbackedRows() > 0 && !awaitsResults(job)) {
+    if (canCheckpoint() && !awaitsResults(job, CHECKPOINT_GRACE_MILLIS)) {
       for (OperatorBackups operator : operators) {
         checkpointRisk =
             Math.max(checkpointRisk, operator.computeCheckpointRisk(target, eventTimeMillis));
@@ -211,7 +216,9 @@ final class PartitionBackups {
       }
     }
     if (checkpointRisk >= 1 && keysComplete) {
-      tasks.add(createTask(checkpointRisk, target, () -> addCheckpoint(target)));
+      tasks.add(
+          createTask(checkpointRisk, target, () -> addCheckpoint(target))
+              .withPreparation(this::foldOpenPanes));
     }
     return tasks;
   }
@@ -270,7 +277,7 @@ final class PartitionBackups {
       operator.streamUnheldSlices(target).forEach(slice -> addSlice(target, operator, slice));
     }
     addCheckpoint(target);
-    target.addPosition(state.getLiveAssembler().getSealedTimeMillis());
+    target.addPosition(state.getLiveAssembler().getSealedTimeMillis(), standbyUtilization);
   }
 
   private static void addKeys(BackupStream target, OperatorBackups operator) {
@@ -297,14 +304,23 @@ final class PartitionBackups {
     }
   }
 
+  private void foldOpenPanes() {
+    for (Pane pane : state.getLiveAssembler().listOpenPanes()) {
+      for (int index = 0; index < plan.aggregations().size(); index++) {
+        pane.getSegment(index).flushRows();
+      }
+    }
+  }
+
   private boolean canCheckpoint() {
     PaneAssembler live = state.getLiveAssembler();
     int paneCount = live.listOpenPanes().size();
     return live.holdsAllUnsealedRows() && paneCount > 0 && paneCount <= MAX_CHECKPOINT_PANES;
   }
 
-  private boolean awaitsResults(JobState job) {
-    return environment.clock().getMonotonicMillis() - sealedAtMillis < CHECKPOINT_GRACE_MILLIS
+  /** Returns whether a seal within the last {@code maxAgeMillis} has unfinished windows. */
+  boolean awaitsResults(JobState job, long maxAgeMillis) {
+    return environment.clock().getMonotonicMillis() - sealedAtMillis < maxAgeMillis
         && operators.stream()
             .map(OperatorBackups::getPlan)
             .anyMatch(

@@ -1,24 +1,31 @@
 package dev.ridethrough.core.worker.backup;
 
 /**
- * What a worker has measured about the recovery of any one of its partitions after a rack loss.
+ * What a worker has measured about the recovery of one of its partitions after a rack loss. Rates
+ * are the partition's share of its standby, which recovers other partitions at the same time.
  *
- * @param catchUpRowsPerSecond how fast the standby would read the open panes again
- * @param replayRowsPerSecond how fast it would read sealed panes again, within the replay limit
+ * @param spareRowsPerSecond how fast the standby reads rows again beside its live input
+ * @param peakRowsPerSecond how fast it reads them after a close, when later input waits
+ * @param replayLimitRowsPerSecond the job's limit for sealed panes, or infinity
  * @param eventSpeed milliseconds of event time in a millisecond of real time; 1 in a live job
- * @param backupBytesPerSecond the partition's share of the cap on backup traffic
+ * @param measuredDelayMillis the usual time from a window's end to its result, or 0 if unknown
  * @param live whether windows close by the clock
  */
-public record RecoveryConditions(
-    double catchUpRowsPerSecond,
-    double replayRowsPerSecond,
+record RecoveryConditions(
+    double spareRowsPerSecond,
+    double peakRowsPerSecond,
+    double replayLimitRowsPerSecond,
     double eventSpeed,
-    double backupBytesPerSecond,
+    long measuredDelayMillis,
     int mergeLevels,
     int fanIn,
     boolean live) {
+  double getReplayRowsPerSecond() {
+    return Math.min(spareRowsPerSecond, replayLimitRowsPerSecond);
+  }
+
   boolean isReplayLimited() {
-    return replayRowsPerSecond < catchUpRowsPerSecond;
+    return replayLimitRowsPerSecond < spareRowsPerSecond;
   }
 
   /**

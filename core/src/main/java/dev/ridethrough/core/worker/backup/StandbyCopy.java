@@ -72,7 +72,7 @@ public final class StandbyCopy {
         case BackupEntry.Keys added -> dictionary.addKeys(added);
         case BackupEntry.Window window -> addWindow(window);
         case BackupEntry.Checkpoint newer -> checkpoint.applyCheckpoint(newer);
-        case BackupEntry.InputBaseline _ -> {}
+        case BackupEntry.InputBaseline _, BackupEntry.StandbyLoad _ -> {}
         case BackupEntry.Position newer -> position = newer;
       }
     }

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class BackupCapTest {
   private static final BackupTask DUE_TASK = new BackupTask(1, () -> 0);
-  private static final BackupTask URGENT_TASK = new BackupTask(2, () -> 0);
+
   private static final BackupTask SPARE_TASK = new BackupTask(0, () -> 0);
 
   private long nowMillis;
@@ -23,6 +23,13 @@ class BackupCapTest {
     sendForSeconds(110, 400e6);
 
     assertThat(sendForSeconds(10, 400e6)).isBetween(50_000_000L, 100_000_000L);
+  }
+
+  @Test
+  void allowsThirtyPercentOfSteadyInput() {
+    sendForSeconds(60, 100e6);
+
+    assertThat(sendForSeconds(10, 100e6)).isBetween(290_000_000L, 310_000_000L);
   }
 
   @Test
@@ -42,34 +49,33 @@ class BackupCapTest {
   }
 
   @Test
-  void admitsLargeKeyDictionaryWithinOneMinuteOfLowInput() {
+  void admitsLargeKeyDictionaryWithinFifteenSecondsOfLowInput() {
     keyCount = 50_000_000;
 
-    assertThat(sendForSeconds(60, 1e6)).isBetween(9 * keyCount, 15 * keyCount);
+    assertThat(sendForSeconds(15, 1e6)).isBetween(9 * keyCount, 15 * keyCount);
   }
 
   @Test
-  void reservesBurstForBackupsWithHigherRisk() {
+  void reservesBurstForDueBackups() {
     cap.updateCap(0, 0, 1, 1);
-    cap.recordCost(1_000_000, 0);
+    cap.recordCost(2_000_000, 0, true);
 
     assertThat(cap.admitsTask(DUE_TASK)).isTrue();
     assertThat(cap.admitsTask(SPARE_TASK)).isFalse();
 
-    cap.recordCost(2_000_000, 0);
-    assertThat(cap.admitsTask(URGENT_TASK)).isTrue();
+    cap.recordCost(15_000_000, 0, true);
     assertThat(cap.admitsTask(DUE_TASK)).isFalse();
   }
 
   @Test
   void limitsCpuTimeTightlyOnlyWhenSaturated() {
-    cap.recordCost(0, 1_000_000_000);
+    cap.recordCost(0, 1_000_000_000, true);
     nowMillis += 5_000;
-    assertThat(cap.admitsTask(URGENT_TASK)).isFalse();
+    assertThat(cap.admitsTask(DUE_TASK)).isFalse();
 
     cap.updateCap(0, 0, 1, 0.1);
     nowMillis += 5_000;
-    assertThat(cap.admitsTask(URGENT_TASK)).isTrue();
+    assertThat(cap.admitsTask(DUE_TASK)).isTrue();
   }
 
   private long sendForSeconds(int seconds, double inputBytesPerSecond) {
@@ -79,7 +85,7 @@ class BackupCapTest {
       inputBytes += (long) (inputBytesPerSecond / 10);
       cap.updateCap(inputBytes, keyCount, 1, 1);
       for (; cap.admitsTask(DUE_TASK); sentBytes += 10_000) {
-        cap.recordCost(10_000, 0);
+        cap.recordCost(10_000, 0, true);
       }
     }
     return sentBytes;

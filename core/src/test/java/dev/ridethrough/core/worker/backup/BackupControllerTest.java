@@ -3,6 +3,7 @@ package dev.ridethrough.core.worker.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.plan.ErrorBudget;
+import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.state.operator.Completeness;
@@ -70,8 +71,8 @@ class BackupControllerTest {
 
   @Test
   void backsUpWhenMoreMergersLeaveLessTime() {
-    assertThat(listBackupTimes(controller, createLoad(KEY_COUNT, 50e6, 1, 48))).isEmpty();
-    assertThat(listBackupTimes(controller, createLoad(KEY_COUNT, 50e6, 3, 48)))
+    assertThat(listBackupTimes(controller, createLoad(KEY_COUNT, 120e6, 1, 48))).isEmpty();
+    assertThat(listBackupTimes(controller, createLoad(KEY_COUNT, 120e6, 3, 48)))
         .containsExactly(290_000L);
   }
 
@@ -148,7 +149,7 @@ class BackupControllerTest {
 
   @Test
   void checkpointsLongPaneThatExceedsReplayLimit() {
-    BackupController singlePane = createController(BUDGET, WINDOW_MILLIS);
+    BackupController singlePane = createController(BUDGET, WINDOW_MILLIS, 1_000);
     Load limited = createLoad(KEY_COUNT, 1_000, 1, 48);
 
     assertThat(singlePane.computeCheckpointRisk(limited, 400_000, 60_000)).isGreaterThan(1);
@@ -157,11 +158,47 @@ class BackupControllerTest {
   }
 
   @Test
-  void expectsLongerDelayForMoreKeysEvenWithCurrentBackup() {
-    Load manyKeys = createLoad(4_000_000, REPLAY_ROWS_PER_SECOND, 1, 48);
+  void expectsUsualDelayPlusWorkThatRemainsAtClose() {
+    Load measured =
+        new Load(
+            ROWS_PER_MILLI,
+            1,
+            400_000,
+            new RecoveryConditions(2e6, 4e6, Double.POSITIVE_INFINITY, 1, 750, 1, 48, true));
 
-    assertThat(controller.estimateDelayMillis(load, 0, 0, 0)).isLessThan(1_500);
-    assertThat(controller.estimateDelayMillis(manyKeys, 0, 0, 0)).isGreaterThan(3_000);
+    assertThat(controller.estimateDelayMillis(measured, 0, 1_000_000, 5_000)).isEqualTo(750);
+    // Of 1.4M rows' worth of work, 0.6M fit between the detection and the close.
+    assertThat(controller.estimateDelayMillis(measured, 0, 1_000_000, 0)).isEqualTo(950);
+    assertThat(controller.estimateDelayMillis(measured, 0, 0, -500)).isEqualTo(1_050);
+  }
+
+  @Test
+  void backsUpLessForLongerDelayTarget() {
+    BackupController relaxed = createController(BUDGET, PANE_MILLIS, 10_000);
+
+    assertThat(listBackupTimes(relaxed, load)).isEmpty();
+    assertThat(relaxed.computeCheckpointRisk(load, 8_000_000, 0)).isLessThan(1);
+  }
+
+  @Test
+  void checkpointsEarlierWhenStandbyHasLessSpareTime() {
+    Load busyStandby =
+        new Load(
+            ROWS_PER_MILLI,
+            1,
+            KEY_COUNT,
+            new RecoveryConditions(4e5, 4e6, Double.POSITIVE_INFINITY, 1, 0, 1, 48, true));
+
+    assertThat(controller.computeCheckpointRisk(load, 4_000_000, 3_000)).isLessThan(1);
+    assertThat(controller.computeCheckpointRisk(busyStandby, 4_000_000, 3_000)).isGreaterThan(1);
+  }
+
+  @Test
+  void backsUpAtSameTimesWithAndWithoutErrorBudget() {
+    Load slow = createLoad(KEY_COUNT, 200_000, 1, 48);
+
+    assertThat(listBackupTimes(controller, slow))
+        .isEqualTo(listBackupTimes(createController(ErrorBudget.ZERO), slow));
   }
 
   private static List<Long> listBackupTimes(BackupController controller, Load load) {
@@ -183,7 +220,14 @@ class BackupControllerTest {
         1,
         keyCount,
         new RecoveryConditions(
-            catchUpRowsPerSecond, replayRowsPerSecond, 1, 40_000, mergeLevels, fanIn, true));
+            catchUpRowsPerSecond,
+            catchUpRowsPerSecond,
+            replayRowsPerSecond,
+            1,
+            0,
+            mergeLevels,
+            fanIn,
+            true));
   }
 
   private static Load createBackfillLoad(double replayRowsPerSecond) {
@@ -192,14 +236,22 @@ class BackupControllerTest {
         1,
         KEY_COUNT,
         new RecoveryConditions(
-            REPLAY_ROWS_PER_SECOND, replayRowsPerSecond, 1, 40_000, 1, 48, false));
+            REPLAY_ROWS_PER_SECOND,
+            REPLAY_ROWS_PER_SECOND,
+            replayRowsPerSecond,
+            1,
+            0,
+            1,
+            48,
+            false));
   }
 
   private static BackupController createController(ErrorBudget budget) {
-    return createController(budget, PANE_MILLIS);
+    return createController(budget, PANE_MILLIS, 1_000);
   }
 
-  private static BackupController createController(ErrorBudget budget, long paneMillis) {
+  private static BackupController createController(
+      ErrorBudget budget, long paneMillis, long targetMillis) {
     OperatorPlan operator =
         new OperatorPlan(
             0,
@@ -208,6 +260,8 @@ class BackupControllerTest {
             List.of(new Reduction.TopMembers(0, 0, true, 20)),
             List.of(0),
             budget);
-    return new BackupController(operator, paneMillis, List.of(), 2);
+    RecoveryPlan recovery =
+        new RecoveryPlan(RecoveryPlan.BackupMode.ADAPTIVE, 0, null, List.of(), targetMillis);
+    return new BackupController(operator, recovery, paneMillis, 500);
   }
 }
