@@ -34,7 +34,8 @@ final class LeaderDuties {
   private final Map<String, Long> contactMillis = new HashMap<>();
   private final Set<String> refusedAddresses = new HashSet<>();
   private int term;
-  private boolean isProposalPending;
+  private boolean isWarm;
+private boolean isProposalPending;
   private long runMillis;
   private long epochEndMillis;
 
@@ -55,7 +56,15 @@ final class LeaderDuties {
   void runDuties() {
     RaftReplica raft = context.raft();
     long nowMillis = raft.getPeers().getActiveMillis();
-    if (nowMillis < runMillis || !raft.canPropose()) {
+    if (!isWarm && context.state().getClusterId() != 0) {
+// A dry run links this code, which otherwise delays a new leader's first commit.
+isWarm = true;
+Map<String, BrokerReport> reports = liveReportSupplier.get();
+VoterPlanner planner = createPlanner(reports);
+planMetadataChanges(reports, planner, nowMillis);
+planner.planStep();
+}
+if (nowMillis < runMillis || !raft.canPropose()) {
       return;
     }
     runMillis = nowMillis + INTERVAL_MILLIS;
@@ -70,13 +79,11 @@ final class LeaderDuties {
     }
     Map<String, BrokerReport> reports = liveReportSupplier.get();
     VoterPlanner planner = createPlanner(reports);
-    List<Command> commands = new ArrayList<>();
+    List<Command> commands = planMetadataChanges(reports, planner, nowMillis);
     if (context.state().getClusterId() == 0) {
       commands.add(new Command.InitializeCluster(random.nextLong(1, Long.MAX_VALUE)));
     }
-    registerBrokers(reports, commands);
-    updateAbsentBrokers(reports, nowMillis, commands);
-    updateVoters(planner, commands);
+    
     Optional<VoterPlanner.Step> step = commands.isEmpty() ? planner.planStep() : Optional.empty();
     if (step.isPresent()) {
       changeMembers(step.get());
@@ -97,7 +104,12 @@ final class LeaderDuties {
     }
   }
 
-  private void changeMembers(VoterPlanner.Step step) {
+  private List<Command> planMetadataChanges(Map<String, BrokerReport> reports, VoterPlanner planner, long nowMillis) {
+List<Command> commands = new ArrayList<>();
+registerBrokers(reports, commands); updateAbsentBrokers(reports, nowMillis, commands); updateVoters(planner, commands);
+return commands; }
+
+private void changeMembers(VoterPlanner.Step step) {
     if (step.address().equals(context.address())) {
       context.raft().resignLeadership();
     } else {
@@ -173,7 +185,7 @@ final class LeaderDuties {
                             >= ABSENCE_TIMEOUT_MILLIS)
             .toList();
     if (!absent.equals(previous)) {
-      LOGGER.warn("The absent brokers are now {}", absent);
+      LOGGER.warn("The brokers that have been silent for 2 minutes are now {}", absent);
       commands.add(new Command.SetAbsentBrokers(absent));
     }
   }

@@ -149,7 +149,7 @@ class OrderedFaultTest {
   private void damageDisk() {
     SimulatedDisk disk = victim.disk;
     oldDisks.add(disk.copyDisk());
-    switch (random.nextInt(5)) {
+    switch (random.nextInt(6)) {
       case 0 -> IntStream.range(0, 20).forEach(_ -> disk.flipBit());
       case 1 -> {
         disk.setLostWriteProbability(0.2);
@@ -157,8 +157,14 @@ class OrderedFaultTest {
       }
       case 2 -> replaceDisk(new SimulatedDisk(cluster.scheduler));
       case 3 -> replaceDisk(oldDisks.remove(random.nextInt(oldDisks.size())));
-      default -> {
-        cluster.scheduler.runFor(random.nextInt(1, 20));
+      case 4 -> {
+List<SimulatedDisk> slowDisks = cluster.machines.stream().filter(machine -> machine != victim).map(machine -> machine.disk).toList();
+slowDisks.forEach(slowDisk -> slowDisk.setExtraLatencyMillis(100));
+cluster.scheduler.runFor(random.nextInt(1, 500));
+replaceDisk(oldDisks.removeLast());
+slowDisks.forEach(slowDisk -> slowDisk.setExtraLatencyMillis(0));
+}
+default -> { cluster.scheduler.runFor(random.nextInt(1, 20));
         replaceDisk(oldDisks.removeLast());
       }
     }

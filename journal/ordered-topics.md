@@ -1,0 +1,39 @@
+# Large and long topics on a small Raft state
+
+## Problem
+
+One window's results can be hundreds of MB, and a topic retains GBs. Neither may delay a ledger commit. MicroRaft keeps its log and its snapshots in memory.
+Clients must also follow a new leader within 300 ms, even if they cannot reach it.
+
+## Storage
+
+| option | verdict |
+| --- | --- |
+| All values in the Raft log | A commit waits behind every result, and 1,024 entries can be 1 GB. Not built. |
+| A Raft group for each topic | Elections and heartbeats grow with the jobs, and the memory problem stays. Not built. |
+| Segment files beside the Raft log | Needs its own recovery, truncation and holes after a snapshot. Not built. |
+| Immutable blobs, named by their checksum | Chosen. Large values and full tails are the same kind of file, and repair is "copy what the state names". |
+
+A full tail stays in the state, and so in snapshots, until two voters report its file synced. Otherwise a voter that installs a snapshot could drop the second copy.
+An uploaded value that is never ordered must be deleted, but a timeout could race with a late append. So a blob's name has an epoch that advances in the log,
+and the state machine refuses a reference to an epoch whose unused blobs may be gone.
+
+Three voters and a client on one machine at load average 30, one run, with a 300-byte append every 5 ms on another topic:
+
+| written and read back | time (s) | small appends: p50, p99, most (ms) |
+| --- | --- | --- |
+| nothing | | 5.5, 22, 38 |
+| 300 values of 1 MiB, three times | 2.1, 1.4, 2.0 | 7 to 16, 45 to 63, 51 to 78 |
+| 1,000 of 50 KB | 1.5 | 5, 48, 55 |
+| 2,000 of 30 KB, inline | 1.2 | 9, 64, 73 |
+
+Afterwards an idle voter took 4% of a core.
+
+## Clients
+
+Sending everything to all voters would triple the messages, and detecting a dead voter would need heartbeats to 1,000 nodes. So appends and long polls go to one voter, and to all after 50 ms.
+Only voters serve reads, because MicroRaft allows two learners. With many readers a voter answers at most ten a millisecond for each topic, and they hedge later.
+
+Simulated time from an append until it is acknowledged and read, the worst of each run (`OrderedLatencyTest`):
+
+LATENCY_TABLE

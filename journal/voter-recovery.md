@@ -1,0 +1,49 @@
+# Voters with empty, old and corrupt disks
+
+## Problem
+
+Raft assumes that a synced write stays. In an earlier study, both Raft libraries lost committed entries when one voter restarted on an old disk.
+The witness of the Kafka brokers advanced a generation every 200 ms, and so missed a shorter rollback. A disk that is old by one write looks exactly like a current one.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Peers witness every write | The write that matters is known only to the peer that may be down. |
+| Rejoin under a new ID after each restart | Needs a running quorum, so a power loss of all three needs a second mechanism. |
+| Ask all other voters, and filter votes | Chosen: one rule for the first start, a power loss, and empty, old, torn and corrupt disks. |
+
+## The rule (`RecoveryFence`)
+
+Whatever a voter acknowledged or voted for, another member knows too: the leader or the candidate. So a starting voter
+
+1. sends and accepts no Raft message until every member of the longest log's configuration has reported to this very process;
+2. adopts the highest reported term, and gives up its vote in it;
+3. votes only for a log, its own included, that has reached every other voter's reported position, until its own has.
+
+This only drops messages, which Raft tolerates. Learners must report too, since a promotion can commit on the bad disk and the learner alone.
+A position counts at the lowest value reported, because a peer may drop an unsynced tail that no candidate could reach.
+
+The journal therefore need not tell a torn write from corruption: it keeps the intact prefix. It notes an intact frame after a bad one only so that a single voter, or two damaged ones, refuse to continue.
+
+## What it costs
+
+Two voters cannot resume without the third if one of them has restarted. No protocol can do that safely: the restarted one may have forgotten an entry that only the third has. Three things narrow it:
+
+- **Volatile memory as a witness.** After each sync, and before any message depends on it, the voter writes the frame's number to `/dev/shm`. That is exact, needs no sync, is in no backup,
+  and vanishes at a reboot instead of going stale. A witness on a second disk would add a sync to every commit.
+- **Removing a voter after 2 minutes of silence.** Then every commit is on both remaining disks, and either may reboot. The price is that the absent voter cannot stand in for one of those two
+  before it has been added again. If it has rebooted, it could not have anyway.
+- An empty broker at the lost one's address counts as the one bad disk. `--trust-disk` is the last resort.
+
+## Evidence
+
+`OrderedFaultTest` runs 42 faults for each seed, on three brokers or on five with drains. SWEEP_RESULT
+
+| deliberate defect | seeds of 12 that failed |
+| --- | --- |
+| an intact disk counts as current | 2 |
+| a blob is acknowledged at one copy | 2 |
+| no scrubbing | 1 |
+| no deduplication | 12 |
+| votes and acknowledgements do not wait for the sync | 0, and NOGATE_RESULT after adding a fault that slows two disks before the third rolls back |
