@@ -36,4 +36,14 @@ Only voters serve reads, because MicroRaft allows two learners. With many reader
 
 Simulated time from an append until it is acknowledged and read, the worst of each run (`OrderedLatencyTest`):
 
-LATENCY_TABLE
+| fault | small records: median, most of 10 seeds (ms) | up to 100 KB |
+| --- | --- | --- |
+| leader killed | 57, 62 | 103, 183 |
+| leader frozen | 173, 179 | 162, 174 |
+| leader disk slow | 23, 27 | 24, 26 |
+| leader disk full | 22, 28 | 23, 26 |
+| leader packet loss | 172, 391 | 162, 276 |
+| leader receives nothing | 473, 588 | 409, 501 |
+| link broken | 65, 78 | 103, 104 |
+| follower frozen | 63, 68 | 23, 104 |
+| follower emptied | 62, 69 | 22, 103 |

@@ -38,7 +38,7 @@ Two voters cannot resume without the third if one of them has restarted. No prot
 
 ## Evidence
 
-`OrderedFaultTest` runs 42 faults for each seed, on three brokers or on five with drains. SWEEP_RESULT
+`OrderedFaultTest` runs 42 faults for each seed, on three brokers or on five with drains. Seeds 1000 to 1499 passed (`-Dordered.firstSeed=1000 -Dordered.seeds=500`).
 
 | deliberate defect | seeds of 12 that failed |
 | --- | --- |
@@ -46,4 +46,4 @@ Two voters cannot resume without the third if one of them has restarted. No prot
 | a blob is acknowledged at one copy | 2 |
 | no scrubbing | 1 |
 | no deduplication | 12 |
-| votes and acknowledgements do not wait for the sync | 0, and NOGATE_RESULT after adding a fault that slows two disks before the third rolls back |
+| votes and acknowledgements do not wait for the sync | 0, and 4 after adding a fault that slows two disks before the third rolls back |

@@ -35,7 +35,7 @@ final class LeaderDuties {
   private final Set<String> refusedAddresses = new HashSet<>();
   private int term;
   private boolean isWarm;
-private boolean isProposalPending;
+  private boolean isProposalPending;
   private long runMillis;
   private long epochEndMillis;
 
@@ -57,14 +57,14 @@ private boolean isProposalPending;
     RaftReplica raft = context.raft();
     long nowMillis = raft.getPeers().getActiveMillis();
     if (!isWarm && context.state().getClusterId() != 0) {
-// A dry run links this code, which otherwise delays a new leader's first commit.
-isWarm = true;
-Map<String, BrokerReport> reports = liveReportSupplier.get();
-VoterPlanner planner = createPlanner(reports);
-planMetadataChanges(reports, planner, nowMillis);
-planner.planStep();
-}
-if (nowMillis < runMillis || !raft.canPropose()) {
+      // A dry run links this code, which otherwise delays a new leader's first commit.
+      isWarm = true;
+      Map<String, BrokerReport> reports = liveReportSupplier.get();
+      VoterPlanner planner = createPlanner(reports);
+      planMetadataChanges(reports, planner, nowMillis);
+      planner.planStep();
+    }
+    if (nowMillis < runMillis || !raft.canPropose()) {
       return;
     }
     runMillis = nowMillis + INTERVAL_MILLIS;
@@ -83,7 +83,7 @@ if (nowMillis < runMillis || !raft.canPropose()) {
     if (context.state().getClusterId() == 0) {
       commands.add(new Command.InitializeCluster(random.nextLong(1, Long.MAX_VALUE)));
     }
-    
+
     Optional<VoterPlanner.Step> step = commands.isEmpty() ? planner.planStep() : Optional.empty();
     if (step.isPresent()) {
       changeMembers(step.get());
@@ -104,12 +104,16 @@ if (nowMillis < runMillis || !raft.canPropose()) {
     }
   }
 
-  private List<Command> planMetadataChanges(Map<String, BrokerReport> reports, VoterPlanner planner, long nowMillis) {
-List<Command> commands = new ArrayList<>();
-registerBrokers(reports, commands); updateAbsentBrokers(reports, nowMillis, commands); updateVoters(planner, commands);
-return commands; }
+  private List<Command> planMetadataChanges(
+      Map<String, BrokerReport> reports, VoterPlanner planner, long nowMillis) {
+    List<Command> commands = new ArrayList<>();
+    registerBrokers(reports, commands);
+    updateAbsentBrokers(reports, nowMillis, commands);
+    updateVoters(planner, commands);
+    return commands;
+  }
 
-private void changeMembers(VoterPlanner.Step step) {
+  private void changeMembers(VoterPlanner.Step step) {
     if (step.address().equals(context.address())) {
       context.raft().resignLeadership();
     } else {

@@ -158,13 +158,18 @@ class OrderedFaultTest {
       case 2 -> replaceDisk(new SimulatedDisk(cluster.scheduler));
       case 3 -> replaceDisk(oldDisks.remove(random.nextInt(oldDisks.size())));
       case 4 -> {
-List<SimulatedDisk> slowDisks = cluster.machines.stream().filter(machine -> machine != victim).map(machine -> machine.disk).toList();
-slowDisks.forEach(slowDisk -> slowDisk.setExtraLatencyMillis(100));
-cluster.scheduler.runFor(random.nextInt(1, 500));
-replaceDisk(oldDisks.removeLast());
-slowDisks.forEach(slowDisk -> slowDisk.setExtraLatencyMillis(0));
-}
-default -> { cluster.scheduler.runFor(random.nextInt(1, 20));
+        List<SimulatedDisk> slowDisks =
+            cluster.machines.stream()
+                .filter(machine -> machine != victim)
+                .map(machine -> machine.disk)
+                .toList();
+        slowDisks.forEach(slowDisk -> slowDisk.setExtraLatencyMillis(100));
+        cluster.scheduler.runFor(random.nextInt(1, 500));
+        replaceDisk(oldDisks.removeLast());
+        slowDisks.forEach(slowDisk -> slowDisk.setExtraLatencyMillis(0));
+      }
+      default -> {
+        cluster.scheduler.runFor(random.nextInt(1, 20));
         replaceDisk(oldDisks.removeLast());
       }
     }

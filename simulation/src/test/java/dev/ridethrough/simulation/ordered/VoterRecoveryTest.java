@@ -83,23 +83,26 @@ class VoterRecoveryTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void acknowledgesNothingThatOnlyOneVoterHasSynced(boolean isLeaderFast) {
-startCluster(9, 3);
-OrderedCluster.Machine fast = isLeaderFast ? cluster.getLeader() : cluster.listFollowers().getFirst();
-cluster.machines.forEach(machine -> machine.disk.setExtraLatencyMillis(machine == fast ? 0 : 200));
-client.startAppends(10, 100);
-cluster.scheduler.runFor(1_500);
-cluster.machines.forEach(cluster::cutPower);
-fast.disk = new SimulatedDisk(cluster.scheduler);
-cluster.machines.forEach(cluster::startBroker);
-client.stopAppends();
-cluster.waitUntil("all appends", client::isIdle);
-assertThat(history.getEndOffset()).isGreaterThan(50);
-cluster.readHistory(history);
-}
+  @ValueSource(booleans = {false, true})
+  void acknowledgesNothingThatOnlyOneVoterHasSynced(boolean isLeaderFast) {
+    startCluster(9, 3);
+    OrderedCluster.Machine fast =
+        isLeaderFast ? cluster.getLeader() : cluster.listFollowers().getFirst();
+    cluster.machines.forEach(
+        machine -> machine.disk.setExtraLatencyMillis(machine == fast ? 0 : 200));
+    client.startAppends(10, 100);
+    cluster.scheduler.runFor(1_500);
+    cluster.machines.forEach(cluster::cutPower);
+    fast.disk = new SimulatedDisk(cluster.scheduler);
+    cluster.machines.forEach(cluster::startBroker);
+    client.stopAppends();
+    cluster.waitUntil("all appends", client::isIdle);
+    assertThat(history.getEndOffset()).isGreaterThan(50);
+    cluster.readHistory(history);
+  }
 
-@Test void resumesWithTwoVotersAfterProcessCrashes() {
+  @Test
+  void resumesWithTwoVotersAfterProcessCrashes() {
     startCluster(3, 3);
     cluster.machines.forEach(machine -> machine.process.killProcess());
     cluster.machines.subList(0, 2).forEach(cluster::startBroker);
