@@ -293,7 +293,7 @@ public final class ClusterState {
     }
     membership.changeMembership(join.node(), Status.ACTIVE, offset, timeMillis);
     if (join.node().role() == NodeIdentity.Role.WORKER) {
-      schedule.recordMembershipChange(membership.listWorkers().size());
+      schedule.recordMembershipChange(membership.getWorkerCount());
     }
   }
 
@@ -318,7 +318,7 @@ public final class ClusterState {
       return false;
     }
     lastTickOffset = offset;
-    schedule.recordWorkerCount(membership.listWorkers().size());
+    schedule.recordWorkerCount(membership.getWorkerCount());
     boolean due = schedule.pollRebalance();
     if (due) {
       jobList.forEach(placement::rebalanceJob);

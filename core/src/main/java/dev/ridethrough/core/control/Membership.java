@@ -17,6 +17,7 @@ final class Membership {
 
   private final Map<String, NodeState> nodes = new HashMap<>();
   private final WatchRing ring = new WatchRing();
+  private int workerCount;
 
   Membership(List<NodeState> initialNodes) {
     initialNodes.forEach(this::putNode);
@@ -38,6 +39,10 @@ final class Membership {
         .filter(member -> member.role() == NodeIdentity.Role.WORKER)
         .map(member -> Objects.requireNonNull(nodes.get(member.id())))
         .toList();
+  }
+
+  int getWorkerCount() {
+    return workerCount;
   }
 
   @Nullable NodeState findNode(String id) {
@@ -120,9 +125,11 @@ final class Membership {
     NodeState previous = nodes.put(node.identity().id(), node);
     if (previous != null && previous.hasMembership()) {
       ring.removeMember(previous.identity());
+      workerCount -= previous.identity().role() == NodeIdentity.Role.WORKER ? 1 : 0;
     }
     if (node.hasMembership()) {
       ring.addMember(node.identity());
+      workerCount += node.identity().role() == NodeIdentity.Role.WORKER ? 1 : 0;
     }
   }
 }

@@ -68,7 +68,7 @@ record Placement(
       if (status == NodeState.Status.FAILED) {
         schedule.recordFailure(node.rack());
       }
-      schedule.recordMembershipChange(membership.listWorkers().size());
+      schedule.recordMembershipChange(membership.getWorkerCount());
       jobs.forEach(job -> replaceWorker(job, node));
     }
   }

@@ -1,6 +1,5 @@
 package dev.ridethrough.core.status;
 
-import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.MergerId;
@@ -15,12 +14,13 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 
-/** Fetches a job's status from the worker that runs its root merger. */
+/** Fetches a job's status from the workers that run its mergers. */
 public final class JobStatusClient implements Agent {
   private static final long TIMEOUT_MILLIS = 1_000;
 
-  private record Request(long deadlineMillis, Callback<JobStatusReport> callback) {}
+  private record Request(long deadlineMillis, Callback<StatusMessage> callback) {}
 
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
@@ -35,21 +35,39 @@ public final class JobStatusClient implements Agent {
 
   /** Fails after one second if no worker answers. */
   public void fetchStatus(UUID jobId, Callback<JobStatusReport> callback) {
-    long requestId = nextRequestId++;
-    long deadlineMillis = environment.clock().getMonotonicMillis() + TIMEOUT_MILLIS;
-    requests.put(requestId, new Request(deadlineMillis, callback));
     JobState job = controlClient.getState().findJob(jobId);
-    if (job == null) {
-      return;
+    long requestId =
+        addRequest(
+            Callback.of(
+                response ->
+                    callback.handleSuccess(
+                        response.decodeStatuses(JobStatusReport.class).getFirst()),
+                callback::handleFailure));
+    if (job != null) {
+      sendRequest(StatusMessage.Kind.SUMMARY_REQUEST, job, requestId, job.getMergeTree().getRoot());
     }
-    MergerId root = job.getMergeTree().getRoot();
-    NodeIdentity worker = job.getMergerAssignment(root).primary();
-    if (worker != null) {
-      StatusMessage request =
-          new StatusMessage(StatusMessage.Kind.REQUEST, jobId, requestId, root, Map.of(), null);
-      environment
-          .transport()
-          .sendMessage(worker.address(), Transport.Channel.STATUS, request.encodeMessage());
+  }
+
+  /** Asks every leaf merger, and omits the partitions of those that do not answer in one second. */
+  public void fetchPartitions(JobState job, Callback<List<PartitionStatus>> callback) {
+    List<MergerId> leaves =
+        job.getMergeTree().listMergers().stream().filter(merger -> merger.level() == 0).toList();
+    Map<Integer, List<PartitionStatus>> statusesByLeaf = new TreeMap<>();
+    for (MergerId leaf : leaves) {
+      Consumer<List<PartitionStatus>> handler =
+          statuses -> {
+            statusesByLeaf.put(leaf.index(), statuses);
+            if (statusesByLeaf.size() == leaves.size()) {
+              callback.handleSuccess(
+                  statusesByLeaf.values().stream().flatMap(List::stream).toList());
+            }
+          };
+      long requestId =
+          addRequest(
+              Callback.of(
+                  response -> handler.accept(response.decodeStatuses(PartitionStatus.class)),
+                  _ -> handler.accept(List.of())));
+      sendRequest(StatusMessage.Kind.PARTITIONS_REQUEST, job, requestId, leaf);
     }
   }
 
@@ -65,17 +83,33 @@ public final class JobStatusClient implements Agent {
     return expiredCount;
   }
 
+  private long addRequest(Callback<StatusMessage> callback) {
+    requests.put(
+        nextRequestId,
+        new Request(environment.clock().getMonotonicMillis() + TIMEOUT_MILLIS, callback));
+    return nextRequestId++;
+  }
+
+  private void sendRequest(StatusMessage.Kind kind, JobState job, long requestId, MergerId merger) {
+    NodeIdentity worker = job.getMergerAssignment(merger).primary();
+    if (worker != null) {
+      StatusMessage request =
+          new StatusMessage(kind, job.getId(), requestId, merger, Map.of(), null);
+      environment
+          .transport()
+          .sendMessage(worker.address(), Transport.Channel.STATUS, request.encodeMessage());
+    }
+  }
+
   private void complete(byte[] bytes) {
+    if (!StatusMessage.hasCurrentVersion(bytes)) {
+      return;
+    }
     StatusMessage message = StatusMessage.decodeMessage(bytes);
     Request request =
         message.kind() == StatusMessage.Kind.RESPONSE ? requests.remove(message.requestId()) : null;
     if (request != null) {
-      List<PartitionStatus> partitions =
-          message.statuses().values().stream()
-              .map(
-                  json -> JsonCodec.decodeValue(StatusMessage.VERSION, json, PartitionStatus.class))
-              .toList();
-      request.callback().handleSuccess(new JobStatusReport(partitions, message.suspensionReason()));
+      request.callback().handleSuccess(message);
     }
   }
 }

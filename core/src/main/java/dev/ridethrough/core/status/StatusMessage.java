@@ -2,18 +2,22 @@ package dev.ridethrough.core.status;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.control.MergerId;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A message on the status channel. Statuses stay encoded until they reach a gateway.
+ * A message on the status channel.
  *
  * @param requestId pairs a response with its request; 0 in a report
  * @param target the merger whose worker collects a report
- * @param statuses encoded {@link PartitionStatus} values by partition
+ * @param statuses encoded values by input of {@code target}: a {@link PartitionStatus} for a
+ *     partition, and a {@link JobStatusReport} for a merger. The response to a summary request has
+ *     one report.
  * @param suspensionReason why some worker has suspended the job, or null
  */
 record StatusMessage(
@@ -23,12 +27,18 @@ record StatusMessage(
     MergerId target,
     Map<Integer, byte[]> statuses,
     @Nullable String suspensionReason) {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   enum Kind {
     REPORT,
-    REQUEST,
-    RESPONSE
+    PARTITIONS_REQUEST,
+    RESPONSE,
+    SUMMARY_REQUEST
+  }
+
+  /** During an upgrade, nodes of other releases send other versions, which are ignored. */
+  static boolean hasCurrentVersion(byte[] bytes) {
+    return new ByteReader(bytes).readByte() == VERSION;
   }
 
   static StatusMessage decodeMessage(byte[] bytes) {
@@ -44,6 +54,12 @@ record StatusMessage(
     }
     String suspensionReason = reader.getRemainingBytes() > 0 ? reader.readString() : null;
     return new StatusMessage(kind, jobId, requestId, target, statuses, suspensionReason);
+  }
+
+  <T> List<T> decodeStatuses(Class<T> type) {
+    return statuses.values().stream()
+        .map(json -> JsonCodec.decodeValue(VERSION, json, type))
+        .toList();
   }
 
   byte[] encodeMessage() {

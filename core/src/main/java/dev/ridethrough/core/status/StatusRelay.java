@@ -17,8 +17,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects partition statuses up each job's merge tree, so that no node hears from all workers, and
- * answers gateways at the root.
+ * Sums partition statuses up each job's merge tree, so that no node hears from all workers, and
+ * answers gateways.
  */
 public final class StatusRelay {
   private static final long MAX_AGE_MILLIS = 5_000;
@@ -57,9 +57,11 @@ public final class StatusRelay {
     }
     for (Origin origin : entries.keySet()) {
       MergerId parent = origin.jobId().equals(job.getId()) ? tree.getParent(origin.merger()) : null;
-      if (parent != null) {
-        reports.computeIfAbsent(parent, _ -> new TreeMap<>()).putAll(listStatuses(origin));
-        reasons.computeIfAbsent(parent, _ -> findSuspensionReason(origin));
+      if (parent != null
+          && environment.identity().equals(job.getMergerAssignment(origin.merger()).primary())) {
+        reports
+            .computeIfAbsent(parent, _ -> new TreeMap<>())
+            .put(origin.merger().index(), encodeSummary(origin));
       }
     }
     reports.forEach(
@@ -80,18 +82,15 @@ public final class StatusRelay {
   }
 
   private void handleMessage(String senderAddress, byte[] bytes) {
+    if (!StatusMessage.hasCurrentVersion(bytes)) {
+      return;
+    }
     StatusMessage message = StatusMessage.decodeMessage(bytes);
     Origin origin = new Origin(message.jobId(), message.target());
-    if (message.kind() == StatusMessage.Kind.REQUEST) {
-      sendMessage(
-          senderAddress,
-          new StatusMessage(
-              StatusMessage.Kind.RESPONSE,
-              message.jobId(),
-              message.requestId(),
-              message.target(),
-              listStatuses(origin),
-              findSuspensionReason(origin)));
+    if (message.kind() == StatusMessage.Kind.PARTITIONS_REQUEST) {
+      sendResponse(senderAddress, message, listStatuses(origin));
+    } else if (message.kind() == StatusMessage.Kind.SUMMARY_REQUEST) {
+      sendResponse(senderAddress, message, Map.of(origin.merger().index(), encodeSummary(origin)));
     } else if (message.kind() == StatusMessage.Kind.REPORT) {
       long nowMillis = environment.clock().getMonotonicMillis();
       Map<Integer, Entry<byte[]>> collected = entries.computeIfAbsent(origin, _ -> new TreeMap<>());
@@ -116,6 +115,31 @@ public final class StatusRelay {
   private @Nullable String findSuspensionReason(Origin origin) {
     Entry<String> entry = suspensions.get(origin);
     return entry == null ? null : entry.value();
+  }
+
+  private byte[] encodeSummary(Origin origin) {
+    JobStatusReport summary = JobStatusReport.fromSuspension(findSuspensionReason(origin));
+    for (byte[] json : listStatuses(origin).values()) {
+      summary =
+          summary.addReport(
+              origin.merger().level() == 0
+                  ? JobStatusReport.fromPartition(
+                      JsonCodec.decodeValue(StatusMessage.VERSION, json, PartitionStatus.class))
+                  : JsonCodec.decodeValue(StatusMessage.VERSION, json, JobStatusReport.class));
+    }
+    return JsonCodec.encodeValue(StatusMessage.VERSION, summary);
+  }
+
+  private void sendResponse(String address, StatusMessage request, Map<Integer, byte[]> statuses) {
+    sendMessage(
+        address,
+        new StatusMessage(
+            StatusMessage.Kind.RESPONSE,
+            request.jobId(),
+            request.requestId(),
+            request.target(),
+            statuses,
+            null));
   }
 
   private void removeExpiredEntries() {

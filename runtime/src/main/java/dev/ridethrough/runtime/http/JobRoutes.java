@@ -121,19 +121,24 @@ final class JobRoutes implements HttpService {
   }
 
   private void sendStatus(ServerRequest request, ServerResponse response) {
-    JobView view = readReport(request, (job, report) -> JobView.describeJob(gateway, job, report));
+    JobView view =
+        readReports(
+                List.of(findJob(request)),
+                (job, report) -> JobView.describeJob(gateway, job, report))
+            .getFirst();
     JsonResponses.sendJson(response, Status.OK_200, view);
   }
 
   private void sendPartitions(ServerRequest request, ServerResponse response) {
-    List<PartitionStatus> reports = readReport(request, (_, report) -> report.partitions());
+    JobState job = findJob(request);
+    List<PartitionStatus> reports =
+        caller.callAgent(callback -> gateway.getStatusClient().fetchPartitions(job, callback));
     JsonResponses.sendJson(response, Status.OK_200, Map.of("partitions", reports));
   }
 
   /** Tells a producer how its records will be read, without granting it the read right. */
   private void sendDefinition(ServerRequest request, ServerResponse response) {
-    String jobName = request.path().pathParameters().get("job");
-    JobState job = caller.callAgent(callback -> gateway.findJob(jobName, callback));
+    JobState job = findJob(request);
     JsonResponses.sendJson(
         response, Status.OK_200, Map.of("id", job.getId(), "definition", job.getSourceText()));
   }
@@ -144,10 +149,9 @@ final class JobRoutes implements HttpService {
     response.status(Status.NO_CONTENT_204).send();
   }
 
-  private <T> T readReport(ServerRequest request, BiFunction<JobState, JobStatusReport, T> reader) {
+  private JobState findJob(ServerRequest request) {
     String jobName = request.path().pathParameters().get("job");
-    JobState job = caller.callAgent(callback -> gateway.findJob(jobName, callback));
-    return readReports(List.of(job), reader).getFirst();
+    return caller.callAgent(callback -> gateway.findJob(jobName, callback));
   }
 
   /** Applies {@code reader} on the event loop; to an empty report, if no worker answers. */

@@ -14,7 +14,7 @@ import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.status.JobStatusReport;
-import dev.ridethrough.core.status.PartitionStatus;
+import dev.ridethrough.core.status.OperatorSummary;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
@@ -51,7 +51,7 @@ record JobView(
     int unprotectedPartitionCount,
     RecoveryPlan.BackupMode backupMode,
     List<RecoveryView> recoveries,
-    List<OperatorView> operators,
+    List<OperatorSummary> operators,
     SourceView source,
     List<QueryView> queries,
     List<PartitionView> partitions,
@@ -126,7 +126,7 @@ record JobView(
 
   /** Call it on the event loop. */
   static JobView describeJob(GatewayNode gateway, JobState job, JobStatusReport report) {
-    List<PartitionStatus> partitions = report.partitions();
+    boolean hasReports = report.partitionCount() > 0;
     JobPlan plan = job.getPlan();
     IngestStatus ingest = gateway.getIngestService().findStatus(job.getId()).orElse(null);
     RejectionTable rejections = gateway.getIngestService().findRejections(job.getId()).orElse(null);
@@ -148,27 +148,21 @@ record JobView(
         rejections == null ? null : rejections.listTotals(),
         rejections == null ? null : rejections.findLastRefusal(),
         ingest == null ? List.of() : ingest.producers(),
-        partitions.stream().map(JobView::findInputRate).reduce(Double::sum).orElse(null),
+        hasReports ? report.inputRowsPerSecond() : null,
         gateway
             .getIngestService()
             .findClosedInput(job.getId())
-            .flatMap(
-                input ->
-                    partitions.stream()
-                        .map(partition -> computeLagMillis(input, partition))
-                        .max(Long::compare))
+            .filter(_ -> hasReports)
+            .map(input -> computeLagMillis(input, report))
             .orElse(null),
-        partitions.stream()
-            .map(PartitionStatus::replayBacklogMillis)
-            .max(Long::compare)
-            .orElse(null),
+        hasReports ? report.maxReplayBacklogMillis() : null,
         partitionCount,
-        partitions.size(),
+        report.partitionCount(),
         countUnassignedPartitions(job),
         countUnprotectedPartitions(job),
         plan.recovery().backupMode(),
         job.listRecoveries().stream().map(RecoveryView::fromRecovery).toList(),
-        OperatorView.summarizeOperators(partitions),
+        report.operators(),
         SourceView.fromPlan(plan),
         QueryView.describeQueries(
             plan,
@@ -247,17 +241,9 @@ record JobView(
     return IntStream.range(0, job.getPlan().layout().partitionCount());
   }
 
-  /** Every operator of a partition reads the same rows. */
-  private static double findInputRate(PartitionStatus partition) {
-    return partition.operators().stream()
-        .mapToDouble(operator -> operator.inputs().inputRowsPerSecond())
-        .max()
-        .orElse(0);
-  }
-
-  /** Returns the age of the oldest close that the partition has not reported as processed. */
-  private static long computeLagMillis(ClosedInput input, PartitionStatus partition) {
-    long sealedTimeMillis = Math.max(0, partition.sealedTimeMillis());
+  /** Returns the age of the oldest close that some partition has not reported as processed. */
+  private static long computeLagMillis(ClosedInput input, JobStatusReport report) {
+    long sealedTimeMillis = Math.max(0, report.minSealedTimeMillis());
     return sealedTimeMillis >= input.closedTimeMillis()
         ? 0
         : Math.max(0, System.currentTimeMillis() - input.getClosedAtMillis(sealedTimeMillis + 1));

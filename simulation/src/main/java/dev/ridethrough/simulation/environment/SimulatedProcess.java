@@ -2,6 +2,7 @@ package dev.ridethrough.simulation.environment;
 
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -10,8 +11,10 @@ import dev.ridethrough.core.node.TaskRunner;
 import dev.ridethrough.core.node.Transport;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -36,6 +39,7 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
   private final Map<Channel, Handler> handlers = new EnumMap<>(Channel.class);
   private final Queue<Runnable> inbox = new ArrayDeque<>();
   private final MemoryPool memory = new MemoryPool(MemoryPool.computeCapacityBytes(Long.MAX_VALUE));
+  private final Map<String, Long> byteCountsByKind = new HashMap<>();
   private final A agent;
   private boolean alive = true;
   private boolean stepScheduled;
@@ -112,6 +116,13 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
     inputRecordNanos = durationNanos;
   }
 
+  /** Returns the bytes sent and received since the previous call, by channel or kind of topic. */
+  public Map<String, Long> takeByteCounts() {
+    Map<String, Long> byteCounts = new TreeMap<>(byteCountsByKind);
+    byteCountsByKind.clear();
+    return byteCounts;
+  }
+
   public MemoryPool getMemoryPool() {
     return memory;
   }
@@ -141,10 +152,12 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
   @Override
   public void sendMessage(String address, Channel channel, byte[] message) {
     chargeMessage(channel, message);
+    countBytes(channel.name(), message.length);
     network.sendMessage(this, address, channel, message);
   }
 
   void receiveMessage(String senderAddress, Channel channel, byte[] message) {
+    countBytes(channel.name(), message.length);
     @Nullable Handler handler = handlers.get(channel);
     if (handler == null) {
       return;
@@ -178,6 +191,8 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
   }
 
   void chargeRecord(LogPartition partition, LogRecord record) {
+    countBytes(
+        partition.equals(Topics.CONTROL) ? "CONTROL_TOPIC" : "JOB_TOPICS", record.byteCount());
     long baseNanos = partition.topic().endsWith(".input") ? inputRecordNanos : MESSAGE_NANOS;
     clock.chargeWork(baseNanos + BYTE_NANOS * record.byteCount());
   }
@@ -185,6 +200,10 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
   private void chargeMessage(Channel channel, byte[] message) {
     clock.chargeWork(
         channel == Channel.HEARTBEAT ? 0 : MESSAGE_NANOS + BYTE_NANOS * message.length);
+  }
+
+  private void countBytes(String kind, long byteCount) {
+    byteCountsByKind.merge(kind, byteCount, Long::sum);
   }
 
   private boolean isRunning() {
