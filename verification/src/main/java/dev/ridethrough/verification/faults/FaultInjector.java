@@ -23,6 +23,8 @@ import java.util.Random;
 final class FaultInjector {
   private static final List<Long> CLOCK_OFFSETS_SECONDS =
       List.of(-3_600L, -120L, -5L, 5L, 120L, 3_600L);
+  private static final int PACKET_LOSS_PERCENT = 20;
+  private static final Duration SYNC_DELAY = Duration.ofSeconds(1);
 
   private final Testbed testbed;
   private final LocalCluster cluster;
@@ -90,11 +92,21 @@ final class FaultInjector {
               duration);
       case SLOW_LINK -> impairNetwork(victims, Impairment.THROTTLE, duration);
       case BROKEN_LINK -> breakLink(victims, duration);
+      case PACKET_LOSS ->
+          holdFault(
+              () -> NetworkFaults.dropPackets(victims, PACKET_LOSS_PERCENT),
+              duration,
+              NetworkFaults::healNetwork);
+      case SLOW_DISK ->
+          holdFault(
+              () -> processFaults.delaySyncs(victims.getFirst(), SYNC_DELAY),
+              duration,
+              () -> processFaults.clearFaults(true));
       case FULL_DISK -> fillDisk(victims, duration);
       case WRONG_CLOCK -> shiftClock(victims.getFirst(), duration);
       case EMPTY_DISK -> replaceDisk(victims.getFirst(), duration);
       case OLD_DISK -> restoreOldDisk(victims.getFirst(), duration);
-      case BIT_FLIP -> corruptInput(victims.getFirst(), duration);
+      case BIT_FLIP -> corruptFiles(victims.getFirst(), duration);
       case CRASH_DURING_RECOVERY -> crashDuringRecovery(victims, duration);
       case ROLLING_RESTART -> victims.forEach(this::restartGracefully);
       case STALLED_SUBSCRIBERS ->
@@ -185,16 +197,27 @@ final class FaultInjector {
   }
 
   /**
-   * A rack of workers dies, so that the corrupt batches are read. The bits stay flipped until the
-   * cluster has recovered.
+   * A rack of workers dies, so that the corrupt batches are read. Our broker must repair its files,
+   * and then restart on them. Kafka repairs nothing, so its bits are restored after the recovery.
    */
-  private void corruptInput(Node broker, Duration duration) {
+  private void corruptFiles(Node broker, Duration duration) {
     List<Node> workers = selectVictims(Target.RACK_WORKERS);
-    BitFlips flips = BitFlips.chooseBits(broker, new Random(random.nextLong()));
+    boolean usesKafka = new BrokerProbe(cluster).usesKafka();
+    Random bitRandom = new Random(random.nextLong());
+    BitFlips flips =
+        usesKafka
+            ? BitFlips.chooseKafkaBits(broker, bitRandom)
+            : BitFlips.chooseBits(broker, bitRandom);
     flips.flipBits();
     holdFault(() -> cluster.killNodes(workers), duration, () -> cluster.startNodes(workers));
     testbed.waitForRecovery(run);
-    flips.flipBits();
+    if (usesKafka) {
+      flips.flipBits();
+    } else {
+      restartCrashedNodes();
+      cluster.killNode(broker.id());
+      cluster.startNode(broker.id());
+    }
   }
 
   /** Kills one of the workers that have just taken over. */
@@ -225,10 +248,7 @@ final class FaultInjector {
       case WORKER -> List.of(pickElement(cluster.listNodes(Role.WORKER)));
       case GATEWAY -> List.of(pickElement(cluster.listNodes(Role.GATEWAY)));
       case BROKER -> List.of(pickElement(cluster.listNodes(Role.BROKER)));
-      case CONTROLLER ->
-          cluster.listRackNodes(new BrokerProbe(cluster).findControllerRack()).stream()
-              .filter(node -> node.role() == Role.BROKER)
-              .toList();
+      case CONTROLLER -> List.of(new BrokerProbe(cluster).listBrokersLeaderFirst().getFirst());
       case RACK_WORKERS ->
           cluster.listRackWorkers(pickElement(cluster.listNodes(Role.WORKER)).rack());
       case RACK -> cluster.listRackNodes(pickElement(cluster.listNodes(Role.GATEWAY)).rack());

@@ -10,17 +10,21 @@ enum FaultKind {
   ONE_WAY_PARTITION(Target.ROLES),
   SLOW_LINK(Target.ROLES),
   BROKEN_LINK(List.of(Target.RACK)),
+  PACKET_LOSS(Target.BROKERS),
+  SLOW_DISK(Target.BROKERS),
   FULL_DISK(Target.ROLES),
   WRONG_CLOCK(Target.ROLES),
   EMPTY_DISK(Target.ROLES),
   OLD_DISK(Target.ROLES),
-  BIT_FLIP(List.of(Target.BROKER)),
+  BIT_FLIP(Target.BROKERS),
   CRASH_DURING_RECOVERY(List.of(Target.RACK_WORKERS)),
   ROLLING_RESTART(List.of(Target.CLUSTER)),
   STALLED_SUBSCRIBERS(List.of(Target.GATEWAY)),
   OVERSIZED_JOB(List.of(Target.GATEWAY));
 
-  /** The nodes that a fault strikes. CONTROLLER is the broker that is Kafka's active controller. */
+  /**
+   * The nodes that a fault strikes. CONTROLLER is the Raft leader, or Kafka's active controller.
+   */
   enum Target {
     WORKER,
     GATEWAY,
@@ -30,7 +34,8 @@ enum FaultKind {
     RACK,
     CLUSTER;
 
-    private static final List<Target> ROLES = List.of(WORKER, GATEWAY, BROKER);
+    private static final List<Target> ROLES = List.of(WORKER, GATEWAY, BROKER, CONTROLLER);
+    private static final List<Target> BROKERS = List.of(BROKER, CONTROLLER);
     private static final List<Target> ALL = List.of(values());
   }
 
@@ -56,6 +61,7 @@ enum FaultKind {
     return this == PARTITION
         || this == ONE_WAY_PARTITION
         || this == SLOW_LINK
+        || this == PACKET_LOSS
         || this == BROKEN_LINK;
   }
 }
