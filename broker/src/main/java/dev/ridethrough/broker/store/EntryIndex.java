@@ -13,7 +13,6 @@ import org.slf4j.LoggerFactory;
 final class EntryIndex {
   private static final Logger LOGGER = LoggerFactory.getLogger(EntryIndex.class);
   private static final double MEMORY_SHARE = 0.7;
-  private static final int TRIM_BATCH_SIZE = 4_096;
 
   /** Learns of each change of the set of entries. */
   interface Listener {
@@ -125,10 +124,7 @@ final class EntryIndex {
 
   /** Removes some entries before {@code timeMillis}, and returns whether none remains. */
   boolean trimPartition(PartitionKey key, long timeMillis) {
-    List<StoredEntry> entries =
-        getPartition(key).listEntriesBefore(timeMillis, _ -> true, TRIM_BATCH_SIZE);
-    entries.forEach(this::removeEntry);
-    return entries.size() < TRIM_BATCH_SIZE;
+    return getPartition(key).trimEntries(timeMillis, this::removeEntry);
   }
 
   private void changePartition(StoredEntry entry, BiConsumer<PartitionIndex, StoredEntry> change) {

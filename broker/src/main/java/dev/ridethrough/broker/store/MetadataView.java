@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest {@link BrokerMetadata}, indexed for look-ups. */
 final class MetadataView {
+  private static final int NAME_HASH_BITS = 24;
+
   private final Supplier<BrokerMetadata> supplier;
   private final Map<String, Topic> topicsByName = new HashMap<>();
   private final Map<Long, Topic> topicsById = new LinkedHashMap<>();
@@ -22,6 +24,14 @@ final class MetadataView {
 
   MetadataView(Supplier<BrokerMetadata> supplier) {
     this.supplier = supplier;
+  }
+
+  /**
+   * Returns the topic's ID in entries. It includes a hash of the name, because IDs are unique only
+   * in one cluster, and the manifests on another cluster's disk must not seal this one's panes.
+   */
+  static long computeStoredId(Topic topic) {
+    return topic.id() << NAME_HASH_BITS | (topic.name().hashCode() & ((1 << NAME_HASH_BITS) - 1));
   }
 
   /** Returns whether there was a newer version. */
@@ -36,7 +46,7 @@ final class MetadataView {
     for (Topic topic : latest.topics()) {
       if (topic.isInput()) {
         topicsByName.put(topic.name(), topic);
-        topicsById.put(topic.id(), topic);
+        topicsById.put(computeStoredId(topic), topic);
       }
     }
     return true;
@@ -58,7 +68,7 @@ final class MetadataView {
     Topic topic = topicsByName.get(partition.topic());
     return topic == null || partition.index() >= topic.partitions().size()
         ? null
-        : new PartitionKey(topic.id(), partition.index());
+        : new PartitionKey(computeStoredId(topic), partition.index());
   }
 
   /** Returns an empty set for an unknown partition. */
@@ -77,7 +87,9 @@ final class MetadataView {
     if (topic != null) {
       return topic.trimTimeMillis();
     }
-    return partition.topicId() <= metadata.version() ? Long.MAX_VALUE : Long.MIN_VALUE;
+    return (partition.topicId() >>> NAME_HASH_BITS) <= metadata.version()
+        ? Long.MAX_VALUE
+        : Long.MIN_VALUE;
   }
 
   List<Broker> listBrokers() {

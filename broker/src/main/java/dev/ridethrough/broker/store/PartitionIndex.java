@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class PartitionIndex {
   private static final int PAGE_SIZE = 64;
   private static final int PAGE_BYTES = 2_048;
+  private static final int TRIM_BATCH_SIZE = 4_096;
   private static final int SIZE_BITS = 21;
   private static final int DELAY_BITS = 16;
 
@@ -53,6 +55,9 @@ final class PartitionIndex {
   private final EntryIds ids = new EntryIds();
   private long storedBytes;
 
+  /** No entry has an earlier timestamp. */
+  private long floorMillis = Long.MAX_VALUE;
+
   PartitionIndex(PartitionKey partition) {
     this.partition = partition;
   }
@@ -85,6 +90,7 @@ final class PartitionIndex {
     page.minTimestampMillis = Math.min(page.minTimestampMillis, header.timestampMillis());
     page.maxTimestampMillis = Math.max(page.maxTimestampMillis, header.timestampMillis());
     page.entryCount++;
+    floorMillis = Math.min(floorMillis, header.timestampMillis());
     ids.addEntry(header);
     storedBytes += header.byteCount();
     entry.segment().liveBytes += header.byteCount();
@@ -177,6 +183,19 @@ final class PartitionIndex {
       }
     }
     return entries;
+  }
+
+  /**
+   * Passes some entries before {@code timeMillis} to {@code remover}, and returns whether none
+   * remains.
+   */
+  boolean trimEntries(long timeMillis, Consumer<StoredEntry> remover) {
+    if (timeMillis > floorMillis) {
+      List<StoredEntry> entries = listEntriesBefore(timeMillis, _ -> true, TRIM_BATCH_SIZE);
+      entries.forEach(remover);
+      floorMillis = entries.size() < TRIM_BATCH_SIZE ? timeMillis : floorMillis;
+    }
+    return timeMillis <= floorMillis;
   }
 
   private @Nullable StoredEntry readSlot(PageKey key, Page page, int slot) {

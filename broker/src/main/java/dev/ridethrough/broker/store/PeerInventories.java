@@ -148,7 +148,8 @@ final class PeerInventories {
     boolean hasComparedAll = true;
     for (Topic topic : metadata.listTopics()) {
       for (int partitionIndex = 0; partitionIndex < topic.partitions().size(); partitionIndex++) {
-        PartitionKey partition = new PartitionKey(topic.id(), partitionIndex);
+        PartitionKey partition =
+            new PartitionKey(MetadataView.computeStoredId(topic), partitionIndex);
         StoreSet stores = topic.partitions().get(partitionIndex);
         EntryIds ids = index.getPartition(partition).getIds();
         // An earlier store lists all that it may acknowledge, and a current one only what is

@@ -51,7 +51,7 @@ final class UsagePoller {
     Topic topic = metadata.findTopic(name);
     long[] partitionBytes = new long[topic == null ? 0 : topic.partitions().size()];
     startPoll(
-        topic == null ? 0 : topic.id(),
+        topic == null ? 0 : MetadataView.computeStoredId(topic),
         partitionBytes.length,
         replies -> {
           for (UsageReply reply : replies) {

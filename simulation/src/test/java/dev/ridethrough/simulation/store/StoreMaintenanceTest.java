@@ -3,6 +3,9 @@ package dev.ridethrough.simulation.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
+import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
+import dev.ridethrough.core.log.InputPosition;
+import dev.ridethrough.core.node.Log.ReadClass;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.environment.SimulatedDisk;
 import dev.ridethrough.simulation.store.StoreCluster.StoreNode;
@@ -76,6 +79,25 @@ final class StoreMaintenanceTest {
     for (StoreNode store : cluster.stores.subList(3, 6)) {
       assertThat(cluster.auditDisk(store, StoreCluster.TOPIC)).containsAll(recordIds);
     }
+  }
+
+  @Test
+  void servesNoRecordOfAnotherClustersTopicWithTheSameId() {
+    scheduler.runFor(1_000);
+    writer.finishAppends();
+    cluster.changeTopic(
+        StoreCluster.TOPIC,
+        topic -> Stream.of(new Topic("third.input", topic.id(), topic.partitions(), 0)));
+    RecordReader reader =
+        new RecordReader(
+            scheduler,
+            cluster.startClient("s0"),
+            "third.input",
+            new InputPosition(0, 0),
+            ReadClass.LIVE,
+            0);
+    assertThat(scheduler.runUntil(reader::hasReachedEnd, 1_000)).isTrue();
+    assertThat(reader.getRecordIds()).isEmpty();
   }
 
   @Test
