@@ -1,13 +1,11 @@
 package dev.ridethrough.benchmarks.operator;
 
 import dev.ridethrough.core.block.Block;
-import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.operator.BackupHeader;
 import dev.ridethrough.core.state.operator.Completeness;
 import dev.ridethrough.core.state.operator.GainHistory;
-import dev.ridethrough.core.state.operator.PointLookups;
 import dev.ridethrough.core.state.operator.ScaleHints;
 import dev.ridethrough.core.state.operator.Segment;
 import java.io.IOException;
@@ -44,8 +42,7 @@ final class CheckpointBenchmark implements Callable<Integer> {
     EXACT_WHOLE,
     EXACT,
     ROUNDED,
-    HEAVY_KEYS,
-    POINT_LOOKUPS
+    HEAVY_KEYS
   }
 
   @Mixin private final InputOptions options = new InputOptions();
@@ -133,12 +130,6 @@ final class CheckpointBenchmark implements Callable<Integer> {
       Map<String, WindowResult> expected =
           aggregation.buildResults(List.<Segment[]>of(pane), paneMillis, true);
       for (int step = 0; step < restored.length; step++) {
-        if (variant == Variant.POINT_LOOKUPS && hints != null) {
-          lookUpMembers(
-              restored[step],
-              step,
-              blocksByStep.subList(0, step + 1).stream().flatMap(List::stream).toList());
-        }
         ResultComparison comparison =
             ResultComparison.compareResults(
                 aggregation.buildResults(List.<Segment[]>of(restored[step]), paneMillis, false),
@@ -150,47 +141,17 @@ final class CheckpointBenchmark implements Callable<Integer> {
       Arrays.stream(pane).forEach(Segment::release);
     }
 
-    private Reduction.TopMembers findRanking() {
-      return (Reduction.TopMembers)
-          aggregation.listReductions().stream()
-              .filter(Reduction.TopMembers.class::isInstance)
-              .findFirst()
-              .orElseThrow();
-    }
-
-    private void lookUpMembers(Segment[] restored, int step, List<Block> blocks) {
-      for (int partition = 0; partition < restored.length; partition++) {
-        long startNanos = getCpuNanos();
-        int count =
-            PointLookups.resolveMembers(
-                aggregation.getState(partition),
-                partition,
-                restored[partition],
-                findRanking(),
-                aggregation.createCompleteness(BUDGET_SHARE, paneMillis, paneMillis, null, hints),
-                blocks);
-        double divisor = (double) paneCount * restored.length;
-        addTotal(step, "lookup_ms_per_partition", (getCpuNanos() - startNanos) / 1e6 / divisor);
-        addTotal(step, "lookups_per_partition", count / divisor);
-        addTotal(step, "scanning_partition_share", Math.min(1, count) / divisor);
-      }
-    }
-
     private Segment copySegment(
         AggregationState state, Segment segment, int step, List<byte[]> chain) {
       Completeness completeness =
           switch (variant) {
             case EXACT_WHOLE, EXACT -> Completeness.EXACT;
-            case ROUNDED, HEAVY_KEYS, POINT_LOOKUPS ->
+            case ROUNDED, HEAVY_KEYS ->
                 aggregation.createCompleteness(
                     BUDGET_SHARE,
                     phasePercents.get(step) * paneMillis / 100,
                     paneMillis,
-                    variant == Variant.HEAVY_KEYS
-                        ? gains
-                        : variant == Variant.POINT_LOOKUPS
-                            ? PointLookups.createPermissiveHistory(findRanking())
-                            : null,
+                    variant == Variant.HEAVY_KEYS ? gains : null,
                     hints);
           };
       long startNanos = getCpuNanos();
