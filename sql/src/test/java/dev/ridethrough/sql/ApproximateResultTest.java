@@ -10,7 +10,6 @@ import dev.ridethrough.core.result.WindowResult;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Gives the result builder tables with chosen bounds. Rows are shown as {@code value[bounds]}. */
@@ -26,11 +25,11 @@ class ApproximateResultTest {
   }
 
   private static ReducedTable createTable(ReducedTable.Row... rows) {
-    return new ReducedTable(List.of(rows), Map.of(), Set.of());
+    return new ReducedTable(List.of(rows), Map.of());
   }
 
   private static ReducedTable addUnlistedBound(ReducedTable table, long bound) {
-    return new ReducedTable(table.rows(), Map.of(List.of(), BigInteger.valueOf(bound)), Set.of());
+    return new ReducedTable(table.rows(), Map.of(List.of(), BigInteger.valueOf(bound)));
   }
 
   private static WindowResult buildResult(String budget, String sql, ReducedTable table) {
@@ -59,13 +58,12 @@ class ApproximateResultTest {
             createRow(2, 1000, 1020),
             createRow(1, -1020, -1000));
 
-    WindowResult result =
-        buildResult("1%", SUMS, new ReducedTable(table.rows(), Map.of(), Set.of(List.of(5L))));
+    WindowResult result = buildResult("1%", SUMS, table);
 
     assertThat(result.status()).isEqualTo(ResultStatus.APPROXIMATE);
     assertThat(formatGroups(result))
         .containsExactly(
-            "[1] [[-1010][-1020,-1000]]", "[2] [[1010][1000,1020]]", "[3] []", "[4] []", "[5] []");
+            "[1] [[-1010][-1020,-1000]]", "[2] [[1010][1000,1020]]", "[3] []", "[4] []");
   }
 
   @Test

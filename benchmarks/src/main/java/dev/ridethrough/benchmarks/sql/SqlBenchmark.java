@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -65,7 +64,7 @@ public final class SqlBenchmark {
       Interval sum = new Interval(lower, exact ? lower : lower.add(BigInteger.TEN));
       rows.add(new ReducedTable.Row(List.of(random.nextLong()), List.of(sum)));
     }
-    List<ReducedTable> tables = List.of(new ReducedTable(rows, Map.of(), Set.of()));
+    List<ReducedTable> tables = List.of(new ReducedTable(rows, Map.of()));
     ResultBuilder builder = new ResultBuilder(planJob("amount", "", clauses), 0);
     reportTimes(
         name + ", keys=" + keyCount,

@@ -113,9 +113,7 @@ final class GroupRanking {
 
   /** Returns null if a sort key is unknown, or if one after the first is not exact. */
   private @Nullable Member createMember(InputRow row) {
-    if (row.isUnbounded()) {
-      return null;
-    }
+
     @Nullable Object[] sortValues = new Object[sortExpressions.size()];
     Range score = null;
     for (int index = 0; index < sortValues.length; index++) {

@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One key of a query's joined reductions, on which the output expressions are evaluated.
  *
- * @param key only the group columns for an unbounded group of a ranking
- * @param reducedRows one for each reduction; empty if the key is unbounded
+ * @param reducedRows one for each reduction
  * @param rowNumber the position in the ranking from 1, and 0 before the row is ranked
  */
 record InputRow(
@@ -26,10 +25,6 @@ record InputRow(
     int rowNumber) {
   InputRow withRank(@Nullable Object newRankedValue, int newRowNumber) {
     return new InputRow(windowEndMillis, key, reducedRows, newRankedValue, newRowNumber);
-  }
-
-  boolean isUnbounded() {
-    return reducedRows.isEmpty();
   }
 
   /** Returns a reader of the input that {@code column} refers to. */
@@ -52,9 +47,7 @@ record InputRow(
   }
 
   private @Nullable Object readValue(Input input, ColumnType type) {
-    if (isUnbounded()) {
-      return Uncertain.UNKNOWN;
-    }
+
     Interval interval = reducedRows.get(input.reductionIndex()).values().get(input.index());
     if (interval == null) {
       return null;

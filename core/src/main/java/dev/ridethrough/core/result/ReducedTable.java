@@ -3,7 +3,6 @@ package dev.ridethrough.core.result;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,12 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unlistedBounds for an approximate ranking, by group key: the most favorable value that an
  *     unlisted member can have (an upper bound if descending, else a lower bound)
- * @param unboundedGroups group keys about whose values or members nothing is certain
  */
-public record ReducedTable(
-    List<Row> rows,
-    Map<List<@Nullable Object>, BigInteger> unlistedBounds,
-    Set<List<@Nullable Object>> unboundedGroups) {
+public record ReducedTable(List<Row> rows, Map<List<@Nullable Object>, BigInteger> unlistedBounds) {
   /** A key and its measures, or its distinct count. A null value is a certain SQL NULL. */
   public record Row(List<@Nullable Object> key, List<@Nullable Interval> values) {}
 }

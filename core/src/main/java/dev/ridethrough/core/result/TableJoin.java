@@ -2,26 +2,21 @@ package dev.ridethrough.core.result;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the reductions of a query, which all have the same keys. */
 final class TableJoin {
   private TableJoin() {}
 
-  /** Returns one row for each key. A key that is unbounded in any table is unbounded in all. */
+  /** Returns one row for each key. */
   static List<InputRow> joinTables(long windowEndMillis, List<ReducedTable> tables) {
-    Set<List<@Nullable Object>> unboundedKeys = new HashSet<>();
-    tables.forEach(table -> unboundedKeys.addAll(table.unboundedGroups()));
+
     var otherTables = tables.stream().skip(1).map(TableJoin::indexRows).toList();
     List<InputRow> rows = new ArrayList<>(tables.getFirst().rows().size());
     for (ReducedTable.Row row : tables.getFirst().rows()) {
-      if (!unboundedKeys.isEmpty() && unboundedKeys.contains(row.key())) {
-        continue;
-      }
+
       List<ReducedTable.Row> reducedRows = new ArrayList<>(tables.size());
       reducedRows.add(row);
       for (var otherTable : otherTables) {
@@ -34,7 +29,7 @@ final class TableJoin {
       }
       rows.add(new InputRow(windowEndMillis, row.key(), reducedRows, null, 0));
     }
-    unboundedKeys.forEach(key -> rows.add(new InputRow(windowEndMillis, key, List.of(), null, 0)));
+
     return rows;
   }
 

@@ -28,6 +28,19 @@ public record Completeness(
     @Nullable ScaleHints hints) {
   public static final Completeness EXACT = new Completeness(List.of(), 0, 0, 1, 1, 1, null, null);
 
+  /** Returns the completeness of each of {@code partCount} backups whose errors add up. */
+  public Completeness divideBudget(long partCount) {
+    return new Completeness(
+        reductions,
+        relativeError / partCount,
+        absoluteError / partCount,
+        fanIn,
+        coveredMillis,
+        windowMillis,
+        gains,
+        hints);
+  }
+
   boolean allowsError() {
     return !reductions.isEmpty() && (relativeError > 0 || absoluteError > 0);
   }

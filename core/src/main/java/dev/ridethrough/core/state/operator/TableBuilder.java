@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a fully merged {@link Partial} to a {@link ReducedTable}. */
@@ -29,7 +28,7 @@ final class TableBuilder {
       case Reduction.DistinctCount _ -> builder.addCountRows();
       case Reduction.TopMembers _ -> builder.addMemberRows();
     }
-    return new ReducedTable(builder.rows, builder.unlistedBounds, Set.of());
+    return new ReducedTable(builder.rows, builder.unlistedBounds);
   }
 
   private void addGroupRows(int measureCount) {

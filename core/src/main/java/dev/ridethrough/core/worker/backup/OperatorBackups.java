@@ -134,14 +134,18 @@ final class OperatorBackups {
         mergeService.findHints(getPlan()));
   }
 
-  /** The slices of a hopping window are exact, because their errors would add up. */
+  /** The errors of a hopping window's slices add up, so they share its budget and keep all keys. */
   Completeness chooseSliceCompleteness(BackupMode mode, long coveredMillis, int lossCount) {
     WindowSpec window = getPlan().window();
-    return mode == BackupMode.FULL
-            || mode == BackupMode.NONE
-            || window.slideMillis() < window.sizeMillis()
-        ? Completeness.EXACT
-        : chooseCompleteness(coveredMillis, lossCount, mode == BackupMode.ADAPTIVE);
+    if (mode == BackupMode.FULL || mode == BackupMode.NONE || mode == BackupMode.DUPLICATE) {
+      return Completeness.EXACT;
+    }
+    long sliceCount = window.sizeMillis() / window.slideMillis();
+    return chooseCompleteness(
+            Math.min(coveredMillis, window.slideMillis()),
+            lossCount,
+            mode == BackupMode.ADAPTIVE && sliceCount == 1)
+        .divideBudget(sliceCount);
   }
 
   /** Runs {@code encoder}, which returns a size, and charges its cost to this operator. */
@@ -190,16 +194,20 @@ final class OperatorBackups {
     Completeness completeness = chooseSliceCompleteness(mode, sealedMillis, 0);
     boolean ranks =
         getPlan().reductions().stream().anyMatch(Reduction.TopMembers.class::isInstance);
+    double relativeError =
+        completeness.relativeError()
+            * getPlan().window().sizeMillis()
+            / getPlan().window().slideMillis();
     String kept =
         completeness.equals(Completeness.EXACT)
             ? "exact"
             : completeness.gains() != null && ranks ? "heavy_keys" : "rounded";
-    if (mode == BackupMode.NONE) {
+    if (mode == BackupMode.NONE || mode == BackupMode.DUPLICATE) {
       return new OperatorStatus.Policy("never", null, kept, 0);
     }
     if (mode != BackupMode.ADAPTIVE) {
       return new OperatorStatus.Policy(
-          "fixed", recovery.backupIntervalMillis(), kept, completeness.relativeError());
+          "fixed", recovery.backupIntervalMillis(), kept, relativeError);
     }
     OptionalLong intervalMillis =
         controller.planIntervalMillis(load, unbackedMillis, getNextEnd() - getSealedTimeMillis());
@@ -208,7 +216,7 @@ final class OperatorBackups {
         controller.backsUpEveryPane(load) ? "every_pane" : planned ? "near_window_end" : "never",
         intervalMillis.isPresent() ? intervalMillis.getAsLong() : null,
         kept,
-        completeness.relativeError());
+        relativeError);
   }
 
   /** Returns the rows of the next window's open panes that no usable checkpoint holds. */

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** At the root, joins the merged operators of one query into candidate results. */
 final class QueryAssembler {
-  private static final ReducedTable EMPTY_TABLE = new ReducedTable(List.of(), Map.of(), Set.of());
+  private static final ReducedTable EMPTY_TABLE = new ReducedTable(List.of(), Map.of());
 
   /** An estimate of the objects that hold one row, and each of its values, during a build. */
   private static final long ROW_BYTES = 400;

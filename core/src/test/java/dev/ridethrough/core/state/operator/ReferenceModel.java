@@ -65,7 +65,7 @@ public final class ReferenceModel {
             .collect(Collectors.groupingBy(row -> row.key().subList(0, groupColumnCount)));
     assertThat(rowsByGroup.keySet()).isEqualTo(groups.keySet());
     if (exact) {
-      assertThat(table.unboundedGroups()).isEmpty();
+
       assertThat(table.unlistedBounds()).isEmpty();
     }
     groups.forEach(
@@ -80,7 +80,7 @@ public final class ReferenceModel {
                     ? members.get(List.of())
                     : new BigInteger[] {BigInteger.valueOf(count)},
                 exact);
-          } else if (!table.unboundedGroups().contains(group)) {
+          } else {
             checkRanking(ranking, members, rows, table.unlistedBounds().get(group), exact);
           }
         });
