@@ -29,6 +29,7 @@ A backup holds a slice, under the end of the last window that contains it, so th
 It also covers the empty panes since the previous slice; otherwise sparse input would leave one replay scan for each gap.
 
 Slices of hopping windows are backed up exactly. Absolute errors and the caps of omitted keys would add up over a window's slices.
+(Later changed: each slice is rounded with an equal share of the budget, and still omits nothing.)
 A complete slice is sent once, where each of its windows was sent at least once, rounded. The bytes were not compared; a window of
 two or three slides probably costs more than before. The open pane's checkpoint is still lossy.
 
