@@ -47,3 +47,23 @@ Simulated time from an append until it is acknowledged and read, the worst of ea
 | link broken | 65, 78 | 103, 104 |
 | follower frozen | 63, 68 | 23, 104 |
 | follower emptied | 62, 69 | 22, 103 |
+
+## On real machines
+
+Three VMs of two cores, each with a voter and a client that appends 300 bytes every 20 ms and 200 KB every 300 ms. One run, 15 to 20 s for each condition; the longest time until acknowledged and read.
+
+| condition | small (ms) | large (ms) | elections |
+| --- | --- | --- | --- |
+| none | 60 | 89 | 0 |
+| leader's disk at 20 operations a second | 65 | 84 | 0 |
+| leader loses 20% of its packets: the other clients | 257 | 215 | 1 |
+| the client on that machine | 690 | 488 | |
+| 80 ms round trips | 291 | 385 | 0 |
+
+Then all three lost power, and the leader restarted on an older copy of its directory. All 14,099 acknowledged records were read back at their offsets.
+
+## In the main job
+
+`rack-loss-all-roles --rate 2000000 --meters 2000000 --losses 6 --seed 7081` at load average 50 to 105, with temporary timers in the client. There was one election for each of the two leader losses, and no other.
+After the warm-up, no request of a surviving node took more than 148 ms (frozen leader) or 120 ms (all other faults and returns). Nodes that had just started took up to 1.0 s.
+An earlier run took 311 ms for a frozen leader, with one step of 96 ms on the new leader, presumably the first run of its duties. Followers now run those once without proposing.
