@@ -3,6 +3,7 @@
 #   docker compose -f docker/compose.yaml up --build
 # The gateways are https://localhost:8109 and https://localhost:8111. To copy out ca.pem and a token:
 #   docker compose -f docker/compose.yaml cp gateway-0:/secrets/credentials .
+# A restarted broker has a new /dev/shm, so it votes only once both others are running.
 name: ridethrough
 
 x-node: &node
@@ -26,7 +27,7 @@ services:
     command:
       - >-
         test -d /secrets/credentials || ridethrough credentials create /secrets/credentials
-        --hosts gateway-0,gateway-1,worker-0,worker-1,worker-2
+        --hosts broker-0,broker-1,broker-2,gateway-0,gateway-1,worker-0,worker-1,worker-2
     volumes: ["secrets:/secrets"]
 
   broker-0:

@@ -1,4 +1,4 @@
-# Example alerts. They assume that one scrape job, named ridethrough, covers all workers and gateways.
+# Example alerts. They assume that one scrape job, named ridethrough, covers all nodes.
 # Every gateway reports the state of every job, so the rules aggregate over gateways.
 groups:
   - name: ridethrough
@@ -9,6 +9,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer"
+
+      - alert: RidethroughBrokerBehind
+        expr: ridethrough_broker_ready == 0 or ridethrough_broker_under_replicated_entries > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks records, so the log may not survive the loss of another broker"
+
+      - alert: RidethroughBrokerDiskCorrupt
+        expr: increase(ridethrough_broker_corrupt_input_entries_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found corrupt records; check its disk"
 
       - alert: RidethroughResultUnavailable
         expr: min by (job_name, query) (ridethrough_query_latest_unavailable) == 1

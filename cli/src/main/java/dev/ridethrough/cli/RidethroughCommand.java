@@ -1,6 +1,5 @@
 package dev.ridethrough.cli;
 
-import dev.ridethrough.cli.broker.BrokerCommand;
 import dev.ridethrough.cli.cluster.ClusterCommand;
 import dev.ridethrough.cli.config.CredentialsCommand;
 import dev.ridethrough.cli.config.OptionDefaults;
@@ -9,6 +8,7 @@ import dev.ridethrough.cli.job.BrokersCommand;
 import dev.ridethrough.cli.job.IngestCommand;
 import dev.ridethrough.cli.job.JobCommand;
 import dev.ridethrough.cli.job.ResultsCommand;
+import dev.ridethrough.cli.node.BrokerCommand;
 import dev.ridethrough.cli.node.GatewayCommand;
 import dev.ridethrough.cli.node.InitialHeap;
 import dev.ridethrough.cli.node.WorkerCommand;

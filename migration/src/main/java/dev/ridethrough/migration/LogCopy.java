@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LogCopy {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogCopy.class);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final PeerCalls peers;
   private final NodeRuntime runtime;

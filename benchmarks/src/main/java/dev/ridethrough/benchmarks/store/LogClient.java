@@ -26,7 +26,8 @@ import java.util.function.Consumer;
 final class LogClient implements AutoCloseable {
   private final EventLoop eventLoop = new EventLoop("log-client");
   private final NettyTransport transport =
-      new NettyTransport(new Endpoint("127.0.0.1", 0), "127.0.0.1", null, eventLoop);
+      new NettyTransport(
+          new Endpoint("127.0.0.1", 0), new Endpoint("127.0.0.1", 0), null, eventLoop);
   private final Map<LogCursor, Consumer<LogRecord>> handlersByCursor = new LinkedHashMap<>();
   private final BrokerLog log;
 

@@ -1,5 +1,6 @@
 package dev.ridethrough.cli.cluster;
 
+import dev.ridethrough.cli.node.BrokerCommand;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.util.List;
 import java.util.Optional;
@@ -21,14 +22,21 @@ public final class ClusterCommand {
       name = "start-node",
       description = "Starts a dead node again, also without its directory.")
   void startNode(
-      @Mixin DirectoryOption directoryOption, @Parameters(paramLabel = "ID") String nodeId)
+      @Mixin DirectoryOption directoryOption,
+      @Parameters(paramLabel = "ID") String nodeId,
+      @Option(
+              names = BrokerCommand.TRUST_DISK_OPTION,
+              description = BrokerCommand.TRUST_DISK_DESCRIPTION)
+          boolean trustsDisk)
       throws InterruptedException {
     ClusterDirectory directory = directoryOption.openDirectory();
     List<NodeEntry> nodes = List.of(directory.readDescriptor().requireNode(nodeId));
     ClusterLauncher launcher = new ClusterLauncher(directory);
+    if (trustsDisk && nodes.getFirst().role() == NodeRole.BROKER) {
+      launcher.addNodeArgument(BrokerCommand.TRUST_DISK_OPTION);
+    }
     launcher.startNodes(nodes);
-    if (launcher.canBecomeReady(nodes.getFirst())) {
-      launcher.awaitReady(nodes);
+    if (launcher.awaitReadyIfPossible(nodes.getFirst())) {
       System.out.println(nodeId + " is ready.");
     } else {
       System.out.println(nodeId + " is running, and gets ready once more brokers are running.");
@@ -66,6 +74,7 @@ public final class ClusterCommand {
   @Command(name = "restart", description = "Drains and restarts the nodes, one at a time.")
   void restartNodes(@Mixin DirectoryOption directoryOption) throws InterruptedException {
     ClusterDirectory directory = directoryOption.openDirectory();
+    directory.requireOldReleaseStopped();
     ClusterDescriptor cluster = directory.readDescriptor();
     for (NodeEntry node : cluster.nodes()) {
       if (NodeProcesses.findProcess(node).map(NodeProcesses::isPaused).orElse(true)) {

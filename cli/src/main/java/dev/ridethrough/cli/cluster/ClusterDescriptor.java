@@ -1,9 +1,7 @@
 package dev.ridethrough.cli.cluster;
 
-import dev.ridethrough.cli.broker.BrokerTopology;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.Endpoint;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -20,7 +18,8 @@ public record ClusterDescriptor(
     String idPrefix,
     int basePort,
     LaunchSettings settings) {
-  static final int FORMAT_VERSION = 1;
+  /** In version 1, the brokers are Kafka. */
+  static final int FORMAT_VERSION = 2;
 
   public List<NodeEntry> listNodes(NodeRole role) {
     return nodes.stream().filter(node -> node.role() == role).toList();
@@ -39,11 +38,6 @@ public record ClusterDescriptor(
             () ->
                 new ConfigurationException(
                     "there is no node %s; `cluster status` lists the nodes".formatted(nodeId)));
-  }
-
-  BrokerTopology createTopology() {
-    return new BrokerTopology(
-        Arrays.stream(bootstrapServers.split(",")).map(Endpoint::parseEndpoint).toList());
   }
 
   List<Endpoint> listBootstrapServers() {

@@ -3,6 +3,7 @@ package dev.ridethrough.cli.cluster;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.ridethrough.migration.Migration;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.JsonFiles;
 import java.io.IOException;
@@ -16,6 +17,8 @@ import java.util.function.UnaryOperator;
 
 /** A cluster's directory: cluster.json, one subdirectory per node, logs and witness files. */
 public final class ClusterDirectory {
+  private record Header(int formatVersion) {}
+
   private final Path directory;
 
   private ClusterDirectory(Path directory) {
@@ -49,6 +52,7 @@ public final class ClusterDirectory {
       Function<Optional<ClusterDescriptor>, ClusterDescriptor> update) {
     try (FileChannel lockFile = FileChannel.open(directory.resolve(".lock"), CREATE, WRITE);
         var _ = lockFile.lock()) {
+      requireOldReleaseStopped();
       ClusterDescriptor descriptor = resolveDataDirectories(update.apply(findDescriptor()));
       JsonFiles.writeFile(getDescriptorFile(), ClusterDescriptor.FORMAT_VERSION, descriptor);
       return descriptor;
@@ -62,6 +66,31 @@ public final class ClusterDirectory {
       UnaryOperator<ClusterDescriptor> resumer, Supplier<ClusterDescriptor> creator) {
     return updateDescriptor(
         stored -> stored.filter(ClusterDescriptor::hasEverStarted).map(resumer).orElseGet(creator));
+  }
+
+  /**
+   * Throws {@link ConfigurationException} if this directory is of release 0.1.0, and that still
+   * runs.
+   */
+  void requireOldReleaseStopped() {
+    if (JsonFiles.readFile(getDescriptorFile(), ClusterDescriptor.FORMAT_VERSION, Header.class)
+        .filter(header -> header.formatVersion() == 1)
+        .isEmpty()) {
+      return;
+    }
+    ClusterDescriptor cluster = readDescriptor();
+    for (NodeEntry node : cluster.nodes()) {
+      if (NodeProcesses.findProcess(node).isPresent()) {
+        throw new ConfigurationException(
+            "%s still runs release 0.1.0; run `cluster stop` on all machines before you start this release"
+                .formatted(node.id()));
+      }
+    }
+    LaunchSettings settings = cluster.settings();
+    if (!cluster.listNodes(NodeRole.BROKER).isEmpty()
+        || (settings.credentialsDir() != null && settings.kafkaConfigFile() == null)) {
+      Migration.requireOldBrokersStopped(cluster.bootstrapServers(), settings.loadCredentials());
+    }
   }
 
   /** Returns the rotated file of the node's log messages. */
@@ -82,6 +111,10 @@ public final class ClusterDirectory {
   private Optional<ClusterDescriptor> findDescriptor() {
     return JsonFiles.readFile(
             getDescriptorFile(), ClusterDescriptor.FORMAT_VERSION, ClusterDescriptor.class)
+        .map(
+            cluster ->
+                cluster.mapNodes(
+                    node -> node.withUrl(cluster.settings().formatUrl(node.getEndpoint().port()))))
         .map(this::resolveDataDirectories);
   }
 

@@ -1,13 +1,9 @@
 package dev.ridethrough.cli.cluster;
 
-import dev.ridethrough.cli.broker.BrokerDisk;
-import dev.ridethrough.cli.broker.BrokerTopology;
 import dev.ridethrough.runtime.config.ConfigurationException;
-import dev.ridethrough.runtime.config.LogSwitch;
 import dev.ridethrough.runtime.node.NodeDrain;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,6 +17,7 @@ import java.util.stream.Stream;
 public final class ClusterLauncher {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration DEGRADED_READY_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
 
   /** A process that has just been killed may hold its ports for a moment. */
@@ -36,6 +33,7 @@ public final class ClusterLauncher {
 
   private final ClusterDirectory directory;
   private final Lifetime lifetime;
+  private final List<String> extraArguments = new ArrayList<>();
   private boolean shutDown;
 
   ClusterLauncher(ClusterDirectory directory) {
@@ -89,25 +87,37 @@ public final class ClusterLauncher {
     }
   }
 
-  /** Returns false if too many of this machine's controllers are down for the node to get ready. */
-  boolean canBecomeReady(NodeEntry startedNode) {
+  /**
+   * Like {@link #awaitReady}, but returns false if the node may be waiting for a broker that is
+   * down.
+   */
+  boolean awaitReadyIfPossible(NodeEntry node) throws InterruptedException {
     ClusterDescriptor cluster = directory.readDescriptor();
-    BrokerTopology topology = cluster.createTopology();
     long downCount =
         cluster.listNodes(NodeRole.BROKER).stream()
-            .filter(node -> topology.listControllers().contains(node.getEndpoint()))
             .filter(
-                node -> NodeProcesses.findProcess(node).map(NodeProcesses::isPaused).orElse(true))
+                broker ->
+                    NodeProcesses.findProcess(broker).map(NodeProcesses::isPaused).orElse(true))
             .count();
-    if (LogSwitch.usesStore() && startedNode.role() == NodeRole.BROKER) {
-      return downCount == 0;
+    if (downCount == 0
+        || (downCount == 1
+            && cluster.listBootstrapServers().size() > 2
+            && node.role() != NodeRole.BROKER)) {
+      awaitReady(List.of(node));
+      return true;
     }
-    boolean needsRefill =
-        startedNode.role() == NodeRole.BROKER
-            && BrokerDisk.isBehindWitness(
-                Path.of(startedNode.dataDir()), directory.getWitnessFile(startedNode));
-    long unusableCount = downCount + (needsRefill ? 1 : 0);
-    return topology.listControllers().size() - unusableCount >= topology.getQuorumSize();
+    // A broker without proof of its disk needs all other voters.
+    try (ReadinessProbe probe = new ReadinessProbe(cluster)) {
+      boolean isReady =
+          downCount == 1 && Polling.waitUntil(DEGRADED_READY_TIMEOUT, () -> probe.isReady(node));
+      requireRunning(cluster.requireNode(node.id()));
+      return isReady;
+    }
+  }
+
+  /** Adds an argument for the nodes that this launcher starts. It is not stored. */
+  void addNodeArgument(String argument) {
+    extraArguments.add(argument);
   }
 
   /** Sends SIGKILL. Nothing is lost, because brokers sync every append and no other node stores. */
@@ -165,7 +175,8 @@ public final class ClusterLauncher {
           if (NodeProcesses.findProcess(cluster.requireNode(node.id())).isPresent()) {
             return cluster;
           }
-          Process process = NodeProcesses.spawnProcess(directory, cluster, node, lifetime);
+          Process process =
+              NodeProcesses.spawnProcess(directory, cluster, node, lifetime, extraArguments);
           processes.add(process);
           return cluster.mapNodes(
               entry -> entry.id().equals(node.id()) ? entry.withPid(process.pid()) : entry);
@@ -175,8 +186,8 @@ public final class ClusterLauncher {
 
   private void awaitListening(NodeEntry node, Process process) throws InterruptedException {
     Polling.waitUntil(
-        START_TIMEOUT, () -> !process.isAlive() || Ports.isListening(node.getStartupEndpoint()));
-    if (!process.isAlive() || !Ports.isListening(node.getStartupEndpoint())) {
+        START_TIMEOUT, () -> !process.isAlive() || Ports.isListening(node.getEndpoint()));
+    if (!process.isAlive() || !Ports.isListening(node.getEndpoint())) {
       throw createStartFailure(node);
     }
   }

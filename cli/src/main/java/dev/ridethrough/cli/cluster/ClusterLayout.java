@@ -3,7 +3,6 @@ package dev.ridethrough.cli.cluster;
 import dev.ridethrough.runtime.config.BrokerPorts;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.Endpoint;
-import dev.ridethrough.runtime.config.LogSwitch;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -73,11 +72,7 @@ public final class ClusterLayout {
             .max()
             .orElse(0);
     String id = descriptor.idPrefix() + role.getCommandName() + "-" + index;
-    String httpScheme = descriptor.settings().credentialsDir() == null ? "http" : "https";
-    String url =
-        (role == NodeRole.BROKER && !LogSwitch.usesStore() ? "kafka" : httpScheme)
-            + "://"
-            + new Endpoint(descriptor.settings().host(), port);
+    String url = descriptor.settings().formatUrl(port);
     String rack = descriptor.racks().get(index % descriptor.racks().size());
     return new NodeEntry(id, role, rack, null, url, id);
   }

@@ -1,5 +1,6 @@
 package dev.ridethrough.cli.cluster;
 
+import dev.ridethrough.runtime.config.Endpoint;
 import dev.ridethrough.runtime.security.Credentials;
 import java.nio.file.Path;
 import java.util.Map;
@@ -24,6 +25,10 @@ public record LaunchSettings(
 
   public static final LaunchSettings LOOPBACK =
       new LaunchSettings(LOOPBACK_HOST, LOOPBACK_HOST, null, null, null, Map.of());
+
+  String formatUrl(int port) {
+    return (credentialsDir == null ? "http://" : "https://") + new Endpoint(host, port);
+  }
 
   @Nullable Credentials loadCredentials() {
     return credentialsDir == null ? null : Credentials.loadCredentials(Path.of(credentialsDir));

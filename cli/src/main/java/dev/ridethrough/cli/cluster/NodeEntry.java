@@ -1,6 +1,6 @@
 package dev.ridethrough.cli.cluster;
 
-import dev.ridethrough.cli.broker.BrokerTopology;
+import dev.ridethrough.runtime.config.BrokerPorts;
 import dev.ridethrough.runtime.config.Endpoint;
 import java.net.URI;
 import java.util.List;
@@ -22,24 +22,23 @@ public record NodeEntry(
     return new NodeEntry(id, role, rack, pid, url, newDataDir);
   }
 
+  NodeEntry withUrl(String newUrl) {
+    return new NodeEntry(id, role, rack, pid, newUrl, dataDir);
+  }
+
   Endpoint getEndpoint() {
     return Endpoint.parseEndpoint(URI.create(url).getAuthority());
   }
 
   int getTransportPort() {
-    return getEndpoint().port() + 1;
-  }
-
-  /** Returns the endpoint that accepts connections once the process has checked its options. */
-  Endpoint getStartupEndpoint() {
-    return url.startsWith("kafka:")
-        ? BrokerTopology.getWitnessEndpoint(getEndpoint())
-        : getEndpoint();
+    return role == NodeRole.BROKER
+        ? BrokerPorts.getTransportEndpoint(getEndpoint()).port()
+        : getEndpoint().port() + 1;
   }
 
   List<Endpoint> listEndpoints() {
     return role == NodeRole.BROKER
-        ? BrokerTopology.listEndpoints(getEndpoint())
+        ? BrokerPorts.listEndpoints(getEndpoint())
         : List.of(getEndpoint(), getEndpoint().withPort(getTransportPort()));
   }
 }

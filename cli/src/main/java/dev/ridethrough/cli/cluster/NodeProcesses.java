@@ -2,7 +2,6 @@ package dev.ridethrough.cli.cluster;
 
 import dev.ridethrough.cli.cluster.ClusterLauncher.Lifetime;
 import dev.ridethrough.cli.config.LoggingConfigurator;
-import dev.ridethrough.runtime.config.LogSwitch;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,8 +23,13 @@ final class NodeProcesses {
 
   /** Starts the node with this process's environment. Each launcher in between calls exec. */
   static Process spawnProcess(
-      ClusterDirectory directory, ClusterDescriptor cluster, NodeEntry node, Lifetime lifetime) {
+      ClusterDirectory directory,
+      ClusterDescriptor cluster,
+      NodeEntry node,
+      Lifetime lifetime,
+      List<String> extraArguments) {
     List<String> command = buildCommand(directory, cluster, node);
+    command.addAll(extraArguments);
     if (lifetime == Lifetime.DETACHED) {
       command.addFirst(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
     }
@@ -40,11 +44,7 @@ final class NodeProcesses {
     // Only cluster.json configures the node, whichever shell starts it again.
     environment
         .keySet()
-        .removeIf(
-            name ->
-                name.startsWith("RIDETHROUGH_")
-                    && !name.endsWith("JAVA_OPTIONS")
-                    && !name.equals(LogSwitch.VARIABLE));
+        .removeIf(name -> name.startsWith("RIDETHROUGH_") && !name.endsWith("JAVA_OPTIONS"));
     environment.merge(
         "RIDETHROUGH_JAVA_OPTIONS",
         String.join(" ", sizeOptions),
@@ -113,9 +113,7 @@ final class NodeProcesses {
     }
     if (node.role() != NodeRole.BROKER) {
       addOption(command, "--transport-port", node.getTransportPort());
-    } else if (cluster.listNodes(NodeRole.BROKER).size()
-        == cluster.createTopology().brokers().size()) {
-      // Across machines, this directory would be rolled back together with the broker's.
+    } else {
       addOption(command, "--witness-file", directory.getWitnessFile(node));
     }
     return command;

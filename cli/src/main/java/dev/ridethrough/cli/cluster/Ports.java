@@ -4,6 +4,7 @@ import dev.ridethrough.runtime.config.Endpoint;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.List;
 import java.util.Optional;
 
 /** Probes the ports of this machine's nodes. */
@@ -12,9 +13,13 @@ public final class Ports {
 
   private Ports() {}
 
-  /** Returns why one of the node's ports cannot be bound, or nothing if all can. */
+  /**
+   * Returns why one of the node's ports cannot be bound, or nothing if all can. A broker's
+   * migration port is left out, because a user's Kafka may have taken it over.
+   */
   public static Optional<String> findConflict(NodeEntry node, LaunchSettings settings) {
-    for (Endpoint endpoint : node.listEndpoints()) {
+    for (Endpoint endpoint :
+        List.of(node.getEndpoint(), node.getEndpoint().withPort(node.getTransportPort()))) {
       Endpoint listen = endpoint.withHost(settings.listenHost());
       try (ServerSocket socket = new ServerSocket()) {
         socket.bind(listen.resolveAddress());

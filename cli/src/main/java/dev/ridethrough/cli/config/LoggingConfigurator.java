@@ -24,7 +24,7 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
 
   /** These warn many times a second while a peer is down, which they recover from unaided. */
   private static final List<String> RETRYING_LOGGERS =
-      List.of("org.apache.kafka.clients", "io.microraft", "kafka.server.ReplicaFetcherThread");
+      List.of("org.apache.kafka.clients", "io.microraft");
 
   @Override
   public ExecutionStatus configure(LoggerContext context) {

@@ -27,7 +27,7 @@ public final class NodeOptions {
       paramLabel = "HOST:PORT",
       required = true,
       description =
-          "Where to serve HTTP. A broker serves Kafka there, and also binds PORT+3 and PORT+6.")
+          "Where to serve HTTP. A broker also binds PORT+6 for messages from other nodes.")
   private Endpoint listen;
 
   @Option(
@@ -48,7 +48,9 @@ public final class NodeOptions {
       paramLabel = "HOST:PORT",
       split = ",",
       required = true,
-      description = "The Kafka brokers. Every broker needs the same list, in the same order.")
+      description =
+          "The brokers, or your own Kafka. The first three found a new cluster, so they need the"
+              + " same list.")
   private List<Endpoint> bootstrapServers;
 
   @Option(

@@ -24,7 +24,7 @@ class ClusterDirectoryFormatTest {
                 NodeRole.BROKER,
                 "rack-0",
                 4242L,
-                "kafka://127.0.0.1:8100",
+                "http://127.0.0.1:8100",
                 root.resolve("broker-0").toString()),
             new NodeEntry(
                 "worker-0",

@@ -68,7 +68,7 @@ public final class BrokerServer {
     transport =
         new NettyTransport(
             BrokerPorts.getTransportEndpoint(config.listen()),
-            config.advertise().host(),
+            BrokerPorts.getTransportEndpoint(config.advertise()),
             config.credentials(),
             storeLoop);
   }

@@ -1,26 +1,29 @@
 package dev.ridethrough.runtime.broker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.config.Endpoint;
 import dev.ridethrough.runtime.config.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.UUID;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Names a broker's directory in volatile memory. A voter records its latest write there, which
  * proves after a process crash that the disk is current. A reboot, or a new file, leaves it without
  * proof.
- *
- * @param address the broker's address, so that a copy of the file never shares the original's
- *     directory
  */
-record WitnessDirectory(@Nullable String address, @Nullable String directory) {
-  /** Version 1 has neither field. */
+record WitnessDirectory(@Nullable String directory) {
+  /** Version 1 has no directory. */
   private static final int FORMAT_VERSION = 2;
 
   private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+  private static final Path NETWORK_NAMESPACE = Path.of("/proc/self/ns/net");
 
   /**
    * Returns the directory that {@code file} names, or a new one. Returns null without shared
@@ -31,7 +34,9 @@ record WitnessDirectory(@Nullable String address, @Nullable String directory) {
       return null;
     }
     WitnessDirectory stored = readFile(file);
-    if (address.equals(stored.address) && stored.directory != null) {
+    String prefix = formatPrefix(address);
+    if (stored.directory != null
+        && stored.directory.startsWith(SHARED_MEMORY.resolve(prefix).toString())) {
       Path directory = Path.of(stored.directory);
       // After a reboot, another user may have taken the name.
       if (Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)
@@ -39,14 +44,32 @@ record WitnessDirectory(@Nullable String address, @Nullable String directory) {
         return directory;
       }
     }
-    Path directory = Files.createTempDirectory(SHARED_MEMORY, "ridethrough-witness-");
-    JsonFiles.writeFile(file, FORMAT_VERSION, new WitnessDirectory(address, directory.toString()));
+    Path directory = Files.createTempDirectory(SHARED_MEMORY, prefix);
+    // An earlier directory would vouch for its disk, if that replaced this one later.
+    try (var directories = Files.newDirectoryStream(SHARED_MEMORY, prefix + "*")) {
+      for (Path earlier : directories) {
+        if (!earlier.equals(directory)
+            && Files.getOwner(earlier, LinkOption.NOFOLLOW_LINKS)
+                .equals(Files.getOwner(directory))) {
+          Utils.delete(earlier.toFile());
+        }
+      }
+    }
+    JsonFiles.writeFile(file, FORMAT_VERSION, new WitnessDirectory(directory.toString()));
     return directory;
+  }
+
+  /** Each network namespace has loopback addresses of its own. */
+  private static String formatPrefix(String address) throws IOException {
+    boolean isScoped =
+        Endpoint.parseEndpoint(address).isLoopback() && Files.isSymbolicLink(NETWORK_NAMESPACE);
+    String key = isScoped ? address + Files.readSymbolicLink(NETWORK_NAMESPACE) : address;
+    return "ridethrough-witness-" + UUID.nameUUIDFromBytes(key.getBytes(UTF_8)) + "-";
   }
 
   /** A corrupt file costs only the proof. */
   private static WitnessDirectory readFile(Path file) {
-    WitnessDirectory absent = new WitnessDirectory(null, null);
+    WitnessDirectory absent = new WitnessDirectory(null);
     try {
       return JsonFiles.readFile(file, FORMAT_VERSION, WitnessDirectory.class).orElse(absent);
     } catch (ConfigurationException _) {

@@ -29,12 +29,12 @@ public final class EndpointSettings {
 
   private final NodeConfig config;
   private final List<ExternalCluster> clusters;
-  private final BooleanSupplier hasKafkaLog;
+  private final BooleanSupplier hasBrokerLog;
 
   /** Each file holds the client properties of one cluster, with its {@code bootstrap.servers}. */
   public EndpointSettings(
-      NodeConfig config, List<Path> externalConfigFiles, BooleanSupplier hasKafkaLog) {
-    this.hasKafkaLog = hasKafkaLog;
+      NodeConfig config, List<Path> externalConfigFiles, BooleanSupplier hasBrokerLog) {
+    this.hasBrokerLog = hasBrokerLog;
     this.config = config;
     this.clusters = externalConfigFiles.stream().map(EndpointSettings::readCluster).toList();
     if (clusters.stream().filter(ExternalCluster::isDefault).count() > 1) {
@@ -49,7 +49,7 @@ public final class EndpointSettings {
    */
   public KafkaClientSettings chooseSettings(KafkaEndpoint endpoint) {
     String servers = endpoint.bootstrapServers();
-    if (servers == null) {
+    if (servers == null || namesOurBrokers(servers)) {
       return chooseDefaultSettings(endpoint);
     }
     Map<String, Object> properties = new HashMap<>();
@@ -61,19 +61,25 @@ public final class EndpointSettings {
     return new KafkaClientSettings(properties);
   }
 
+  /** The brokers of release 0.1.0 were Kafka, so a job may name them. */
+  private boolean namesOurBrokers(String servers) {
+    return hasBrokerLog.getAsBoolean()
+        && parseServers(config.bootstrapServers()).containsAll(parseServers(servers));
+  }
+
   private KafkaClientSettings chooseDefaultSettings(KafkaEndpoint endpoint) {
     Optional<ExternalCluster> cluster =
         clusters.stream().filter(ExternalCluster::isDefault).findFirst();
     if (cluster.isPresent()) {
       return new KafkaClientSettings(cluster.get().properties);
     }
-    if (hasKafkaLog.getAsBoolean()) {
+    if (!hasBrokerLog.getAsBoolean()) {
       return KafkaClientSettings.fromNodeConfig(config);
     }
     throw new ConfigurationException(
-        ("topic=%s has no bootstrap_servers, and this cluster's brokers are not Kafka; name the"
-             + " servers in the job file, or give the gateways an --external-kafka-config file with"
-             + " %s=true")
+        ("topic=%s has no bootstrap_servers, or names this cluster's brokers, which are not Kafka;"
+             + " name its servers in the job file, or give the gateways an --external-kafka-config"
+             + " file with %s=true")
             .formatted(endpoint.topic(), DEFAULT_KEY));
   }
 

@@ -2,7 +2,6 @@ package dev.ridethrough.runtime.kafka;
 
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.NodeConfig;
-import dev.ridethrough.runtime.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,39 +58,24 @@ public final class KafkaClientSettings {
           "");
 
   private final Map<String, ?> connectionProperties;
-  private final boolean external;
 
   /** Takes {@code bootstrap.servers} and any security properties. */
   public KafkaClientSettings(Map<String, ?> connectionProperties) {
-    this(connectionProperties, true);
-  }
-
-  private KafkaClientSettings(Map<String, ?> connectionProperties, boolean external) {
     this.connectionProperties = Map.copyOf(connectionProperties);
-    this.external = external;
   }
 
   public static KafkaClientSettings fromNodeConfig(NodeConfig config) {
-    return fromConnection(
-        config.bootstrapServers(), config.credentials(), config.kafkaConfigFile());
+    return fromConnection(config.bootstrapServers(), config.kafkaConfigFile());
   }
 
-  /** Uses {@code kafkaConfigFile} for an external cluster, and otherwise {@code credentials}. */
-  public static KafkaClientSettings fromConnection(
-      String bootstrapServers, @Nullable Credentials credentials, @Nullable Path kafkaConfigFile) {
+  static KafkaClientSettings fromConnection(
+      String bootstrapServers, @Nullable Path kafkaConfigFile) {
     Map<String, Object> properties = new HashMap<>();
     if (kafkaConfigFile != null) {
       properties.putAll(readProperties(kafkaConfigFile));
-    } else if (credentials != null) {
-      properties.putAll(SharedSslEngineFactory.createClientProperties(credentials.getSslContext()));
     }
     properties.put("bootstrap.servers", bootstrapServers);
-    return new KafkaClientSettings(properties, kafkaConfigFile != null);
-  }
-
-  /** Returns whether the brokers are not known to be ours. */
-  boolean isExternal() {
-    return external;
+    return new KafkaClientSettings(properties);
   }
 
   /**
@@ -118,7 +102,7 @@ public final class KafkaClientSettings {
     raiseProperty(properties, REQUEST_TIMEOUT_KEY, timeoutMillis);
     raiseProperty(properties, "socket.connection.setup.timeout.max.ms", timeoutMillis);
     raiseProperty(properties, API_TIMEOUT_KEY, MIN_DISTANT_API_TIMEOUT_MILLIS);
-    return new KafkaClientSettings(properties, external);
+    return new KafkaClientSettings(properties);
   }
 
   public Duration getRequestTimeout() {

@@ -22,7 +22,6 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,9 +36,7 @@ public final class KafkaLog implements Log, AutoCloseable {
   private final LogAppender appender;
   private final RetryingAdmin retryingAdmin;
   private final Map<ReadClass, List<LogFetcher>> fetchers = new EnumMap<>(ReadClass.class);
-
-  /** Null on our own brokers, whose followers accept any start offset. */
-  private final @Nullable BatchBoundaryFinder boundaryFinder;
+  private final BatchBoundaryFinder boundaryFinder;
 
   /**
    * @param agentExecutor runs callbacks on the agent's thread
@@ -51,7 +48,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     this.recordListener = recordListener;
     appender = new LogAppender(settings);
     retryingAdmin = new RetryingAdmin(settings);
-    boundaryFinder = settings.isExternal() ? new BatchBoundaryFinder(settings) : null;
+    boundaryFinder = new BatchBoundaryFinder(settings);
   }
 
   @Override
@@ -96,10 +93,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     TopicPartition topicPartition = toTopicPartition(partition);
     callAdmin(
         admin -> {
-          long startOffset =
-              boundaryFinder == null
-                  ? maxOffset
-                  : boundaryFinder.findBatchStart(admin, topicPartition, maxOffset);
+          long startOffset = boundaryFinder.findBatchStart(admin, topicPartition, maxOffset);
           RecordsToDelete records = RecordsToDelete.beforeOffset(startOffset);
           admin.deleteRecords(Map.of(topicPartition, records)).all().get();
           return listOffset(admin, partition, OffsetSpec.earliest());
@@ -159,9 +153,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     fetchers.values().forEach(classFetchers -> classFetchers.forEach(LogFetcher::close));
     appender.close();
     retryingAdmin.close();
-    if (boundaryFinder != null) {
-      boundaryFinder.close();
-    }
+    boundaryFinder.close();
   }
 
   private LogFetcher selectFetcher(TopicPartition partition, ReadClass readClass) {

@@ -132,7 +132,6 @@ final class LogFetcher implements AutoCloseable {
   private void reportRecords(Map<KafkaCursor, List<LogRecord>> fetchedRecords) {
     if (!fetchedRecords.isEmpty()) {
       recordListener.run();
-      for (List<LogRecord> records : fetchedRecords.values()) {}
       waitForFullCursors(fetchedRecords.keySet());
     }
   }

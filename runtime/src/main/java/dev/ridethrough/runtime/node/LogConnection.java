@@ -8,7 +8,6 @@ import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.runtime.config.BrokerPorts;
 import dev.ridethrough.runtime.config.Endpoint;
-import dev.ridethrough.runtime.config.LogSwitch;
 import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.KafkaLog;
@@ -43,7 +42,7 @@ final class LogConnection implements Agent, AutoCloseable {
     this.eventLoop = eventLoop;
     this.transport = transport;
     log = new DeferredLog(eventLoop, BlockClient.FETCH_LIMIT_BYTES);
-    if (config.kafkaConfigFile() != null || !LogSwitch.usesStore()) {
+    if (config.kafkaConfigFile() != null) {
       connectKafka();
     } else if (config.credentials() != null) {
       connectBrokers();
@@ -56,10 +55,6 @@ final class LogConnection implements Agent, AutoCloseable {
 
   Log getLog() {
     return log;
-  }
-
-  boolean isKafka() {
-    return kafkaLog != null;
   }
 
   @Nullable BrokerLog findBrokerLog() {

@@ -27,7 +27,7 @@ public final class NodeRuntime implements AutoCloseable {
     transport =
         new NettyTransport(
             config.listen().withPort(config.transportPort()),
-            config.advertise().host(),
+            config.advertise().withPort(0),
             config.credentials(),
             eventLoop);
     SecureRandom seeds = new SecureRandom();
@@ -56,11 +56,6 @@ public final class NodeRuntime implements AutoCloseable {
   /** Returns the environment, for one thread: the caller's until the agent starts. */
   public NodeEnvironment getEnvironment() {
     return environment;
-  }
-
-  /** Callable from any thread. */
-  public boolean hasKafkaLog() {
-    return log.isKafka();
   }
 
   /** Returns null on Kafka, and until a bootstrap server has answered. Callable from any thread. */

@@ -79,26 +79,6 @@ public final class Credentials {
     return rights.contains(AccessRight.ADMIN) ? EnumSet.allOf(AccessRight.class) : rights;
   }
 
-  /**
-   * Returns a Kafka broker's settings for mutual TLS. Host names are not compared: the CA signs
-   * only this cluster's node certificate, and machines may be added.
-   */
-  public Map<String, String> getKafkaTlsProperties() {
-    return Map.of(
-        "ssl.keystore.type",
-        "PKCS12",
-        "ssl.keystore.location",
-        directory.resolve(KEY_STORE_FILE).toString(),
-        "ssl.keystore.password",
-        KEY_STORE_PASSWORD,
-        "ssl.truststore.type",
-        "PEM",
-        "ssl.truststore.location",
-        directory.resolve(CA_CERTIFICATE_FILE).toString(),
-        "ssl.endpoint.identification.algorithm",
-        "");
-  }
-
   private static String readToken(Path file) throws IOException {
     String token = Files.readString(file).strip();
     if (token.length() < MIN_TOKEN_LENGTH) {

@@ -6,6 +6,7 @@ import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.Endpoint;
 import dev.ridethrough.runtime.security.Credentials;
+import io.helidon.webserver.http.Handler;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
@@ -69,27 +70,29 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /**
    * Binds {@code listen}, whose port may be 0.
    *
+   * @param advertise how other nodes reach it; the port 0 means the bound one
    * @param credentials enables mutual TLS
    * @param agentExecutor runs the handlers on the agent's thread
    */
   public NettyTransport(
       Endpoint listen,
-      String advertisedHost,
+      Endpoint advertise,
       @Nullable Credentials credentials,
       Executor agentExecutor) {
-    this(listen, advertisedHost, credentials, agentExecutor, TransportLimits.fromHeapSize());
+    this(listen, advertise, credentials, agentExecutor, TransportLimits.fromHeapSize());
   }
 
   NettyTransport(
       Endpoint listen,
-      String advertisedHost,
+      Endpoint advertise,
       @Nullable Credentials credentials,
       Executor agentExecutor,
       TransportLimits limits) {
     this.credentials = credentials;
     this.limits = limits;
     dispatcher = new MessageDispatcher(agentExecutor);
-    ownAddress = new Endpoint(advertisedHost, bindServer(listen)).toString();
+    int boundPort = bindServer(listen);
+    ownAddress = (advertise.port() == 0 ? advertise.withPort(boundPort) : advertise).toString();
   }
 
   /** Returns the address by which other nodes send to this one. */

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No test opens a connection. */
 class EndpointSettingsTest {
@@ -48,10 +50,12 @@ class EndpointSettingsTest {
         .hasMessageContaining("has no bootstrap.servers");
   }
 
-  @Test
-  void usesOnlyAMarkedFileAsTheDefaultWithoutAKafkaLog() throws IOException {
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "log.invalid:1")
+  void usesOnlyAMarkedFileAsTheDefaultWithoutAKafkaLog(String jobServers) throws IOException {
     hasKafkaLog = false;
-    KafkaEndpoint endpoint = new KafkaEndpoint("topic", null);
+    KafkaEndpoint endpoint = new KafkaEndpoint("topic", jobServers);
     assertThatThrownBy(
             () -> createSettings("bootstrap.servers=a.invalid:1").chooseSettings(endpoint))
         .hasMessageContaining("topic=topic has no bootstrap_servers");
@@ -68,6 +72,6 @@ class EndpointSettingsTest {
     return new EndpointSettings(
         new NodeConfig("node", "rack", listen, listen, 0, "log.invalid:1", null, logFile),
         List.of(Files.writeString(directory.resolve("external"), externalProperties)),
-        () -> hasKafkaLog);
+        () -> !hasKafkaLog);
   }
 }

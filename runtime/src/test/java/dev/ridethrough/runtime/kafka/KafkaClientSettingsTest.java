@@ -66,7 +66,7 @@ class KafkaClientSettingsTest {
   void refusesAFileWithAnUnusableProperty(String property, @TempDir Path directory)
       throws IOException {
     Path file = Files.writeString(directory.resolve("kafka.properties"), property);
-    assertThatThrownBy(() -> KafkaClientSettings.fromConnection("a.invalid:1", null, file))
+    assertThatThrownBy(() -> KafkaClientSettings.fromConnection("a.invalid:1", file))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContainingAll(file.toString(), property.substring(0, property.indexOf('=')));
   }

@@ -47,7 +47,9 @@ class NettyTransportTest {
     }
 
     Peer(TransportLimits limits, Credentials credentials, Executor executor) {
-      transport = new NettyTransport(new Endpoint(HOST, 0), HOST, credentials, executor, limits);
+      transport =
+          new NettyTransport(
+              new Endpoint(HOST, 0), new Endpoint(HOST, 0), credentials, executor, limits);
       transport.setHandler(Channel.BACKUP, this);
       transports.add(transport);
     }
@@ -190,7 +192,7 @@ class NettyTransportTest {
   @Test
   void namesOccupiedPort() {
     Endpoint occupied = new Endpoint(HOST, getPort(new Peer()));
-    assertThatThrownBy(() -> new NettyTransport(occupied, HOST, null, Runnable::run))
+    assertThatThrownBy(() -> new NettyTransport(occupied, occupied, null, Runnable::run))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining(occupied.toString());
   }

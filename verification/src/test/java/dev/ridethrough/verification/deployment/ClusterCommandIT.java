@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
@@ -52,8 +51,7 @@ class ClusterCommandIT {
   @Test
   void warmsUpOnlyWithoutJobsAndLeavesNoJobOrTopic() {
     Map<String, String> environment = Map.of("RIDETHROUGH_SKIP_WARM_UP", "false");
-    try (LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(0, 1, 1, 1));
-        Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
+    try (LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(0, 1, 1, 1))) {
       cluster.runClusterCommand("start", List.of("--workers=1"), environment).requireSuccess();
 
       Path logDirectory = cluster.getDataDirectory().resolve("logs");
@@ -69,13 +67,8 @@ class ClusterCommandIT {
           "the deletion of the topics",
           Duration.ofSeconds(20),
           () ->
-              admin
-                  .listTopics()
-                  .names()
-                  .toCompletionStage()
-                  .toCompletableFuture()
-                  .join()
-                  .equals(Set.of("ridethrough.control")));
+              cluster.getClient(cluster.getNode("broker-0")).sumMetric("ridethrough_broker_topics")
+                  == 1);
 
       gateway.submitJob(CountingJob.YAML).requireStatus(201);
       cluster.runClusterCommand("start", List.of("--workers=2"), environment).requireSuccess();

@@ -10,6 +10,7 @@ import dev.ridethrough.verification.cluster.PortRange;
 import dev.ridethrough.verification.cluster.StockKafka;
 import dev.ridethrough.verification.http.ApiClient;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,9 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -132,8 +131,8 @@ class SecureClusterIT {
   }
 
   @Test
-  void requiresTokenOnWorkersAndGateways() {
-    for (String role : List.of("worker", "gateway")) {
+  void requiresTokenOnEveryRole() {
+    for (String role : List.of("worker", "gateway", "broker")) {
       URI url = machines.getFirst().getUrl(role);
       ApiClient anonymous =
           new ApiClient(url, new Credentials(null, credentials.resolve("ca.pem")));
@@ -145,25 +144,14 @@ class SecureClusterIT {
   }
 
   @Test
-  void refusesKafkaClientWithoutCertificate() {
-    Map<String, Object> properties =
-        Map.of(
-            "bootstrap.servers",
-            Machine.formatBootstrapServers(ports.getBasePort()),
-            "security.protocol",
-            "SSL",
-            "ssl.truststore.type",
-            "PEM",
-            "ssl.truststore.location",
-            credentials.resolve("ca.pem").toString(),
-            "request.timeout.ms",
-            3000,
-            "default.api.timeout.ms",
-            3000);
-    try (Admin admin = Admin.create(properties)) {
-      assertThatThrownBy(() -> admin.listTopics().names().get())
-          .isInstanceOf(ExecutionException.class);
-    }
+  void refusesBrokerConnectionWithoutCertificate() {
+    URI transportUrl = URI.create("https://127.0.0.1:" + (ports.getBasePort() + 6));
+    assertThatThrownBy(() -> createClient(transportUrl, "admin").sendGet("/"))
+        .isInstanceOf(UncheckedIOException.class);
+    Waits.waitUntil(
+        "the refusal",
+        Duration.ofSeconds(30),
+        () -> machines.getFirst().readLog("broker").contains("Empty client certificate chain"));
   }
 
   @Test

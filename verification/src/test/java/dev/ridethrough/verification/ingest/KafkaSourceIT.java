@@ -56,7 +56,7 @@ class KafkaSourceIT {
     cluster =
         LocalCluster.startCluster(
             ClusterOptions.ofSize(1, 1, 2, 1)
-                .withKafka(KafkaUse.ENDPOINTS)
+                .withKafka(KafkaUse.LOG)
                 .withExtraArguments("--gateway-java-options=-Xmx512m"));
   }
 
@@ -141,7 +141,7 @@ class KafkaSourceIT {
   @ValueSource(booleans = {false, true})
   void countsNoMessageTwiceAfterAPartitionIsTruncated(boolean restartsReader) throws Exception {
     try (CountingJob job = startReadingJob("truncated_" + restartsReader, 100)) {
-      Node broker = cluster.listNodes(Role.KAFKA).getFirst();
+      Node broker = cluster.listNodes(Role.BROKER).getFirst();
       Path segment = getFirstSegment(job.name());
       long retainedBytes = Files.size(segment);
       produceAndWait(job, 50);
@@ -371,7 +371,7 @@ class KafkaSourceIT {
   }
 
   private static Path getFirstSegment(String topic) {
-    Node broker = cluster.listNodes(Role.KAFKA).getFirst();
+    Node broker = cluster.listNodes(Role.BROKER).getFirst();
     return broker.dataDirectory().resolve("log/" + topic + "-0/00000000000000000000.log");
   }
 

@@ -6,6 +6,7 @@ import dev.ridethrough.verification.SharedCluster;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.ClusterOptions;
 import dev.ridethrough.verification.cluster.Commands;
+import dev.ridethrough.verification.cluster.KafkaUse;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.cluster.Role;
 import dev.ridethrough.verification.http.ApiClient;
@@ -104,7 +105,8 @@ class InputStatusIT {
 
   @Test
   void showsInputThatIsOnNoReplica() throws Exception {
-    try (LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(1, 1, 1, 1));
+    try (LocalCluster cluster =
+            LocalCluster.startCluster(ClusterOptions.ofSize(1, 1, 1, 1).withKafka(KafkaUse.LOG));
         SalesJob job = SalesJob.submitJob(cluster.getGateway(0), "missing", "");
         Browser browser = new Browser(job.gateway().getBaseUrl().toString())) {
       cluster.killNodes(cluster.listNodes(Role.WORKER));

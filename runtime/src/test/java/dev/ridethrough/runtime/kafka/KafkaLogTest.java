@@ -1,4 +1,4 @@
-package dev.ridethrough.cli.broker;
+package dev.ridethrough.runtime.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,13 +10,8 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log.AppendMode;
 import dev.ridethrough.core.node.Log.OffsetRange;
 import dev.ridethrough.core.node.Log.ReadClass;
-import dev.ridethrough.runtime.config.Endpoint;
-import dev.ridethrough.runtime.config.NodeConfig;
-import dev.ridethrough.runtime.kafka.KafkaClientSettings;
-import dev.ridethrough.runtime.kafka.KafkaLog;
-import dev.ridethrough.runtime.node.SystemClock;
-import java.io.IOException;
-import java.net.BindException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -28,47 +23,68 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import kafka.server.KafkaConfig;
+import kafka.server.KafkaRaftServer;
+import kafka.tools.StorageTool;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The contract of the log, on one real broker in this process. */
+/** The contract of the log, on an unmodified Kafka broker in this process. */
 @Timeout(120)
 class KafkaLogTest {
   private static final Semaphore WAKE_UPS = new Semaphore(0);
 
   @TempDir private static Path dataDirectory;
-  private static KafkaServer server;
+  private static KafkaRaftServer server;
   private static KafkaLog log;
   private static String bootstrapServers;
 
   @BeforeAll
   static void startBroker() throws Exception {
-    KafkaPatches.applyPatches();
-    Endpoint endpoint = findFreeEndpoint();
-    bootstrapServers = endpoint.toString();
-    NodeConfig node =
-        new NodeConfig("b", "r", endpoint, endpoint, 0, endpoint.toString(), null, null);
-    BrokerTopology topology = new BrokerTopology(List.of(endpoint));
-    BrokerDisk disk = new BrokerDisk(dataDirectory);
-    disk.formatLog(topology, 0, true);
+    String controller;
+    try (ServerSocket first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        ServerSocket second = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      bootstrapServers = "127.0.0.1:" + first.getLocalPort();
+      controller = "127.0.0.1:" + second.getLocalPort();
+    }
+    Path configFile =
+        Files.writeString(
+            dataDirectory.resolve("server.properties"),
+            """
+            process.roles=broker,controller
+            node.id=0
+            listeners=PLAINTEXT://%1$s,CONTROLLER://%2$s
+            controller.listener.names=CONTROLLER
+            controller.quorum.voters=0@%2$s
+            auto.create.topics.enable=false
+            log.dirs=%3$s
+            """
+                .formatted(bootstrapServers, controller, dataDirectory.resolve("log")));
+    String[] format = {"format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + configFile};
+    StorageTool.execute(format, new PrintStream(OutputStream.nullOutputStream()));
     server =
-        new KafkaServer(
-            BrokerSettings.createKafkaConfig(node, topology, disk.getLogDirectory()),
-            true,
-            new MedianClock(new SystemClock()));
-    server.startServer();
-    log = new KafkaLog(KafkaClientSettings.fromNodeConfig(node), Runnable::run, WAKE_UPS::release);
+        new KafkaRaftServer(
+            KafkaConfig.fromProps(Utils.loadProps(configFile.toString())), Time.SYSTEM);
+    server.startup();
+    log =
+        new KafkaLog(
+            KafkaClientSettings.fromConnection(bootstrapServers, null),
+            Runnable::run,
+            WAKE_UPS::release);
   }
 
   @AfterAll
   static void stopBroker() {
     log.close();
-    server.stopServer();
+    server.shutdown();
   }
 
   @Test
@@ -111,10 +127,9 @@ class KafkaLogTest {
   }
 
   @Test
-  void trimsExternalBrokersOnlyAtBatchBoundaries(@TempDir Path directory) throws IOException {
+  void trimsOnlyAtBatchBoundaries() {
     LogPartition partition = createTopic();
-    Path configFile = Files.createFile(directory.resolve("kafka.properties"));
-    var settings = KafkaClientSettings.fromConnection(bootstrapServers, null, configFile);
+    var settings = KafkaClientSettings.fromConnection(bootstrapServers, null);
     Map<String, Object> properties = settings.createProducerProperties();
     properties.put("linger.ms", 60_000);
     try (var producer = new KafkaProducer<byte[], byte[]>(properties)) {
@@ -196,20 +211,5 @@ class KafkaLogTest {
     CompletableFuture<T> outcome = new CompletableFuture<>();
     call.accept(Callback.of(outcome::complete, outcome::completeExceptionally));
     return outcome;
-  }
-
-  /** Returns a port whose controller port is free too. */
-  private static Endpoint findFreeEndpoint() throws IOException {
-    InetAddress loopback = InetAddress.getLoopbackAddress();
-    while (true) {
-      try (ServerSocket socket = new ServerSocket(0, 1, loopback)) {
-        Endpoint endpoint = new Endpoint(loopback.getHostAddress(), socket.getLocalPort());
-        new ServerSocket(BrokerTopology.getControllerEndpoint(endpoint).port(), 1, loopback)
-            .close();
-        return endpoint;
-      } catch (BindException _) {
-        // The next attempt gets another port.
-      }
-    }
   }
 }

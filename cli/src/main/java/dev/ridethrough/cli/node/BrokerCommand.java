@@ -1,0 +1,70 @@
+package dev.ridethrough.cli.node;
+
+import dev.ridethrough.migration.Migration;
+import dev.ridethrough.runtime.broker.BrokerFiles;
+import dev.ridethrough.runtime.broker.BrokerServer;
+import dev.ridethrough.runtime.config.BrokerPorts;
+import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.config.NodeConfig;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The broker role. */
+@Command(name = "broker", description = "Runs one broker in the foreground.")
+public final class BrokerCommand implements Callable<Integer> {
+  public static final String TRUST_DISK_OPTION = "--trust-disk";
+  public static final String TRUST_DISK_DESCRIPTION =
+      "Lets a broker vote without proof that its disk is current. An old disk then loses records.";
+
+  @Mixin private NodeOptions options;
+
+  @Option(
+      names = "--witness-file",
+      paramLabel = "FILE",
+      description =
+          "File that locates the proof that --data-dir is current. Default: witness.json in"
+              + " --data-dir.")
+  private @Nullable Path witnessFile;
+
+  /**
+   * Lets a broker vote after a reboot while another voter is lost. It is off by default, because an
+   * old disk could then overwrite acknowledged records. Set it once, for a disk that is known to be
+   * current. See journal/broker-process.md.
+   */
+  @Option(names = TRUST_DISK_OPTION, description = TRUST_DISK_DESCRIPTION)
+  private boolean trustsDisk;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeConfig config = options.createConfig();
+    BrokerPorts.requireListed(config.advertise(), config.bootstrapServers());
+    Path dataDirectory = options.requireDataDirectory();
+    checkOnlyDisk(dataDirectory);
+    Path witness = Objects.requireNonNullElse(witnessFile, dataDirectory.resolve("witness.json"));
+    BrokerServer server =
+        new BrokerServer(
+            config, new BrokerFiles(dataDirectory, witness.toAbsolutePath(), trustsDisk));
+    server.startServer(Migration.attachToServer(config, dataDirectory, server));
+    return Foreground.waitForSignal();
+  }
+
+  private void checkOnlyDisk(Path dataDirectory) {
+    File[] subdirectories = dataDirectory.toFile().listFiles(File::isDirectory);
+    if (options.getBootstrapServers().size() == 1
+        && witnessFile != null
+        && Files.exists(witnessFile)
+        && (subdirectories == null || subdirectories.length == 0)) {
+      throw new ConfigurationException(
+          "the only broker has run before, but data-dir=%s is empty; restore it, or delete witness-file=%s to begin again"
+              .formatted(dataDirectory, witnessFile));
+    }
+  }
+}

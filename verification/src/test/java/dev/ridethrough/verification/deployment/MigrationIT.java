@@ -1,0 +1,108 @@
+package dev.ridethrough.verification.deployment;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.verification.Waits;
+import dev.ridethrough.verification.cluster.Commands;
+import dev.ridethrough.verification.cluster.Directories;
+import dev.ridethrough.verification.cluster.PortRange;
+import dev.ridethrough.verification.http.ApiClient;
+import dev.ridethrough.verification.http.EventStream;
+import dev.ridethrough.verification.http.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Starts on a directory of release 0.1.0. Its {@link CountingJob} has a finished window, a late
+ * record, a sink without servers, and one batch in the open window, which broker-0 lacks because it
+ * was dead.
+ */
+class MigrationIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Pattern SAMPLE_PORT = Pattern.compile("\\b211(\\d\\d)\\b");
+
+  /** The last event ID that release 0.1.0 sent. */
+  private static final String EVENT_ID = "ea0c01bd-03f5-649d-8738-cc00cb74a87d.r15.1704067200000";
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsJobResultsAndOpenWindow(boolean losesFirstDisk, @TempDir Path directory)
+      throws IOException {
+    try (PortRange ports = PortRange.reserveRange();
+        Machine machine = unpackSample(directory.resolve("data"), ports.getBasePort())) {
+      if (losesFirstDisk) {
+        Directories.deleteTree(machine.directory().resolve("broker-0"));
+      }
+      machine.startCluster();
+      ApiClient gateway = new ApiClient(machine.getUrl("gateway"));
+
+      JsonNode oldResult = gateway.listResults(CountingJob.NAME, CountingJob.QUERY).getFirst();
+      assertThat(oldResult.get("version").asLong()).isZero();
+      assertThat(oldResult.get("closed_at").asString()).isEqualTo("2027-01-08T10:24:10.936Z");
+      JsonNode rejected = gateway.sendGet("/v1/jobs/counting/rejected").parseJson();
+      assertThat(rejected.at("/rejected/0/rejected_at").asString())
+          .isEqualTo("2027-01-08T10:24:11.017Z");
+
+      // The first batch repeats the one in the sample.
+      CountingJob job = new CountingJob();
+      if (!losesFirstDisk) {
+        job.sendBatch(gateway);
+      } else {
+        job.skipBatch();
+      }
+      job.sendBatch(gateway);
+      job.closeWindow(gateway);
+      job.assertCountedOnce(gateway);
+      String streamPath = ApiClient.getResultsPath(CountingJob.NAME, CountingJob.QUERY) + "/stream";
+      try (EventStream stream = gateway.openEventStream(streamPath, "Last-Event-ID", EVENT_ID)) {
+        assertThat(stream.takeEvent(TIMEOUT).parseJson().get("version").asLong())
+            .isGreaterThanOrEqualTo(15);
+      }
+
+      Waits.waitUntil(
+          "sink_error",
+          TIMEOUT,
+          () ->
+              gateway
+                  .getJobStatus(CountingJob.NAME)
+                  .path("sink_error")
+                  .toString()
+                  .contains("ridethrough.default=true"));
+      Path kafkaLog = machine.directory().resolve("broker-1/log");
+      assertThat(kafkaLog.resolve("users-results-0/00000000000000000000.log")).isNotEmptyFile();
+      assertThat(kafkaLog).isDirectoryNotContaining("glob:**/ridethrough.*");
+    }
+  }
+
+  private static Machine unpackSample(Path directory, int basePort) throws IOException {
+    Files.createDirectories(directory);
+    Commands.runChecked(
+        "tar", "-xzf", "src/test/resources/cluster-0.1.0.tar.gz", "-C", directory.toString());
+    Path descriptor = directory.resolve("cluster.json");
+    Files.writeString(
+        descriptor,
+        SAMPLE_PORT
+            .matcher(Files.readString(descriptor))
+            .replaceAll(port -> Integer.toString(basePort + Integer.parseInt(port.group(1)))));
+    // The release derived Kafka's cluster ID from the brokers' addresses.
+    String servers = Json.MAPPER.readTree(descriptor).get("bootstrap_servers").asString();
+    UUID id = UUID.nameUUIDFromBytes(("cluster@" + servers).getBytes(UTF_8));
+    for (int index = 0; index < 3; index++) {
+      Files.writeString(
+          directory.resolve("broker-" + index, "log/meta.properties"),
+          "cluster.id=" + new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits()));
+    }
+    return new Machine(directory, List.of());
+  }
+}
