@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HedgedMergingTest {
   private static final long MAX_DELAY_MILLIS = 300;
 
-  private final LiveJobFixture fixture = new LiveJobFixture(1);
+  private final LiveJobFixture fixture = new LiveJobFixture(4);
   private final MergeTree tree = fixture.job.getMergeTree();
 
   /** The steps of 2 ms include the time between a merger's acknowledgement and its output. */
@@ -46,6 +46,21 @@ class HedgedMergingTest {
     fixture.scheduleAtClose(endMillis, -400, getWorker(tree.getRoot())::cutPower);
 
     assertThat(fixture.measureDelayMillis(endMillis)).isLessThan(100);
+  }
+
+  @Test
+  void countsEachPartitionOnceWhenCombinedHedgesOverlapAStandbysPartials() {
+    LiveJobFixture run = new LiveJobFixture(36);
+    MergerId root = run.job.getMergeTree().getRoot();
+    for (int offsetMillis = -200; offsetMillis < 50; offsetMillis += 10) {
+      long endMillis = run.selectWindowEnd();
+      run.scheduleAtClose(
+          endMillis,
+          offsetMillis,
+          () -> run.getWorker(run.job.getMergerAssignment(root).primary()).pauseProcess(300));
+
+      assertThat(run.measureDelayMillis(endMillis)).isLessThan(400);
+    }
   }
 
   @Test

@@ -21,9 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/**
- * A live {@link CountingJob} whose four partitions and three mergers each have their own worker.
- */
+/** A live {@link CountingJob} with two leaf mergers and a root, on nine workers in three racks. */
 final class LiveJobFixture {
   static final long WINDOW_MILLIS = 1_000;
 
@@ -33,8 +31,8 @@ final class LiveJobFixture {
   final List<SimulatedProcess<WorkerNode>> workers = new ArrayList<>();
   final JobState job;
 
-  LiveJobFixture(long seed) {
-    cluster = new SimulatedCluster(seed);
+  LiveJobFixture(int partitionCount) {
+    cluster = new SimulatedCluster(1);
     scheduler = cluster.getScheduler();
     gateway = cluster.startProcess("gateway", Role.GATEWAY, "rack-3", GatewayNode::new).getAgent();
     for (int index = 0; index < 9; index++) {
@@ -42,7 +40,12 @@ final class LiveJobFixture {
           cluster.startProcess(
               "worker-" + index, Role.WORKER, "rack-" + index % 3, WorkerNode::new));
     }
-    job = CountingJob.submitJob(scheduler, gateway, 4, "merge: {fan_in: 2}\n");
+    job =
+        CountingJob.submitJob(
+            scheduler,
+            gateway,
+            partitionCount,
+            "merge: {fan_in: %d}\n".formatted(partitionCount / 2));
     postRowsRepeatedly();
     scheduler.runFor(10_000);
   }

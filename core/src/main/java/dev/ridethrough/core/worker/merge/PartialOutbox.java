@@ -50,11 +50,16 @@ final class PartialOutbox {
   private static final class Entry {
     final MergerId target;
     final PartialBatch batch;
-    final int byteCount;
+    int byteCount;
     long firstSentAtMillis;
 
-    /** The entries that the latest attempt carried, if it carried several. */
+    /** Set if the first attempt carried later entries too. The first hedge then does the same. */
+    @Nullable Combination combination;
+
+    /** The entries of the latest attempt and of the latest hedge, if those carried several. */
     List<Entry> combinedEntries = List.of();
+
+    List<Entry> combinedHedges = List.of();
 
     OptionalLong sentEpoch = OptionalLong.empty();
     boolean acknowledged;
@@ -84,6 +89,8 @@ final class PartialOutbox {
 
   /** Each lane has its own limit of unacknowledged bytes, so that a backlog delays no other. */
   private record Lane(MergerId target, BatchPriority priority) {}
+
+  private record Combination(List<Entry> members, PartialBatch batch) {}
 
   /** Exact batches with equal keys can be combined. */
   private record CombinationKey(MergerId target, int operatorIndex, TimeRanges ends) {}
@@ -144,6 +151,9 @@ final class PartialOutbox {
     Entry hedgedEntry = entries.get(toggleHedgeSequence(acknowledgement.sequence()));
     if (hedgedEntry != null) {
       hedgedEntry.hedgeRetryAtMillis = Long.MAX_VALUE;
+      long retryAtMillis = acknowledgement.accepted() ? Long.MAX_VALUE : Long.MIN_VALUE;
+      hedgedEntry.combinedHedges.forEach(member -> member.hedgeRetryAtMillis = retryAtMillis);
+      hedgedEntry.combinedHedges = List.of();
     }
     Entry entry = entries.get(acknowledgement.sequence());
     if (entry != null && entry.sentEpoch.equals(OptionalLong.of(acknowledgement.epoch()))) {
@@ -281,11 +291,15 @@ final class PartialOutbox {
     if (inputCount > 1
         && inputCount == batches.size()
         && memory.hasRoom(MergeService.BATCH_EXPANSION_FACTOR * byteCount)) {
-      members.getFirst().combinedEntries = members;
-      sendDelivery(
-          job,
-          sequences.getFirst(),
-          BatchCombiner.combineBatches(job.getPlan(), operator, batches));
+      Entry carrier = members.getFirst();
+      PartialBatch batch = BatchCombiner.combineBatches(job.getPlan(), operator, batches);
+      carrier.combinedEntries = members;
+      if (job.isLive()) {
+        carrier.combination = new Combination(members, batch);
+        carrier.byteCount += batch.countBytes();
+        retainedBytes += batch.countBytes();
+      }
+      sendDelivery(job, sequences.getFirst(), batch);
     } else {
       sequences.forEach(sequence -> sendDelivery(job, sequence, getEntry(sequence).batch));
     }
@@ -326,9 +340,7 @@ final class PartialOutbox {
       NodeIdentity alternate = isHedged ? hedger.findAlternate(primary) : null;
       if (alternate != null
           && (!alternate.equals(entry.alternate) || nowMillis >= entry.hedgeRetryAtMillis)) {
-        entry.alternate = alternate;
-        entry.hedgeRetryAtMillis =
-            nowMillis + Math.max(FIRST_RETRY_MILLIS, nowMillis - entry.firstSentAtMillis);
+        PartialBatch batch = startHedge(entry, alternate, nowMillis);
         MergeRelay.sendMessage(
             environment,
             new Route(alternate.address(), null),
@@ -337,7 +349,7 @@ final class PartialOutbox {
                 toggleHedgeSequence(item.getKey()),
                 assignment.epoch(),
                 entry.target,
-                entry.batch));
+                batch));
         sentCount++;
       }
     }
@@ -349,6 +361,18 @@ final class PartialOutbox {
    */
   private static long toggleHedgeSequence(long sequence) {
     return sequence ^ Long.MIN_VALUE;
+  }
+
+  /** Returns the batch to send. */
+  private static PartialBatch startHedge(Entry entry, NodeIdentity alternate, long nowMillis) {
+    Combination combination = entry.alternate == null ? entry.combination : null;
+    entry.combinedHedges = combination == null ? List.of() : combination.members;
+    for (Entry member : combination == null ? List.of(entry) : combination.members) {
+      member.alternate = alternate;
+      member.hedgeRetryAtMillis =
+          nowMillis + Math.max(FIRST_RETRY_MILLIS, nowMillis - member.firstSentAtMillis);
+    }
+    return combination == null ? entry.batch : combination.batch;
   }
 
   /** After a refusal, which another worker's copy of one batch causes, each is sent by itself. */
