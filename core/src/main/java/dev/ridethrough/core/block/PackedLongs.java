@@ -21,22 +21,52 @@ record PackedLongs(byte[] bytes, int offset, long base, int bitWidth) {
   /** Writes the first {@code count} values, and overwrites them in {@code values}. */
   static void writeValues(ByteWriter writer, long[] values, int count) {
     ValueRange range = ValueRange.fromValues(values, 0, Math.max(1, count));
-    int neededWidth = Long.SIZE - Long.numberOfLeadingZeros(range.maximum() - range.minimum());
-    int bitWidth = neededWidth > MAX_UNALIGNED_WIDTH ? Long.SIZE : neededWidth;
+    int bitWidth = computeBitWidth(range);
     writer.writeSignedVarLong(range.minimum()).writeByte(bitWidth);
-    if (bitWidth > 0) {
+    if (bitWidth > 0 && count > 0) {
       packInPlace(values, count, range.minimum(), bitWidth);
       writer.writeWords(values, Math.ceilDiv(count * bitWidth, Byte.SIZE));
     }
   }
 
-  /** Replaces the first values with the packed words. A word never replaces an unread value. */
+  private static int computeBitWidth(ValueRange range) {
+    int neededWidth = Long.SIZE - Long.numberOfLeadingZeros(range.maximum() - range.minimum());
+    return neededWidth > MAX_UNALIGNED_WIDTH ? Long.SIZE : neededWidth;
+  }
+
+  /** Replaces the first values with the packed words. */
   private static void packInPlace(long[] values, int count, long base, int bitWidth) {
+    for (int index = 0; index < count; index++) {
+      values[index] -= base;
+    }
+    // Joining neighbors has no branch or carried dependency, unlike filling words.
+    int joinedCount = count;
+    int joinedWidth = bitWidth;
+    for (; joinedWidth <= Integer.SIZE; joinedWidth *= 2) {
+      joinedCount = joinPairs(values, joinedCount, joinedWidth);
+    }
+    if (joinedWidth < Long.SIZE) {
+      fillWords(values, joinedCount, joinedWidth);
+    }
+  }
+
+  /** Replaces each two values with one of twice {@code bitWidth}, and returns the new count. */
+  private static int joinPairs(long[] values, int count, int bitWidth) {
+    int pairCount = count / 2;
+    for (int index = 0; index < pairCount; index++) {
+      values[index] = values[2 * index] | values[2 * index + 1] << bitWidth;
+    }
+    values[pairCount] = values[count - 1];
+    return count - pairCount;
+  }
+
+  /** Concatenates the values' bits. A word never replaces an unread value. */
+  private static void fillWords(long[] values, int count, int bitWidth) {
     long word = 0;
     int usedBits = 0;
     int wordCount = 0;
     for (int index = 0; index < count; index++) {
-      long difference = values[index] - base;
+      long difference = values[index];
       word |= difference << usedBits;
       usedBits += bitWidth;
       if (usedBits >= Long.SIZE) {
