@@ -21,6 +21,7 @@ final class KeyTable {
   private static final int MAX_CACHED_KEY_COUNT = 32_768;
 
   private final RowSet keys;
+  private final Prefetcher insertPrefetcher = new Prefetcher();
   private int[] index = IntArrays.EMPTY_ARRAY;
   private int indexBits;
   private int indexedCount;
@@ -179,8 +180,16 @@ final class KeyTable {
 
   private void lookUpAbsentKeys(RowSet probes, int[] ids, int[] hashes, boolean inserts) {
     int count = probes.getRowCount();
-    if (hasAbsentId(ids, count)) {
-      for (int row = 0; row < count; row++) {
+    if (!hasAbsentId(ids, count)) {
+      return;
+    }
+    for (int firstRow = 0; firstRow < count; firstRow += BATCH_SIZE) {
+      int endRow = Math.min(count, firstRow + BATCH_SIZE);
+      if (count > BATCH_SIZE) {
+        // The entries that findCandidates loaded have been evicted, or moved to a larger index.
+        insertPrefetcher.loadEntries(index, indexBits, hashes, firstRow, endRow);
+      }
+      for (int row = firstRow; row < endRow; row++) {
         if (ids[row] == ABSENT) {
           ids[row] = lookUpKey(probes, row, hashes[row], inserts);
         }
@@ -314,6 +323,7 @@ final class KeyTable {
   private void indexKeys(int[] hashes, int count) {
     int mask = index.length - 1;
     keys.computeHashes(indexedCount, count, hashes);
+    insertPrefetcher.loadEntries(index, indexBits, hashes, 0, count);
     for (int row = 0; row < count; row++) {
       int position = hashes[row] >>> -indexBits;
       while (index[position] != 0) {
