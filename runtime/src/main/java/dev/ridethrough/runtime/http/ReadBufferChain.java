@@ -1,6 +1,11 @@
 package dev.ridethrough.runtime.http;
 
+import static dev.ridethrough.runtime.http.HelidonFields.findField;
+import static dev.ridethrough.runtime.http.HelidonFields.readField;
+import static dev.ridethrough.runtime.http.HelidonFields.writeField;
+
 import io.helidon.common.buffers.DataReader;
+import io.helidon.common.socket.HelidonSocket;
 import io.helidon.webserver.ConnectionContext;
 import io.helidon.webserver.http.ServerRequest;
 import java.io.FilterInputStream;
@@ -33,10 +38,18 @@ public final class ReadBufferChain {
   /** Opens the request's body. The read buffers become garbage as it is read. */
   public static InputStream openBody(ServerRequest request) {
     ReadBufferChain chain = new ReadBufferChain(getReader(request));
+    HelidonSocket socket = getConnection(request).serverSocket();
     return new FilterInputStream(request.content().inputStream()) {
+      /** Not positive for a chunked body. */
+      private long remainingBytes = request.headers().contentLength().orElse(0);
+
       @Override
       public int read(byte[] target, int offset, int length) throws IOException {
-        int byteCount = in.read(target, offset, length);
+        int byteCount =
+            UploadBuffers.isApplicable(socket, remainingBytes)
+                ? UploadBuffers.readBytes(socket, in, target, offset, length)
+                : in.read(target, offset, length);
+        remainingBytes -= Math.max(0, byteCount);
         chain.unlinkConsumedBuffers();
         return byteCount;
       }
@@ -44,36 +57,17 @@ public final class ReadBufferChain {
   }
 
   static DataReader getReader(ServerRequest request) {
-    return ((ConnectionContext) readField(CONNECTION_FIELD, request)).dataReader();
+    return getConnection(request).dataReader();
+  }
+
+  private static ConnectionContext getConnection(ServerRequest request) {
+    return (ConnectionContext) readField(CONNECTION_FIELD, request);
   }
 
   /** Clears the link out of the remembered node, if the reader has moved past that node. */
   void unlinkConsumedBuffers() {
     if (!firstNode.equals(readField(HEAD_FIELD, reader))) {
-      try {
-        NEXT_FIELD.set(firstNode, null);
-      } catch (IllegalAccessException e) {
-        throw new IllegalStateException("cannot write " + NEXT_FIELD, e);
-      }
-    }
-  }
-
-  private static Object readField(Field field, Object owner) {
-    try {
-      return field.get(owner);
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException("cannot read " + field, e);
-    }
-  }
-
-  private static Field findField(String className, String fieldName) {
-    try {
-      Field field = Class.forName(className).getDeclaredField(fieldName);
-      field.setAccessible(true);
-      return field;
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException(
-          "this version of Helidon has no field %s.%s".formatted(className, fieldName), e);
+      writeField(NEXT_FIELD, firstNode, null);
     }
   }
 }
