@@ -10,9 +10,25 @@ import java.util.List;
  *
  * @param endsByOperator the finished window ends, by operator index
  * @param lostPanes panes whose windows cannot finish, so that later windows must not wait for them
+ * @param firstUnfinishedEndMillis derived from the other components, once for all hedge checks
  */
 public record FinishedWindows(
-    List<OperatorPlan> operators, List<TimeRanges> endsByOperator, TimeRanges lostPanes) {
+    List<OperatorPlan> operators,
+    List<TimeRanges> endsByOperator,
+    TimeRanges lostPanes,
+    long firstUnfinishedEndMillis) {
+  public FinishedWindows(
+      List<OperatorPlan> operators, List<TimeRanges> endsByOperator, TimeRanges lostPanes) {
+    this(
+        operators,
+        endsByOperator,
+        lostPanes,
+        operators.stream()
+            .mapToLong(operator -> findFirstUnfinishedEnd(operator, endsByOperator, lostPanes))
+            .min()
+            .orElse(Long.MAX_VALUE));
+  }
+
   public static FinishedWindows fromJob(JobState job, List<OperatorPlan> operators) {
     return new FinishedWindows(
         operators,
@@ -26,13 +42,18 @@ public record FinishedWindows(
 
   /** Returns the earliest end of any unfinished window without a lost pane. */
   public long findFirstUnfinishedEndMillis() {
-    return operators.stream().mapToLong(this::findFirstUnfinishedEnd).min().orElseThrow();
+    return firstUnfinishedEndMillis;
   }
 
   long findFirstUnfinishedEnd(OperatorPlan operator) {
+    return findFirstUnfinishedEnd(operator, endsByOperator, lostPanes);
+  }
+
+  private static long findFirstUnfinishedEnd(
+      OperatorPlan operator, List<TimeRanges> endsByOperator, TimeRanges lostPanes) {
     return WindowEnds.findFirstAbsentEnd(
         operator.window(),
-        getEnds(operator.index())
+        endsByOperator.get(operator.index())
             .addRanges(WindowEnds.findOverlappingEnds(operator.window(), lostPanes)));
   }
 }
