@@ -81,9 +81,7 @@ record PackedColumn(
     Arrays.fill(starts, 0, rowCount + 1, 0);
     PackedLongs.writeValues(writer, starts, rowCount + 1);
     writer.writeVarLong(length).writeVarLong((long) rowCount * length);
-    for (int index = 0; index < rowCount; index++) {
-      writer.writeRawBytes(column.getTextBytes(), rows[index] * length, length);
-    }
+    writer.writeElements(column.getTextBytes(), length, rows, rowCount);
   }
 
   private static void writeText(

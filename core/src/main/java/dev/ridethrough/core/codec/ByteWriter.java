@@ -85,6 +85,33 @@ public final class ByteWriter {
     return this;
   }
 
+  /** Writes the elements {@code indexes[0..count)} of an array of {@code elementBytes} each. */
+  public void writeElements(byte[] source, int elementBytes, int[] indexes, int count) {
+    ensureRemaining(Math.multiplyExact(count, elementBytes));
+    if (elementBytes < Long.BYTES || elementBytes > 3 * Long.BYTES) {
+      for (int position = 0; position < count; position++) {
+        writeRawBytes(source, indexes[position] * elementBytes, elementBytes);
+      }
+      return;
+    }
+    // Three overlapping words cost less than a call of System.arraycopy.
+    byte[] target = buffer;
+    int lastOffset = elementBytes - Long.BYTES;
+    int targetStart = length;
+    for (int position = 0; position < count; position++) {
+      int start = indexes[position] * elementBytes;
+      copyWord(source, start, target, targetStart);
+      copyWord(source, start + lastOffset / 2, target, targetStart + lastOffset / 2);
+      copyWord(source, start + lastOffset, target, targetStart + lastOffset);
+      targetStart += elementBytes;
+    }
+    length = targetStart;
+  }
+
+  private static void copyWord(byte[] source, int sourceOffset, byte[] target, int targetOffset) {
+    LONG_VIEW.set(target, targetOffset, (long) LONG_VIEW.get(source, sourceOffset));
+  }
+
   /** Writes bytes with a length prefix. */
   public ByteWriter writeBytes(byte[] value) {
     return writeVarLong(value.length).writeRawBytes(value, 0, value.length);
