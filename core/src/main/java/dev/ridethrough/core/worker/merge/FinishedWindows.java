@@ -53,7 +53,8 @@ public record FinishedWindows(
       OperatorPlan operator, List<TimeRanges> endsByOperator, TimeRanges lostPanes) {
     return WindowEnds.findFirstAbsentEnd(
         operator.window(),
-        endsByOperator.get(operator.index())
+        endsByOperator
+            .get(operator.index())
             .addRanges(WindowEnds.findOverlappingEnds(operator.window(), lostPanes)));
   }
 }
