@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** All durations are simulated, so the limits hold on any machine. */
 class FailureDetectionTest {
   @ParameterizedTest
-  @CsvSource({"2,2,4100", "4,2,3600", "3,3,3600", "12,3,3600", "40,2,3600", "100,5,3600"})
+  @CsvSource({"2,2,4700", "4,2,4100", "3,3,4100", "12,3,4100", "40,2,4100", "100,5,4100"})
   void evictsFrozenRackWithinLimit(int memberCount, int rackCount, long limitMillis) {
     MemberFleet fleet = new MemberFleet(memberCount, memberCount, rackCount);
     long startMillis = fleet.scheduler.getEpochMillis();
@@ -41,7 +41,7 @@ class FailureDetectionTest {
     List<SimulatedProcess<ClusterMember>> rack = fleet.listRack("rack-0");
     for (int round = 0; round < 3; round++) {
       rack.forEach(member -> member.pauseProcess(8_000));
-      fleet.waitUntil(() -> fleet.countMembers(rack) == 0, 3_600);
+      fleet.waitUntil(() -> fleet.countMembers(rack) == 0, 4_100);
       fleet.scheduler.runFor(25_000);
     }
   }
@@ -77,7 +77,7 @@ class FailureDetectionTest {
     victims.addAll(fleet.listRack("rack-1"));
     victims.forEach(SimulatedProcess::cutPower);
 
-    fleet.waitUntil(() -> fleet.countMembers(victims) == 0, 4_100);
+    fleet.waitUntil(() -> fleet.countMembers(victims) == 0, 4_700);
   }
 
   @Test
@@ -138,7 +138,7 @@ class FailureDetectionTest {
             .getNetwork()
             .addPartition((from, to) -> !identities.contains(from) && identities.contains(to));
 
-    fleet.waitUntil(() -> fleet.countMembers(isolated) == 0, 3_700);
+    fleet.waitUntil(() -> fleet.countMembers(isolated) == 0, 4_200);
     assertThat(fleet.scheduler.runUntil(() -> fleet.countMembers(isolated) > 0, 20_000)).isFalse();
     heal.run();
 

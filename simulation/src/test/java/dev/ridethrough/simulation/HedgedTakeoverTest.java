@@ -64,7 +64,7 @@ class HedgedTakeoverTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 1_000, 3_600, 4_000, 5_000})
+  @ValueSource(longs = {0, 1_000, 3_800, 4_400, 5_000})
   void hidesLossOfStandbyAfterItsPrimary(long gapMillis) {
     Assignment assignment = job.getAssignment(0);
     findWorker(assignment.primary()).cutPower();

@@ -98,6 +98,7 @@ final class MessageCodec {
         fields.writeLong(request.start().offset()).writeLong(request.start().timeMillis());
         fields.writeBoolean(request.isReplay());
         fields.writeVarLong(request.receivedBytes()).writeVarLong(request.limitBytes());
+        fields.writeBoolean(request.lingers());
         request.receivedIds().writeTo(fields);
       }
       case Unsubscribe request -> fields.writeByte(UNSUBSCRIBE).writeLong(request.cursorId());
@@ -174,6 +175,7 @@ final class MessageCodec {
               reader.readBoolean(),
               reader.readVarLong(),
               reader.readVarLong(),
+              reader.readBoolean(),
               EntryIds.readFrom(reader));
       case UNSUBSCRIBE -> new Unsubscribe(reader.readLong());
       case OFFER -> new Offer(reader.readLong(), reader.readVarInt(), EntryIds.readFrom(reader));

@@ -44,6 +44,9 @@ final class StoreCursor implements LogCursor {
   /** A store that has pushed this much between two checks may be held up by this node. */
   private static final long BUSY_BYTES = 1 << 20;
 
+  /** A faster cursor never lingers: it would have much to catch up on after a store's failure. */
+  private static final long MAX_LINGERING_BYTES_PER_MILLI = 6_000;
+
   private final CursorTable table;
   private final long cursorId;
   private final LogPartition partition;
@@ -81,6 +84,10 @@ final class StoreCursor implements LogCursor {
   private int inferiorCount;
   private int stallCount;
   private boolean hasNewOffer;
+  private boolean isDelayTolerant;
+  private boolean lingers;
+  private long sampleStartMillis;
+  private long sampleBytes;
 
   StoreCursor(
       CursorTable table,
@@ -96,6 +103,7 @@ final class StoreCursor implements LogCursor {
     this.isReplay = isReplay;
     this.attempt = attempt;
     entryMillis = table.getActiveMillis();
+    sampleStartMillis = entryMillis;
   }
 
   @Override
@@ -115,6 +123,24 @@ final class StoreCursor implements LogCursor {
     return records.isEmpty()
         && offerCount >= Math.max(1, replicas.size() - 1)
         && findMissingIds().retainAll(initialIds).isEmpty();
+  }
+
+  @Override
+  public void setDelayTolerant(boolean isTolerant) {
+    if (isTolerant == isDelayTolerant) {
+      return;
+    }
+    isDelayTolerant = isTolerant;
+    long nowMillis = table.getActiveMillis();
+    boolean isSlow = sampleBytes <= MAX_LINGERING_BYTES_PER_MILLI * (nowMillis - sampleStartMillis);
+    sampleStartMillis = nowMillis;
+    sampleBytes = 0;
+    if (lingers != (isTolerant && isSlow)) {
+      lingers = !lingers;
+      checkMillis = nowMillis;
+      progressMillis = nowMillis;
+      replicas.forEach(this::sendRequest);
+    }
   }
 
   @Override
@@ -208,7 +234,9 @@ final class StoreCursor implements LogCursor {
   void checkTimers() {
     long nowMillis = table.getActiveMillis();
     if (source != null
-        && (awaitedIds.isEmpty() ? hasNewOffer : nowMillis - checkMillis >= checkIntervalMillis)) {
+        && (awaitedIds.isEmpty()
+            ? hasNewOffer
+            : nowMillis - checkMillis >= checkIntervalMillis + getLingerMillis())) {
       checkSource(source, nowMillis);
       awaitedIds = findMissingIds();
       hasNewOffer = false;
@@ -322,24 +350,32 @@ final class StoreCursor implements LogCursor {
             isReplay,
             isSource ? receivedBytes : 0,
             isSource ? limitBytes : 0,
+            lingers,
             isSource ? receivedIds : new EntryIds()));
   }
 
   private void addRecord(LogRecord record) {
     if (record.timestampMillis() >= start.timeMillis()) {
       records.add(record);
+      sampleBytes += record.byteCount();
       bufferedBytes += Entry.RECORD_OVERHEAD_BYTES + record.byteCount();
     }
   }
 
   private void recordAnswer(CursorReplica replica) {
-    replica.recordAnswer(table.getActiveMillis(), table.getActiveMillis() - entryMillis);
+    replica.recordAnswer(
+        table.getActiveMillis(),
+        Math.max(4 * getLingerMillis(), table.getActiveMillis() - entryMillis));
   }
 
   private EntryIds findMissingIds() {
     EntryIds missingIds = new EntryIds();
     replicas.forEach(replica -> missingIds.addAll(replica.offeredIds));
     return missingIds.removeAll(receivedIds);
+  }
+
+  private long getLingerMillis() {
+    return lingers ? SubscriptionTable.LINGER_MILLIS : 0;
   }
 
   private boolean hasGap() {

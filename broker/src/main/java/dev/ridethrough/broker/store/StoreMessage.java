@@ -17,6 +17,7 @@ sealed interface StoreMessage {
    * @param epoch grows when the store must forget what it has pushed
    * @param receivedBytes the end of the latest push of this epoch
    * @param limitBytes the store pushes until it has sent this much in the epoch; 0 for offers only
+   * @param lingers whether the store batches its pushes and offers
    */
   record Subscribe(
       long cursorId,
@@ -26,6 +27,7 @@ sealed interface StoreMessage {
       boolean isReplay,
       long receivedBytes,
       long limitBytes,
+      boolean lingers,
       EntryIds receivedIds)
       implements StoreMessage {}
 

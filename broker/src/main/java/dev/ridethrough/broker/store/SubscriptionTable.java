@@ -23,6 +23,10 @@ final class SubscriptionTable implements EntryIndex.Listener {
   static final long LEASE_MILLIS = 30_000;
 
   private static final long OFFER_INTERVAL_MILLIS = 40;
+
+  /** The interval of pushes to a lingering subscription. It gets offers half as often. */
+  static final long LINGER_MILLIS = 250;
+
   private static final int PUSH_BYTES = 256 << 10;
   private static final int MAX_PENDING_READ_COUNT = 4;
 
@@ -34,6 +38,13 @@ final class SubscriptionTable implements EntryIndex.Listener {
     /** The offered entries that remain to be pushed. Empty without credit in this epoch. */
     final EntryIds pendingIds = new EntryIds();
 
+    /** Entries that count as sent, and wait for the end of the linger. */
+    final List<Entry> heldEntries = new ArrayList<>();
+
+    long heldBytes;
+    long pushMillis;
+    long offerMillis;
+    boolean lingers;
     long sentBytes;
     long limitBytes;
     long expiryMillis;
@@ -65,7 +76,10 @@ final class SubscriptionTable implements EntryIndex.Listener {
   private final Map<PartitionKey, List<Subscription>> subscriptionsByPartition = new HashMap<>();
   private final SequencedSet<Subscription> changedSubscriptions = new LinkedHashSet<>();
   private final SequencedSet<Subscription> dueOffers = new LinkedHashSet<>();
+  private final SequencedSet<Subscription> lingeringPushes = new LinkedHashSet<>();
+  private final SequencedSet<Subscription> lingeringOffers = new LinkedHashSet<>();
   private long nextOfferMillis = Long.MIN_VALUE;
+  private long nowMillis;
   private long nextExpiryMillis = Long.MIN_VALUE;
 
   SubscriptionTable(EntryIndex index, Outbox outbox, DiskQueue liveDisk, DiskQueue replayDisk) {
@@ -97,6 +111,10 @@ final class SubscriptionTable implements EntryIndex.Listener {
     subscription.pendingIds.removeAll(request.receivedIds());
     subscription.limitBytes = Math.max(subscription.limitBytes, request.limitBytes());
     subscription.expiryMillis = nowMillis + LEASE_MILLIS;
+    subscription.lingers = request.lingers();
+    if (!request.lingers()) {
+      flushPush(subscription);
+    }
     changedSubscriptions.add(subscription);
   }
 
@@ -109,6 +127,8 @@ final class SubscriptionTable implements EntryIndex.Listener {
           (_, siblings) -> siblings.remove(subscription) && siblings.isEmpty() ? null : siblings);
       changedSubscriptions.remove(subscription);
       dueOffers.remove(subscription);
+      lingeringPushes.remove(subscription);
+      lingeringOffers.remove(subscription);
       getReadQueue(subscription).subscriptions().remove(subscription);
     }
   }
@@ -125,7 +145,7 @@ final class SubscriptionTable implements EntryIndex.Listener {
       } else if (entry.isSelected(subscription.request.start())) {
         subscription.offeredIds.addEntry(header);
         if (subscription.limitBytes == 0) {
-          dueOffers.add(subscription);
+          scheduleOffer(subscription);
         } else if (!subscription.request.receivedIds().containsEntry(header)) {
           subscription.pendingIds.addEntry(header);
           changedSubscriptions.add(subscription);
@@ -134,9 +154,16 @@ final class SubscriptionTable implements EntryIndex.Listener {
     }
   }
 
-  void doWork(long nowMillis) {
+  void doWork(long timeMillis) {
+    nowMillis = timeMillis;
     while (!changedSubscriptions.isEmpty()) {
       pushFromMemory(changedSubscriptions.removeFirst());
+    }
+    while (!lingeringPushes.isEmpty() && nowMillis >= lingeringPushes.getFirst().pushMillis) {
+      flushPush(lingeringPushes.getFirst());
+    }
+    while (!lingeringOffers.isEmpty() && nowMillis >= lingeringOffers.getFirst().offerMillis) {
+      dueOffers.add(lingeringOffers.removeFirst());
     }
     startReads(liveQueue);
     startReads(replayQueue);
@@ -209,13 +236,43 @@ final class SubscriptionTable implements EntryIndex.Listener {
     return subscription.request.isReplay() ? replayQueue : liveQueue;
   }
 
+  private void scheduleOffer(Subscription subscription) {
+    if (!subscription.lingers) {
+      dueOffers.add(subscription);
+    } else if (lingeringOffers.add(subscription)) {
+      subscription.offerMillis = nowMillis + 2 * LINGER_MILLIS;
+    }
+  }
+
   private void sendPush(Subscription subscription, List<Entry> entries) {
+    subscription.heldEntries.addAll(entries);
+    subscription.heldBytes += Entry.sumBytes(entries);
+    subscription.sentBytes += Entry.sumBytes(entries);
+    if (!subscription.lingers
+        || subscription.heldBytes >= PUSH_BYTES
+        || subscription.sentBytes >= subscription.limitBytes) {
+      flushPush(subscription);
+    } else if (lingeringPushes.add(subscription)) {
+      subscription.pushMillis = nowMillis + LINGER_MILLIS;
+    }
+  }
+
+  private void flushPush(Subscription subscription) {
+    lingeringPushes.remove(subscription);
+    if (subscription.heldEntries.isEmpty()) {
+      return;
+    }
     Subscribe request = subscription.request;
     outbox.addMessage(
         subscription.address,
         request.isReplay() ? Channel.STORE_REPLAY : Channel.STORE_LIVE,
-        new Push(request.cursorId(), request.epoch(), subscription.sentBytes, entries));
-    subscription.sentBytes += Entry.sumBytes(entries);
+        new Push(
+            request.cursorId(),
+            request.epoch(),
+            subscription.sentBytes - subscription.heldBytes,
+            List.copyOf(subscription.heldEntries)));
+    subscription.heldEntries.clear();
+    subscription.heldBytes = 0;
   }
 
   private void sendOffer(Subscription subscription) {

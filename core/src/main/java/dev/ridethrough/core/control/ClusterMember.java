@@ -54,6 +54,13 @@ public final class ClusterMember implements Agent {
     return detector.getPeerMonitor();
   }
 
+  /**
+   * Returns how long the event loop may wait after this step, at most {@code maxIntervalMillis}.
+   */
+  public long limitIdleInterval(long maxIntervalMillis) {
+    return detector.limitIdleInterval(maxIntervalMillis);
+  }
+
   /** Sets what peers get from {@link PeerMonitor#getOverdueMillis}. */
   public void setOverdueMillis(long durationMillis) {
     detector.setOverdueMillis(durationMillis);

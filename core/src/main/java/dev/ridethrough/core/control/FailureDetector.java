@@ -13,16 +13,21 @@ import java.util.Objects;
  * a member reports nothing, and probes its future watchers instead.
  */
 final class FailureDetector implements Agent, Transport.Handler {
-  static final long HEARTBEAT_INTERVAL_MILLIS = 200;
+  static final long HEARTBEAT_INTERVAL_MILLIS = 400;
+
+  private static final long REPORT_RETRY_MILLIS = 100;
 
   /** Standbys hedge for a silent worker, so its eviction can wait until a pause is unlikely. */
-  static final long WORKER_TIMEOUT_MILLIS = 3_500;
+  static final long WORKER_TIMEOUT_MILLIS = 4_000;
 
   /** Nothing hedges for a gateway's Kafka sources and sinks, and moving them is cheap. */
-  private static final long GATEWAY_TIMEOUT_MILLIS = 1_500;
+  private static final long GATEWAY_TIMEOUT_MILLIS = 2_000;
 
-  /** The most that one step adds to the running time, so that a pause is nobody else's silence. */
-  private static final long MAX_STEP_MILLIS = 50;
+  /**
+   * A step adds at most this and the idle wait to the running time, so that a pause is nobody
+   * else's silence.
+   */
+  private static final long MAX_STEP_MILLIS = 30;
 
   /** A watch, and the append of its report or refutation. */
   private record Entry(Watch watch, RetryingCall append) {}
@@ -33,6 +38,7 @@ final class FailureDetector implements Agent, Transport.Handler {
   private List<Entry> entries = List.of();
   private long minTimeoutMillis;
   private long overdueMillis;
+  private long idleIntervalMillis = IDLE_INTERVAL_MILLIS;
   private boolean member;
   private long membershipVersion;
   private long lastStepMillis;
@@ -54,6 +60,15 @@ final class FailureDetector implements Agent, Transport.Handler {
 
   PeerMonitor getPeerMonitor() {
     return peerMonitor;
+  }
+
+  /** Returns the wait before the next step, which is short while a peer is silent. */
+  long limitIdleInterval(long maxIntervalMillis) {
+    idleIntervalMillis =
+        peerMonitor.isAnyPeerSilent()
+            ? IDLE_INTERVAL_MILLIS
+            : Math.clamp(nextHeartbeatMillis - runningMillis, 1, maxIntervalMillis);
+    return idleIntervalMillis;
   }
 
   void setOverdueMillis(long durationMillis) {
@@ -87,7 +102,7 @@ final class FailureDetector implements Agent, Transport.Handler {
   @Override
   public int doWork() {
     long nowMillis = environment.clock().getMonotonicMillis();
-    runningMillis += Math.min(nowMillis - lastStepMillis, MAX_STEP_MILLIS);
+    runningMillis += Math.min(nowMillis - lastStepMillis, idleIntervalMillis + MAX_STEP_MILLIS);
     lastStepMillis = nowMillis;
     if (client.isReady() && membershipVersion != client.getState().getMembershipVersion()) {
       updateWatches();
@@ -157,7 +172,7 @@ final class FailureDetector implements Agent, Transport.Handler {
             target,
             client.getState().getTenureMillis(target),
             runningMillis),
-        new RetryingCall(environment.clock(), HEARTBEAT_INTERVAL_MILLIS));
+        new RetryingCall(environment.clock(), REPORT_RETRY_MILLIS));
   }
 
   private int appendReports() {

@@ -82,6 +82,15 @@ public final class PeerMonitor {
     return peer == null ? 0 : peer.overdueMillis;
   }
 
+  boolean isAnyPeerSilent() {
+    for (Peer peer : peers.values()) {
+      if (nowMillis < peer.demandEndMillis && computeSilenceMillis(peer) >= SILENCE_MILLIS) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void sendProbes(long runningMillis) {
     nowMillis = runningMillis;
     peers.values().removeIf(peer -> nowMillis - peer.demandEndMillis > RETENTION_MILLIS);

@@ -23,7 +23,7 @@ final class Watch {
   private static final long MAX_FOLD_LAG_MILLIS = 5_000;
 
   /** How long the other watchers have to refute a single report. */
-  private static final long REFUTATION_PERIOD_MILLIS = 500;
+  private static final long REFUTATION_PERIOD_MILLIS = 600;
 
   private static final long MAX_TIMEOUT_FOR_DISCONNECT_MILLIS = 60_000;
   private static final long MIN_REPORT_DELAY_MILLIS = 100;

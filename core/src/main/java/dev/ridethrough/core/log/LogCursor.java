@@ -19,4 +19,7 @@ public interface LogCursor {
   }
 
   void close();
+
+  /** A hint that the reader is in no hurry, so that records may arrive in fewer messages. */
+  default void setDelayTolerant(boolean isTolerant) {}
 }

@@ -2,7 +2,7 @@ package dev.ridethrough.core.node;
 
 /** A state machine that one thread drives. All its callbacks run on that thread. */
 public interface Agent {
-  /** The longest interval between two calls of {@link #doWork} on an idle node. */
+  /** The default for the longest interval between two calls of {@link #doWork} on an idle node. */
   long IDLE_INTERVAL_MILLIS = 20;
 
   /**
@@ -10,4 +10,9 @@ public interface Agent {
    * nothing to do; the caller then waits for a callback, a log record or the idle interval.
    */
   int doWork();
+
+  /** Returns how long the caller may wait after the latest step. */
+  default long getIdleIntervalMillis() {
+    return IDLE_INTERVAL_MILLIS;
+  }
 }

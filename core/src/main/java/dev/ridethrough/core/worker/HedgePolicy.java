@@ -9,7 +9,6 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
 import dev.ridethrough.core.time.TokenBucket;
 import dev.ridethrough.core.worker.backup.WorkerSpeed;
-import dev.ridethrough.core.worker.merge.FinishedWindows;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -30,10 +29,7 @@ import org.slf4j.LoggerFactory;
 final class HedgePolicy {
   private static final Logger LOGGER = LoggerFactory.getLogger(HedgePolicy.class);
 
-  /** From this long before a window's end until it is finished, a short silence starts a hedge. */
-  private static final long CLOSE_LEAD_MILLIS = 1_000;
-
-  /** The silence that starts a hedge at other times, or one without backups. */
+  /** The silence that starts a hedge far from a close, or one without backups. */
   private static final long LONG_SILENCE_MILLIS = 400;
 
   /** The silence that starts a hedge although the budget is exhausted. */
@@ -88,7 +84,7 @@ final class HedgePolicy {
    *
    * @param isOverdue whether this worker itself owes the partial of a closed pane
    */
-  Set<Integer> selectPartitions(JobState job, FinishedWindows finished, boolean isOverdue) {
+  Set<Integer> selectPartitions(JobState job, boolean isNearClose, boolean isOverdue) {
     long nowMillis = environment.clock().getMonotonicMillis();
     boolean duplicatesAlways = job.getPlan().recovery().backupMode() == BackupMode.DUPLICATE;
     if (!job.isLive() || nowMillis < backoffEndMillis) {
@@ -98,9 +94,6 @@ final class HedgePolicy {
       placementVersion = job.getPlacementVersion();
       updateTargets(job);
     }
-    boolean isNearClose =
-        environment.clock().getEpochMillis() + CLOSE_LEAD_MILLIS
-            >= finished.findFirstUnfinishedEndMillis();
     ProbeRate rate = isNearClose ? ProbeRate.FAST : ProbeRate.SLOW;
     Set<Integer> selected = new TreeSet<>();
     partitionsByTarget.forEach(

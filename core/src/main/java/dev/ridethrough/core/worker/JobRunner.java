@@ -36,12 +36,23 @@ import java.util.function.IntSupplier;
 final class JobRunner {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
   private static final long HEDGE_INTERVAL_MILLIS = 5;
+  private static final long QUIET_HEDGE_INTERVAL_MILLIS = 90;
+
+  /** From this long before a window's end until it is finished, timers must be precise. */
+  private static final long CLOSE_LEAD_MILLIS = 500;
+
+  /** Most hedges end sooner, so they replay at once only if a window of several panes ends soon. */
+  private static final long HEDGE_REPLAY_DELAY_MILLIS = 600;
+
+  private static final long HEDGE_REPLAY_LEAD_MILLIS = 5_000;
 
   /** Standby copies are decoded only while this share of the memory pool is free. */
   private static final double MIN_FREE_SHARE_FOR_DECODING = 0.3;
 
-  /** Memory is measured again after this much work, in which state grows by a few megabytes. */
+  /** Memory is measured again after this much work, or later if it cannot have run out. */
   private static final long MEMORY_INTERVAL_NANOS = 2_000_000;
+
+  private static final long MAX_GROWTH_BYTES_PER_NANO = 16;
 
   /** Beyond this many bytes of unfinished partials, only the oldest window's input is read. */
   private static final long MAX_RETAINED_PARTIAL_BYTES = 64 << 20;
@@ -73,6 +84,8 @@ final class JobRunner {
   private FinishedWindows finished;
   private long nextMaintenanceMillis = Long.MIN_VALUE;
   private long nextHedgeMillis = Long.MIN_VALUE;
+  private long firstUnfinishedEndMillis;
+  private long hedgeFreeAtMillis;
   private long onTimeAtMillis;
   private long overdueMillis;
   private long unmeasuredNanos;
@@ -126,6 +139,7 @@ final class JobRunner {
   void handleJobChange(JobState changedJob) {
     job = changedJob;
     finished = FinishedWindows.fromJob(job, operators);
+    firstUnfinishedEndMillis = finished.findFirstUnfinishedEndMillis();
     mergeService.handleJobChange(job, finished);
     standbyStore.handleJobChange(job, finished.endsByOperator());
     backups.handleJobChange(job, finished);
@@ -146,7 +160,8 @@ final class JobRunner {
   void runTimers() {
     long nowMillis = environment.clock().getMonotonicMillis();
     if (nowMillis >= nextHedgeMillis) {
-      nextHedgeMillis = nowMillis + HEDGE_INTERVAL_MILLIS;
+      nextHedgeMillis =
+          nowMillis + (isNearClose() ? HEDGE_INTERVAL_MILLIS : QUIET_HEDGE_INTERVAL_MILLIS);
       updateHedges(nowMillis);
     }
     if (nowMillis < nextMaintenanceMillis) {
@@ -185,6 +200,11 @@ final class JobRunner {
     return overdueMillis;
   }
 
+  /** Returns whether no result is due, and no recovery is in progress. */
+  boolean isQuiet() {
+    return job.isLive() && !isNearClose() && !replay.isActive() && !host.hasHedges();
+  }
+
   boolean isSealing() {
     return live.isSealing();
   }
@@ -212,7 +232,26 @@ final class JobRunner {
     boolean isOverdue = job.isLive() && host.isAnyPrimaryUnsealed(job);
     onTimeAtMillis = isOverdue ? onTimeAtMillis : nowMillis;
     overdueMillis = nowMillis - onTimeAtMillis;
-    counters.addHedges(host.setHedgedPartitions(hedges.selectPartitions(job, finished, isOverdue)));
+    hedgeFreeAtMillis = host.hasHedges() ? hedgeFreeAtMillis : nowMillis;
+    counters.addHedges(
+        host.setHedgedPartitions(hedges.selectPartitions(job, isNearClose(), isOverdue)));
+  }
+
+  private boolean isNearClose() {
+    return environment.clock().getEpochMillis() + CLOSE_LEAD_MILLIS >= firstUnfinishedEndMillis
+        || job.getClosedTimeMillis() >= firstUnfinishedEndMillis;
+  }
+
+  private List<PartitionState> listReplayingPartitions() {
+    long horizonMillis = environment.clock().getEpochMillis() + HEDGE_REPLAY_LEAD_MILLIS;
+    boolean includesHedges =
+        environment.clock().getMonotonicMillis() - hedgeFreeAtMillis >= HEDGE_REPLAY_DELAY_MILLIS
+            || operators.stream()
+                .map(OperatorPlan::window)
+                .filter(window -> window.sizeMillis() > job.getPlan().paneMillis())
+                .anyMatch(
+                    window -> window.getFirstEnd(firstUnfinishedEndMillis - 1) <= horizonMillis);
+    return includesHedges ? host.listReplayingPartitions() : host.listAssignedPartitions();
   }
 
   private boolean dropHedges() {
@@ -230,6 +269,7 @@ final class JobRunner {
         (long) (MIN_FREE_SHARE_FOR_DECODING * environment.memory().getCapacityBytes());
     if (!job.isLive()
         || job.getPlan().recovery().backupMode() == RecoveryPlan.BackupMode.FULL
+        || (host.hasHedges() && isNearClose())
         || !memory.hasRoom(minFreeBytes)) {
       return 0;
     }
@@ -253,7 +293,8 @@ final class JobRunner {
     long startNanos = environment.clock().getNanos();
     int workCount = step.getAsInt();
     unmeasuredNanos += workCount == 0 ? 0 : environment.clock().getNanos() - startNanos;
-    if (unmeasuredNanos >= MEMORY_INTERVAL_NANOS) {
+    if (unmeasuredNanos >= MEMORY_INTERVAL_NANOS
+        && !memory.hasRoom(MAX_GROWTH_BYTES_PER_NANO * unmeasuredNanos)) {
       measureMemory();
     }
     return workCount;
@@ -288,7 +329,6 @@ final class JobRunner {
   }
 
   private int runLiveStep() {
-
     long pauseTimeMillis = findLivePauseTimeMillis();
     int workCount = startPartitions();
     long dueTimeMillis = Math.min(pauseTimeMillis, findDueTimeMillis());
@@ -318,7 +358,7 @@ final class JobRunner {
     boolean isDue =
         job.isLive()
             && nowMillis < closePriorityEndMillis
-            && finished.findFirstUnfinishedEndMillis() <= closedTimeMillis;
+            && firstUnfinishedEndMillis <= closedTimeMillis;
     return isDue ? closedTimeMillis : Long.MAX_VALUE;
   }
 
@@ -335,9 +375,7 @@ final class JobRunner {
 
   /** Returns the event time at which reading pauses, or Long.MAX_VALUE within the limit. */
   private long findPauseTimeMillis(long limitBytes) {
-    return mergeService.getRetainedBytes() > limitBytes
-        ? finished.findFirstUnfinishedEndMillis()
-        : Long.MAX_VALUE;
+    return mergeService.getRetainedBytes() > limitBytes ? firstUnfinishedEndMillis : Long.MAX_VALUE;
   }
 
   private int runReplayStep() {
@@ -357,7 +395,7 @@ final class JobRunner {
     }
     if (!host.isStartingPartitions()) {
       replay.planScans(
-          host::listReplayingPartitions,
+          this::listReplayingPartitions,
           pauseTimeMillis,
           findLivePauseTimeMillis() == Long.MAX_VALUE);
     }

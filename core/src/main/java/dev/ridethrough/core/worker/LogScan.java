@@ -38,6 +38,12 @@ final class LogScan {
    */
   private static final long END_TIMEOUT_MILLIS = 5_000;
 
+  /** Until this long before its pane's end, a live scan lets the log batch its records. */
+  private static final long URGENT_LEAD_MILLIS = 300;
+
+  /** With shorter panes, the changes between batching and not would cost more than they save. */
+  private static final long MIN_BATCHED_PANE_MILLIS = 3_000;
+
   private final NodeEnvironment environment;
   private final JobState job;
   private final LogPartition logPartition;
@@ -291,6 +297,7 @@ final class LogScan {
       isSealCheckDue |= isIncomplete;
     }
     long nextPaneMillis = findNextPaneMillis();
+    cursor.setDelayTolerant(isDelayTolerant(nextPaneMillis));
     if (isIncomplete || nextPaneMillis >= job.getClosedTimeMillis()) {
       idleMillisAtClose = cursor.getIdleMillis();
     } else if (cursor.getIdleMillis() - idleMillisAtClose >= MANIFEST_TIMEOUT_MILLIS) {
@@ -300,6 +307,16 @@ final class LogScan {
       startRepair(
           new InputPosition(findStartOffset(nextPaneMillis), nextPaneMillis), nextPaneMillis + 1);
     }
+  }
+
+  private boolean isDelayTolerant(long nextPaneMillis) {
+    long paneMillis = job.getPlan().paneMillis();
+    return caughtUp
+        && !isIncomplete
+        && readClass == Log.ReadClass.LIVE
+        && paneMillis >= MIN_BATCHED_PANE_MILLIS
+        && nextPaneMillis >= job.getClosedTimeMillis()
+        && environment.clock().getEpochMillis() + URGENT_LEAD_MILLIS - paneMillis < nextPaneMillis;
   }
 
   private void startRepair(InputPosition start, long endMillis) {

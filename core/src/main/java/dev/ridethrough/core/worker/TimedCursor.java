@@ -40,6 +40,10 @@ final class TimedCursor {
     return cursor.hasReachedEnd();
   }
 
+  void setDelayTolerant(boolean isTolerant) {
+    cursor.setDelayTolerant(isTolerant);
+  }
+
   void close() {
     cursor.close();
   }

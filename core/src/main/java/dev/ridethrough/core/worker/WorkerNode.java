@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker: a cluster member that runs its share of every job. */
 public final class WorkerNode implements Agent {
+  /** The idle interval between closes. In a large fleet, wake-ups are most of the CPU time. */
+  private static final long QUIET_INTERVAL_MILLIS = 100;
+
   private final NodeEnvironment environment;
   private final ClusterMember member;
   private final StatusRelay statusRelay;
@@ -31,6 +34,7 @@ public final class WorkerNode implements Agent {
   private final LoadReporter loadReporter;
   private final Map<UUID, JobHost> jobs = new LinkedHashMap<>();
   private int backupSessionCount;
+  private long idleIntervalMillis = IDLE_INTERVAL_MILLIS;
   private long appliedVersion = Long.MIN_VALUE;
 
   public WorkerNode(NodeEnvironment environment) {
@@ -72,21 +76,30 @@ public final class WorkerNode implements Agent {
 
     boolean isInputStalled = false;
     long overdueMillis = 0;
+    boolean isQuiet = member.isReady();
     for (JobHost job : jobs.values()) {
       job.runTimers();
       JobRunner runner = job.findRunner();
       isInputStalled |= runner != null && runner.isInputStalled();
+      isQuiet &= runner == null || runner.isQuiet();
       overdueMillis = Math.max(overdueMillis, runner == null ? 0 : runner.getOverdueMillis());
     }
     workCount += context.scheduler().runNextStep();
     MemoryReclaimer.reclaimMemory(environment.memory(), jobs.values());
     loadReporter.reportChange();
+    idleIntervalMillis =
+        member.limitIdleInterval(isQuiet ? QUIET_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS);
     member.setOverdueMillis(overdueMillis);
     member.setInputStalled(isInputStalled);
     long stepNanos = environment.clock().getNanos() - startNanos;
     counters.addBusyTime(stepNanos);
     speed.recordStep(stepNanos);
     return workCount;
+  }
+
+  @Override
+  public long getIdleIntervalMillis() {
+    return idleIntervalMillis;
   }
 
   private void applyClusterState(ControlClient controlClient) {

@@ -164,6 +164,13 @@ final class DeferredLog implements Log {
     }
 
     @Override
+    public void setDelayTolerant(boolean isTolerant) {
+      if (cursor != null) {
+        cursor.setDelayTolerant(isTolerant);
+      }
+    }
+
+    @Override
     public boolean hasReachedEnd() {
       return cursor != null && cursor.hasReachedEnd();
     }

@@ -53,7 +53,7 @@ public final class EventLoop implements Executor {
     while (!stopped) {
       runTasks();
       if (agent.doWork() == 0 && tasks.isEmpty()) {
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(Agent.IDLE_INTERVAL_MILLIS));
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(agent.getIdleIntervalMillis()));
       }
     }
   }

@@ -19,7 +19,7 @@ final class WireFormat {
   static final int END_OF_STREAM = Integer.MIN_VALUE;
   static final int MAX_HANDSHAKE_BYTES = 1024;
   static final int MAX_MESSAGE_BYTES = 1 << 30;
-  static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(1);
+  static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(2);
 
   /** The approximate heap size of a queued message apart from its bytes. */
   private static final int MESSAGE_OVERHEAD_BYTES = 64;

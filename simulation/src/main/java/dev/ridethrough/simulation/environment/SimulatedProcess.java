@@ -213,7 +213,7 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
   private void runIdleStep() {
     if (alive) {
       runStep();
-      scheduler.scheduleMicros(IDLE_INTERVAL_MICROS, this::runIdleStep);
+      scheduler.scheduleMicros(agent.getIdleIntervalMillis() * 1_000, this::runIdleStep);
     }
   }
 

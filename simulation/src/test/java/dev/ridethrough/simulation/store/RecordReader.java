@@ -77,6 +77,10 @@ final class RecordReader {
     return nextOffset;
   }
 
+  void setDelayTolerant(boolean isTolerant) {
+    client.submitTask(() -> cursors.forEach(cursor -> cursor.setDelayTolerant(isTolerant)));
+  }
+
   void setPaused(boolean paused) {
     isPaused = paused;
   }

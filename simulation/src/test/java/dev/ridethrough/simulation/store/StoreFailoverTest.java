@@ -58,6 +58,25 @@ final class StoreFailoverTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void delayTolerantCursorCatchesUpWhenItBecomesUrgent(Fault fault) {
+    for (long seed = 0; seed < 5; seed++) {
+      StoreCluster cluster = new StoreCluster(seed, 3);
+      RecordReader reader = new RecordReader(cluster, "s0");
+      RecordWriter writer = new RecordWriter(cluster, "s1");
+      cluster.scheduler.runFor(500);
+      reader.setDelayTolerant(true);
+      cluster.scheduler.runFor(3_000);
+      assertThat(reader.getMaxDelayMillis()).isBetween(200L, 300L);
+
+      injectFault(cluster, fault);
+      cluster.scheduler.runFor(100 + 400 * seed);
+      reader.setDelayTolerant(false);
+      reader.awaitRecords(writer.finishAppends(), 200);
+    }
+  }
+
   private static void injectFault(StoreCluster cluster, Fault fault) {
     StoreNode store = cluster.stores.getFirst();
     switch (fault) {
