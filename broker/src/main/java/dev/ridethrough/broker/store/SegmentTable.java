@@ -85,7 +85,11 @@ final class SegmentTable {
     if (unusedFile != null) {
       deleteFiles(unusedFile, () -> {});
     }
-    SegmentFile.Content content = new SegmentFile.Content(rows, segment.syncedBytes);
+    // An index would hide adopted entries, whose retries are acknowledged, from the next start.
+if (segment.hasFailedWrite) {
+return;
+}
+SegmentFile.Content content = new SegmentFile.Content(rows, segment.syncedBytes);
     queue.submitOperation(disk -> segment.file.writeIndex(disk, content), Callback.ignoreOutcome());
   }
 
