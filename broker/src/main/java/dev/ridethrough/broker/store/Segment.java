@@ -22,8 +22,8 @@ final class Segment {
   /** Whether no write is in progress or will follow. */
   boolean isSealed;
 
-/** Intact entries may then follow the synced bytes, and a later scan may adopt them. */
-boolean hasFailedWrite;
+  /** Intact entries may then follow the synced bytes, and a later scan may adopt them. */
+  boolean hasFailedWrite;
 
   /** Whether it may hold intact entries that the index lacks, so that it must not be deleted. */
   boolean needsScan;

@@ -86,10 +86,10 @@ final class SegmentTable {
       deleteFiles(unusedFile, () -> {});
     }
     // An index would hide adopted entries, whose retries are acknowledged, from the next start.
-if (segment.hasFailedWrite) {
-return;
-}
-SegmentFile.Content content = new SegmentFile.Content(rows, segment.syncedBytes);
+    if (segment.hasFailedWrite) {
+      return;
+    }
+    SegmentFile.Content content = new SegmentFile.Content(rows, segment.syncedBytes);
     queue.submitOperation(disk -> segment.file.writeIndex(disk, content), Callback.ignoreOutcome());
   }
 

@@ -242,7 +242,7 @@ final class SegmentWriter {
     }
     isWriting = false;
     hasFailed = true;
-segment.hasFailedWrite = true;
+    segment.hasFailedWrite = true;
     diskUsableBytes = 0;
     activeSegment = null;
     reservation.close();

@@ -65,7 +65,18 @@ public final class NodeRuntime implements AutoCloseable {
 
   /** Runs {@code agent} on the event loop. An uncaught exception there halts the process. */
   public void startAgent(Agent agent) {
-    eventLoop.startAgent(() -> agent.doWork() + log.doWork());
+    eventLoop.startAgent(
+        new Agent() {
+          @Override
+          public int doWork() {
+            return agent.doWork() + log.doWork();
+          }
+
+          @Override
+          public long getIdleIntervalMillis() {
+            return agent.getIdleIntervalMillis();
+          }
+        });
   }
 
   /** Runs {@code call} on the event loop. The future completes on that thread. */
