@@ -2,9 +2,8 @@
 
 ## Problem
 
-The block store and Raft had to replace Kafka behind the same commands, flags and `cluster.json`. 8e5a5f7 still has the embedded Kafka
-server, its class patches, the fencers and the shadowed `SystemTime`; the last commit with them is the parent of "Make the block store the log, and remove
-embedded Kafka". From dbe73a8 until then, `RIDETHROUGH_LOG=store` selects the new log, so one build can compare both.
+The block store and Raft had to replace Kafka behind the same commands, flags and `cluster.json`. 8e5a5f7 is the last commit with the embedded Kafka
+server, its class patches, the fencers and the shadowed `SystemTime`. From dbe73a8 until then, `RIDETHROUGH_LOG=store` selects the new log, so one build can compare both.
 
 ## Options
 

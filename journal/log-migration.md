@@ -28,7 +28,9 @@ The history checker sent 100,000 readings/s to a cluster of 312b88b, with window
 held 65 MB. All brokers were killed three times: as they joined, after 7 partitions, and at the cut-over. All 13,100,000 acknowledged readings were in the
 207 exact windows, with no violation. The last copy took 13 s, at a load average near 100 on 32 cores. A log of gigabytes was not tried; the copy is sequential.
 
-Kafka 4.4.0 then served the old directories without formatting, in plaintext. A source continued at its offsets (1,000 messages from before and 1,000 from after, each counted once), and so did a sink.
+Three directories of `cluster join` with TLS also migrated, with an open window, after one had refused to start beside old brokers.
+
+Kafka 4.4.0 served the first cluster's old directories without formatting, in plaintext. A source continued at its offsets (1,000 messages from before and 1,000 from after, each counted once), and so did a sink.
 
 ## Left
 
