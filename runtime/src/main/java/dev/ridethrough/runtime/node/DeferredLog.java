@@ -5,14 +5,15 @@ import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.TopicSpec;
-import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -21,10 +22,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets an agent start before the kind of its log is known. Until then, calls fail and cursors have
+ * Lets an agent start before the kind of its log is known. Until then, calls wait and cursors have
  * no records, as if the log were unreachable. Confined to the event loop.
  */
 final class DeferredLog implements Log {
+  private static final long TIMEOUT_MILLIS = 3000;
+
   private static final Counter FETCHED_BYTES =
       Counter.builder()
           .name("ridethrough_fetched_bytes")
@@ -33,6 +36,7 @@ final class DeferredLog implements Log {
           .withoutExemplars()
           .register();
 
+  private final Set<Consumer<Log>> waitingCalls = new LinkedHashSet<>();
   private final Executor eventLoop;
   private final int fetchLimitBytes;
   private @Nullable Log delegate;
@@ -45,6 +49,8 @@ final class DeferredLog implements Log {
 
   void setDelegate(Log log) {
     delegate = log;
+    waitingCalls.forEach(call -> call.accept(log));
+    waitingCalls.clear();
   }
 
   @Override
@@ -128,12 +134,14 @@ final class DeferredLog implements Log {
 
   private void forwardCall(Callback<?> callback, Consumer<Log> call) {
     if (delegate == null) {
-      // The delay keeps a caller that retries at once from spinning.
-      CompletableFuture.delayedExecutor(
-              Agent.IDLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, eventLoop)
+      waitingCalls.add(call);
+      CompletableFuture.delayedExecutor(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS, eventLoop)
           .execute(
-              () ->
-                  callback.handleFailure(new IOException("no bootstrap server has answered yet")));
+              () -> {
+                if (waitingCalls.remove(call)) {
+                  callback.handleFailure(new IOException("no bootstrap server has answered yet"));
+                }
+              });
     } else {
       call.accept(delegate);
     }
