@@ -110,6 +110,10 @@ public final class ClusterState {
     return member == null ? 0 : Objects.requireNonNullElse(member.partitionLoadPpm(), 0);
   }
 
+  public int getWorkerCount() {
+    return membership.getWorkerCount();
+  }
+
   public boolean isMember(NodeIdentity node) {
     return membership.findMember(node) != null;
   }

@@ -44,7 +44,7 @@ final class JobRunner {
   /** Most hedges end sooner, so they replay at once only if a window of several panes ends soon. */
   private static final long HEDGE_REPLAY_DELAY_MILLIS = 600;
 
-  private static final long HEDGE_REPLAY_LEAD_MILLIS = 5_000;
+  private static final long DUE_MARGIN_MILLIS = 5_000;
 
   /** Standby copies are decoded only while this share of the memory pool is free. */
   private static final double MIN_FREE_SHARE_FOR_DECODING = 0.3;
@@ -243,15 +243,21 @@ final class JobRunner {
   }
 
   private List<PartitionState> listReplayingPartitions() {
-    long horizonMillis = environment.clock().getEpochMillis() + HEDGE_REPLAY_LEAD_MILLIS;
     boolean includesHedges =
         environment.clock().getMonotonicMillis() - hedgeFreeAtMillis >= HEDGE_REPLAY_DELAY_MILLIS
-            || operators.stream()
-                .map(OperatorPlan::window)
-                .filter(window -> window.sizeMillis() > job.getPlan().paneMillis())
-                .anyMatch(
-                    window -> window.getFirstEnd(firstUnfinishedEndMillis - 1) <= horizonMillis);
+            || isLongWindowDue();
     return includesHedges ? host.listReplayingPartitions() : host.listAssignedPartitions();
+  }
+
+  /** Returns whether a window of several panes ends, or has ended, within a few seconds. */
+  private boolean isLongWindowDue() {
+    long nowMillis = environment.clock().getEpochMillis();
+    return operators.stream()
+        .map(OperatorPlan::window)
+        .filter(window -> window.sizeMillis() > job.getPlan().paneMillis())
+        .anyMatch(
+            window ->
+                window.getFirstEnd(nowMillis - DUE_MARGIN_MILLIS) <= nowMillis + DUE_MARGIN_MILLIS);
   }
 
   private boolean dropHedges() {
@@ -286,7 +292,9 @@ final class JobRunner {
   }
 
   private Priority getReplayPriority() {
-    return replayOverdue ? getLivePriority() : Priority.BACKGROUND;
+    return replayOverdue || (replay.hasUrgentScan() && isLongWindowDue())
+        ? getLivePriority()
+        : Priority.BACKGROUND;
   }
 
   private int runStep(IntSupplier step) {
@@ -380,6 +388,8 @@ final class JobRunner {
 
   private int runReplayStep() {
     if (live.isSealing()) {
+      // A restored pane that omits light keys becomes missing for longer windows at its seal.
+      replay.requestPlanning();
       return 0;
     }
     replayPaused =

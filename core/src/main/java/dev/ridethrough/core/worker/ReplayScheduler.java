@@ -95,6 +95,11 @@ final class ReplayScheduler {
     return runs.stream().mapToLong(run -> run.scan.getPendingBytes()).sum();
   }
 
+  /** Returns whether it reads a pane without which a current window has no result. */
+  boolean hasUrgentScan() {
+    return isActive() && runs.stream().anyMatch(run -> run.urgent);
+  }
+
   boolean isActive() {
     return !runs.isEmpty();
   }

@@ -25,6 +25,9 @@ public final class WorkerNode implements Agent {
   /** The idle interval between closes. In a large fleet, wake-ups are most of the CPU time. */
   private static final long QUIET_INTERVAL_MILLIS = 100;
 
+  /** Applying a change takes time linear in the fleet, so a burst of them is applied together. */
+  private static final long APPLY_PAUSE_NANOS_PER_WORKER = 20_000;
+
   private final NodeEnvironment environment;
   private final ClusterMember member;
   private final StatusRelay statusRelay;
@@ -33,6 +36,7 @@ public final class WorkerNode implements Agent {
   private final WorkerContext context;
   private final LoadReporter loadReporter;
   private final Map<UUID, JobHost> jobs = new LinkedHashMap<>();
+  private long nextApplyNanos;
   private int backupSessionCount;
   private long idleIntervalMillis = IDLE_INTERVAL_MILLIS;
   private long appliedVersion = Long.MIN_VALUE;
@@ -42,6 +46,7 @@ public final class WorkerNode implements Agent {
     member = new ClusterMember(environment);
     statusRelay = new StatusRelay(environment);
     speed = createSpeed(environment);
+    nextApplyNanos = environment.clock().getNanos();
     context =
         new WorkerContext(
             environment,
@@ -70,7 +75,9 @@ public final class WorkerNode implements Agent {
     long startNanos = environment.clock().getNanos();
     int workCount = member.doWork();
     ControlClient controlClient = member.getControlClient();
-    if (controlClient.isReady() && controlClient.getState().getVersion() != appliedVersion) {
+    if (controlClient.isReady()
+        && controlClient.getState().getVersion() != appliedVersion
+        && startNanos - nextApplyNanos >= 0) {
       applyClusterState(controlClient);
     }
 
@@ -105,6 +112,8 @@ public final class WorkerNode implements Agent {
   private void applyClusterState(ControlClient controlClient) {
     ClusterState state = controlClient.getState();
     appliedVersion = state.getVersion();
+    nextApplyNanos =
+        environment.clock().getNanos() + APPLY_PAUSE_NANOS_PER_WORKER * state.getWorkerCount();
     for (UUID jobId : List.copyOf(jobs.keySet())) {
       if (state.findJob(jobId) == null) {
         Objects.requireNonNull(jobs.remove(jobId)).close();
