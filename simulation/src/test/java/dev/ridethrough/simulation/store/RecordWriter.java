@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.broker.store.BlockClient;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log.AppendMode;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
 import java.nio.ByteBuffer;
@@ -88,6 +89,7 @@ final class RecordWriter {
   private void appendRecord() {
     RandomGenerator random = scheduler.getRandom();
     long recordId = random.nextLong();
+    AppendMode mode = recordId % 2 == 0 ? AppendMode.IMMEDIATE : AppendMode.BATCHED;
     long timestampMillis = scheduler.getElapsedMillis();
     LogPartition partition = new LogPartition(topic, random.nextInt(StoreCluster.PARTITION_COUNT));
     byte[] value =
@@ -107,6 +109,6 @@ final class RecordWriter {
             });
     pendingCount++;
     client.submitTask(
-        () -> client.getAgent().appendRecord(partition, timestampMillis, value, callback));
+        () -> client.getAgent().appendRecord(partition, timestampMillis, value, mode, callback));
   }
 }
