@@ -61,7 +61,7 @@ public final class BrokerLog implements Log, Agent {
       AppendMode mode,
       Callback<Long> callback) {
     if (isInput(partition)) {
-      blockClient.appendRecord(partition, timestampMillis, value, mode, callback);
+      blockClient.appendRecord(partition, timestampMillis, value, callback);
     } else {
       orderedClient.appendRecord(partition.topic(), timestampMillis, value, callback);
     }

@@ -10,7 +10,6 @@ import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
-import dev.ridethrough.core.node.Log.AppendMode;
 import dev.ridethrough.core.node.Log.OffsetRange;
 import dev.ridethrough.core.node.Log.ReadClass;
 import dev.ridethrough.core.node.Transport;
@@ -66,12 +65,8 @@ public final class BlockClient implements Agent {
    * start offset, so a reader that derives its position from appends selects by time alone.
    */
   public void appendRecord(
-      LogPartition partition,
-      long timestampMillis,
-      byte[] value,
-      AppendMode mode,
-      Callback<Long> callback) {
-    appender.appendRecord(partition, timestampMillis, value, mode, callback);
+      LogPartition partition, long timestampMillis, byte[] value, Callback<Long> callback) {
+    appender.appendRecord(partition, timestampMillis, value, callback);
   }
 
   /**

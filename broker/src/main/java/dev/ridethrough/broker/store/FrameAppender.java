@@ -26,9 +26,6 @@ final class FrameAppender {
   private static final long MAX_PENDING_BYTES = 64 << 20;
   private static final double MEMORY_SHARE = 0.5;
 
-  /** How long a batched record waits for others to share its frame, and the stores' syncs. */
-  private static final long LINGER_MILLIS = 35;
-
   /** The records of one future entry. */
   private static final class EntryDraft {
     final PartitionKey partition;
@@ -81,8 +78,6 @@ final class FrameAppender {
   private final Map<String, FrameSender> senders = new LinkedHashMap<>();
   private final Map<PartitionKey, List<String>> sortedStoreIds = new HashMap<>();
   private long nextFrameId;
-  private long lingerEndMillis = Long.MIN_VALUE;
-  private long lingeringBytes;
 
   FrameAppender(StoreEnvironment environment, MetadataView metadata) {
     this.environment = environment;
@@ -95,33 +90,19 @@ final class FrameAppender {
   }
 
   void appendRecord(
-      LogPartition partition,
-      long timestampMillis,
-      byte[] value,
-      Log.AppendMode mode,
-      Callback<Long> callback) {
+      LogPartition partition, long timestampMillis, byte[] value, Callback<Long> callback) {
     if (value.length > Log.MAX_RECORD_BYTES) {
       throw new IllegalArgumentException(
           "record of %d bytes exceeds MAX_RECORD_BYTES=%d"
               .formatted(value.length, Log.MAX_RECORD_BYTES));
     }
-    long nowMillis = environment.clock().getMonotonicMillis();
-    if (queuedRecords.isEmpty()) {
-      lingerEndMillis = nowMillis + LINGER_MILLIS;
-      lingeringBytes = 0;
-    }
-    lingeringBytes += value.length;
-    if (mode == Log.AppendMode.IMMEDIATE || lingeringBytes >= FRAME_BYTES) {
-      lingerEndMillis = Long.MIN_VALUE;
-    }
-    long deadlineMillis = nowMillis + TIMEOUT_MILLIS;
+    long deadlineMillis = environment.clock().getMonotonicMillis() + TIMEOUT_MILLIS;
     queuedRecords.add(
         new PendingRecord(partition, timestampMillis, value, deadlineMillis, callback));
   }
 
   /** Queues again the records that had no stores, or whose stores have changed. */
   void handleMetadataChange() {
-    lingerEndMillis = Long.MIN_VALUE;
     sortedStoreIds.clear();
     entryCounts
         .keySet()
@@ -157,8 +138,7 @@ final class FrameAppender {
   /** Returns whether another step has work at once. */
   boolean doWork(long nowMillis) {
     boolean hasFailedAny = failExpiredRecords(nowMillis);
-    boolean hasMoreRecords =
-        !queuedRecords.isEmpty() && nowMillis >= lingerEndMillis && buildFrames(nowMillis);
+    boolean hasMoreRecords = !queuedRecords.isEmpty() && buildFrames(nowMillis);
     for (FrameSender sender : senders.values()) {
       sender.sendFrames(nowMillis);
     }

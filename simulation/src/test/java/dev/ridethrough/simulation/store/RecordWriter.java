@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.broker.store.BlockClient;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.node.Callback;
-import dev.ridethrough.core.node.Log.AppendMode;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
 import java.nio.ByteBuffer;
@@ -89,7 +88,6 @@ final class RecordWriter {
   private void appendRecord() {
     RandomGenerator random = scheduler.getRandom();
     long recordId = random.nextLong();
-    AppendMode mode = recordId % 2 == 0 ? AppendMode.IMMEDIATE : AppendMode.BATCHED;
     long timestampMillis = scheduler.getElapsedMillis();
     LogPartition partition = new LogPartition(topic, random.nextInt(StoreCluster.PARTITION_COUNT));
     byte[] value =
@@ -109,6 +107,6 @@ final class RecordWriter {
             });
     pendingCount++;
     client.submitTask(
-        () -> client.getAgent().appendRecord(partition, timestampMillis, value, mode, callback));
+        () -> client.getAgent().appendRecord(partition, timestampMillis, value, callback));
   }
 }
