@@ -71,4 +71,32 @@ the merger, which took about 300 ns a reading of a 10-second window, and now tak
 partitioning by the ranked column.
 
 Still not tried: keys and sums in one slot, a kernel generated for each plan, byte-aligned columns, a cheaper content
-hash (1.6% of a gateway), other compiler settings, and a default initial heap that follows the machine's memory.
+hash (1.6% of a gateway), and other compiler settings.
+
+## Whole clusters
+
+These ran with the first, third and fourth kept change or later, on an 8-core VM that also ran the generator and the checker.
+`gridwell --long-window 60s` gave 872,537 readings per CPU-second, with no violation. In a 10-second sample of it, the stores'
+disk writers took 195 ns a reading, and all transport threads 294.
+
+So we let batched appends wait 35 ms to share a frame and a sync: the commit "Let batched appends to the block stores share
+a frame". These runs of `gridwell --long-window 30s --warm-up 20s` are in order, and had no violation:
+
+| linger | readings per CPU-second | brokers' cores | acknowledgement p99 (ms) | normal delay p99 (ms) |
+| --- | --- | --- | --- | --- |
+| none | 918,689 | 0.84 | 60 | 833 |
+| 35 ms | 1,027,321 | 0.72 | 98 | 959 |
+| none | 1,062,511 | 0.71 | 61 | 873 |
+
+**It was reverted.** The gain is within the noise, and acknowledgements are slower. With half of their appends batched,
+`StoreFailoverTest` exceeded its limit of 25 ms, and `StoreClientTest` had 4 unread records at its timeout, which we did not trace.
+
+`new-job --warm-up 15s` has 9M meters at 8M readings/s, and three workers on two cores. The first result, in seconds:
+
+| workers | initial heap | first result |
+| --- | --- | --- |
+| warm | 384 MB, the default | 0.91 |
+| all restarted | 384 MB | **2.57**, 1.65, 1.35 |
+| all restarted | 1 GB | 1.86, 1.85 |
+
+One of three jobs on restarted workers missed the 2 s. A larger heap was not clearly better, so the default stays.
