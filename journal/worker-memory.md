@@ -29,7 +29,7 @@ input changes; more partitions give the same effect. The baseline modes (`full`,
 | **Drop all of the job's state on that worker** | Chosen. Resuming is an ordinary start from the log. |
 
 Reserving at each array's growth would put a failure path in every kernel. Instead, a job measures itself after each 2 ms of work, and
-reserves half of its largest partition again for what the next step may copy. Merges and result builds ask before they allocate.
+reserves 1.25 to 2.5 times its largest partition for what the next step may copy. Merges and result builds ask before they allocate.
 The largest job gives way, whichever job asked.
 
 Two things assumed that a worker's state lasts as long as its assignment:
@@ -38,3 +38,18 @@ Two things assumed that a worker's state lasts as long as its assignment:
   sees a new one repeats everything, and one that hears nothing for 5 s repeats one batch to find out.
 - **Backup sessions were numbered from 0 for each partition.** A resumed primary would have continued the standby's old copy with another
   dictionary. The numbers now come from one counter for each process.
+
+## Measured
+
+Three workers, a live job with 2 s windows, and beside it 10M distinct text keys in one window. A worker's pool is 80% of its heap (93% with the
+serial collector), less 12 MiB. The 70% of a gateway would refuse the main job on heaps that it ran on: with 4.5M meters and one of three workers
+killed, a survivor holds 159 MB in `-Xmx200m`. It still runs there, and drops its standby copies once.
+
+| heap | large job | outcome |
+| --- | --- | --- |
+| 384 MB | 57-character keys: top 5 and all groups, in 1 and 12 partitions | Suspended. The live job's worst of 148 windows took 0.91 s. The top 5 was exact after a restart with 2 GB. |
+| 1 GB | 40M such keys | Suspended; 0.77 s. |
+| 384 MB | 8-character keys, all groups | **The root died.** It expanded compacted partials that it had not reserved; it now does. |
+| 96 MB | 57-character keys in one partition | **All workers died** while an array of text grew. Half a partition of headroom was a wrong guess: a growing array needs 1.25 times its size, in one piece. |
+
+Measuring after every 2 ms took 13% of a takeover's samples, so the interval now grows with the free memory.

@@ -20,6 +20,7 @@ record Placement(
   private static final long MIN_RESTORING_AGE_MILLIS = 5_000;
 
   private static final long STANDBY_FREEZE_MILLIS = 90_000;
+  private static final long RESULT_MARGIN_MILLIS = 1_500;
 
   private static final Comparator<WorkerLoad> PARTITION_PREFERENCE =
       Comparator.<WorkerLoad, Boolean>comparing(worker -> worker.atRisk)
@@ -49,13 +50,20 @@ record Placement(
     }
   }
 
-  /** A new standby has no backups at first, which matters most late in the longest window. */
+  /**
+   * A new standby has no backups at first, which matters most from late in the longest window until
+   * its result.
+   */
   private boolean isNearWindowEnd(JobState job) {
     long sizeMillis = job.getPlan().getLongestWindowMillis();
+    long resultMillis =
+        Math.min(
+            job.getPlan().source().watermarkDelayMillis() + RESULT_MARGIN_MILLIS, sizeMillis / 8);
     return job.isLive()
         && sizeMillis > job.getPlan().paneMillis()
-        && sizeMillis - timeMillis % sizeMillis
-            < Math.min(STANDBY_FREEZE_MILLIS, sizeMillis * 3 / 4);
+        && (timeMillis % sizeMillis < resultMillis
+            || sizeMillis - timeMillis % sizeMillis
+                < Math.min(STANDBY_FREEZE_MILLIS, sizeMillis * 3 / 4));
   }
 
   /** Removes {@code node} if it is a member, and gives its partitions to their standbys. */

@@ -11,12 +11,12 @@ import dev.ridethrough.core.time.TokenBucket;
 import dev.ridethrough.core.worker.backup.WorkerSpeed;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -166,18 +166,26 @@ final class HedgePolicy {
   }
 
   private void updateTargets(JobState job) {
-    Set<NodeIdentity> hedgedPrimaries =
-        hedgeEndMillis.keySet().stream().map(Target::primary).collect(Collectors.toSet());
+    Map<Integer, NodeIdentity> hedgedPrimaries = new HashMap<>();
+    for (Target target : hedgeEndMillis.keySet()) {
+      partitionsByTarget
+          .getOrDefault(target, List.of())
+          .forEach(partition -> hedgedPrimaries.put(partition, target.primary));
+    }
     NodeIdentity identity = environment.identity();
     partitionsByTarget.clear();
     for (int partition = 0; partition < job.getPlan().layout().partitionCount(); partition++) {
       Assignment assignment = job.getAssignment(partition);
       boolean isStandby = identity.equals(assignment.standby());
+      // A running hedge is ahead of any new standby, so it outlasts this worker's role.
+      boolean isHedged =
+          assignment.primary() != null
+              && assignment.primary().equals(hedgedPrimaries.get(partition));
       if (assignment.primary() != null
-          && (isStandby || identity.equals(findFallback(job, partition)))) {
+          && (isStandby || isHedged || identity.equals(findFallback(job, partition)))) {
         Target target = new Target(assignment.primary(), isStandby ? null : assignment.standby());
         partitionsByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(partition);
-        if (target.otherStandby == null && hedgedPrimaries.contains(target.primary)) {
+        if (isHedged) {
           hedgeEndMillis.putIfAbsent(target, Long.MIN_VALUE);
         }
       }
