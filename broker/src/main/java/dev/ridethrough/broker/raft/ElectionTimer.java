@@ -32,18 +32,19 @@ final class ElectionTimer {
   private final RandomGenerator random;
   private long libraryMillis = TimeUnit.DAYS.toMillis(1);
   private long contactMillis;
-  private long suspicionMillis;
+  private long tieBreakStartMillis;
   private long preVoteMillis;
   private long abstentionEndMillis;
   private long decayMillis;
   private int recentTermCount;
   private int term;
+  private boolean isCampaigning;
 
   ElectionTimer(PeerTable peers, RandomGenerator random, int term) {
     this.peers = peers;
     this.random = random;
     this.term = term;
-    suspicionMillis = peers.getActiveMillis();
+    tieBreakStartMillis = peers.getActiveMillis();
   }
 
   /**
@@ -67,7 +68,8 @@ final class ElectionTimer {
   void suspectLeader(RaftNodeImpl node) {
     expireHeartbeat(node);
     node.leader(null);
-    suspicionMillis = peers.getActiveMillis();
+    isCampaigning = false;
+    tieBreakStartMillis = peers.getActiveMillis();
     preVoteMillis = 0;
   }
 
@@ -86,7 +88,7 @@ final class ElectionTimer {
    */
   boolean preemptRival(RaftNodeImpl node) {
     if (node.state().leader() != null
-        || peers.getActiveMillis() >= suspicionMillis + TIE_BREAK_MILLIS) {
+        || peers.getActiveMillis() >= tieBreakStartMillis + TIE_BREAK_MILLIS) {
       return false;
     }
     preVoteMillis = 0;
@@ -98,6 +100,7 @@ final class ElectionTimer {
     long nowMillis = peers.getActiveMillis();
     if (state.term() > term) {
       term = state.term();
+      isCampaigning = false;
       expireHeartbeatIfLeaderless(node);
       recentTermCount = Math.min(MAX_RECENT_TERMS, recentTermCount + 1);
       decayMillis = nowMillis + TERM_DECAY_MILLIS;
@@ -148,6 +151,11 @@ final class ElectionTimer {
   }
 
   private void startCampaign(RaftNodeImpl node) {
+    // Equally slow disks let two members start together, long after they suspected the leader.
+    if (!isCampaigning) {
+      isCampaigning = true;
+      tieBreakStartMillis = peers.getActiveMillis();
+    }
     if (node.state().role() == RaftRole.CANDIDATE) {
       node.toFollower(term);
     }
