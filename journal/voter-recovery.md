@@ -47,3 +47,14 @@ Two voters cannot resume without the third if one of them has restarted. No prot
 | no scrubbing | 1 |
 | no deduplication | 12 |
 | votes and acknowledgements do not wait for the sync | 0, and 4 after adding a fault that slows two disks before the third rolls back |
+
+## Two faults found in review
+
+**Ready without its blobs.** The count of missing blobs came from a sweep every 500 ms, so a voter on an empty disk was ready between its
+catch-up and its next sweep. A simulation that emptied each voter as soon as the previous one was ready failed to read its records, and the
+first ready voter held 0 of 20 blobs. On real clusters the block store's own catch-up of a second or more hid this. A voter now waits for a
+complete sweep at or after the leader's log index.
+
+**Split votes on slow disks.** That change moved the timing of `OrderedLatencyTest`, which then failed. The tie-break between two pre-votes lasted 300 ms
+from the suspicion of the leader, and disks with 400 ms of latency started both after it. It now starts again with the first pre-vote.
+Elections that took 2 to 5 terms fell from 5 of 40 seeds to 0.

@@ -44,7 +44,8 @@ public final class OrderedServer implements Agent {
   /**
    * The state of a server.
    *
-   * @param isReady whether it knows a leader and, if it is a voter, has caught up
+   * @param isReady whether it knows a leader and, if it is a voter, has caught up with the leader's
+   *     log and has copied its blobs
    */
   public record ServerStatus(
       boolean isVoter,
@@ -68,6 +69,9 @@ public final class OrderedServer implements Agent {
   private final RequestRouter router;
   private final LeaderDuties duties;
   private final Map<String, BrokerReport> peerReports = new HashMap<>();
+
+  /** The log index whose blobs a voter must have copied before it is ready. */
+  private long readyIndex = Long.MAX_VALUE;
 
   public OrderedServer(
       Config config, Clock clock, RandomGenerator random, Transport transport, Storage storage) {
@@ -105,15 +109,26 @@ public final class OrderedServer implements Agent {
     int remainingCount = fetches.answerFetches(nowMillis);
     repair.repairBlobs(nowMillis);
     statuses.pushChanges(nowMillis);
+    readyIndex =
+        isVoter()
+            ? Math.min(readyIndex, raft.findLeaderIndex().orElse(Long.MAX_VALUE))
+            : Long.MAX_VALUE;
     return remainingCount;
+  }
+
+  private boolean isVoter() {
+    return raft.getMembers().voters().contains(config.address());
   }
 
   /** Must be called on the server's event loop. */
   public ServerStatus getStatus() {
-    boolean isVoter = raft.getMembers().voters().contains(config.address());
+    boolean isVoter = isVoter();
     boolean isReady =
         raft.findLeaderAddress().isPresent()
-            && (!isVoter || (raft.isCurrent() && state.getClusterId() != 0));
+            && (!isVoter
+                || (raft.isCurrent()
+                    && state.getClusterId() != 0
+                    && repair.getCompleteIndex() >= readyIndex));
     return new ServerStatus(
         isVoter,
         raft.isLeader(),

@@ -257,6 +257,17 @@ public final class RaftReplica {
         .max(Comparator.comparing(reports.andThen(PeerReport::term)));
   }
 
+  /** Returns a log index that covers every entry committed before the leader's latest report. */
+  public Optional<Long> findLeaderIndex() {
+    if (isLeader()) {
+      return Optional.of(getCommitIndex());
+    }
+    return findLeaderAddress()
+        .flatMap(peers::findReport)
+        .filter(report -> report.role() == RaftRole.LEADER && report.term() >= getTerm())
+        .map(report -> Math.max(report.position().index(), getCommitIndex()));
+  }
+
   /** Returns whether this broker leads, and has applied the entries of all earlier terms. */
   public boolean isLeader() {
     return member != null && member.isEstablishedLeader();

@@ -144,6 +144,26 @@ class VoterRecoveryTest {
   }
 
   @Test
+  void holdsEveryBlobOnceReadyOnAnEmptyDisk() {
+    startCluster(7, 3);
+    int blobCount = 20;
+    for (int index = 0; index < blobCount; index++) {
+      client.appendValue(100_000);
+      cluster.waitUntil("an append", client::isIdle);
+    }
+    for (OrderedCluster.Machine machine : cluster.machines) {
+      cluster.cutPower(machine);
+      machine.disk = new SimulatedDisk(cluster.scheduler);
+      cluster.startBroker(machine);
+      cluster.waitUntilHealthy();
+      assertThat(machine.disk.listFiles())
+          .filteredOn(name -> name.startsWith("blob-"))
+          .hasSize(blobCount);
+    }
+    cluster.readHistory(history);
+  }
+
+  @Test
   void ignoresTheDiskOfAnotherCluster() {
     OrderedCluster other = new OrderedCluster(60, 3);
     for (int termCount = 0; termCount < 5; termCount++) {
