@@ -87,6 +87,7 @@ a frame". These runs of `gridwell --long-window 30s --warm-up 20s` are in order,
 | none | 918,689 | 0.84 | 60 | 833 |
 | 35 ms | 1,027,321 | 0.72 | 98 | 959 |
 | none | 1,062,511 | 0.71 | 61 | 873 |
+| 35 ms | 990,426 | 0.73 | 98 | 847 |
 
 **It was reverted.** The gain is within the noise, and acknowledgements are slower. With half of their appends batched,
 `StoreFailoverTest` exceeded its limit of 25 ms, and `StoreClientTest` had 4 unread records at its timeout, which we did not trace.
