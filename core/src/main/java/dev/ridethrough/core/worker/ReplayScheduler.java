@@ -190,7 +190,8 @@ final class ReplayScheduler {
     }
     rowLimit.takeTokens(counters.getRowCount() - limitedRowCount);
     limitedRowCount = counters.getRowCount();
-    return run.scan.isSealing() || rowLimit.exceedsFraction(0);
+    // A seal waits too, because its manifest can release any number of held blocks.
+    return rowLimit.exceedsFraction(0);
   }
 
   private boolean isPaused(Run run) {
