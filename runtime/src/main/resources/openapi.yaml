@@ -278,6 +278,17 @@ paths:
           description: The members and the recently departed nodes.
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/brokers:
+    get:
+      operationId: listBrokers
+      summary: List the brokers, also while the log has no quorum
+      responses:
+        "200":
+          description: The brokers as this gateway knows them.
+          content:
+            application/json:
+              schema: {type: object, properties: {brokers: {$ref: "#/components/schemas/Brokers"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/brokers/{broker}:
     parameters: [{$ref: "#/components/parameters/Broker"}]
     delete:
@@ -521,6 +532,7 @@ components:
         ranking_limit: {type: [integer, "null"]}
         window_count: {type: integer}
         inexact_window_count: {type: integer}
+        oldest_inexact_window_ends: {type: array, maxItems: 5, items: {$ref: "#/components/schemas/Time"}}
         newest_late_window: {$ref: "#/components/schemas/LateWindow"}
         latest:
           type: [object, "null"]
@@ -556,6 +568,18 @@ components:
         if_rack_fails:
           type: object
           properties: {delay_millis: {type: integer, format: int64}, relative_error: {type: number}}
+    Brokers:
+      type: array
+      description: Empty if your own Kafka holds the log.
+      items:
+        type: object
+        properties:
+          id: {type: string}
+          rack: {type: string}
+          url: {type: string}
+          state: {type: string, enum: [active, draining, drained, removed]}
+          raft_role: {type: string, enum: [leader, follower, none]}
+          live: {type: boolean}
     Cluster:
       type: object
       properties:
@@ -563,18 +587,7 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         jobs: {type: array, items: {type: string}}
         false_suspicion_count: {type: integer, format: int64}
-        brokers:
-          type: array
-          description: Empty if your own Kafka holds the log.
-          items:
-            type: object
-            properties:
-              id: {type: string}
-              rack: {type: string}
-              url: {type: string}
-              state: {type: string, enum: [active, draining, drained, removed]}
-              raft_role: {type: string, enum: [leader, follower, none]}
-              live: {type: boolean}
+        brokers: {$ref: "#/components/schemas/Brokers"}
         nodes:
           type: array
           items:

@@ -1,5 +1,6 @@
 import { createPlaceholder, createShape, getElement, renderChildren } from "./dom.js";
 import { formatCount, formatDigits, formatPercent, formatTime } from "./format.js";
+import { updateSelection } from "./selection.js";
 
 const MARGIN = { left: 58, right: 10, top: 8, bottom: 22 };
 const BOUNDS_PLOT_HEIGHT = 64;
@@ -141,22 +142,36 @@ function createBoundsPlot(points, layout, top, bottom, relativeBudget) {
   ];
 }
 
-function createWindowTarget(feed, point, layout, bottom) {
+function describePoint(feed, point) {
   const endMillis = point.startMillis + feed.query.window_size_millis;
-  const lines = [`${formatTime(point.startMillis)} to ${formatTime(endMillis)} UTC`];
-  lines.push(point.value === null ? "no value" : `${formatDigits(point.value)} (${point.status})`);
+  const value = point.value === null ? (point.status === "unavailable" ? "unavailable" : "no value") : `${formatDigits(point.value)} (${point.status})`;
+  const parts = [`${formatTime(point.startMillis)} – ${formatTime(endMillis)}: ${value}`];
   if (point.estimate) {
     const [lower, upper] = point.estimate.bounds.map(formatDigits);
-    lines.push(`${point.status === "exact" ? "first served as" : "certainly"} between ${lower} and ${upper}`);
+    parts.push(`${point.status === "exact" ? "first served as" : "certainly"} between ${lower} and ${upper}`);
   }
-  if (point.lateRecordCount > 0) lines.push(`the window omits ${formatCount(point.lateRecordCount, "late record")}`);
+  if (point.lateRecordCount > 0) parts.push(`the window omits ${formatCount(point.lateRecordCount, "late record")}`);
+  return parts.join(", ");
+}
+
+/** States the displayed window's value and bounds as text, which needs no pointer. */
+export function renderReadout(feed, group, columnName, rowIndex) {
+  const startMillis = Date.parse(feed.displayed?.window_start);
+  // A pinned window may be older than the history.
+  const entry = feed.history.get(startMillis) ?? { startMillis, status: group?.status, group };
+  const readout = getElement("chart-readout");
+  readout.className = entry.status ?? "";
+  readout.textContent = feed.displayed && columnName ? describePoint(feed, createPoint(entry, columnName, rowIndex)) : "";
+}
+
+function createWindowTarget(feed, point, layout, bottom) {
   const attributes = {
     class: `window ${point.status} ${point.lateRecordCount > 0 ? "late" : ""} ${point.startMillis === feed.pinnedStartMillis ? "pinned" : ""}`,
     x: layout.getX(point.startMillis) - layout.step / 2,
     width: layout.step,
     y: MARGIN.top,
     height: bottom - MARGIN.top,
-    onClick: () => feed.pinWindow(point.startMillis),
+    onClick: () => updateSelection({ window: point.startMillis }),
   };
-  return createShape("rect", attributes, createShape("title", {}, lines.join("\n")));
+  return createShape("rect", attributes, createShape("title", {}, describePoint(feed, point)));
 }

@@ -6,8 +6,14 @@ const MAX_NAMED_NODE_COUNT = 36;
 const MAX_RECOVERY_COUNT = 4;
 const NAME_ORDER = new Intl.Collator("en", { numeric: true });
 
+/** Returns the workers, gateways and brokers, ordered by rack and ID. */
+export function listNodes(cluster) {
+  const brokers = cluster.brokers.map(({ id, rack, state, live }) => ({ id, rack, role: "broker", status: live ? state : "failed" }));
+  return [...cluster.nodes, ...brokers].sort((left, right) => NAME_ORDER.compare(left.rack, right.rack) || NAME_ORDER.compare(left.id, right.id));
+}
+
 export function renderRacks(cluster) {
-  const nodes = cluster.nodes.toSorted((left, right) => NAME_ORDER.compare(left.rack, right.rack) || NAME_ORDER.compare(left.id, right.id));
+  const nodes = listNodes(cluster);
   getElement("racks").classList.toggle("compact", nodes.length > MAX_NAMED_NODE_COUNT);
   renderChildren("racks", nodes, () =>
     [...Map.groupBy(nodes, (node) => node.rack)].map(([rack, rackNodes]) =>
@@ -23,7 +29,7 @@ function createNode(node) {
   const load = node.role === "worker" ? `${node.primary_count} + ${node.standby_count}` : "";
   return createElement(
     "div",
-    { class: `node ${node.role} ${node.status}`, title: `${node.id}: ${node.status} since ${formatTime(node.since)} UTC` },
+    { class: `node ${node.role} ${node.status}`, title: `${node.id}: ${node.status}${node.since ? ` since ${formatTime(node.since)} UTC` : ""}` },
     createElement("span", { class: "truncate" }, node.id),
     createElement("span", { class: "muted" }, node.status === "active" ? load : node.status),
   );

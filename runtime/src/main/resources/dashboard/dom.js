@@ -2,6 +2,7 @@
 
 const renderedModels = new WeakMap();
 const STATUS_SYMBOLS = { exact: "✓ ", approximate: "≈ ", unavailable: "✕ " };
+const KEY_STEPS = { ArrowUp: -1, ArrowLeft: -1, ArrowDown: 1, ArrowRight: 1, PageUp: -10, PageDown: 10, Home: -Infinity, End: Infinity };
 
 export const getElement = (id) => document.getElementById(id);
 
@@ -28,17 +29,32 @@ export function createLabel(status, text = (STATUS_SYMBOLS[status] ?? "") + stat
 
 export const createPlaceholder = (text) => createElement("p", { class: "placeholder" }, text);
 
-/** Rebuilds the element's children only if `model` has changed, which preserves focus and hover. */
+/** Rebuilds the element's children only if `model` has changed, and preserves the keyboard focus. */
 export function renderChildren(id, model, buildChildren) {
   const element = getElement(id);
   const serializedModel = JSON.stringify(model);
   if (renderedModels.get(element) !== serializedModel) {
     renderedModels.set(element, serializedModel);
+    const listControls = () => [...element.querySelectorAll("a, button")];
+    const focusIndex = listControls().indexOf(document.activeElement);
     element.replaceChildren(...[buildChildren(model)].flat());
+    listControls()[focusIndex]?.focus({ preventScroll: true });
   }
+}
+
+/** Moves a selection with the arrow keys, Home and End. `getState` returns the items and the selected index, or -1. */
+export function addKeyNavigation(id, getState, selectItem) {
+  getElement(id).addEventListener("keydown", (event) => {
+    const step = KEY_STEPS[event.key];
+    if (!step || event.altKey || event.ctrlKey || event.metaKey) return;
+    event.preventDefault();
+    const [items, index] = getState();
+    if (items.length > 0) selectItem(items[Math.max(0, Math.min(items.length - 1, index + step))]);
+  });
 }
 
 export function renderOptions(id, names, selectedName) {
   renderChildren(id, [names, selectedName], () =>
-    names.map((name) => new Option(name, name, false, name === selectedName)));
+    [...(names.includes(selectedName) ? [] : [createElement("option", { disabled: "", selected: "" }, "Select…")]),
+      ...names.map((name) => new Option(name, name, false, name === selectedName))]);
 }

@@ -1,3 +1,5 @@
+import { recordCosts } from "./backup-policy.js";
+import { createOutageAlert, listClusterAlerts } from "./cluster-alerts.js";
 import { renderRacks, renderRecoveries } from "./cluster-panel.js";
 import { createLabel, getElement, renderChildren, renderOptions } from "./dom.js";
 import { formatDuration } from "./format.js";
@@ -6,6 +8,7 @@ import { getLateRecordCount } from "./input-alerts.js";
 import { renderOperatorGraph } from "./operator-graph.js";
 import { isStale, listJobAlerts, renderAlerts, renderIndicators, renderQueryTabs } from "./overview.js";
 import { QueryPanel } from "./query-panel.js";
+import { formatLink, getSelectedKey, getSelection, hasSelectedKey, updateSelection } from "./selection.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
 const RETRY_DELAY_MILLIS = 300;
@@ -18,20 +21,22 @@ const queryPanel = new QueryPanel(client, requestRender);
 let snapshot = { cluster: null, job: null, receivedMillis: performance.now() };
 let lastErrorText = "";
 let renderRequested = false;
-
-/** The selection is in the URL's fragment, so that a view can be bookmarked. */
-const getSelection = (name) => new URLSearchParams(location.hash.slice(1)).get(name);
+/** The last list of brokers, which is polled only while `snapshot` is out of date. */
+let brokerSnapshot = { brokers: null, receivedMillis: -Infinity };
+let resumePolling = () => {};
 
 function setSelection(selection) {
-  location.hash = new URLSearchParams(selection).toString();
+  location.assign(formatLink(selection));
 }
 
 async function pollStatus() {
   const cluster = await client.fetchJson("v1/cluster");
   const receivedMillis = performance.now();
   client.updateGateways(cluster);
-  const jobName = cluster.jobs.includes(getSelection("job")) ? getSelection("job") : cluster.jobs[0];
-  const job = jobName === undefined ? null : await client.fetchJson(`v1/jobs/${encodeURIComponent(jobName)}`);
+  if (getSelection("job") === null && cluster.jobs.length > 0) updateSelection({ job: cluster.jobs[0] }, { replace: true });
+  const jobName = getSelection("job");
+  const job = cluster.jobs.includes(jobName) ? await client.fetchJson(`v1/jobs/${encodeURIComponent(jobName)}`) : null;
+  if (job) recordCosts(job, receivedMillis);
   snapshot = { cluster, job, receivedMillis };
   lastErrorText = "";
 }
@@ -41,12 +46,33 @@ async function pollForever() {
     try {
       if (!document.hidden) await pollStatus();
       requestRender();
-      await sleep(POLL_INTERVAL_MILLIS);
+      await Promise.race([sleep(POLL_INTERVAL_MILLIS), new Promise((resolve) => (resumePolling = resolve))]);
     } catch (error) {
       lastErrorText = error.message;
       await (error.status === 401 || error.status === 403 ? promptForToken(error.message) : sleep(RETRY_DELAY_MILLIS));
     }
   }
+}
+
+/** This request needs no log, so it distinguishes failed brokers from failed gateways. */
+async function pollBrokersForever() {
+  for (;;) {
+    await sleep(POLL_INTERVAL_MILLIS);
+    if (document.hidden || performance.now() - snapshot.receivedMillis < 2 * POLL_INTERVAL_MILLIS) continue;
+    await client.fetchJson("v1/brokers").then(({ brokers }) => (brokerSnapshot = { brokers, receivedMillis: performance.now() }), console.debug);
+  }
+}
+
+/** Returns an alert if the URL names a job, a query or key columns that do not exist. */
+function findSelectionAlert(cluster, job, query) {
+  const jobName = getSelection("job");
+  if (cluster && jobName !== null && !cluster.jobs.includes(jobName)) {
+    const links = cluster.jobs.map((name) => [name, formatLink({ job: name })]);
+    return ["unavailable", "Not found", `Job "${jobName}" does not exist.${links.length > 0 ? " Jobs:" : ""}`, links];
+  }
+  if (!job || (query && (!hasSelectedKey() || getSelectedKey(query)))) return null;
+  const text = query ? `The URL does not name the key columns of query "${query.name}".` : `Job "${job.name}" has no query "${getSelection("query")}".`;
+  return ["unavailable", "Not found", `${text} Queries:`, job.queries.map(({ name }) => [name, formatLink({ job: job.name, query: name })])];
 }
 
 function promptForToken(reason) {
@@ -67,14 +93,21 @@ function requestRender() {
 }
 
 function renderPage() {
-  const { cluster, job, receivedMillis } = snapshot;
+  const { cluster, receivedMillis } = snapshot;
+  const job = snapshot.job?.name === getSelection("job") ? snapshot.job : null;
+  if (job?.queries.length > 0 && getSelection("query") === null) updateSelection({ query: job.queries[0].name }, { replace: true });
+  const namedQuery = job?.queries.find(({ name }) => name === getSelection("query"));
+  const selectionAlert = findSelectionAlert(cluster, job, namedQuery);
+  const query = selectionAlert ? undefined : namedQuery;
   const ageMillis = performance.now() - receivedMillis;
   const disconnected = ageMillis > DISCONNECTED_AFTER_MILLIS;
   // The gateway's clock decides what is overdue, since the viewer's may be wrong.
   const nowMillis = cluster && Date.parse(cluster.time) + ageMillis;
+  const brokers = performance.now() - brokerSnapshot.receivedMillis < DISCONNECTED_AFTER_MILLIS ? brokerSnapshot.brokers : null;
   const alerts = disconnected
-    ? [["stale", "Stale", `No gateway has answered for ${formatDuration(ageMillis)}, so this page is out of date. ${lastErrorText}`]]
-    : job ? listJobAlerts(job, nowMillis) : [];
+    ? [createOutageAlert(brokers, formatDuration(ageMillis), lastErrorText)]
+    : [...(cluster ? listClusterAlerts(cluster) : []), ...(job ? listJobAlerts(job, nowMillis) : [])];
+  if (selectionAlert) alerts.unshift(selectionAlert);
   renderAlerts(alerts);
   document.title = [alerts[0]?.[1], job?.name, "Ridethrough"].filter(Boolean).join(" · ");
   document.body.classList.toggle("disconnected", disconnected);
@@ -87,11 +120,11 @@ function renderPage() {
   renderChildren("job-state", [job?.state, job?.mode], () =>
     job ? [createLabel(job.state), createLabel("neutral", job.mode ?? "starting")] : []);
   renderOptions("job-select", cluster.jobs, job?.name);
-  getElement("job-select").hidden = getElement("job").hidden = !job;
-  getElement("no-job").hidden = Boolean(job);
-  renderRacks(cluster);
+  getElement("job-select").hidden = cluster.jobs.length === 0;
+  getElement("no-job").hidden = cluster.jobs.length > 0;
+  getElement("job").hidden = !query;
+  renderRacks(disconnected && brokers ? { ...cluster, brokers } : cluster);
   renderRecoveries(job, nowMillis);
-  const query = job?.queries.find(({ name }) => name === getSelection("query")) ?? job?.queries[0];
   queryPanel.selectQuery(job, query);
   if (query) renderJob(job, query, cluster, nowMillis, disconnected);
 }
@@ -114,8 +147,12 @@ getElement("token-form").addEventListener("submit", (event) => {
   getElement("token-dialog").close();
 });
 // A hidden tab releases its stream, since a browser opens only six connections to one server.
-document.addEventListener("visibilitychange", () => document.hidden && queryPanel.selectQuery(null, undefined));
-window.addEventListener("hashchange", requestRender);
+document.addEventListener("visibilitychange", () => (document.hidden ? queryPanel.closeFeed() : resumePolling()));
+window.addEventListener("hashchange", () => {
+  if (getSelection("job") !== snapshot.job?.name) resumePolling();
+  requestRender();
+});
 window.addEventListener("resize", requestRender);
 setInterval(requestRender, POLL_INTERVAL_MILLIS);
 pollForever();
+pollBrokersForever();

@@ -1,20 +1,22 @@
+import { describeBackups } from "./backup-policy.js";
 import { createElement, createLabel, createPlaceholder, createShape, renderChildren } from "./dom.js";
-import { formatBytes, formatCompact, formatCount, formatDuration, formatPercent } from "./format.js";
+import { formatCompact, formatCount } from "./format.js";
 
-const OPERATOR_ROW_PIXELS = 78;
+const OPERATOR_ROW_PIXELS = 124;
 const QUERY_ROW_PIXELS = 42;
 
 /** The horizontal extent of each stage, in percent of the width. */
-const STAGES = { source: [0, 12], operator: [16, 63], merge: [66, 77], query: [81, 100] };
+const STAGES = { source: [0, 10], operator: [12, 63], merge: [64.5, 76.5], query: [78, 100] };
 
 /** Draws source, partial aggregates, merge trees and queries from left to right. */
 export function renderOperatorGraph(job) {
   const queries = job.queries.map((query) => ({ name: query.name, status: query.latest?.status }));
-  renderChildren("operator-graph", [job.source, job.operators, queries], () =>
-    job.operators.length === 0 ? createPlaceholder("No worker has reported its operators") : createGraph(job, queries));
+  const operators = job.operators.map((operator) => ({ ...operator, facts: describeBackups(operator, job.backup_mode) }));
+  renderChildren("operator-graph", [job.source, operators, queries], () =>
+    job.operators.length === 0 ? createPlaceholder("No worker has reported its operators") : createGraph(job.source, operators, queries));
 }
 
-function createGraph({ source, operators }, queries) {
+function createGraph(source, operators, queries) {
   const height = Math.max(operators.length * OPERATOR_ROW_PIXELS, queries.length * QUERY_ROW_PIXELS);
   const getY = (index, count) => ((index + 0.5) * height) / count;
   const getQueryY = (name) => getY(queries.findIndex((query) => query.name === name), queries.length);
@@ -48,23 +50,10 @@ function createNode(stage, y, title, label, ...notes) {
   );
 }
 
-function describePolicy({ frequency, completeness }) {
-  return frequency === "never" ? "no backup" : `${completeness}, ${frequency}`.replaceAll("_", " ");
-}
-
-function createOperatorNode({ queries, policies, inputs, cost, if_rack_fails: risk, instance_count: instanceCount }, y) {
-  const [mostCommon] = policies;
-  const share = policies.length > 1 ? ` (${mostCommon.instance_count} of ${instanceCount})` : "";
-  const label = createLabel("policy", describePolicy(mostCommon) + share);
-  label.title = policies.map((policy) => `${policy.instance_count} × ${describePolicy(policy)}`).join("\n");
-  const error = risk.relative_error > 0 ? `within ${formatPercent(risk.relative_error)}` : "exact";
-  return createNode(
-    "operator",
-    y,
-    queries.join(" + "),
-    label,
-    `${instanceCount} × ${formatCompact(inputs.key_count)} keys · ${formatCompact(inputs.rate_ratio)} rows per key · ` +
-      `window ${Math.round(100 * inputs.window_phase)}% through · ${formatBytes(cost.backup_bytes)} backed up`,
-    `If its rack failed now: result after ${formatDuration(risk.delay_millis)}, ${error}`,
-  );
+function createOperatorNode({ queries, inputs, facts, instance_count: instanceCount }, y) {
+  const size = createLabel("neutral", `${formatCount(instanceCount, "partition")} × ${formatCompact(inputs.key_count)} keys`);
+  const node = createNode("operator", y, queries.join(" + "), size);
+  node.append(createElement("dl", {}, facts.map(([term, text]) =>
+    [createElement("dt", { class: "muted" }, term), createElement("dd", { class: "truncate", title: text }, text)])));
+  return node;
 }

@@ -1,6 +1,9 @@
 import { createElement, createLabel, renderChildren } from "./dom.js";
 import { formatCompact, formatCount, formatDate, formatDuration, formatTime } from "./format.js";
 import { findHolderName, formatRejections, listInputAlerts, sumRejectedRecords } from "./input-alerts.js";
+import { formatLink } from "./selection.js";
+
+const MAX_LINK_COUNT = 6;
 
 /** The promised result delay, and one polling interval. */
 const STALE_MARGIN_MILLIS = 3000;
@@ -31,25 +34,40 @@ function listResultAlerts(job, nowMillis) {
   const staleCause = findHolderName(job)
     ? `The window is held open by ${findHolderName(job)}.`
     : "Either no records arrived, or the workers are late.";
-  const inexactCount = job.queries.reduce((sum, query) => sum + query.inexact_window_count, 0);
   const alerts = [
     job.state === "waiting" && ["unavailable", "No worker", `${formatCount(job.unassigned_partition_count, "partition")} without a worker.`],
     job.state === "suspended" && ["unavailable", "Suspended", `Out of worker memory: ${job.suspension_reason}.`],
     listNames("unavailable") && ["unavailable", "Unavailable", `${listNames("unavailable")}: the newest window has no result within the error budget yet.`],
     listNames("stale") && ["stale", "Stale", `${listNames("stale")}: the next result is overdue. ${staleCause}`],
     listNames("approximate") && ["approximate", "Approximate", `${listNames("approximate")}: served within certain bounds while replay computes the exact values.`],
+    findOlderResultsAlert(job),
   ].filter(Boolean);
-  if (alerts.length > 0) return alerts;
-  if ((inexactCount > 0 && job.missing_input.length === 0) || job.state === "recovering") {
-    return [["approximate", "Recovering", `The newest results are exact. Replay is running, with ${formatCount(inexactCount, "older result")} not exact yet.`]];
-  }
-  return [];
+  return alerts.length === 0 && job.state === "recovering"
+    ? [["approximate", "Recovering", "The published results are exact. Replay is restoring the open windows."]]
+    : alerts;
 }
 
+function findOlderResultsAlert(job) {
+  const olderCount = job.queries.reduce((sum, { inexact_window_count: count, latest }) => sum + count - (latest && latest.status !== "exact" ? 1 : 0), 0);
+  if (olderCount <= 0) return null;
+  const links = job.queries.flatMap((query) =>
+    query.oldest_inexact_window_ends.filter((end) => end !== query.latest.window_end).map((end) => [
+      `${query.name} at ${formatTime(end)}`,
+      formatLink({ job: job.name, query: query.name, window: Date.parse(end) - query.window_size_millis }),
+    ]));
+  return ["approximate", "Not exact", `${formatCount(olderCount, "older result")} not exact${job.missing_input.length > 0 ? "" : " yet"}:`, links.slice(0, MAX_LINK_COUNT)];
+}
+
+/** An alert is [status, title, text], and optionally a list of links as [text, URL]. */
 export function renderAlerts(alerts) {
   renderChildren("alerts", alerts, () =>
-    alerts.map(([status, title, text]) =>
-      createElement("div", { class: `alert ${status}` }, createElement("strong", {}, title), text)));
+    alerts.map(([status, title, text, links = []]) =>
+      createElement(
+        "div",
+        { class: `alert ${status}` },
+        createElement("strong", {}, title),
+        createElement("span", {}, text, links.map(([linkText, href]) => [" ", createElement("a", { href }, linkText)])),
+      )));
 }
 
 export function renderQueryTabs(job, selectedName, nowMillis, selectQuery) {
@@ -85,14 +103,14 @@ export function renderIndicators(job, query, cluster) {
   const indicators = [
     ["Watermark", formatOptional(job.watermark, formatTime),
       findHolderName(job) ? `held by ${findHolderName(job)}` : formatOptional(job.watermark, (time) => `${formatDate(time)} UTC`)],
-    ["Result delay", formatOptional(delayMillis, formatDuration), "window end to current version"],
+    ["Result delay", formatOptional(delayMillis, formatDuration), "after the window's end"],
     ["Input", formatOptional(job.input_rows_per_second, (rate) => `${formatCompact(Math.round(rate))}/s`), `rows, in ${formatCount(job.partition_count, "partition")}`],
     ["Rejected", job.rejections ? formatCompact(sumRejectedRecords(job)) : "–", formatRejections(job) || "records", sumRejectedRecords(job) > 0 && "unavailable"],
     job.kafka_source && ["Source lag", sourceLag === null ? "unknown" : formatCompact(sourceLag), `unread messages${job.kafka_source.lag_seconds ? `, ${formatDuration(job.kafka_source.lag_seconds * 1000)}` : ""}`, sourceLag === null && "unavailable"],
     ["Worker lag", formatOptional(job.lag_millis, formatDuration), "of the slowest partition"],
     ["Replay backlog", formatOptional(job.replay_backlog_millis, formatDuration), "of event time", job.replay_backlog_millis > 0 && "approximate"],
     ["Workers", `${workers.length - failedCount} of ${workers.length}`,
-      job.unprotected_partition_count > 0 ? `${formatCount(job.unprotected_partition_count, "partition")} without a standby` : "every partition has a standby",
+      job.unprotected_partition_count > 0 ? `${formatCount(job.unprotected_partition_count, "partition")} without a standby` : "no standby is missing",
       failedCount > 0 && "unavailable"],
   ].filter(Boolean);
   renderChildren("indicators", indicators, () =>
@@ -102,6 +120,6 @@ export function renderIndicators(job, query, cluster) {
         { class: `card ${status || ""}` },
         createElement("div", { class: "muted" }, name),
         createElement("div", { class: "value" }, value),
-        createElement("div", { class: "muted truncate", title: note }, note),
+        createElement("div", { class: "muted" }, note),
       )));
 }

@@ -1,8 +1,16 @@
-import { renderChart } from "./chart.js";
-import { createLabel, getElement, renderChildren, renderOptions } from "./dom.js";
+import { renderChart, renderReadout } from "./chart.js";
+import { addKeyNavigation, createLabel, getElement, renderChildren, renderOptions } from "./dom.js";
 import { formatCount, formatDate, formatKey, formatTime } from "./format.js";
 import { getGroupId, ResultFeed } from "./result-feed.js";
-import { arrangeGroups, listMeasureNames, renderGroups, renderRanking } from "./result-table.js";
+import { arrangeGroups, listMeasureNames, renderGroups, renderRanking, scrollToGroup } from "./result-table.js";
+import { getSelectedInteger, getSelectedKey, getSelection, selectKey, updateSelection } from "./selection.js";
+
+const getRowIndex = () => (getSelectedInteger("rank") || 1) - 1;
+
+function findGroupIndex(groups, key) {
+  const groupId = getGroupId(key);
+  return groups.findIndex((group) => getGroupId(group.key) === groupId);
+}
 
 /** The chart, the ranking and the group table of the selected query. */
 export class QueryPanel {
@@ -11,66 +19,109 @@ export class QueryPanel {
   #requestRender;
   #feedId = null;
   #columnName;
-  #rowIndex = 0;
+  #selectedGroup;
+  #scrolledGroupId = null;
   #arrangementInputs = [];
   #arrangement;
 
   constructor(client, requestRender) {
     this.#client = client;
     this.#requestRender = requestRender;
-    getElement("group-viewport").addEventListener("scroll", requestRender);
-    getElement("follow-button").addEventListener("click", () => this.feed.pinWindow(null));
+    getElement("group-viewport").addEventListener("scroll", (event) => {
+      getElement("group-header").scrollLeft = event.target.scrollLeft;
+      requestRender();
+    });
+    getElement("follow-button").addEventListener("click", () => updateSelection({ window: null }));
     for (const id of ["group-search", "group-order"]) {
       getElement(id).addEventListener("input", () => {
         getElement("group-viewport").scrollTop = 0;
         requestRender();
       });
     }
-    getElement("column-select").addEventListener("change", (event) => {
-      this.#columnName = event.target.value;
-      requestRender();
+    getElement("column-select").addEventListener("change", (event) => updateSelection({ column: event.target.value }));
+    this.#addKeyListeners();
+  }
+
+  /** A step by key replaces the history entry, so that Back does not repeat every step. */
+  #addKeyListeners() {
+    addKeyNavigation("group-viewport", () => {
+      const { groups } = this.#arrangeGroups();
+      return [groups, findGroupIndex(groups, getSelectedKey(this.feed.query))];
+    }, (group) => selectKey(group.key, { replace: true }));
+    addKeyNavigation("ranking", () => [[...(this.#selectedGroup?.rows ?? []).keys()], getRowIndex()], (rowIndex) => {
+      getElement("ranking").children[rowIndex + 1]?.scrollIntoView({ block: "nearest" });
+      updateSelection({ rank: rowIndex + 1 }, { replace: true });
     });
+    addKeyNavigation("chart", () => {
+      const starts = [...this.feed.history.keys()].sort((left, right) => left - right);
+      return [starts, starts.indexOf(getSelectedInteger("window") ?? starts.at(-1))];
+    }, (startMillis) => updateSelection({ window: startMillis }, { replace: true }));
+    getElement("group-search").addEventListener("keydown", (event) => {
+      if (event.key !== "Enter") return;
+      const { groups } = this.#arrangeGroups();
+      const group = groups.find(({ key }) => Object.values(key).includes(event.target.value.trim())) ?? groups[0];
+      if (group) selectKey(group.key);
+    });
+  }
+
+  /** The next render opens a new feed. */
+  closeFeed() {
+    this.feed?.close();
+    this.feed = null;
   }
 
   /** Follows `query`, or nothing if it is undefined. A resubmitted job has a new ID. */
   selectQuery(job, query) {
     const feedId = query ? `${job.id}/${query.name}` : null;
-    if (feedId === this.#feedId) return;
-    this.#feedId = feedId;
-    this.feed?.close();
-    this.feed = query ? new ResultFeed(this.#client, job.name, query, this.#requestRender) : null;
-    this.#columnName = query && listMeasureNames(query)[0];
-    this.#rowIndex = 0;
-    getElement("group-search").value = "";
-    getElement("group-viewport").scrollTop = 0;
+    if (feedId !== this.#feedId) {
+      this.#feedId = feedId;
+      this.#scrolledGroupId = null;
+      this.closeFeed();
+      getElement("group-search").value = "";
+      getElement("group-viewport").scrollTop = 0;
+    }
+    if (query) this.feed ??= new ResultFeed(this.#client, job.name, query, this.#requestRender);
   }
 
   renderPanel(stale) {
     const { feed } = this;
     const { query, displayed } = feed;
+    const measureNames = listMeasureNames(query);
+    this.#columnName = measureNames.find((name) => name === getSelection("column")) ?? measureNames[0];
     const arrangement = this.#arrangeGroups();
-    if (feed.selectedKey === null && arrangement.groups.length > 0) feed.selectGroup(arrangement.groups[0].key);
+    if (getSelectedKey(query) === null && arrangement.groups.length > 0) selectKey(arrangement.groups[0].key, { replace: true });
+    feed.pinWindow(getSelectedInteger("window"));
+    feed.selectGroup(getSelectedKey(query));
+    const entry = feed.history.get(Date.parse(displayed?.window_start));
+    this.#selectedGroup = entry ? entry.group : displayed?.groups[findGroupIndex(displayed.groups, feed.selectedKey)];
+
     const keyText = feed.selectedKey === null ? query.name : formatKey(feed.selectedKey);
     getElement("results").classList.toggle("ranked", query.ranking_limit !== null);
     this.#renderWindowHeader(stale && feed.pinnedStartMillis === null);
-    renderGroups(feed, arrangement, this.#columnName, (key) => feed.selectGroup(key));
+    renderGroups(feed, arrangement, this.#columnName, selectKey);
+    this.#scrollToSelection(arrangement.groups);
 
-    const measureNames = listMeasureNames(query);
-    const subject = query.ranking_limit ? `rank ${this.#rowIndex + 1} in ${keyText}` : keyText;
+    const rowIndex = query.ranking_limit ? getRowIndex() : 0;
+    const subject = query.ranking_limit ? `rank ${rowIndex + 1} in ${keyText}` : keyText;
     getElement("chart-title").textContent = this.#columnName ? `${this.#columnName} of ${subject}` : subject;
     getElement("column-select").hidden = measureNames.length < 2;
     renderOptions("column-select", measureNames, this.#columnName);
-    renderChart(feed, this.#columnName, this.#rowIndex);
+    renderReadout(feed, this.#selectedGroup, this.#columnName, rowIndex);
+    renderChart(feed, this.#columnName, rowIndex);
 
     if (query.ranking_limit) {
-      const selectedId = feed.selectedKey && getGroupId(feed.selectedKey);
-      const group = displayed?.groups.find((candidate) => getGroupId(candidate.key) === selectedId);
       getElement("ranking-title").textContent = `Top ${query.ranking_limit} of ${keyText}`;
-      renderRanking(query, group, this.#columnName, this.#rowIndex, (rowIndex) => {
-        this.#rowIndex = rowIndex;
-        this.#requestRender();
-      });
+      renderRanking(query, this.#selectedGroup, this.#columnName, rowIndex, (index) => updateSelection({ rank: index + 1 }));
     }
+  }
+
+  /** Scrolls once for each selection, so that new results do not move the viewport. */
+  #scrollToSelection(groups) {
+    const groupId = getGroupId(this.feed.selectedKey);
+    if (groupId === this.#scrolledGroupId || groups.length === 0) return;
+    this.#scrolledGroupId = groupId;
+    const index = findGroupIndex(groups, this.feed.selectedKey);
+    if (index >= 0) scrollToGroup(index);
   }
 
   /** Sorts again only when an input has changed, and not at every scroll event. */

@@ -3,7 +3,8 @@ import { parseResultJson, sleep } from "./gateway-client.js";
 export const HISTORY_WINDOW_COUNT = 36;
 const RECONNECT_DELAY_MILLIS = 500;
 
-export const getGroupId = (key) => JSON.stringify(Object.values(key));
+/** Compares values as text, which is how a URL holds them. */
+export const getGroupId = (key) => key && JSON.stringify(Object.values(key).map((value) => value?.toString()));
 
 /**
  * One query's results: every group of the displayed window, and the history of one group. Versions
@@ -42,14 +43,16 @@ export class ResultFeed {
   }
 
   selectGroup(key) {
+    if (getGroupId(key) === getGroupId(this.selectedKey)) return;
     this.selectedKey = key;
     this.history = new Map();
-    this.#addToHistory(this.displayed);
+    if (this.displayed) this.#addToHistory(this.displayed);
     this.#runLoad(() => this.#loadHistory());
   }
 
   /** Displays the window that starts at `startMillis`, or with null the newest one. */
   pinWindow(startMillis) {
+    if (startMillis === this.pinnedStartMillis) return;
     this.pinnedStartMillis = startMillis;
     this.#runLoad(() => this.#loadDisplayed());
   }
@@ -109,6 +112,7 @@ export class ResultFeed {
     const startMillis = this.pinnedStartMillis;
     if (startMillis !== null) {
       const page = await this.#fetchResults(`?from=${startMillis}&to=${startMillis + 1}`);
+      if (page.results.length === 0 && startMillis === this.pinnedStartMillis) this.displayed = null;
       page.results.forEach((result) => this.#addResult(result));
       return;
     }
@@ -123,7 +127,11 @@ export class ResultFeed {
     const key = this.selectedKey;
     if (key === null) return;
     const parameters = new URLSearchParams(Object.entries(key).map(([name, value]) => [`key.${name}`, value ?? ""]));
-    const latest = await this.#fetchResults(`/latest?${parameters}`);
+    const latest = await this.#fetchResults(`/latest?${parameters}`).catch((error) => {
+      // A key from the URL may have the wrong type (400), or precede the first result (404).
+      if (error.status !== 400 && error.status !== 404) throw error;
+    });
+    if (!latest) return;
     parameters.set("from", this.#getHistoryStart(Date.parse(latest.window_start)));
     for (let suffix = `?${parameters}`; suffix !== null; ) {
       const page = await this.#fetchResults(suffix);

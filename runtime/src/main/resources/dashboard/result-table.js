@@ -29,6 +29,12 @@ export function arrangeGroups(result, columnName, searchText, order) {
   };
 }
 
+export function scrollToGroup(index) {
+  const viewport = getElement("group-viewport");
+  const top = index * ROW_HEIGHT_PIXELS;
+  viewport.scrollTop = Math.min(top, Math.max(viewport.scrollTop, top + ROW_HEIGHT_PIXELS - viewport.clientHeight));
+}
+
 /** Creates elements for the visible rows only, so the cost does not grow with the group count. */
 export function renderGroups(feed, { groups, maxMagnitude }, columnName, selectGroup) {
   const { query, displayed } = feed;
@@ -39,8 +45,8 @@ export function renderGroups(feed, { groups, maxMagnitude }, columnName, selectG
   const visibleGroups = groups.slice(firstIndex, firstIndex + visibleCount);
   const columns = [...query.key_columns, ...rowColumns];
   const widths = measureColumns(query, columns, visibleGroups.map((group) => ({ ...group.rows[0], ...group.key })));
-  const selectedId = feed.selectedKey && getGroupId(feed.selectedKey);
-  const emptyText = displayed ? (displayed.reason ?? "No groups") : "No window has a result yet";
+  const selectedId = getGroupId(feed.selectedKey);
+  const emptyText = displayed ? (displayed.reason ?? "No groups") : feed.pinnedStartMillis === null ? "No window has a result yet" : "The selected window has no result";
   const style = getElement("group-rows").style;
   style.height = `${groups.length * ROW_HEIGHT_PIXELS}px`;
   style.paddingTop = `${firstIndex * ROW_HEIGHT_PIXELS}px`;
@@ -116,7 +122,7 @@ function createValueCells(query, columns, widths, values) {
 
 function createRow({ status, row, columnName, maxMagnitude }, selected, onClick, ...cells) {
   const style = { "--bar": `${(100 * getMagnitude(row, columnName)) / (maxMagnitude || 1)}%` };
-  const attributes = { class: `table-row ${status} ${selected ? "selected" : ""}`, style, onClick };
+  const attributes = { class: `table-row ${status} ${selected ? "selected" : ""}`, role: "option", "aria-selected": selected, style, onClick };
   return createElement("div", attributes, cells, createStatusCell(status, row, columnName));
 }
 

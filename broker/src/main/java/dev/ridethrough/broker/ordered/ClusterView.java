@@ -24,6 +24,8 @@ final class ClusterView {
   private long epoch;
   private long pollMillis = Long.MIN_VALUE;
   private long statusMillis = Long.MIN_VALUE;
+  private List<String> reportedLiveBrokerIds = List.of();
+  private long reportMillis = Long.MIN_VALUE;
   private int pollCount;
   private boolean isRefreshRequested;
 
@@ -61,6 +63,15 @@ final class ClusterView {
     return clock.getMonotonicMillis() < statusMillis + SILENCE_TIMEOUT_MILLIS;
   }
 
+  /** Prefers a voter that knows a leader. Is empty if no broker has answered recently. */
+  List<String> listLiveBrokers() {
+    if (status != null && isStatusRecent()) {
+      return status.liveBrokerIds();
+    }
+    boolean isReportRecent = clock.getMonotonicMillis() < reportMillis + SILENCE_TIMEOUT_MILLIS;
+    return isReportRecent ? reportedLiveBrokerIds : List.of();
+  }
+
   void requestRefresh() {
     isRefreshRequested = true;
   }
@@ -71,6 +82,8 @@ final class ClusterView {
         .filter(latest -> latest.version() > metadata.version())
         .ifPresent(latest -> metadata = latest);
     epoch = Math.max(epoch, received.epoch());
+    reportedLiveBrokerIds = received.liveBrokerIds();
+    reportMillis = clock.getMonotonicMillis();
     if (received.leaderAddress().isPresent() && received.members().index() >= members.index()) {
       members = received.members();
       if (members.voters().contains(address)) {

@@ -100,9 +100,9 @@ public final class OrderedClient implements Agent {
         .orElse(null);
   }
 
-  /** Returns the IDs of the brokers from which a voter last received reports. */
+  /** Returns the IDs of the brokers that have reported recently, also without a leader. */
   public List<String> listLiveBrokers() {
-    return view.findStatus().map(Message.Status::liveBrokerIds).orElse(List.of());
+    return view.listLiveBrokers();
   }
 
   /** Returns the least free disk space of any live broker, or Long.MAX_VALUE if it is unknown. */

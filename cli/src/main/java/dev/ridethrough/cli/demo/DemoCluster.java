@@ -14,6 +14,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.utils.Utils;
@@ -55,11 +56,12 @@ final class DemoCluster {
   }
 
   /** Never returns normally. It spares the first rack, which serves the printed dashboard URL. */
-  int killRacksPeriodically(Duration interval) throws InterruptedException {
+  int killRacksPeriodically(Instant firstKillTime, Duration interval) throws InterruptedException {
     List<String> racks = descriptor.racks().subList(1, descriptor.racks().size());
-    long killTimeNanos = System.nanoTime();
+    long firstKillNanos =
+        System.nanoTime() + Duration.between(Instant.now(), firstKillTime).toNanos();
     for (int round = 0; ; round++) {
-      killTimeNanos += interval.toNanos();
+      long killTimeNanos = firstKillNanos + round * interval.toNanos();
       Thread.sleep(Duration.ofNanos(killTimeNanos - System.nanoTime()));
       String rack = racks.get(round % racks.size());
       List<NodeEntry> nodes =

@@ -53,7 +53,9 @@ public final class DemoCommand implements Callable<Integer> {
       names = "--kill-rack-every",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
-      description = "Kills every node of a rack at this interval, and later starts them again.")
+      description =
+          "Kills every node of a rack at this interval, and later starts them again."
+              + " Limits replay and shortens the long windows, so that bounded results appear.")
   private @Nullable Duration killInterval;
 
   @Option(names = "--rate", description = "Readings per second. Default: sized to the machine.")
@@ -78,17 +80,22 @@ public final class DemoCommand implements Callable<Integer> {
     List<URI> gatewayUrls = cluster.listGatewayUrls();
     RidethroughClient client =
         new RidethroughClient(new ClientOptions(gatewayUrls).setRequestTimeout(REQUEST_TIMEOUT));
-    client.submitJob(JOB, readJobFile());
-    Subscriber subscriber = client.createSubscriber(new ResultSelection(JOB, PRINTED_QUERY));
-
     System.out.printf("Sending %,d readings/s from %,d meters.%n", readingsPerSecond, meterCount);
-    System.out.printf("%nDashboard: %s/%n%n", gatewayUrls.getFirst());
-    startTask(() -> runGenerator(gatewayUrls, readingsPerSecond, meterCount));
-    startTask(() -> printResults(subscriber));
     Duration interval = killInterval;
-    if (interval != null) {
-      startTask(() -> cluster.killRacksPeriodically(interval));
+    if (interval == null) {
+      client.submitJob(JOB, readJobFile());
+    } else {
+      RackLossScenario scenario = new RackLossScenario(readingsPerSecond);
+      System.out.println(scenario.describeChanges());
+      client.submitJob(JOB, scenario.adaptJobFile(readJobFile()));
+      Instant firstKillTime = RackLossScenario.computeFirstKillTime(Instant.now());
+      startTask(() -> cluster.killRacksPeriodically(firstKillTime, interval));
+      startTask(() -> printResults(client, RackLossScenario.BOUNDED_QUERY));
     }
+    String fragment = interval == null ? "" : "#query=" + RackLossScenario.BOUNDED_QUERY;
+    System.out.printf("%nDashboard: %s/%s%n%n", gatewayUrls.getFirst(), fragment);
+    startTask(() -> printResults(client, PRINTED_QUERY));
+    startTask(() -> runGenerator(gatewayUrls, readingsPerSecond, meterCount));
     if (duration != null) {
       outcome.completeOnTimeout(ExitCode.OK, duration.toMillis(), TimeUnit.MILLISECONDS);
     }
@@ -146,13 +153,14 @@ public final class DemoCommand implements Callable<Integer> {
             "--quiet");
   }
 
-  private static int printResults(Subscriber subscriber) {
+  private static int printResults(RidethroughClient client, String queryName) {
+    Subscriber subscriber = client.createSubscriber(new ResultSelection(JOB, queryName));
     while (true) {
       QueryResult result = subscriber.takeResult().orElseThrow();
       System.out.printf(
           Locale.ROOT,
-          "%s  window ending %s  %-11s  %d feeders, %.1f s after the window's end%n",
-          PRINTED_QUERY,
+          "%-18s  window ending %s  %-11s  %d groups, %.1f s after the window's end%n",
+          queryName,
           result.windowEnd(),
           result.status().name().toLowerCase(Locale.ROOT),
           result.groups().size(),

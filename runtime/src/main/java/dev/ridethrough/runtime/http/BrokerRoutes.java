@@ -11,6 +11,7 @@ import io.helidon.webserver.http.HttpService;
 import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Lists, drains and removes brokers, under {@code /v1/brokers}. */
@@ -30,6 +31,7 @@ final class BrokerRoutes implements HttpService {
   @Override
   public void routing(HttpRules rules) {
     rules
+        .get("/", this::sendBrokers)
         .post("/{broker}/drain", this::drainBroker)
         .delete(
             "/{broker}/drain",
@@ -41,6 +43,12 @@ final class BrokerRoutes implements HttpService {
   List<BrokerView> listBrokers() {
     BrokerLog log = runtime.findBrokerLog();
     return log == null ? List.of() : BrokerView.listBrokers(log.getOrderedClient(), config);
+  }
+
+  /** Needs no barrier, so it names the failed brokers while the log has no quorum. */
+  private void sendBrokers(ServerRequest request, ServerResponse response) {
+    JsonResponses.sendJson(
+        response, Status.OK_200, Map.of("brokers", caller.readState(this::listBrokers)));
   }
 
   private void drainBroker(ServerRequest request, ServerResponse response) {

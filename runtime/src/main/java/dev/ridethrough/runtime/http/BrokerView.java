@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * A broker in {@code GET /v1/cluster}.
  *
- * @param live whether the leader has heard from it lately
+ * @param live whether a broker that this gateway reaches has a recent report from it
  */
 record BrokerView(
     String id, String rack, String url, BrokerView.State state, RaftRole raftRole, boolean live) {

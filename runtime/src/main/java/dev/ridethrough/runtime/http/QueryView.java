@@ -33,6 +33,7 @@ record QueryView(
     @Nullable Integer rankingLimit,
     int windowCount,
     int inexactWindowCount,
+    List<Instant> oldestInexactWindowEnds,
     @Nullable Latest latest,
     LatePanes.@Nullable Window newestLateWindow) {
 
@@ -74,6 +75,7 @@ record QueryView(
         ranking == null ? null : ranking.limit(),
         summary.windowCount(),
         summary.inexactWindowCount(),
+        summary.oldestInexactEndsMillis().stream().map(Instant::ofEpochMilli).toList(),
         latest == null
             ? null
             : new Latest(

@@ -28,7 +28,7 @@ class DemoIT {
           new ProcessBuilder(
                   launcher.toString(),
                   "demo",
-                  "--kill-rack-every=15s",
+                  "--kill-rack-every=30s",
                   "--rate=5000",
                   "--base-port=" + ports.getBasePort())
               .directory(directory.toFile())
@@ -39,7 +39,11 @@ class DemoIT {
       try {
         URI dashboardUrl = URI.create(waitForOutput(demo, output, "Dashboard: (\\S+)/"));
         new ApiClient(dashboardUrl).sendGet("/v1/jobs/gridwell").requireStatus(200);
-        waitForOutput(demo, output, "(?s)Killed rack-1.*( exact ).*");
+        waitForOutput(demo, output, "(limits replay)");
+        String window =
+            waitForOutput(
+                demo, output, "(?s)Killed rack-1.*?(top20_30s +window ending \\S+) +approximate");
+        waitForOutput(demo, output, Pattern.quote(window) + " +(exact)");
         waitForOutput(demo, output, "(Restarted) rack-1");
         nodes = demo.descendants().toList();
       } finally {

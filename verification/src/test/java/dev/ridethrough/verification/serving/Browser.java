@@ -4,8 +4,12 @@ import dev.ridethrough.verification.Waits;
 import java.io.File;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
+import org.openqa.selenium.WebDriver;
 import org.openqa.selenium.WebElement;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -60,6 +64,39 @@ final class Browser implements AutoCloseable {
 
   void waitForElement(String selector) {
     Waits.waitUntil("element " + selector, TIMEOUT, () -> countElements(selector) > 0);
+  }
+
+  String getUrl() {
+    return Objects.requireNonNull(driver.getCurrentUrl());
+  }
+
+  WebDriver.Navigation getNavigation() {
+    return driver.navigate();
+  }
+
+  /** Hides the current page while {@code action} runs. */
+  void runInNewTab(String url, Runnable action) {
+    String originalTab = driver.getWindowHandle();
+    driver.switchTo().newWindow(WindowType.TAB).get(url);
+    action.run();
+    driver.close();
+    driver.switchTo().window(originalTab);
+  }
+
+  void setWidth(int widthPixels) {
+    driver.manage().window().setSize(new Dimension(widthPixels, 1400));
+  }
+
+  /** Returns whether the element lies horizontally within its card and the viewport. */
+  boolean isUnclipped(String selector) {
+    return Boolean.TRUE.equals(
+        driver.executeScript(
+            """
+            const element = document.querySelector(arguments[0]);
+            const cardRight = element.closest('.card').getBoundingClientRect().right;
+            return element.getBoundingClientRect().right <= Math.min(cardRight, innerWidth);
+            """,
+            selector));
   }
 
   void runScript(String script) {

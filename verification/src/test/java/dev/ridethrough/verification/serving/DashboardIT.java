@@ -27,6 +27,27 @@ import org.openqa.selenium.Keys;
     value = "dev.ridethrough.verification.serving.Browser#isInstalled",
     disabledReason = "needs the packages chromium and chromium-driver")
 class DashboardIT {
+  /** Adds faults to the status responses, since the shared cluster must stay healthy. */
+  private static final String FAULT_STATUS_MOCK_SCRIPT =
+      """
+      const fetchOriginal = window.fetch;
+      window.fetch = async (url, options) => {
+        const response = await fetchOriginal(url, options);
+        if (url.includes("/queries/")) return response;
+        const body = await response.json();
+        if (body.brokers) body.brokers[0].live = false;
+        if (body.queries) {
+          const [from, to] = ["2023-11-14T22:13:20Z", "2023-11-14T22:13:21Z"];
+          body.queries[0].inexact_window_count = 1;
+          body.queries[0].oldest_inexact_window_ends = [to];
+          body.missing_input = [{from, to, partitions: [0]}];
+          body.last_refusal = {message: "the log is full", refused_at: new Date()};
+          body.kafka_source = {last_gap: "offsets 1 to 2 were deleted"};
+        }
+        return Response.json(body, {status: response.status});
+      };
+      """;
+
   @Test
   void showsTextAndIdsUnchangedAmongManyGroups() {
     ApiClient gateway = SharedCluster.getCluster().getGateway(0);
@@ -56,6 +77,66 @@ class DashboardIT {
   }
 
   @Test
+  void preservesTheSelectionAndReportsInvalidLinks() {
+    ApiClient gateway = SharedCluster.getCluster().getGateway(0);
+    String jobName = SharedCluster.createJobName("selection");
+    String jobUrl = gateway.getBaseUrl() + "/#job=" + jobName;
+    try (SalesJob job = SalesJob.submitJob(gateway, jobName, "");
+        Browser browser = new Browser(jobUrl)) {
+      job.publishWindow(0, 100);
+      job.publishWindow(1, 100);
+      browser.waitForText("#chart-title", "item_id 0");
+      browser.findElement("#group-search").sendKeys("42" + Keys.ENTER);
+      waitForSelectedItem(browser, 42);
+      browser.getNavigation().refresh();
+      waitForSelectedItem(browser, 42);
+      browser.runInNewTab(browser.getUrl(), () -> waitForSelectedItem(browser, 42));
+      job.publishWindow(2, 100);
+      browser.waitForText("#chart-readout", "22:13:22 – 22:13:23: 1 (exact)");
+      waitForSelectedItem(browser, 42);
+
+      browser.getNavigation().to(jobUrl + "&query=absent");
+      browser.waitForText("#alerts", "has no query \"absent\"");
+      assertThat(browser.findElement("#job").isDisplayed()).isFalse();
+      browser.getNavigation().back();
+      waitForSelectedItem(browser, 42);
+
+      browser.findElement("#group-viewport").sendKeys(Keys.DOWN, Keys.DOWN, Keys.UP);
+      waitForSelectedItem(browser, 43);
+      browser.waitForElement("#chart .window + .window + .window");
+      browser.findElement("#chart").sendKeys(Keys.LEFT);
+      browser.getNavigation().refresh();
+      browser.waitForText("#window-title", "22:13:21 – 22:13:22");
+
+      browser.getNavigation().to(jobUrl + "-absent");
+      browser.waitForText("#alerts", "-absent\" does not exist");
+      assertThat(browser.findElement("#job").isDisplayed()).isFalse();
+      assertThat(browser.listScriptErrors()).isEmpty();
+    }
+  }
+
+  @Test
+  void linksToInexactResultsAndNamesFailedBrokersAndInputFaults() {
+    ApiClient gateway = SharedCluster.getCluster().getGateway(0);
+    try (SalesJob job = SalesJob.submitJob(gateway, SharedCluster.createJobName("alerts"), "");
+        Browser browser = new Browser(gateway.getBaseUrl() + "/#job=" + job.name())) {
+      job.publishWindow(0, 1);
+      job.publishWindow(1, 1);
+      browser.waitForText("#window-title", "22:13:21 – 22:13:22");
+      browser.runScript(FAULT_STATUS_MOCK_SCRIPT);
+
+      browser.waitForText("#alerts", "broker-0 in rack-0");
+      browser.waitForText("#alerts", "1 older result not exact yet");
+      assertThat(browser.getText("#alerts"))
+          .contains("NODE DOWN", "MISSING INPUT", "INPUT REFUSED", "SOURCE GAP")
+          .doesNotContain("exact and final");
+      browser.findElement("#alerts a").sendKeys(Keys.ENTER);
+      browser.waitForText("#window-title", "22:13:20 – 22:13:21");
+      assertThat(browser.listScriptErrors()).isEmpty();
+    }
+  }
+
+  @Test
   void showsBoundsAndRecoveryThroughTheLossOfItsOwnRack() {
     TestbedOptions options = createOptions();
     try (Testbed testbed = new Testbed(options);
@@ -65,7 +146,9 @@ class DashboardIT {
                 testbed.getCluster().getGateway(0).getBaseUrl() + "/#query=district_top20_5m")) {
       LocalCluster cluster = testbed.getCluster();
       browser.waitForText("#connection", "gateway-0");
-      browser.waitForText("#operator-graph", "If its rack failed now");
+      browser.waitForText("#operator-graph", "ms of CPU/s");
+      assertThat(browser.getText("#operator-graph .operator"))
+          .contains("Interval", "Completeness", "Why", "B/s", "If its rack failed now");
 
       long endMillis = run.getShape().findLongWindowEnd(run.getWorkload().startMillis() + 15_000);
       Waits.sleepUntil(endMillis - 1_000);
@@ -75,8 +158,18 @@ class DashboardIT {
       browser.waitForText("#alerts", "APPROXIMATE");
       browser.waitForElement("#chart .band");
       assertThat(browser.getText("#racks .rack.failed")).contains("rack-0", "worker-0", "failed");
+      browser.waitForText("#chart-readout", "between");
+      for (int widthPixels : List.of(768, 1180)) {
+        browser.setWidth(widthPixels);
+        assertThat(browser.isUnclipped("#ranking .label")).isTrue();
+        assertThat(browser.isUnclipped("#group-rows .label")).isTrue();
+      }
       browser.waitForText("#recoveries", "exact after");
       browser.waitForElement("#chart .band.superseded");
+      assertThat(browser.getText("#alerts .alert")).contains("RACK DOWN", "rack-0", "broker-0");
+
+      cluster.killNodes(cluster.listNodes(Role.BROKER).subList(2, 3));
+      browser.waitForText("#alerts", "Brokers down or unreachable: broker-0, broker-2.");
 
       cluster.killNodes(cluster.listNodes(Role.GATEWAY).subList(1, 2));
       browser.waitForText("#alerts", "No gateway has answered");
@@ -102,6 +195,12 @@ class DashboardIT {
       cluster.pauseNode("gateway-0");
       browser.waitForText("#connection", "gateway-1");
     }
+  }
+
+  private static void waitForSelectedItem(Browser browser, int itemId) {
+    browser.waitForElement("#job:not([hidden])");
+    browser.waitForText("#chart-title", "item_id " + itemId);
+    browser.waitForText("#group-rows .selected", String.valueOf(itemId));
   }
 
   /** Replay is held back, so that the approximate version lasts for several seconds. */

@@ -181,6 +181,10 @@ final class QueryFold {
     return versionsByEnd.size();
   }
 
+  List<Long> listOldestInexactEnds(int maxCount) {
+    return groupStatusesByEnd.keySet().stream().limit(maxCount).toList();
+  }
+
   int getInexactWindowCount() {
     return groupStatusesByEnd.size();
   }

@@ -27,13 +27,19 @@ public final class ResultService implements Agent {
 
   private static final int MAX_BACKFILL_WINDOW_COUNT = ResultFold.MAX_WINDOW_COUNT / 2;
 
+  private static final int MAX_LISTED_INEXACT_WINDOW_COUNT = 5;
+
   /**
    * One query's windows as this gateway knows them, without a barrier.
    *
    * @param latest the current version of the newest window, if there is one
    */
   public record QuerySummary(
-      String name, int windowCount, int inexactWindowCount, @Nullable ResultVersion latest) {}
+      String name,
+      int windowCount,
+      int inexactWindowCount,
+      List<Long> oldestInexactEndsMillis,
+      @Nullable ResultVersion latest) {}
 
   private final NodeEnvironment environment;
   private final FragmentStore fragmentStore;
@@ -166,6 +172,7 @@ public final class ResultService implements Agent {
               job.getPlan().queries().get(index).name(),
               query.getWindowCount(),
               query.getInexactWindowCount(),
+              query.listOldestInexactEnds(MAX_LISTED_INEXACT_WINDOW_COUNT),
               latest == null ? null : latest.getValue()));
     }
     return summaries;
