@@ -68,6 +68,7 @@ export class QueryPanel {
   closeFeed() {
     this.feed?.close();
     this.feed = null;
+    this.#scrolledGroupId = null;
   }
 
   /** Follows `query`, or nothing if it is undefined. A resubmitted job has a new ID. */
@@ -75,7 +76,6 @@ export class QueryPanel {
     const feedId = query ? `${job.id}/${query.name}` : null;
     if (feedId !== this.#feedId) {
       this.#feedId = feedId;
-      this.#scrolledGroupId = null;
       this.closeFeed();
       getElement("group-search").value = "";
       getElement("group-viewport").scrollTop = 0;

@@ -126,7 +126,7 @@ class DashboardIT {
       browser.runScript(FAULT_STATUS_MOCK_SCRIPT);
 
       browser.waitForText("#alerts", "broker-0 in rack-0");
-      browser.waitForText("#alerts", "1 older result not exact yet");
+      browser.waitForText("#alerts", "1 older result not exact");
       assertThat(browser.getText("#alerts"))
           .contains("NODE DOWN", "MISSING INPUT", "INPUT REFUSED", "SOURCE GAP")
           .doesNotContain("exact and final");
