@@ -54,3 +54,5 @@ wrong, since an open pane is read again as live work.
 
 **Grafana** could not be installed here, so its dashboard has not been rendered. Prometheus evaluated all 27 expressions against the demo: 23 returned series,
 and the other four need a Kafka endpoint. The root selector for results was run with `jq`.
+
+The browser test of a rack loss had itself linked to a query that its job lacks, and had passed on the silent fallback.

@@ -143,7 +143,7 @@ class DashboardIT {
         CheckedRun run = testbed.startLiveRun("grid");
         Browser browser =
             new Browser(
-                testbed.getCluster().getGateway(0).getBaseUrl() + "/#query=district_top20_5m")) {
+                testbed.getCluster().getGateway(0).getBaseUrl() + "/#query=district_top20_20s")) {
       LocalCluster cluster = testbed.getCluster();
       browser.waitForText("#connection", "gateway-0");
       browser.waitForText("#operator-graph", "ms of CPU/s");
