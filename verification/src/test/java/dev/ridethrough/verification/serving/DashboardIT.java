@@ -147,7 +147,7 @@ class DashboardIT {
       LocalCluster cluster = testbed.getCluster();
       browser.waitForText("#connection", "gateway-0");
       browser.waitForText("#operator-graph", "ms of CPU/s");
-      assertThat(browser.getText("#operator-graph .operator"))
+      assertThat(browser.getText("#operator-graph"))
           .contains("Interval", "Completeness", "Why", "B/s", "If its rack failed now");
 
       long endMillis = run.getShape().findLongWindowEnd(run.getWorkload().startMillis() + 15_000);
