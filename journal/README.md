@@ -1,76 +1,115 @@
 # Journal
 
-One file for each design decision: the problem, every option with its numbers, and what failed.
-Figures here are as measured at the time; the current ones are in [docs/](../docs/benchmarks.md).
+One file for each design decision: the problem, every option with its numbers, and what failed. An entry describes the code and the
+figures of its time, and a later one on the same subject may replace it. [The results page](../docs/results.md) has the current figures.
+Older entries say *fold* both for aggregating rows and for applying a log.
 
-## Recovery
+## Backups and recovery
 
 - [What a backup covers, and how a takeover uses it](recovery-model.md)
 - [The backup controller](backup-controller.md)
 - [Capping backups without starving them](backup-cap.md)
-- [What a takeover costs on a loaded worker](takeover-cost.md)
+- [One cost model, aimed at the delay target](delay-target.md)
 - [What a backup keeps, and its certificate](backup-encoding.md)
-- [From merged intervals to a served result](result-bounds.md)
+- [Backups in one pass, and increments](one-pass-backups.md)
+- [What a takeover costs on a loaded worker](takeover-cost.md)
+- [Hedged takeover and slow eviction](hedged-takeover.md)
+- [Replaying a five-minute window](replay-speed.md)
+
+## Merging and results
+
 - [Mergers without backups](merge-tree.md)
 - [Flow control in the merge tree](merge-flow-control.md)
+- [Hedged merging](hedged-merging.md)
+- [From a close to the subscriber](close-timeline.md)
+- [From merged intervals to a served result](result-bounds.md)
+- [The results fold and the read barrier](results-fold.md)
+- [Results that outgrow a node](oversized-results.md)
+- [The Kafka result sink](kafka-sink.md)
+- [The dashboard](dashboard.md)
 
 ## Cluster
 
 - [A deterministic fold in place of a coordinator](control-fold.md)
+- [One follower for the control log, the ledger and the results](log-follower.md)
 - [Placement](placement.md)
 - [Failure detection](failure-detection.md)
 - [Links that fail while every node looks healthy](partial-connectivity.md)
 - [Messages between nodes](transport.md)
+- [One scheduler and one memory pool in a worker](worker-memory.md)
+- [Gateway memory](gateway-memory.md)
+- [A time to live for jobs](job-time-to-live.md)
+- [Building, starting and sizing the processes](launcher.md)
+- [Running 600 workers](fleet.md)
+
+## The log
+
+- [Manifests](manifests.md)
+- [The block store](block-store.md)
+- [The Raft library, and why starved failover was slow](raft-library.md)
+- [Large and long topics on a small Raft state](ordered-topics.md)
+- [Voters with empty, old and corrupt disks](voter-recovery.md)
+- [The broker process](broker-process.md)
+- [Migrating the Kafka log of 0.1.0](log-migration.md)
+- [Trimming the input gradually](log-trimming.md)
+
+## A user's Kafka as the log
+
 - [The log on Kafka's clients](kafka-log.md)
+- [Reading a corrupt Kafka replica](corrupt-replicas.md)
+
+## The embedded Kafka of 0.1.0
+
 - [One sync for each append](index-sync.md)
 - [Losing a rack with the active controller](controller-loss.md)
-- [Trimming the input gradually](log-trimming.md)
 - [A broker that returns with an empty or old disk](broker-disk-rollback.md)
 - [A follower that stops after a trim](stopped-replica.md)
 - [A truncated segment forgets its largest timestamp](forgotten-timestamp.md)
-- [Building, starting and sizing the processes](launcher.md)
-- [Running 600 workers](fleet.md)
+- [A wall clock that is set back](wall-clock-steps.md)
 
 ## Ingest
 
 - [The block format](block-format.md)
 - [Closing a window in two steps](closing-windows.md)
+- [The waits for a frozen gateway](ingest-waits.md)
 - [Draining a backlog](append-backlog.md)
 - [Where a producer's sequences start](first-sequence.md)
 - [Event time that one wrong clock cannot move](wrong-clocks.md)
+- [Counting rejected records](rejection-counts.md)
 - [Parsers: libraries, or our own](text-parsers.md)
 - [Ambiguous input is rejected, not guessed](ambiguous-input.md)
+- [Four kinds of input that were misread without a message](silent-misreads.md)
 - [Loading files](file-ingest.md)
 - [Reading a user's topic exactly once](kafka-source.md)
+- [When a source partition stops holding windows](source-idleness.md)
 - [The Java client's retries and watermark](java-client.md)
+- [One gateway client](one-gateway-client.md)
 
-## SQL and results
+## SQL
 
 - [SQL front end: Calcite's parser, with our own binder](sql-front-end.md)
 - [Sharing aggregations between queries](shared-aggregations.md)
-- [The results fold and the read barrier](results-fold.md)
-- [Results that outgrow a node](oversized-results.md)
-- [The Kafka result sink](kafka-sink.md)
-- [The dashboard](dashboard.md)
+- [Hopping windows share slices](hopping-windows.md)
 
 ## Verification
 
 - [The generator and the oracle](generator.md)
 - [The history checker and its faults](history-checker.md)
 - [The deterministic simulation](simulation.md)
+- [Defective replicas in the simulation](replica-faults.md)
 - [An audit of the interface from outside](interface-audit.md)
 - [The release check](release-check.md)
 
-## Speed and other topics
+## Speed
 
 - [The baseline](baseline.md)
+- [The figures of release 0.1.0](first-release-figures.md)
 - [The first windows of a new cluster](cold-start.md)
 - [A new job's first window](new-job.md)
-- [Replaying a five-minute window](replay-speed.md)
 - [Comparing with Flink](flink-comparison.md)
 - [The fold: from blocks to per-key measures](fold-kernel.md)
 - [What a reading costs in the gateway](gateway-ingest-cost.md)
 - [Gaps that timing every interface showed](interface-speeds.md)
 - [A draining worker's CPU](worker-cpu.md)
 - [The pipeline's CPU](pipeline-cpu.md)
-- [A wall clock that is set back](wall-clock-steps.md)
+- [A second pass over the CPU of gateways and workers](kernel-second-pass.md)

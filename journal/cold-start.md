@@ -197,7 +197,7 @@ Not tried in this round: compiler threads at a low priority, which would keep co
 ## A warm-up job
 
 The nodes' own warm-ups never reached the brokers, the Kafka clients, the ledger, the transport or HTTP. `cluster start` now runs a job through
-all of them (`ClusterWarmUp`). The alternating runs are in [the manual](../docs/performance.md#cold-start). The VM's load varied, and the miss of 2.9 s on
+all of them (`ClusterWarmUp`). The alternating runs are in [the figures of 0.1.0](first-release-figures.md#cold-start). The VM's load varied, and the miss of 2.9 s on
 4 cores did not recur even without the job (1.2 to 1.8 s in six runs). The misses on 6 and 8 cores did.
 
 ### Timeline

@@ -2,7 +2,7 @@
 
 The targets are twice the readings per CPU-second of a hand-written Flink operator, 30 times those of Flink SQL on JSON,
 and a third of Flink's delay after a worker's loss. We measured 0.70, 24.2 and 2.12 at `a044719`, and
-0.94, 42.2 and 1.94 at `b180e0b`; the latter runs are in [docs/flink-comparison.md](../docs/flink-comparison.md), and the
+0.94, 42.2 and 1.94 at `b180e0b`; the latter runs are in [the figures of 0.1.0](first-release-figures.md#comparison-with-flink), and the
 changes in [worker-cpu.md](worker-cpu.md) and [text-parsers.md](text-parsers.md). This entry is about making the comparison fair.
 
 ## Porting the baseline

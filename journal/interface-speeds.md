@@ -2,7 +2,7 @@
 
 `benchmarks/run interfaces` puts the same readings through each way in, and reads the same results through each way
 out. An interface that is far slower than its neighbour on equal data has a defect. The figures are in
-[docs/interface-speeds.md](../docs/interface-speeds.md).
+[the figures of 0.1.0](first-release-figures.md#speed-of-each-interface).
 
 ## The Java subscriber was quadratic in a result's size
 

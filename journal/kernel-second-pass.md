@@ -28,7 +28,7 @@ the load, with four nodes under async-profiler. Nanoseconds a reading, from each
 That is about 850 ns. We expected the loops over rows to dominate, and they do not. The fold is 13% of a worker, and reading,
 parsing, hashing and encoding are 30% of a gateway: together about 120 ns. Even free kernels would leave over 700.
 
-| cost | roofline, at the prices in `docs/performance.md` | measured |
+| cost | roofline, at the prices in [the figures of 0.1.0](first-release-figures.md#stages) | measured |
 | --- | --- | --- |
 | transport: 13.5 bytes to three stores and one worker | 34 | 233, with heartbeats, backups and Raft |
 | request: 32 bytes from a socket, parse, partition, encode | 19 | 117 |

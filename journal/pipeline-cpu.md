@@ -4,7 +4,7 @@
 
 The baseline took 0.77M readings per CPU-second over all processes, and the target is 3M: two thirds of a core at 2M
 readings/s. **The target is missed.** Alternating runs gave a median of 0.97M against the baseline's 0.63M, and one run after a
-warm-up gave 1.14M. Later runs and the rooflines are in `docs/performance.md`. At 8M readings/s the acknowledgement's p99 was
+warm-up gave 1.14M. Later runs and the rooflines are in [the figures of 0.1.0](first-release-figures.md#stages). At 8M readings/s the acknowledgement's p99 was
 447 and 585 ms in two runs, against 250; the cause was [the deletion of segments](log-trimming.md#the-trim-was-not-gradual).
 
 ## Method
