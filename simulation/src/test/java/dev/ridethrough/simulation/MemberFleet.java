@@ -14,7 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
-/** Cluster members without jobs, and a fold that sees each record as soon as it is durable. */
+/**
+ * Cluster members without jobs, and a state machine that sees each record as soon as it is durable.
+ */
 final class MemberFleet {
   final SimulatedCluster cluster;
   final Scheduler scheduler;

@@ -126,7 +126,7 @@ final class InProcessJob {
     Reduction reduction = completeness.reductions().getFirst();
     long backupMillis = startMillis + completeness.coveredMillis();
     AggregationState primary = new AggregationState(plan, reduction.aggregationIndex(), partition);
-    Segment prefix = foldBlocks(primary, partition, startMillis, backupMillis);
+    Segment prefix = aggregateBlocks(primary, partition, startMillis, backupMillis);
 
     AggregationState standby = new AggregationState(plan, reduction.aggregationIndex(), partition);
     standby.appendKeys(primary.encodeKeys(0, primary.getKeyCount()));
@@ -134,7 +134,8 @@ final class InProcessJob {
     // Closing the prefix alone records small gains, so that later partitions omit too much.
     primary.encodePartial(reduction, List.of(prefix));
     Segment suffix =
-        foldBlocks(standby, partition, backupMillis, startMillis + completeness.windowMillis());
+        aggregateBlocks(
+            standby, partition, backupMillis, startMillis + completeness.windowMillis());
     return standby.encodePartial(reduction, List.of(restored, suffix));
   }
 
@@ -142,13 +143,13 @@ final class InProcessJob {
     PartialMerger merger = new PartialMerger(plan, reduction);
     for (int partition = 0; partition < plan.layout().partitionCount(); partition++) {
       AggregationState state = new AggregationState(plan, reduction.aggregationIndex(), partition);
-      Segment segment = foldBlocks(state, partition, startMillis, endMillis);
+      Segment segment = aggregateBlocks(state, partition, startMillis, endMillis);
       merger.addPartial(state.encodePartial(reduction, List.of(segment)));
     }
     return merger;
   }
 
-  private Segment foldBlocks(
+  private Segment aggregateBlocks(
       AggregationState state, int partition, long fromMillis, long toMillis) {
     Segment segment = state.createSegment();
     for (EncodedBlock block : blocks) {

@@ -61,7 +61,8 @@ final class RidethroughRun implements EngineRun {
     this.options = options;
     this.readings = readings;
     this.expected = expected;
-    // A worker folds on one thread, so the drain needs 8 workers to fill Flink's 8 CPUs. They are
+    // A worker aggregates on one thread, so the drain needs 8 workers to fill Flink's 8 CPUs. They
+    // are
     // stopped during the fill, which must not count as a failure.
     cluster =
         comparison == VersusFlinkCommand.Comparison.WORKER_CPU

@@ -100,7 +100,7 @@ final class AvailabilityBenchmark implements Callable<Integer> {
       long coveredMillis = step * windowMillis / STEP_COUNT;
       long endMillis = startMillis + coveredMillis;
       Segment[] rows =
-          foldRange(
+          aggregateRange(
               input, aggregation, startMillis + (step - 1) * windowMillis / STEP_COUNT, endMillis);
       PartitionedAggregation.addSegments(window, rows);
       suffixes.values().forEach(suffix -> PartitionedAggregation.addSegments(suffix, rows));
@@ -170,10 +170,10 @@ final class AvailabilityBenchmark implements Callable<Integer> {
     long paneMillis = input.getPlan().paneMillis();
     long paneEndMillis = Math.max(1, endMillis / paneMillis) * paneMillis;
     return aggregation.computeHints(
-        foldRange(input, aggregation, paneEndMillis - paneMillis, paneEndMillis), paneMillis);
+        aggregateRange(input, aggregation, paneEndMillis - paneMillis, paneEndMillis), paneMillis);
   }
 
-  private static Segment[] foldRange(
+  private static Segment[] aggregateRange(
       GridwellInput input, PartitionedAggregation aggregation, long fromMillis, long toMillis) {
     List<Block> blocks = input.createBlocks(fromMillis, toMillis);
     Segment[] segments = aggregation.createSegments();

@@ -28,7 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
  * Times one thread that owns every partition of the Gridwell job, pane by pane, and then its
  * backups and a takeover. Prints the median of each stage's thread CPU time as one JSON line.
  */
-@Command(name = "speed", description = "Times the fold, the close, backups and a takeover.")
+@Command(name = "speed", description = "Times the aggregation, the close, backups and a takeover.")
 final class OperatorBenchmark implements Callable<Integer> {
   private static final int WARMUP_PANE_COUNT = 3;
   private static final int RESTORED_KEY_COUNT = 3_000_000;
@@ -41,7 +41,7 @@ final class OperatorBenchmark implements Callable<Integer> {
 
   private final Map<String, List<Double>> samples = new LinkedHashMap<>();
 
-  /** The blocks of one batch, which a restored partition folds. */
+  /** The blocks of one batch, which a restored partition aggregates. */
   private final List<Block> firstBlocks = new ArrayList<>();
 
   private long violationCount;
@@ -97,7 +97,10 @@ final class OperatorBenchmark implements Callable<Integer> {
         "total_ns_per_reading",
         readingCount,
         () -> {
-          recordTime("fold_ns_per_reading", readingCount, () -> foldBlocks(plan, blocks, panes));
+          recordTime(
+              "aggregation_ns_per_reading",
+              readingCount,
+              () -> aggregateBlocks(plan, blocks, panes));
           recordTime(
               "partials_ns_per_reading",
               readingCount,
@@ -161,7 +164,8 @@ final class OperatorBenchmark implements Callable<Integer> {
     panes.stream().flatMap(Arrays::stream).forEach(Segment::release);
   }
 
-  private static void foldBlocks(JobPlan plan, List<EncodedBlock> blocks, List<Segment[]> panes) {
+  private static void aggregateBlocks(
+      JobPlan plan, List<EncodedBlock> blocks, List<Segment[]> panes) {
     InputRecordCodec codec = new InputRecordCodec(plan);
     for (EncodedBlock encoded : blocks) {
       Block block = (Block) codec.decodeRecord(encoded.bytes());
@@ -174,7 +178,7 @@ final class OperatorBenchmark implements Callable<Integer> {
         }
       }
     }
-    // Counting the keys folds the rows that are still buffered.
+    // Counting the keys aggregates the rows that are still buffered.
     panes.stream().flatMap(Arrays::stream).forEach(Segment::getPresentKeyCount);
   }
 

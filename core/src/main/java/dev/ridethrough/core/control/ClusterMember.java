@@ -66,7 +66,7 @@ public final class ClusterMember implements Agent {
     detector.setOverdueMillis(durationMillis);
   }
 
-  /** Returns whether this process is a member, as far as it has folded the control topic. */
+  /** Returns whether this process is a member, as far as it has applied the control topic. */
   public boolean isReady() {
     return ownState != null;
   }

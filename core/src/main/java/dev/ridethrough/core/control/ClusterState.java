@@ -33,8 +33,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Membership, jobs and placement, as a deterministic fold of the control topic. Every node that has
- * folded the same prefix has the same state, so the cluster needs no coordinator.
+ * Membership, jobs and placement, as a deterministic function of the control topic. Every node that
+ * has applied the same prefix has the same state, so the cluster needs no coordinator.
  */
 public final class ClusterState {
   private static final int MAX_RETIRED_JOB_COUNT = 4_096;

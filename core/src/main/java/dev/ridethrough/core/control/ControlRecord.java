@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A record of the control topic. Any record may be stored twice, out of order, or long after its
- * writer has failed. An {@code observedOffset} is the writer's next offset to fold; the fold
- * ignores the record if its subject has changed at or after that offset.
+ * writer has failed. An {@code observedOffset} is the writer's next offset to apply; the state
+ * machine ignores the record if its subject has changed at or after that offset.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
@@ -106,10 +106,13 @@ public sealed interface ControlRecord {
   /** Discards the reports about a member that has answered a watcher since. */
   record SuspicionRefuted(String nodeId, long observedOffset) implements NodeRecord {}
 
-  /** Advances the fold's clock and triggers rebalancing. The cluster writes one each second. */
+  /**
+   * Advances the state machine's clock and triggers rebalancing. The cluster writes one each
+   * second.
+   */
   record Tick(long observedOffset) implements ControlRecord {}
 
-  /** Changes nothing. A node that has folded its own barrier has folded all earlier records. */
+  /** Changes nothing. A node that has applied its own barrier has applied all earlier records. */
   record Barrier() implements ControlRecord {}
 
   /**

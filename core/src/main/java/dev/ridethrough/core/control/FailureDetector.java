@@ -45,7 +45,7 @@ final class FailureDetector implements Agent, Transport.Handler {
   private long runningMillis;
   private long nextHeartbeatMillis;
 
-  /** The fold's offset when the input stalled, or Long.MAX_VALUE. */
+  /** The state machine's offset when the input stalled, or Long.MAX_VALUE. */
   private long stallOffset = Long.MAX_VALUE;
 
   FailureDetector(NodeEnvironment environment, ControlClient client) {
@@ -198,8 +198,8 @@ final class FailureDetector implements Agent, Transport.Handler {
                 ? WORKER_TIMEOUT_MILLIS
                 : GATEWAY_TIMEOUT_MILLIS);
     long incarnation = environment.identity().incarnation();
-    long foldOffset = Math.min(stallOffset, client.getNextOffset());
-    return new Heartbeat(response, incarnation, foldOffset, timeoutMillis, overdueMillis)
+    long appliedOffset = Math.min(stallOffset, client.getNextOffset());
+    return new Heartbeat(response, incarnation, appliedOffset, timeoutMillis, overdueMillis)
         .encodeHeartbeat();
   }
 

@@ -7,13 +7,17 @@ import dev.ridethrough.core.codec.ByteWriter;
  * A message of the HEARTBEAT channel. A watcher sends a request, and the target's event loop sends
  * a response, so one exchange tests both directions and the loop.
  *
- * @param foldOffset the sender's next control offset, which shows whether it can read the log; it
- *     stands still while the sender cannot read its input
+ * @param appliedOffset the sender's next control offset, which shows whether it can read the log;
+ *     it stands still while the sender cannot read its input
  * @param timeoutMillis the silence that the sender asks its watchers to tolerate
  * @param overdueMillis for how long the sender has owed the partial of a live job's closed pane
  */
 record Heartbeat(
-    boolean response, long incarnation, long foldOffset, long timeoutMillis, long overdueMillis) {
+    boolean response,
+    long incarnation,
+    long appliedOffset,
+    long timeoutMillis,
+    long overdueMillis) {
   private static final int FORMAT_VERSION = 1;
 
   byte[] encodeHeartbeat() {
@@ -21,7 +25,7 @@ record Heartbeat(
         .writeByte(FORMAT_VERSION)
         .writeBoolean(response)
         .writeLong(incarnation)
-        .writeVarLong(foldOffset)
+        .writeVarLong(appliedOffset)
         .writeVarLong(timeoutMillis)
         .writeVarLong(overdueMillis)
         .toByteArray();

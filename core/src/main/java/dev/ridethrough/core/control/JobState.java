@@ -21,7 +21,10 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One job in the control fold. The fold updates this object in place until the job is deleted. */
+/**
+ * One job in the control state machine. The state machine updates this object in place until the
+ * job is deleted.
+ */
 public final class JobState {
   /** What the primary of a partition holds. */
   enum Phase {

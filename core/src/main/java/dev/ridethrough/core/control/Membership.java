@@ -11,7 +11,10 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The node table of the control fold, and the rule by which failure reports evict a member. */
+/**
+ * The node table of the control state machine, and the rule by which failure reports evict a
+ * member.
+ */
 final class Membership {
   static final int MAX_DEPARTED_COUNT = 2_048;
 

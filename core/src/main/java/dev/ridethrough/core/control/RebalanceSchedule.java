@@ -6,8 +6,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides at which ticks the fold rebalances. Its clock is the sum of the forward steps of the
- * append time, so a broker whose clock jumps back does not stop it.
+ * Decides at which ticks the state machine rebalances. Its clock is the sum of the forward steps of
+ * the append time, so a broker whose clock jumps back does not stop it.
  */
 final class RebalanceSchedule {
   /** Nodes that start together are placed together if their joins are this close. */

@@ -20,7 +20,7 @@ final class Watch {
   private static final long COLD_FIRST_RESPONSE_MILLIS = 8_000;
 
   /** Exceeds a broker failover, during which some nodes resume reading before others. */
-  private static final long MAX_FOLD_LAG_MILLIS = 5_000;
+  private static final long MAX_APPLY_LAG_MILLIS = 5_000;
 
   /** How long the other watchers have to refute a single report. */
   private static final long REFUTATION_PERIOD_MILLIS = 600;
@@ -79,7 +79,7 @@ final class Watch {
     }
   }
 
-  void handleResponse(Heartbeat response, long foldOffset, long nowMillis) {
+  void handleResponse(Heartbeat response, long appliedOffset, long nowMillis) {
     if (response.incarnation() != target.identity().incarnation()) {
       return;
     }
@@ -87,8 +87,8 @@ final class Watch {
     disconnected = false;
     lastResponseMillis = nowMillis;
     timeoutMillis = response.timeoutMillis();
-    if (response.foldOffset() >= expectedOffset) {
-      expectedOffset = foldOffset;
+    if (response.appliedOffset() >= expectedOffset) {
+      expectedOffset = appliedOffset;
       expectedSinceMillis = nowMillis;
       reportDelayMillis = MIN_REPORT_DELAY_MILLIS;
     }
@@ -102,22 +102,22 @@ final class Watch {
   }
 
   /** Returns the report or refutation that is due, which the caller must append. */
-  @Nullable ControlRecord pollRecord(long foldOffset, long nowMillis) {
+  @Nullable ControlRecord pollRecord(long appliedOffset, long nowMillis) {
     String targetId = target.identity().id();
     if (!isFailing(nowMillis)) {
       // Only a response after the report refutes it: watchers notice a failure at different times.
       boolean refuted = Math.min(lastResponseMillis, expectedSinceMillis) > suspectedSinceMillis;
-      return refuted ? new SuspicionRefuted(targetId, foldOffset) : null;
+      return refuted ? new SuspicionRefuted(targetId, appliedOffset) : null;
     }
     if (reportedSinceMillis != NEVER) {
       boolean persistent = nowMillis - reportedSinceMillis >= REFUTATION_PERIOD_MILLIS;
-      return persistent ? new NodeSuspected(targetId, watcher, foldOffset, true) : null;
+      return persistent ? new NodeSuspected(targetId, watcher, appliedOffset, true) : null;
     }
     if (nowMillis < nextReportMillis) {
       return null;
     }
     LOGGER.info(
-        "Suspecting node {}: disconnected={} silenceMillis={} foldLagMillis={} timeoutMillis={}",
+        "Suspecting node {}: disconnected={} silenceMillis={} applyLagMillis={} timeoutMillis={}",
         targetId,
         disconnected,
         nowMillis - lastResponseMillis,
@@ -125,12 +125,12 @@ final class Watch {
         timeoutMillis);
     nextReportMillis = nowMillis + reportDelayMillis;
     reportDelayMillis = Math.min(MAX_REPORT_DELAY_MILLIS, 2 * reportDelayMillis);
-    return new NodeSuspected(targetId, watcher, foldOffset, false);
+    return new NodeSuspected(targetId, watcher, appliedOffset, false);
   }
 
   private boolean isFailing(long nowMillis) {
     return disconnected
         || nowMillis - lastResponseMillis > timeoutMillis
-        || nowMillis - expectedSinceMillis > Math.max(timeoutMillis, MAX_FOLD_LAG_MILLIS);
+        || nowMillis - expectedSinceMillis > Math.max(timeoutMillis, MAX_APPLY_LAG_MILLIS);
   }
 }

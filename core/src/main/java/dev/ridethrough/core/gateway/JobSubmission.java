@@ -16,8 +16,9 @@ import java.util.function.Predicate;
  * APPENDING and STARTING to DONE.
  *
  * <p>A failed append may still take effect, and the job may then take records. So the append is
- * repeated until the control fold has decided, also after the client has been told "unknown", and
- * topics are deleted only for an ID that was never appended or that the fold has refused.
+ * repeated until the control state machine has decided, also after the client has been told
+ * "unknown", and topics are deleted only for an ID that was never appended or that the state
+ * machine has refused.
  */
 final class JobSubmission {
   private static final long RETRY_DELAY_MILLIS = 250;

@@ -14,8 +14,8 @@ import java.util.function.Consumer;
 
 /**
  * Deletes the empty topics of a job whose gateway failed before it appended the submission. The ID
- * is retired in the control fold first, so a submission that was only slow is refused, and no job
- * loses its topics.
+ * is retired in the control state machine first, so a submission that was only slow is refused, and
+ * no job loses its topics.
  */
 final class OrphanSweeper {
   private static final long SWEEP_INTERVAL_MILLIS = 120_000;

@@ -14,7 +14,10 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Predicate;
 
-/** Deletes the topics of job IDs that the control fold will never accept, until that succeeds. */
+/**
+ * Deletes the topics of job IDs that the control state machine will never accept, until that
+ * succeeds.
+ */
 final class TopicCleaner implements Agent {
   private static final long DELAY_MILLIS = 5_000;
 

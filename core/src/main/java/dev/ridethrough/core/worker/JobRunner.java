@@ -341,14 +341,14 @@ final class JobRunner {
     int workCount = startPartitions();
     long dueTimeMillis = Math.min(pauseTimeMillis, findDueTimeMillis());
     boolean hasEmitted = host.emitPendingWindows(true, pauseTimeMillis);
-    workCount += hasEmitted ? 1 : measureFold(true, () -> live.readRecords(dueTimeMillis));
+    workCount += hasEmitted ? 1 : measureAggregation(true, () -> live.readRecords(dueTimeMillis));
     mergeService.setEmitting(hasEmitted || live.isSealing());
     workCount += mergeService.doWork(replayPaused);
     if (workCount == 0 && dueTimeMillis < pauseTimeMillis) {
-      workCount = measureFold(true, () -> live.readRecords(pauseTimeMillis));
+      workCount = measureAggregation(true, () -> live.readRecords(pauseTimeMillis));
     }
     if (!live.isSealing()) {
-      workCount += measureFold(true, backups::prepareBackup);
+      workCount += measureAggregation(true, backups::prepareBackup);
       long startNanos = environment.clock().getNanos();
       workCount += backups.doWork(job, live.getCounters()::getTotals);
       counters.addBackupCost(backups.takeSentBytes(), environment.clock().getNanos() - startNanos);
@@ -409,16 +409,16 @@ final class JobRunner {
           pauseTimeMillis,
           findLivePauseTimeMillis() == Long.MAX_VALUE);
     }
-    return replay.isActive() ? measureFold(false, replay::readRecords) : 0;
+    return replay.isActive() ? measureAggregation(false, replay::readRecords) : 0;
   }
 
-  private int measureFold(boolean isLive, IntSupplier reader) {
+  private int measureAggregation(boolean isLive, IntSupplier reader) {
     ReadCounters read = isLive ? live.getCounters() : replay.getCounters();
     long startRowCount = read.getRowCount();
     long startNanos = environment.clock().getNanos();
     int workCount = reader.getAsInt();
     long rowCount = read.getRowCount() - startRowCount;
-    speed.recordFold(
+    speed.recordAggregation(
         rowCount, workCount == 0 ? 0 : environment.clock().getNanos() - startNanos, isLive);
     counters.addRows(rowCount, isLive);
     if (isLive && workCount > 0) {

@@ -170,7 +170,7 @@ final class PartitionHost {
       } else if (primary) {
         standbyStore.takeCopy(partition);
       } else {
-        // One step may fold both the end of this worker's time as primary and a move back to it.
+        // One step may apply both the end of this worker's time as primary and a move back to it.
         successorPartitions.add(partition);
       }
     }

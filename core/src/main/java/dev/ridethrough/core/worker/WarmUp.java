@@ -65,7 +65,7 @@ public final class WarmUp {
         .encodeCandidate(result, 0).stream().mapToLong(fragment -> fragment.length).sum();
   }
 
-  /** Folds the rows, restores them from a backup, and merges the partials of both copies. */
+  /** Aggregates the rows, restores them from a backup, and merges the partials of both copies. */
   private ReducedTable reduceRows(Reduction reduction, double relativeError) {
     Completeness completeness =
         new Completeness(List.of(reduction), relativeError, 0, 1, 99, 100, null, null);

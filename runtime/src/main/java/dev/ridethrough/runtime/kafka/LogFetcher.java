@@ -29,7 +29,7 @@ final class LogFetcher implements AutoCloseable {
   static final int PREFETCH_LIMIT_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 512, MIN_FETCH_BYTES, 4 << 20);
 
-  /** With room for two fetches in a cursor, one is received while the other is folded. */
+  /** With room for two fetches in a cursor, one is received while the other is aggregated. */
   private static final int PARTITION_FETCH_BYTES =
       Math.max(MIN_FETCH_BYTES, PREFETCH_LIMIT_BYTES / 2);
 

@@ -20,9 +20,9 @@ import java.util.concurrent.TimeoutException;
 /**
  * Subscribes to every query of a job, and writes what it receives to the job's topic.
  *
- * <p>A session first fences all earlier sessions, and then passes a read barrier. So its fold holds
- * every version that they wrote, and it writes no older one. That also holds for a consumer that
- * reads aborted transactions, since an aborted version was once current too.
+ * <p>A session first fences all earlier sessions, and then passes a read barrier. So its index
+ * holds every version that they wrote, and it writes no older one. That also holds for a consumer
+ * that reads aborted transactions, since an aborted version was once current too.
  */
 final class SinkSession {
   private static final Duration MAX_COLLECTION_TIME = Duration.ofMillis(10);

@@ -31,7 +31,9 @@ final class ClientContext {
     cancelled = true;
   }
 
-  /** Returns the finished window ends, as far as the first gateway has folded the control topic. */
+  /**
+   * Returns the finished window ends, as far as the first gateway has applied the control topic.
+   */
   TimeRanges getFinishedEnds(UUID jobId, int queryIndex) {
     JobState job = fleet.getClusterState().findJob(jobId);
     return job == null ? TimeRanges.EMPTY : job.getFinishedEnds(queryIndex);

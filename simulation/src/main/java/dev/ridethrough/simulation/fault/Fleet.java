@@ -43,7 +43,7 @@ public final class Fleet {
     return gateways;
   }
 
-  /** Returns the first gateway's fold of the control topic. */
+  /** Returns the first gateway's state of the control topic. */
   public ClusterState getClusterState() {
     return gateways.getFirst().getMember().getControlClient().getState();
   }

@@ -138,7 +138,7 @@ class AcknowledgementTest {
   }
 
   @Test
-  void acknowledgesARetryWhenTheSealIsReportedBeforeTheFirstAttemptIsFolded() {
+  void acknowledgesARetryWhenTheSealIsReportedBeforeTheFirstAttemptIsApplied() {
     fixture.postHistory(null, 1);
     Runnable endOutage = fixture.cluster.getBroker().addOutage(p -> p.topic().endsWith("input"));
     IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS);
@@ -149,7 +149,7 @@ class AcknowledgementTest {
     CompletableFuture<IngestReply> retry = fixture.sendBatch(1, batch);
     fixture.scheduler.runFor(300);
 
-    // Gateway 1 folds JobClosed from the control topic, but not the commit of firstAttempt.
+    // Gateway 1 applies JobClosed from the control topic, but not the commit of firstAttempt.
     fixture.getGateway(1).getLog().setBlockedReadPartitions(Set.of(Topics.getLedger(JOB_ID)));
     endOutage.run();
     assertThat(fixture.runAndGetSealed(2_000)).isEqualTo(HISTORY_MILLIS + 10_000);

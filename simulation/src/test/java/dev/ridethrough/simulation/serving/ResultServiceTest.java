@@ -38,7 +38,7 @@ class ResultServiceTest {
   private ResultFixture fixture = new ResultFixture(1, DAY_MILLIS);
 
   @Test
-  void refusesReadsWhileTheFoldIsBehind() {
+  void refusesReadsWhileTheIndexIsBehind() {
     SimulatedProcess<ResultService> gateway = fixture.startGateway("a");
     fixture.publishResult(WINDOW_MILLIS, APPROXIMATE, "old");
     fixture.listAllResults(gateway);

@@ -59,7 +59,7 @@ class SampleWriterTest {
         LogSample.DIRECTORY.resolve(System.getProperty("samples.version"), name + ".txt"));
   }
 
-  /** Runs until each fold has a snapshot, and trims what that makes unnecessary. */
+  /** Runs until each state machine has a snapshot, and trims what that makes unnecessary. */
   private void replaceRecordsBySnapshots(UUID jobId) {
     LogPartition ledger = Topics.getLedger(jobId);
     while (findSnapshotOffset(Topics.getResults(jobId)) == 0) {

@@ -69,10 +69,10 @@ final class AdmissionTable {
     conditions.awaitCondition(
         "the ledger, before anything was stored",
         () ->
-            writer.getFoldedSequence() >= requiredSequence
+            writer.getAppliedSequence() >= requiredSequence
                 && (!hasRows || isRegistered())
                 && (extent.maxTimeMillis() <= reader.getState().getTime().getNeverFutureMillis()
-                    || writer.getFoldedSequence() >= barrierSequence),
+                    || writer.getAppliedSequence() >= barrierSequence),
         () -> {
           waitingCount--;
           callback.handleSuccess(createAdmission(request, extent));
@@ -87,7 +87,9 @@ final class AdmissionTable {
     attempts.remove(attemptId);
   }
 
-  /** Admits nothing more until the fold has reached an entry that is sent after this call. */
+  /**
+   * Admits nothing more until the state machine has reached an entry that is sent after this call.
+   */
   void requireBarrier() {
     requiredSequence = writer.getNextSequence();
   }

@@ -6,7 +6,9 @@ import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
-/** Builds a stored batch's commit, and decides from the ledger's fold how the batch is answered. */
+/**
+ * Builds a stored batch's commit, and decides from the ledger's state how the batch is answered.
+ */
 final class BatchAnswerer {
   private final LedgerReader reader;
   private final ConditionQueue conditions;
@@ -28,7 +30,10 @@ final class BatchAnswerer {
         blocks);
   }
 
-  /** The fold cannot decide this, because gateways retain different parts of the batch table. */
+  /**
+   * The state machine cannot decide this, because gateways retain different parts of the batch
+   * table.
+   */
   private boolean reusesSequence(BatchRequest request) {
     ProducerHeaders headers = request.producer();
     if (headers == null || headers.sequence() == null || request.batchId() == null) {
@@ -51,7 +56,7 @@ final class BatchAnswerer {
     }
     if (!admission.isRepeat()
         && range.untilMillis() < reader.getState().getTime().getNeverFutureMillis()) {
-      // A gateway that has not folded this commit would store the future rows of a repeat.
+      // A gateway that has not applied this commit would store the future rows of a repeat.
       callback.handleFailure(
           new TimeoutException(
               "the clock passed the batch's future records while it was being stored"));

@@ -25,7 +25,7 @@ final class EntrySchedule {
   private final AdmissionTable admissions;
   private final long followerDelayMillis;
   private long delayMillis;
-  private long foldTimeMillis;
+  private long applyTimeMillis;
 
   EntrySchedule(NodeEnvironment environment, LedgerWriter writer, AdmissionTable admissions) {
     this.clock = environment.clock();
@@ -37,7 +37,7 @@ final class EntrySchedule {
 
   void handleEntry(LedgerRecord.Entry entry) {
     delayMillis = entry.writerId() == writer.getWriterId() ? 0 : followerDelayMillis;
-    foldTimeMillis = clock.getMonotonicMillis();
+    applyTimeMillis = clock.getMonotonicMillis();
   }
 
   /**
@@ -45,11 +45,11 @@ final class EntrySchedule {
    * failed, and the other gateway must not close without this one.
    */
   boolean isEntryDue(LedgerState state, boolean isAnyGatewaySilent) {
-    if (writer.hasUnfoldedEntry()) {
+    if (writer.hasUnappliedEntry()) {
       return false;
     }
     long sinceSendMillis = clock.getMonotonicMillis() - writer.getSendTimeMillis();
-    return writer.getFoldedSequence() == 0
+    return writer.getAppliedSequence() == 0
         || isCommitDue(sinceSendMillis)
         || isDrainReportDue(state, sinceSendMillis)
         || isTickDue(state)
@@ -74,7 +74,7 @@ final class EntrySchedule {
   }
 
   private boolean isTickDue(LedgerState state) {
-    long quietMillis = clock.getMonotonicMillis() - foldTimeMillis - delayMillis;
+    long quietMillis = clock.getMonotonicMillis() - applyTimeMillis - delayMillis;
     // A leader whose clock is ahead keeps a job from turning live, and only an entry retests that.
     if (state.hasShortTimeout() || state.isLiveModeDue(clock.getEpochMillis())) {
       return quietMillis >= SHORT_TICK_INTERVAL_MILLIS;

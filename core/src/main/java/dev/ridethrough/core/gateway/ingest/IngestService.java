@@ -67,7 +67,7 @@ public final class IngestService implements Agent {
   }
 
   /**
-   * Returns whether this gateway has folded every job's ledger up to its own start. The result
+   * Returns whether this gateway has applied every job's ledger up to its own start. The result
    * stays true, because a submitted job would otherwise make all gateways unready at once.
    */
   public boolean isReady() {

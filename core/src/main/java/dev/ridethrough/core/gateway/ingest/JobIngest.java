@@ -141,9 +141,12 @@ final class JobIngest implements LedgerReader.Listener {
     return reader.getState();
   }
 
-  /** Returns whether the fold includes everything that was durable when this gateway started. */
+  /**
+   * Returns whether the state machine includes everything that was durable when this gateway
+   * started.
+   */
   boolean isCaughtUp() {
-    return writer.getFoldedSequence() > 0;
+    return writer.getAppliedSequence() > 0;
   }
 
   long estimateClockMillis() {

@@ -11,9 +11,10 @@ sealed interface LedgerRecord {
    *
    * @param version the format version in which the entry is stored
    * @param writerId the gateway's incarnation
-   * @param sequence increases with each entry of the writer; the fold ignores repeated entries
+   * @param sequence increases with each entry of the writer; the state machine ignores repeated
+   *     entries
    * @param writerClockMillis the gateway's wall clock
-   * @param isAdmitting whether the gateway admits batches once it has folded this entry
+   * @param isAdmitting whether the gateway admits batches once it has applied this entry
    * @param drainedMillis the gateway commits no row before this time in a later entry
    */
   record Entry(

@@ -18,7 +18,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The deterministic fold of a job's ledger, which every gateway computes.
+ * The deterministic state machine of a job's ledger, which every gateway computes.
  *
  * <p>A pane is open, then closing, then closed. It is <em>closing</em> once the watermark has
  * passed it: gateways admit no more rows for it, but still commit those in flight. It is

@@ -4,9 +4,9 @@ import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 
 /**
- * The fold's two clocks. The append time is the ledger leader's wall clock. The active time counts
- * only the intervals in which the ledger was taking entries, so neither an outage nor a clock jump
- * expires a producer, a writer or a deduplication answer.
+ * The state machine's two clocks. The append time is the ledger leader's wall clock. The active
+ * time counts only the intervals in which the ledger was taking entries, so neither an outage nor a
+ * clock jump expires a producer, a writer or a deduplication answer.
  */
 final class LedgerTime {
   /** A longer interval between two entries means that the ledger was idle or unavailable. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one gateway's entries to a job's ledger, one at a time. An entry is appended again until
- * the gateway has folded it; the fold ignores the copies.
+ * the gateway has applied it; the state machine ignores the copies.
  */
 final class LedgerWriter {
   private static final int MAX_COMMANDS_PER_ENTRY = 2_000;
@@ -25,8 +25,8 @@ final class LedgerWriter {
 
   private static final long RETRY_DELAY_MILLIS = 100;
 
-  /** An entry that is durable but not folded by then may have been trimmed unread. */
-  private static final long FOLD_TIMEOUT_MILLIS = 5_000;
+  /** An entry that is durable but not applied by then may have been trimmed unread. */
+  private static final long APPLY_TIMEOUT_MILLIS = 5_000;
 
   /** An append takes about this long to reach the leader, which then reads its clock. */
   private static final long APPEND_LATENCY_MILLIS = 3;
@@ -51,7 +51,7 @@ final class LedgerWriter {
       return isTrimmed;
     }
 
-    /** Returns the closed time at the point where the fold applied the command. */
+    /** Returns the closed time at the point where the state machine applied the command. */
     long getClosedMillis() {
       return closedMillis;
     }
@@ -63,9 +63,9 @@ final class LedgerWriter {
   private final LogPartition partition;
   private final Set<Submission> queue = new LinkedHashSet<>();
   private final Set<String> renewedProducerIds = new LinkedHashSet<>();
-  private @Nullable SentEntry unfoldedEntry;
+  private @Nullable SentEntry unappliedEntry;
   private long nextSequence = 1;
-  private long foldedSequence;
+  private long appliedSequence;
   private long sendTimeMillis;
   private long retryTimeMillis;
   private boolean sentAdmitting;
@@ -82,21 +82,21 @@ final class LedgerWriter {
     return environment.identity().incarnation();
   }
 
-  /** Returns the sequence of the next entry. Folding that entry is a read barrier. */
+  /** Returns the sequence of the next entry. Applying that entry is a read barrier. */
   long getNextSequence() {
     return nextSequence;
   }
 
-  long getFoldedSequence() {
-    return foldedSequence;
+  long getAppliedSequence() {
+    return appliedSequence;
   }
 
   long getSendTimeMillis() {
     return sendTimeMillis;
   }
 
-  boolean hasUnfoldedEntry() {
-    return unfoldedEntry != null;
+  boolean hasUnappliedEntry() {
+    return unappliedEntry != null;
   }
 
   boolean hasCommands() {
@@ -105,7 +105,7 @@ final class LedgerWriter {
 
   /** Returns whether a commit of stored rows is queued or in flight. */
   boolean hasUnappliedRows() {
-    List<Submission> sent = unfoldedEntry == null ? List.of() : unfoldedEntry.submissions;
+    List<Submission> sent = unappliedEntry == null ? List.of() : unappliedEntry.submissions;
     return Stream.concat(queue.stream(), sent.stream())
         .anyMatch(
             submission ->
@@ -117,12 +117,12 @@ final class LedgerWriter {
     return !renewedProducerIds.isEmpty();
   }
 
-  /** Returns whether the latest entry, folded or not, stated that this gateway admits batches. */
+  /** Returns whether the latest entry, applied or not, stated that this gateway admits batches. */
   boolean hasSentAdmitting() {
     return sentAdmitting;
   }
 
-  /** Returns an estimate of the ledger leader's clock, valid once an own entry is folded. */
+  /** Returns an estimate of the ledger leader's clock, valid once an own entry is applied. */
   long estimateClockMillis() {
     return environment.clock().getMonotonicMillis() + clockOffsetMillis;
   }
@@ -165,13 +165,13 @@ final class LedgerWriter {
             commands);
     sentAdmitting = isAdmitting;
     sendTimeMillis = environment.clock().getMonotonicMillis();
-    unfoldedEntry = new SentEntry(entry.sequence(), LedgerCodec.encodeRecord(entry), submissions);
-    appendEntry(unfoldedEntry);
+    unappliedEntry = new SentEntry(entry.sequence(), LedgerCodec.encodeRecord(entry), submissions);
+    appendEntry(unappliedEntry);
   }
 
   void retryIfDue() {
-    if (unfoldedEntry != null && environment.clock().getMonotonicMillis() >= retryTimeMillis) {
-      appendEntry(unfoldedEntry);
+    if (unappliedEntry != null && environment.clock().getMonotonicMillis() >= retryTimeMillis) {
+      appendEntry(unappliedEntry);
     }
   }
 
@@ -180,14 +180,14 @@ final class LedgerWriter {
       long appendTimeMillis,
       long previousClosedMillis,
       ManifestTable manifests) {
-    SentEntry sent = unfoldedEntry;
+    SentEntry sent = unappliedEntry;
     if (sent == null || entry.writerId() != getWriterId() || entry.sequence() != sent.sequence) {
       return;
     }
     // A slow append makes the estimate early, which the resulting early entry corrects.
     clockOffsetMillis = appendTimeMillis - sendTimeMillis - APPEND_LATENCY_MILLIS;
-    foldedSequence = sent.sequence;
-    unfoldedEntry = null;
+    appliedSequence = sent.sequence;
+    unappliedEntry = null;
     for (Submission submission : sent.submissions) {
       submission.isApplied = true;
       submission.closedMillis = previousClosedMillis;
@@ -197,10 +197,10 @@ final class LedgerWriter {
     }
   }
 
-  /** Abandons the unfolded entry, whose outcome can no longer be read. */
+  /** Abandons the unapplied entry, whose outcome can no longer be read. */
   void abandonEntry() {
-    unfoldedEntry = null;
-    foldedSequence = 0;
+    unappliedEntry = null;
+    appliedSequence = 0;
   }
 
   /** Returns the longest prefix of the queue that fits in one entry. */
@@ -225,13 +225,13 @@ final class LedgerWriter {
     retryTimeMillis = Long.MAX_VALUE;
     Callback<Long> callback =
         Callback.of(
-            _ -> scheduleRetry(entry, FOLD_TIMEOUT_MILLIS),
+            _ -> scheduleRetry(entry, APPLY_TIMEOUT_MILLIS),
             _ -> scheduleRetry(entry, RETRY_DELAY_MILLIS));
     environment.log().appendRecord(partition, 0, entry.bytes, Log.AppendMode.IMMEDIATE, callback);
   }
 
   private void scheduleRetry(SentEntry entry, long delayMillis) {
-    if (unfoldedEntry != null && unfoldedEntry.sequence == entry.sequence) {
+    if (unappliedEntry != null && unappliedEntry.sequence == entry.sequence) {
       retryTimeMillis = environment.clock().getMonotonicMillis() + delayMillis;
     }
   }

@@ -4,7 +4,7 @@ import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.SourcePlan;
 
-/** One named producer in the ledger's fold. */
+/** One named producer in the ledger's state. */
 final class ProducerState {
   /** Where the watermark comes from. A provisional watermark may be replaced by a lower one. */
   private enum Origin {

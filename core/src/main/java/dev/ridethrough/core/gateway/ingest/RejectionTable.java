@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Two checks count a repeated batch once. A gateway submits no count for a batch in {@code
  * countedBatches}, which covers the deduplication period but is too large for a snapshot, so the
- * fold cannot depend on it. The fold ignores a count for a batch in {@code recentBatchIds}, which
- * is in the snapshot and covers concurrent attempts.
+ * state machine cannot depend on it. The state machine ignores a count for a batch in {@code
+ * recentBatchIds}, which is in the snapshot and covers concurrent attempts.
  */
 public final class RejectionTable {
   static final int MAX_RECENT_BATCH_COUNT = 4_096;

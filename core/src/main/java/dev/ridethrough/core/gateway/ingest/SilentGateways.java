@@ -24,7 +24,7 @@ final class SilentGateways {
   private final PeerMonitor peers;
   private final JobState job;
 
-  /** When each writer's latest entry was folded, for {@link #REMOVAL_SILENCE_MILLIS}. */
+  /** When each writer's latest entry was applied, for {@link #REMOVAL_SILENCE_MILLIS}. */
   private final Map<Long, Long> recentEntryTimesMillis = new HashMap<>();
 
   private List<NodeIdentity> silentGateways = List.of();

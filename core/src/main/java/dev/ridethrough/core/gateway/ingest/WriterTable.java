@@ -88,7 +88,8 @@ final class WriterTable {
   long applyEntry(LedgerRecord.Entry entry, long previousClosingMillis, long closingMillis) {
     long activeMillis = time.getActiveMillis();
     Writer author = writers.computeIfAbsent(entry.writerId(), _ -> new Writer());
-    // A writer that starts admitting folds this entry first, so it admits nothing that is closing.
+    // A writer that starts admitting applies this entry first, so it admits nothing that is
+    // closing.
     long drainedMillis = author.isAdmitting ? entry.drainedMillis() : closingMillis;
     if (drainedMillis > author.drainedMillis) {
       author.drainedMillis = drainedMillis;

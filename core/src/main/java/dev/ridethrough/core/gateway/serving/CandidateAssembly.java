@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** The fragments of one candidate that the fold has seen, without their payload. */
+/** The fragments of one candidate that the index has seen, without their payload. */
 final class CandidateAssembly {
   @SuppressWarnings("ArrayRecordComponent")
   private record Part(long offset, int byteCount, byte[] groupStatuses) {}

@@ -18,7 +18,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Answers reads and stream polls from the fold of one job. */
+/** Answers reads and stream polls from the index of one job. */
 final class JobResults {
   private static final long MAX_PAGE_BYTES = 4 << 20;
   private static final long MAX_BATCH_BYTES = 256 << 10;
@@ -53,7 +53,7 @@ final class JobResults {
   private final MemoryPool.Reservation indexMemory;
   private final Queue<Poll> newPolls = new ArrayDeque<>();
 
-  /** Polls for which the fold had nothing at {@code polledNextOffset}, by deadline. */
+  /** Polls for which the index had nothing at {@code polledNextOffset}, by deadline. */
   private final Queue<Poll> waitingPolls = new ArrayDeque<>();
 
   private long polledNextOffset;
@@ -79,12 +79,12 @@ final class JobResults {
             .createReservation("result index of job=" + plan.name(), INDEX_POOL_SHARE);
   }
 
-  QueryFold getQuery(int queryIndex) {
-    return reader.getFold().getQuery(queryIndex);
+  QueryIndex getQuery(int queryIndex) {
+    return reader.getIndex().getQuery(queryIndex);
   }
 
   int countWindows() {
-    return reader.getFold().countWindows();
+    return reader.getIndex().countWindows();
   }
 
   boolean exceedsMemoryLimit() {
@@ -124,7 +124,7 @@ final class JobResults {
 
   Subscription createSubscription(
       QueryHandle query, @Nullable Long fromMillis, @Nullable StreamPosition lastPosition) {
-    long lastOffset = reader.getFold().getNextOffset() - 1;
+    long lastOffset = reader.getIndex().getNextOffset() - 1;
     StreamPosition position;
     if (lastPosition == null) {
       position =
@@ -154,7 +154,7 @@ final class JobResults {
     if (workCount > 0) {
       indexMemory.forceResize(countWindows() * WINDOW_INDEX_BYTES);
     }
-    long nextOffset = reader.getFold().getNextOffset();
+    long nextOffset = reader.getIndex().getNextOffset();
     long barrierIntervalMillis =
         nowMillis < streamedUntilMillis
             ? STREAM_BARRIER_INTERVAL_MILLIS
@@ -217,7 +217,7 @@ final class JobResults {
   }
 
   private List<ResultVersion> selectNextVersions(Subscription subscription) {
-    QueryFold query = getQuery(subscription.query().queryIndex());
+    QueryIndex query = getQuery(subscription.query().queryIndex());
     StreamPosition position = subscription.position();
     long minEndMillis = subscription.minWindowEndMillis();
     if (position.replaying()) {

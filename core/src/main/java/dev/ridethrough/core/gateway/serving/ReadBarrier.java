@@ -10,8 +10,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Proves that a fold holds every record that was durable when a request arrived: it reads the last
- * offset after the arrival, and waits until the fold has applied it. Requests share attempts.
+ * Proves that a index holds every record that was durable when a request arrived: it reads the last
+ * offset after the arrival, and waits until the index has applied it. Requests share attempts.
  */
 final class ReadBarrier {
   static final long TIMEOUT_MILLIS = 5_000;
@@ -52,26 +52,26 @@ final class ReadBarrier {
     this.provenAtMillis = lastSendMillis;
   }
 
-  /** Reports the fold's last offset once the fold is current. */
+  /** Reports the index's last offset once the index is current. */
   void awaitBarrier(Callback<Long> callback) {
     long deadlineMillis = environment.clock().getMonotonicMillis() + TIMEOUT_MILLIS;
     waiters.add(new Waiter(nextAttempt, deadlineMillis, callback));
   }
 
-  /** Returns the age of the latest moment as of which the fold is known to be current. */
+  /** Returns the age of the latest moment as of which the index is known to be current. */
   long getStalenessMillis() {
     return environment.clock().getMonotonicMillis() - provenAtMillis;
   }
 
   /** Also starts an attempt without a request, {@code idleIntervalMillis} after the last one. */
-  int doWork(long foldNextOffset, long idleIntervalMillis) {
+  int doWork(long nextAppliedOffset, long idleIntervalMillis) {
     long nowMillis = environment.clock().getMonotonicMillis();
     int workCount = 0;
-    while (!attemptsByOffset.isEmpty() && attemptsByOffset.firstKey() < foldNextOffset) {
+    while (!attemptsByOffset.isEmpty() && attemptsByOffset.firstKey() < nextAppliedOffset) {
       DurableAttempt passed = attemptsByOffset.pollFirstEntry().getValue();
       provenAtMillis = Math.max(provenAtMillis, passed.sentAtMillis());
       while (!waiters.isEmpty() && waiters.element().firstAttempt() <= passed.attempt()) {
-        waiters.remove().callback().handleSuccess(foldNextOffset - 1);
+        waiters.remove().callback().handleSuccess(nextAppliedOffset - 1);
         workCount++;
       }
     }

@@ -11,8 +11,8 @@ import dev.ridethrough.core.plan.JobPlan;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Applies one results topic to a {@link ResultFold}. */
-final class ResultReader implements StateMachine<ResultFold> {
+/** Applies one results topic to a {@link ResultIndex}. */
+final class ResultReader implements StateMachine<ResultIndex> {
   private static final int MAX_RECORDS_PER_CYCLE = 256;
 
   private final LogPartition partition;
@@ -20,8 +20,8 @@ final class ResultReader implements StateMachine<ResultFold> {
   private final FragmentStore fragmentStore;
   private final ResultRecordCodec codec;
   private final SnapshotSchedule snapshotSchedule;
-  private final LogFollower<ResultFold> follower;
-  private ResultFold fold;
+  private final LogFollower<ResultIndex> follower;
+  private ResultIndex resultIndex;
 
   ResultReader(
       NodeEnvironment environment,
@@ -33,13 +33,13 @@ final class ResultReader implements StateMachine<ResultFold> {
     this.fragmentStore = fragmentStore;
     this.codec = new ResultRecordCodec(plan);
     this.snapshotSchedule = new SnapshotSchedule(environment, plan.resultRetentionMillis());
-    this.fold = new ResultFold(plan);
+    this.resultIndex = new ResultIndex(plan);
     this.follower = new LogFollower<>(environment, partition, RestorePoint.NEWEST_SNAPSHOT, this);
   }
 
   /** The instance changes when a snapshot is restored, but its offset never decreases. */
-  ResultFold getFold() {
-    return fold;
+  ResultIndex getIndex() {
+    return resultIndex;
   }
 
   int doWork() {
@@ -56,27 +56,27 @@ final class ResultReader implements StateMachine<ResultFold> {
     if (record instanceof ResultRecord.Candidate) {
       fragmentStore.cacheRecord(partition, logRecord);
     }
-    fold.applyRecord(logRecord.timestampMillis(), record);
+    resultIndex.applyRecord(logRecord.timestampMillis(), record);
     snapshotSchedule.observeRecord(record, logRecord.byteCount());
     if (snapshotSchedule.isDue() && !follower.isWritingSnapshot()) {
       snapshotSchedule.restartInterval();
-      follower.writeSnapshot(fold.findFirstRequiredOffset());
+      follower.writeSnapshot(resultIndex.findFirstRequiredOffset());
     }
   }
 
   @Override
   public Supplier<byte[]> captureSnapshot() {
-    return fold.captureSnapshot();
+    return resultIndex.captureSnapshot();
   }
 
   @Override
-  public ResultFold decodeSnapshot(byte[] bytes) {
-    return ResultFold.decodeSnapshot(plan, bytes);
+  public ResultIndex decodeSnapshot(byte[] bytes) {
+    return ResultIndex.decodeSnapshot(plan, bytes);
   }
 
   @Override
-  public void restoreSnapshot(ResultFold snapshot) {
-    fold = snapshot;
+  public void restoreSnapshot(ResultIndex snapshot) {
+    resultIndex = snapshot;
   }
 
   @Override

@@ -11,7 +11,7 @@ sealed interface ResultRecord {
   record Fragment(int index, int count, byte[] bytes) {}
 
   /**
-   * One fragment of a candidate. The fold needs only the fields before {@code payload}.
+   * One fragment of a candidate. The index needs only the fields before {@code payload}.
    *
    * @param groupStatuses this fragment's slice of the groups' status ordinals, in key order; empty
    *     unless {@code status} is APPROXIMATE
@@ -29,7 +29,7 @@ sealed interface ResultRecord {
   /** For each query, the window ends that are empty or have an exact candidate earlier. */
   record Progress(List<TimeRanges> finishedEnds) implements ResultRecord {}
 
-  /** One fragment of the fold's state after every record before {@code nextOffset}. */
+  /** One fragment of the index after every record before {@code nextOffset}. */
   record Snapshot(long nextOffset, Fragment state) implements ResultRecord {}
 
   /**

@@ -25,7 +25,7 @@ public final class ResultService implements Agent {
   /** Of one version: at most 4 MiB. */
   static final int MAX_FRAGMENTS_PER_READ = 8;
 
-  private static final int MAX_BACKFILL_WINDOW_COUNT = ResultFold.MAX_WINDOW_COUNT / 2;
+  private static final int MAX_BACKFILL_WINDOW_COUNT = ResultIndex.MAX_WINDOW_COUNT / 2;
 
   private static final int MAX_LISTED_INEXACT_WINDOW_COUNT = 5;
 
@@ -51,7 +51,7 @@ public final class ResultService implements Agent {
     this.fragmentStore = new FragmentStore(environment);
   }
 
-  /** Starts to fold the job's results topic. */
+  /** Starts to apply the job's results topic. */
   public void openJob(UUID jobId, JobPlan plan) {
     JobResults job = new JobResults(environment, jobId, plan, fragmentStore);
     jobs.put(jobId, job);
@@ -165,7 +165,7 @@ public final class ResultService implements Agent {
     JobResults job = jobs.get(jobId);
     List<QuerySummary> summaries = new ArrayList<>();
     for (int index = 0; job != null && index < job.getPlan().queries().size(); index++) {
-      QueryFold query = job.getQuery(index);
+      QueryIndex query = job.getQuery(index);
       Map.Entry<Long, ResultVersion> latest = query.selectWindows(0, Long.MAX_VALUE).lastEntry();
       summaries.add(
           new QuerySummary(

@@ -16,7 +16,8 @@ import java.util.UUID;
 
 /**
  * Publishes {@code unavailable} for a closed window that has rows and no result. Gateways do this,
- * since every worker may be dead. The fold keeps the first such candidate, and none after a result.
+ * since every worker may be dead. The index keeps the first such candidate, and none after a
+ * result.
  */
 final class UnavailablePublisher {
   /** Leaves 2 s of the promised 15 s for the append and the delivery. */
@@ -85,7 +86,7 @@ final class UnavailablePublisher {
     List<WindowResult> results = new ArrayList<>();
     for (int queryIndex = 0; queryIndex < job.getPlan().queries().size(); queryIndex++) {
       WindowSpec window = job.getPlan().queries().get(queryIndex).window();
-      QueryFold query = job.getQuery(queryIndex);
+      QueryIndex query = job.getQuery(queryIndex);
       int maxSize = results.size() + MAX_APPENDS_PER_ROUND;
       TimeRanges lostEnds = WindowEnds.findOverlappingEnds(window, closedWindows.lostPanes());
       TimeRanges unfinishedEnds =

@@ -46,13 +46,13 @@ public final class AggregationState {
   }
 
   /** Returns the key count without the keys that only buffered rows have. Takes constant time. */
-  public int getFoldedKeyCount() {
+  public int getAggregatedKeyCount() {
     return dictionary.getKeyCount();
   }
 
-  /** Folds the buffered rows first, so it should not be called for each block. */
+  /** Aggregates the buffered rows first, so it should not be called for each block. */
   public int getKeyCount() {
-    buffer.foldRows();
+    buffer.aggregateRows();
     return dictionary.getKeyCount();
   }
 
@@ -60,7 +60,7 @@ public final class AggregationState {
    * Encodes the keys with IDs in {@code [fromId, toId)}, for a replica with {@code fromId} keys.
    */
   public byte[] encodeKeys(int fromId, int toId) {
-    Objects.checkFromToIndex(fromId, toId, toId <= getFoldedKeyCount() ? toId : getKeyCount());
+    Objects.checkFromToIndex(fromId, toId, toId <= getAggregatedKeyCount() ? toId : getKeyCount());
     ByteWriter writer = new ByteWriter().writeByte(KEYS_VERSION).writeVarLong(fromId);
     dictionary.writeKeys(writer, IntStream.range(fromId, toId).toArray());
     return writer.toByteArray();
@@ -108,7 +108,7 @@ public final class AggregationState {
     return true;
   }
 
-  /** Encodes the sum of disjoint parts, for a replica that holds every key folded by then. */
+  /** Encodes the sum of disjoint parts, for a replica that holds every key aggregated by then. */
   public byte[] encodeBackup(List<Segment> parts, Completeness completeness) {
     return new BackupEncoder(Snapshot.fromSegments(this, parts), completeness, null, null)
         .encodeBackup();
@@ -181,8 +181,8 @@ public final class AggregationState {
     return buffer.addRows(segment, block);
   }
 
-  void foldBufferedRows(Segment segment) {
-    buffer.foldRows(segment);
+  void aggregateBufferedRows(Segment segment) {
+    buffer.aggregateRows(segment);
   }
 
   /** Takes ownership of the slots of a released segment. */

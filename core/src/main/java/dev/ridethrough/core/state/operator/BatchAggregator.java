@@ -9,9 +9,9 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Folds queued batches in three passes: over the hash index, the stored keys, and the measures.
- * Each pass streams its own array into the L2 cache and unpacks only the columns that it needs, one
- * batch at a time. Only the key IDs are kept between passes. See journal/fold-kernel.md.
+ * Aggregates queued batches in three passes: over the hash index, the stored keys, and the
+ * measures. Each pass streams its own array into the L2 cache and unpacks only the columns that it
+ * needs, one batch at a time. Only the key IDs are kept between passes. See journal/fold-kernel.md.
  */
 final class BatchAggregator {
   private final AggregationSchema schema;
@@ -44,7 +44,7 @@ final class BatchAggregator {
   }
 
   /** Adds the rows of {@code batches}, which are in queue order, to their segments. */
-  void foldBatches(List<QueuedBatch> batches, KeyDictionary dictionary) {
+  void aggregateBatches(List<QueuedBatch> batches, KeyDictionary dictionary) {
     int rowCount = 0;
     for (QueuedBatch batch : batches) {
       rowCount += batch.rowCount;
@@ -105,7 +105,7 @@ final class BatchAggregator {
       }
     }
     System.arraycopy(queueKeyIds, batch.firstRow, batchKeyIds, 0, batch.rowCount);
-    batch.segment.foldRows(batchKeyIds, inputs, batch.rowCount, prefetcher);
+    batch.segment.aggregateRows(batchKeyIds, inputs, batch.rowCount, prefetcher);
   }
 
   /** Returns the batch's keys. If they are members, their group IDs are unspecified. */

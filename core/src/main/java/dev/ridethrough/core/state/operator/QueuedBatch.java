@@ -1,6 +1,8 @@
 package dev.ridethrough.core.state.operator;
 
-/** Consecutive slices of a {@link RowBuffer} that belong to one segment and are folded together. */
+/**
+ * Consecutive slices of a {@link RowBuffer} that belong to one segment and are aggregated together.
+ */
 final class QueuedBatch {
   final Segment segment;
   final int firstSlice;

@@ -10,17 +10,18 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Defers the rows of one state until there are about as many as it has keys. The fold then streams
- * the dictionary and the segment into the cache once, instead of missing on each row. Rows wait in
- * their packed form, and are unpacked in batches that fit the L1 cache. See journal/fold-kernel.md.
+ * Defers the rows of one state until there are about as many as it has keys. The aggregation then
+ * streams the dictionary and the segment into the cache once, instead of missing on each row. Rows
+ * wait in their packed form, and are unpacked in batches that fit the L1 cache. See
+ * journal/fold-kernel.md.
  */
 final class RowBuffer {
   private static final int BATCH_ROW_COUNT = 1024;
-  private static final int MIN_FOLD_ROW_COUNT = 16_384;
-  private static final int MAX_FOLD_ROW_COUNT = 262_144;
+  private static final int MIN_BUFFERED_ROW_COUNT = 16_384;
+  private static final int MAX_BUFFERED_ROW_COUNT = 262_144;
   private static final int MAX_BYTES = 4 << 20;
 
-  /** Narrow rows wait until they and their key IDs take this much, which spreads a fold's cost. */
+  /** Narrow rows wait until they and their key IDs take this much, which spreads a pass's cost. */
   private static final int TARGET_BYTES_PER_KEY = 16;
 
   private static final int STAGGER_STEP_COUNT = 16;
@@ -30,7 +31,7 @@ final class RowBuffer {
   private final ColumnQueue[] queues;
   private final BatchAggregator aggregator;
 
-  /** The batches that have not been folded. The queues are cleared when there is none. */
+  /** The batches that have not been aggregated. The queues are cleared when there is none. */
   private final List<QueuedBatch> batches = new ArrayList<>();
 
   private int sliceCount;
@@ -56,38 +57,39 @@ final class RowBuffer {
     if (row == blockEndRow) {
       return false;
     }
-    // A new pane means that an older one will soon be sealed, whose fold would delay its result.
+    // A new pane means that an older one will soon be sealed, whose aggregation would delay its
+    // result.
     if (segment.isEmpty()) {
-      foldRows();
+      aggregateRows();
     }
     while (row < blockEndRow) {
       int endRow = schema.findRejectedRow(block, row, Math.min(blockEndRow, row + BATCH_ROW_COUNT));
       appendSlice(segment, block, row, endRow - row);
       row = schema.findAcceptedRow(block, endRow, blockEndRow);
     }
-    if (isFoldDue()) {
-      foldRows();
+    if (isAggregationDue()) {
+      aggregateRows();
     }
     return true;
   }
 
-  /** Folds all buffered rows into their segments. */
-  void foldRows() {
+  /** Aggregates all buffered rows into their segments. */
+  void aggregateRows() {
     if (!batches.isEmpty()) {
-      aggregator.foldBatches(batches, state.getDictionary());
+      aggregator.aggregateBatches(batches, state.getDictionary());
       batches.clear();
       clearQueues();
     }
   }
 
-  /** Folds the buffered rows of {@code segment} only. */
-  void foldRows(Segment segment) {
+  /** Aggregates the buffered rows of {@code segment} only. */
+  void aggregateRows(Segment segment) {
     List<QueuedBatch> selected =
         batches.stream().filter(batch -> batch.segment == segment).toList();
     if (selected.size() == batches.size()) {
-      foldRows();
+      aggregateRows();
     } else if (!selected.isEmpty()) {
-      aggregator.foldBatches(selected, state.getDictionary());
+      aggregator.aggregateBatches(selected, state.getDictionary());
       batches.removeIf(batch -> batch.segment == segment);
     }
   }
@@ -133,7 +135,7 @@ final class RowBuffer {
     return byteCount;
   }
 
-  private boolean isFoldDue() {
+  private boolean isAggregationDue() {
     int keyCount = computeStaggeredKeyCount();
     int byteCount = countQueuedBytes();
     return byteCount >= MAX_BYTES
@@ -141,10 +143,11 @@ final class RowBuffer {
             && byteCount + Integer.BYTES * rowCount >= TARGET_BYTES_PER_KEY * keyCount);
   }
 
-  /** Partitions fill at the same rate, so their thresholds differ to keep their folds apart. */
+  /** Partitions fill at the same rate, so their thresholds differ to keep their passes apart. */
   private int computeStaggeredKeyCount() {
     int limit =
-        Math.clamp(state.getDictionary().getKeyCount(), MIN_FOLD_ROW_COUNT, MAX_FOLD_ROW_COUNT);
+        Math.clamp(
+            state.getDictionary().getKeyCount(), MIN_BUFFERED_ROW_COUNT, MAX_BUFFERED_ROW_COUNT);
     return limit - limit / 2 * (partition * 7 % STAGGER_STEP_COUNT) / STAGGER_STEP_COUNT;
   }
 }

@@ -12,7 +12,7 @@ public final class Segment {
   private boolean exact = true;
   private boolean released;
 
-  /** Reset when the first of these rows is folded. */
+  /** Reset when the first of these rows is aggregated. */
   private int bufferedRowCount;
 
   Segment(AggregationState state) {
@@ -39,7 +39,7 @@ public final class Segment {
     checkOwner(state);
     other.checkOwner(state);
     if (!other.empty) {
-      slots.addAll(other.getSlots(), state.getFoldedKeyCount());
+      slots.addAll(other.getSlots(), state.getAggregatedKeyCount());
       if (tracker != null) {
         tracker.takeChangedKeys(false);
       }
@@ -58,7 +58,7 @@ public final class Segment {
     return empty;
   }
 
-  /** Folds the segment's buffered rows first, so it should not be called for each block. */
+  /** Aggregates the segment's buffered rows first, so it should not be called for each block. */
   public int getPresentKeyCount() {
     return getSlots().getPresentSlots().countBits();
   }
@@ -67,7 +67,7 @@ public final class Segment {
   public boolean flushRows() {
     boolean hasBufferedRows = bufferedRowCount > 0;
     if (hasBufferedRows) {
-      state.foldBufferedRows(this);
+      state.aggregateBufferedRows(this);
     }
     return hasBufferedRows;
   }
@@ -110,7 +110,7 @@ public final class Segment {
   }
 
   /** Adds buffered rows, and overwrites their {@code keyIds}. */
-  void foldRows(int[] keyIds, LongVector[] inputs, int rowCount, Prefetcher prefetcher) {
+  void aggregateRows(int[] keyIds, LongVector[] inputs, int rowCount, Prefetcher prefetcher) {
     if (released) {
       return;
     }

@@ -34,7 +34,7 @@ final class BackupController {
   /** A checkpoint this shortly before the close is planned as the last one. */
   private static final long LAST_CHECKPOINT_LEAD_MILLIS = 600;
 
-  /** Decoding a key and closing a window over it costs as much as folding this many rows. */
+  /** Decoding a key and closing a window over it costs as much as aggregating this many rows. */
   private static final double RESTORE_ROWS_PER_KEY = 0.5;
 
   /** Reading a longer open pane again is planned as replay, so that it respects the limit. */

@@ -133,7 +133,7 @@ public final class BackupScheduler {
     return byteCount;
   }
 
-  /** Folds the rows that the next {@link #doWork} will encode, and returns the work count. */
+  /** Aggregates the rows that the next {@link #doWork} will encode, and returns the work count. */
   public int prepareBackup() {
     preparedTask =
         !tasks.isEmpty()

@@ -80,7 +80,7 @@ final class BackupStream {
   }
 
   int countUnheldKeys(int aggregationIndex) {
-    return state.listAggregations().get(aggregationIndex).getFoldedKeyCount()
+    return state.listAggregations().get(aggregationIndex).getAggregatedKeyCount()
         - heldKeyCounts[aggregationIndex];
   }
 
@@ -226,7 +226,7 @@ final class BackupStream {
     return bytes.length;
   }
 
-  /** Encoding folds the buffered rows, so the keys are added after it and before its entry. */
+  /** Encoding aggregates the buffered rows, so the keys are added after it and before its entry. */
   private void addAllKeys(int aggregationIndex) {
     while (countUnheldKeys(aggregationIndex) > 0) {
       addKeys(aggregationIndex);

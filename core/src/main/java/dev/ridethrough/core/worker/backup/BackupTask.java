@@ -6,7 +6,7 @@ import java.util.function.IntSupplier;
  * One backup message.
  *
  * @param risk orders the tasks under the cap; below 1, the task is for spare capacity only
- * @param preparation folds the buffered rows that the message will cover, which is live work
+ * @param preparation aggregates the buffered rows that the message will cover, which is live work
  * @param sender sends the message if it is still valid, and returns its size
  */
 record BackupTask(double risk, Runnable preparation, IntSupplier sender) {

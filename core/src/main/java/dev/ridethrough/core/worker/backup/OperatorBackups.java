@@ -67,7 +67,7 @@ final class OperatorBackups {
         new BackupController.Load(
             Math.max(sealedRate, openRowsPerMilli),
             Math.max(rate.getTrend(), openTrend),
-            state.listAggregations().get(getPlan().aggregationIndex()).getFoldedKeyCount(),
+            state.listAggregations().get(getPlan().aggregationIndex()).getAggregatedKeyCount(),
             conditions);
   }
 

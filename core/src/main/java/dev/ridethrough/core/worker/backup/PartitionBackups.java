@@ -118,7 +118,7 @@ final class PartitionBackups {
           case NONE, DUPLICATE -> List.of();
           case FULL, FIXED_INTERVAL, FIXED_DIVERGENCE ->
               isFixedBackupDue()
-                  ? List.of(new BackupTask(1, this::foldOpenPanes, () -> sendFixedBackup(job)))
+                  ? List.of(new BackupTask(1, this::aggregateOpenPanes, () -> sendFixedBackup(job)))
                   : List.of();
         };
     // Where replay is limited, a standby does better to read the panes of a pending backup live.
@@ -149,7 +149,9 @@ final class PartitionBackups {
   }
 
   long countKeys() {
-    return state.listAggregations().stream().mapToLong(AggregationState::getFoldedKeyCount).sum();
+    return state.listAggregations().stream()
+        .mapToLong(AggregationState::getAggregatedKeyCount)
+        .sum();
   }
 
   List<OperatorStatus> describeOperators() {
@@ -218,7 +220,7 @@ final class PartitionBackups {
     if (checkpointRisk >= 1 && keysComplete) {
       tasks.add(
           createTask(checkpointRisk, target, () -> addCheckpoint(target))
-              .withPreparation(this::foldOpenPanes));
+              .withPreparation(this::aggregateOpenPanes));
     }
     return tasks;
   }
@@ -304,7 +306,7 @@ final class PartitionBackups {
     }
   }
 
-  private void foldOpenPanes() {
+  private void aggregateOpenPanes() {
     for (Pane pane : state.getLiveAssembler().listOpenPanes()) {
       for (int index = 0; index < plan.aggregations().size(); index++) {
         pane.getSegment(index).flushRows();

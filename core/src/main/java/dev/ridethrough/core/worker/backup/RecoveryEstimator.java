@@ -76,7 +76,7 @@ final class RecoveryEstimator {
     return reportedUtilizations.getOrDefault(standby, speed.getLiveUtilization());
   }
 
-  /** Assumes that the partition's standby folds a row as fast as this worker. */
+  /** Assumes that the partition's standby aggregates a row as fast as this worker. */
   RecoveryConditions estimateConditions(
       JobState job, int partition, int ownedCount, InputTotals input) {
     PartitionLayout layout = job.getPlan().layout();
@@ -85,7 +85,7 @@ final class RecoveryEstimator {
     double addedUtilization = speed.getLiveUtilization() * takeoverCount / Math.max(1, ownedCount);
     double spareFraction =
         Math.max(MIN_SPARE_FRACTION, 1 - getUtilization(standby) - addedUtilization);
-    double foldSeconds = takeoverCount * speed.getSecondsPerRow();
+    double aggregationSeconds = takeoverCount * speed.getSecondsPerRow();
     double bytesPerRow = (input.byteCount() + PRIOR_BYTES_PER_ROW) / (input.rowCount() + 1);
     // A standby fetches a whole log partition to read any of its partitions.
     double fetchSeconds =
@@ -94,8 +94,8 @@ final class RecoveryEstimator {
             * speed.getFetchSecondsPerByte();
     Long replayLimit = job.getPlan().recovery().maxReplayRowsPerSecond();
     return new RecoveryConditions(
-        1 / Math.max(foldSeconds / spareFraction, fetchSeconds),
-        1 / Math.max(foldSeconds, fetchSeconds),
+        1 / Math.max(aggregationSeconds / spareFraction, fetchSeconds),
+        1 / Math.max(aggregationSeconds, fetchSeconds),
         replayLimit == null ? Double.POSITIVE_INFINITY : Math.max(1, replayLimit) / takeoverCount,
         job.isLive() ? 1 : eventSpeed,
         measuredDelayMillis,

@@ -18,7 +18,7 @@ public final class WorkerSpeed {
 
   private final Clock clock;
   private double rowCount;
-  private double foldNanos;
+  private double aggregationNanos;
   private double fetchedBytes = PRIOR_FETCH_BYTES;
   private double fetchSeconds;
   private double liveNanos;
@@ -33,10 +33,10 @@ public final class WorkerSpeed {
     sampleStartNanos = clock.getNanos();
   }
 
-  /** Records the time spent on folding rows and sealing their panes. */
-  public void recordFold(long foldedRows, long nanos, boolean live) {
-    rowCount += foldedRows;
-    foldNanos += nanos;
+  /** Records the time spent on aggregating rows and sealing their panes. */
+  public void recordAggregation(long aggregatedRows, long nanos, boolean live) {
+    rowCount += aggregatedRows;
+    aggregationNanos += nanos;
     liveNanos += live ? nanos : 0;
   }
 
@@ -49,7 +49,7 @@ public final class WorkerSpeed {
       busyFraction = (busyFraction + Math.min(1, (double) sampleBusyNanos / sampleNanos)) / 2;
       sampleBusyNanos = 0;
       rowCount *= DECAY;
-      foldNanos *= DECAY;
+      aggregationNanos *= DECAY;
       liveNanos *= DECAY;
       elapsedNanos = (elapsedNanos + sampleNanos) * DECAY;
     }
@@ -64,7 +64,9 @@ public final class WorkerSpeed {
   }
 
   double getSecondsPerRow() {
-    return (foldNanos + PRIOR_ROW_COUNT * PRIOR_NANOS_PER_ROW) / (rowCount + PRIOR_ROW_COUNT) / 1e9;
+    return (aggregationNanos + PRIOR_ROW_COUNT * PRIOR_NANOS_PER_ROW)
+        / (rowCount + PRIOR_ROW_COUNT)
+        / 1e9;
   }
 
   double getFetchSecondsPerByte() {

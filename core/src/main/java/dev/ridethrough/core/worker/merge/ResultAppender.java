@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Appends a root's records to the results topic until each is durable. While no direct append
- * succeeds, a watcher of this worker appends them too; the results fold ignores duplicates. See
+ * succeeds, a watcher of this worker appends them too; the results index ignores duplicates. See
  * {@code journal/partial-connectivity.md}.
  */
 final class ResultAppender {

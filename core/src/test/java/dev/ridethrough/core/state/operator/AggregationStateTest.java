@@ -45,7 +45,7 @@ class AggregationStateTest {
   }
 
   @Test
-  void matchesModelWhenInterleavedSegmentsSpanManyFolds() {
+  void matchesModelWhenInterleavedSegmentsSpanManyAggregationPasses() {
     for (int groupCount : new int[] {5, 70_000}) {
       SplittableRandom random = new SplittableRandom(groupCount);
       AggregationState largeState = new AggregationState(plan, 0, 0);
@@ -100,7 +100,7 @@ class AggregationStateTest {
   }
 
   @Test
-  void replicaHasNoIndexUntilItFoldsRows() {
+  void replicaHasNoIndexUntilItAggregatesRows() {
     addKeys(0, 10_000);
     AggregationState replica = createReplica(plan, 0, state, state.getKeyCount());
     assertThat(replica.getRetainedBytes()).isLessThan(13 * 10_000);

@@ -30,18 +30,18 @@ class RowBufferTest {
   private final AggregationState state = new AggregationState(plan, 0, 0);
 
   @Test
-  void foldsOlderPaneWhenNewPaneOpensAndLeavesNewRowsBufferedAtItsClose() {
+  void aggregatesOlderPaneWhenNewPaneOpensAndLeavesNewRowsBufferedAtItsClose() {
     Segment older = createSegment(state, encodeBlocks(plan, List.of(createRow(1, 0, 1))));
     Segment newer = createSegment(state, encodeBlocks(plan, List.of(createRow(2, 0, 1))));
-    assertThat(state.getFoldedKeyCount()).isEqualTo(1);
+    assertThat(state.getAggregatedKeyCount()).isEqualTo(1);
 
     encodeBlocks(plan, List.of(createRow(3, 0, 1))).forEach(older::addRows);
     assertThat(older.getPresentKeyCount()).isEqualTo(2);
-    assertThat(state.getFoldedKeyCount()).isEqualTo(2);
+    assertThat(state.getAggregatedKeyCount()).isEqualTo(2);
 
     encodeBlocks(plan, List.of(createRow(4, 0, 1))).forEach(newer::addRows);
     assertThat(newer.getPresentKeyCount()).isEqualTo(2);
-    assertThat(state.getFoldedKeyCount()).isEqualTo(4);
+    assertThat(state.getAggregatedKeyCount()).isEqualTo(4);
   }
 
   @Test

@@ -30,7 +30,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class ResultFoldTest {
+class ResultIndexTest {
   private static final long RETENTION_MILLIS = 60_000;
   private static final long END_MILLIS = 10_000;
   private static final QueryPlan QUERY =
@@ -57,7 +57,7 @@ class ResultFoldTest {
   private final ResultRecordCodec codec = new ResultRecordCodec(PLAN);
   private final Random random = new Random(1);
   private final List<byte[]> log = new ArrayList<>();
-  private ResultFold fold = new ResultFold(PLAN);
+  private ResultIndex resultIndex = new ResultIndex(PLAN);
   private long appendTimeMillis = 1_000_000;
 
   @Test
@@ -137,13 +137,13 @@ class ResultFoldTest {
     fragments.add(1, fragments.getFirst());
 
     for (byte[] fragment : fragments) {
-      assertThat(fold.getQuery(0).hasVersion(END_MILLIS)).isFalse();
+      assertThat(resultIndex.getQuery(0).hasVersion(END_MILLIS)).isFalse();
       appendRecord(fragment);
-      fold = ResultFold.decodeSnapshot(PLAN, fold.captureSnapshot().get());
+      resultIndex = ResultIndex.decodeSnapshot(PLAN, resultIndex.captureSnapshot().get());
     }
 
     assertThat(readWindow().equals(result)).isTrue();
-    assertThat(fold.findFirstRequiredOffset()).isEqualTo(1);
+    assertThat(resultIndex.findFirstRequiredOffset()).isEqualTo(1);
   }
 
   @Test
@@ -151,12 +151,12 @@ class ResultFoldTest {
     appendCandidate(createResult(EXACT, EXACT));
     appendTimeMillis += RETENTION_MILLIS + 1;
     appendRecord(codec.encodeBarrier(appendTimeMillis));
-    fold = ResultFold.decodeSnapshot(PLAN, fold.captureSnapshot().get());
+    resultIndex = ResultIndex.decodeSnapshot(PLAN, resultIndex.captureSnapshot().get());
 
     appendCandidate(createResult(APPROXIMATE, APPROXIMATE));
 
-    assertThat(fold.getQuery(0).getWindowCount()).isZero();
-    assertThat(fold.findFirstRequiredOffset()).isEqualTo(3);
+    assertThat(resultIndex.getQuery(0).getWindowCount()).isZero();
+    assertThat(resultIndex.findFirstRequiredOffset()).isEqualTo(3);
   }
 
   @Test
@@ -168,7 +168,7 @@ class ResultFoldTest {
     appendTimeMillis += 100 * RETENTION_MILLIS;
     appendRecord(codec.encodeBarrier(trueTimeMillis));
 
-    assertThat(fold.getQuery(0).getWindowCount()).isOne();
+    assertThat(resultIndex.getQuery(0).getWindowCount()).isOne();
   }
 
   @Test
@@ -181,10 +181,10 @@ class ResultFoldTest {
   }
 
   @Test
-  void encodesACapturedSnapshotAfterTheFoldHasAdvanced() {
+  void encodesACapturedSnapshotAfterTheIndexHasAdvanced() {
     appendCandidate(createResult(APPROXIMATE, APPROXIMATE));
-    byte[] expected = fold.captureSnapshot().get();
-    var encoder = fold.captureSnapshot();
+    byte[] expected = resultIndex.captureSnapshot().get();
+    var encoder = resultIndex.captureSnapshot();
     appendCandidate(createResult(EXACT, EXACT));
     assertThat(encoder.get()).isEqualTo(expected);
   }
@@ -192,14 +192,14 @@ class ResultFoldTest {
   @Test
   void expiresTheOldestResultForGoodBeyondTheWindowLimit() {
     var payload = new ResultRecord.Fragment(0, 1, new byte[1]);
-    for (int index = 0; index <= ResultFold.MAX_WINDOW_COUNT; index++) {
-      fold.applyRecord(
+    for (int index = 0; index <= ResultIndex.MAX_WINDOW_COUNT; index++) {
+      resultIndex.applyRecord(
           appendTimeMillis,
           new ResultRecord.Candidate(
               0, END_MILLIS * (index + 1), 1, 0, EXACT, new byte[0], payload));
     }
     appendCandidate(createResult(APPROXIMATE, APPROXIMATE));
-    assertThat(fold.countWindows()).isEqualTo(ResultFold.MAX_WINDOW_COUNT);
+    assertThat(resultIndex.countWindows()).isEqualTo(ResultIndex.MAX_WINDOW_COUNT);
     assertThat(getVersion()).isNull();
   }
 
@@ -229,11 +229,11 @@ class ResultFoldTest {
 
   private void appendRecord(byte[] record) {
     log.add(record);
-    fold.applyRecord(appendTimeMillis, codec.decodeRecord(record));
+    resultIndex.applyRecord(appendTimeMillis, codec.decodeRecord(record));
   }
 
   private ResultVersion getVersion() {
-    return fold.getQuery(0).selectWindows(0, Long.MAX_VALUE).get(END_MILLIS);
+    return resultIndex.getQuery(0).selectWindows(0, Long.MAX_VALUE).get(END_MILLIS);
   }
 
   private WindowResult readWindow() {

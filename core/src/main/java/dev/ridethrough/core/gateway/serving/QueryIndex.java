@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * One approximate version replaces another only if some group improves and none gets worse. An
  * exact version is final: after it has expired, {@code finishedEnds} still rejects candidates.
  */
-final class QueryFold {
+final class QueryIndex {
   /** One progress record can change several windows, so a version alone is not a unique key. */
   private record ChangeKey(long version, long windowEndMillis) {
     static final Comparator<ChangeKey> ORDER =
@@ -49,19 +49,20 @@ final class QueryFold {
 
   private TimeRanges finishedEnds = TimeRanges.EMPTY;
 
-  static QueryFold readFrom(ByteReader reader) {
-    QueryFold fold = new QueryFold();
-    fold.finishedEnds = TimeRanges.readFrom(reader);
+  static QueryIndex readFrom(ByteReader reader) {
+    QueryIndex resultIndex = new QueryIndex();
+    resultIndex.finishedEnds = TimeRanges.readFrom(reader);
     for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
-      fold.setVersion(ResultVersion.readFrom(reader), reader.readBytes());
+      resultIndex.setVersion(ResultVersion.readFrom(reader), reader.readBytes());
     }
     for (int windowCount = reader.readVarInt(); windowCount > 0; windowCount--) {
-      NavigableMap<Long, CandidateAssembly> assemblies = fold.getAssemblies(reader.readVarLong());
+      NavigableMap<Long, CandidateAssembly> assemblies =
+          resultIndex.getAssemblies(reader.readVarLong());
       for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
         assemblies.put(reader.readLong(), CandidateAssembly.readFrom(reader));
       }
     }
-    return fold;
+    return resultIndex;
   }
 
   /** Returns a writer of the current state that may run later, on any thread. */

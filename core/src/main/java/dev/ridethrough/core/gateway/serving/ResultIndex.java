@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * The state of a job's results topic after a prefix of its records. It is a function of that prefix
  * alone, so every gateway gives one version one content, and equal prefixes give equal snapshots.
  */
-final class ResultFold {
+final class ResultIndex {
   /** Bounds the memory of a job's index. Beyond it the oldest results expire early. */
   static final int MAX_WINDOW_COUNT = 1_000_000;
 
@@ -24,34 +24,35 @@ final class ResultFold {
   private static final int SNAPSHOT_VERSION = 1;
 
   private final long retentionMillis;
-  private final List<QueryFold> queries;
+  private final List<QueryIndex> queries;
   private long nextOffset;
 
   /** Never decreases, so that a broker whose clock is behind cannot shorten the retention. */
   private long maxAppendTimeMillis;
 
-  ResultFold(JobPlan plan) {
-    this(plan, Stream.generate(QueryFold::new).limit(plan.queries().size()).toList());
+  ResultIndex(JobPlan plan) {
+    this(plan, Stream.generate(QueryIndex::new).limit(plan.queries().size()).toList());
   }
 
-  private ResultFold(JobPlan plan, List<QueryFold> queries) {
+  private ResultIndex(JobPlan plan, List<QueryIndex> queries) {
     this.retentionMillis = plan.resultRetentionMillis();
     this.queries = queries;
   }
 
-  static ResultFold decodeSnapshot(JobPlan plan, byte[] snapshot) {
+  static ResultIndex decodeSnapshot(JobPlan plan, byte[] snapshot) {
     ByteReader reader = new ByteReader(snapshot);
     reader.checkVersion("result snapshot", SNAPSHOT_VERSION);
-    ResultFold fold = new ResultFold(plan, reader.readList(() -> QueryFold.readFrom(reader)));
-    fold.nextOffset = reader.readVarLong();
-    fold.maxAppendTimeMillis = reader.readVarLong();
-    return fold;
+    ResultIndex resultIndex =
+        new ResultIndex(plan, reader.readList(() -> QueryIndex.readFrom(reader)));
+    resultIndex.nextOffset = reader.readVarLong();
+    resultIndex.maxAppendTimeMillis = reader.readVarLong();
+    return resultIndex;
   }
 
   /** Returns an encoder of the current state that may run later, on any thread. */
   Supplier<byte[]> captureSnapshot() {
     List<Consumer<ByteWriter>> queryWriters =
-        queries.stream().map(QueryFold::captureState).toList();
+        queries.stream().map(QueryIndex::captureState).toList();
     long capturedOffset = nextOffset;
     long capturedTimeMillis = maxAppendTimeMillis;
     return () -> {
@@ -62,21 +63,21 @@ final class ResultFold {
   }
 
   int countWindows() {
-    return queries.stream().mapToInt(QueryFold::getWindowCount).sum();
+    return queries.stream().mapToInt(QueryIndex::getWindowCount).sum();
   }
 
   long getNextOffset() {
     return nextOffset;
   }
 
-  QueryFold getQuery(int queryIndex) {
+  QueryIndex getQuery(int queryIndex) {
     return queries.get(queryIndex);
   }
 
   /** Returns the offset before which a reader that has this state's snapshot needs no record. */
   long findFirstRequiredOffset() {
     return queries.stream()
-        .flatMapToLong(QueryFold::streamRequiredOffsets)
+        .flatMapToLong(QueryIndex::streamRequiredOffsets)
         .min()
         .orElse(nextOffset);
   }
@@ -90,7 +91,7 @@ final class ResultFold {
         getQuery(candidate.queryIndex()).applyCandidate(offset, maxAppendTimeMillis, candidate);
         int excessCount = countWindows() - MAX_WINDOW_COUNT;
         if (excessCount > 0) {
-          Collections.max(queries, Comparator.comparingInt(QueryFold::getWindowCount))
+          Collections.max(queries, Comparator.comparingInt(QueryIndex::getWindowCount))
               .expireVersions(Long.MAX_VALUE, excessCount);
         }
       }
