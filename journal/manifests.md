@@ -31,7 +31,25 @@ so a leaderless store can replace Kafka.
 - With two closes 36 ms apart, the first manifest outlived its panes (seed 2324). The report now names the panes of its manifests.
 - An empty window whose manifest was lost was published as `unavailable`, and then exact with no groups. Only panes with rows are reported now.
 - Failed notices were dropped as a mere optimization. With a long pane, the blocks then stay in the workers' memory until the seal, so they are sent again.
+- A manifest releases many held blocks at once, and a seal was exempt from the replay limit, so replay ignored its limit (`GeneratedQueriesIT`).
+- An independent review found that the adapted simulation oracle no longer checked the last open windows, and that a repair never got past a corrupt offset.
 - Manifests were repeated for ever for a job with no workers. They now wait for a primary.
+
+## What verification costs
+
+`benchmarks/run gridwell --long-window 30s --warm-up 15s`, seeds 1 to 3, alternating, on a 32-core machine at a load average of 28 to 70.
+No run had a violation.
+
+| | 312b88b | b745846, with manifests |
+| --- | --- | --- |
+| readings per CPU-second | 642k, 612k, 735k | 646k, 652k, 704k |
+| gateway cores | 0.57, 0.58, 0.52 | 0.59, 0.56, 0.53 |
+| worker cores | 1.19, 1.28, 0.99 | 1.18, 1.22, 1.16 |
+| median delay, ms | 826, 687, 730 | 714, 740, 779 |
+| log bytes a reading | 13.6, 14.2, 14.7 | 14.6, 16.4, 14.2 |
+
+The CPU cost is within the spread of these runs, about 10%. By construction it is 36 bytes and two CRC32C passes for each block, and up to ten notices
+a second for each gateway and log partition. b745846 also has the rejection counts and the shared hopping slices.
 
 ## Left
 
