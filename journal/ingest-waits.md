@@ -48,3 +48,19 @@ A subscriber asks for a comment every 75 ms. A probe on a second connection woul
 | A refused connection is not unknown | Stricter: the checker excuses fewer rows. |
 | Backoff once a round, up to 1 s | With two gateways, about 10 attempts in the first second instead of 6, and then 2.7 a second instead of 2. With one gateway, 1.3 a second in a long outage. |
 | Default hedge delay and request timeout, instead of 1 s and 10 s | Duplicates race with their originals sooner. In a stall of all gateways the budget allows about 10 copies for each producer, where up to 16 were sent; the rest follow after 4 s. |
+
+### Independent check
+
+Both generators sent one producer's ten batches a second to two mock gateways that stalled together. One run each; the figures are duplicate requests.
+
+| stall, s | 0.7 | 2 | 3.5 | 6 | 12 |
+| --- | --- | --- | --- | --- | --- |
+| 312b88b | 0 | 10 | 16 | 16 | 26 |
+| with the client | 5 | 10 | 10 | 36 | 52 |
+
+Only stalls of 2 to 4 s get fewer. The stalls were at least 11 s apart, so the budget was full; it starts at two hedges. The workload, the
+repeated batches, the anonymous producer, the oracle and the checks are unchanged, so the safety checks are as strict. Two things are easier:
+
+- The delay checks see at most about 200 ms of one gateway's stall, where they saw 1 s. A client that does not hedge was not tested before either.
+- A hedged batch has an unknown attempt, so its rejected rows are checked only against a range. That now starts at 200 ms instead of 1 s. A named producer has
+  rejected rows only after its timeout or under a wrong clock.
