@@ -66,3 +66,9 @@ empty disk, 62 with a full one, 64 with 20% loss and 72 with a broken link. Appe
 - Index pages were keyed by their first sequence, a multiple of 64, so the hash table degenerated into trees: the top method in the store's profile.
 - Topic IDs restart in a new cluster, so a foreign disk could have supplied manifests. The stored ID now includes a hash of the topic's name.
 - Letting the count of spare files fall gradually kept a deleted topic's space for too long, and was reverted.
+
+## An index after a failed write
+
+A segment whose write failed was sealed with an index of its synced entries. A later scan, after a read error, synced and adopted the failed
+entries too, so their retries were acknowledged without a write. The next start trusted the index and lacked them on that store.
+`StoreDurabilityTest` showed it in 2 of 400 seeds. Syncing every loaded segment was a wrong guess. Such a segment now gets no index, and no seed fails.

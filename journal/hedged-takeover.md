@@ -44,3 +44,17 @@ A backfill is not hedged, so it now waits 4 s for a silent worker. A worker whos
 - Standbys were frozen until a long window's *end*, and rebalanced in the half second before its *result*. After a rack's return, that replaced
   standbys that held backups, and cancelled running hedges. Two of three losses at a long window's end took 1.3 to 1.7 s in each of two runs
   (`rack-loss --losses 6 --rate 2000000 --meters 3000000`, 8 vCPUs), and all others at most 0.86 s. The freeze now covers the result, and a hedge outlasts its worker's role.
+
+## Results
+
+One run each, with all nodes on one VM of 8 vCPUs, `--rate 2000000 --meters 3000000` and a long window of 40 s.
+
+| scenario | delays (ms) |
+| --- | --- |
+| `rack-loss --losses 6`, before the longer freeze and before a due window's replay had the weight of live work | 861, 642, 1,254, 780, 1,639, 605 |
+| the same losses with both | 814, 649, 1,018, 761, 887, 644 |
+| `stragglers`, 18 pauses, no eviction | 577 to 889 |
+| six racks: a primary freezes, and its standby 5 s later, 0.5 s before the long window's end; two queries, values not checked | 866 and 916 |
+
+In the last run, `job status` expected 700 to 800 ms. Partitions lacked a standby for about 5 s after each freeze; the time until new standbys
+held backups was not measured.

@@ -53,3 +53,6 @@ killed, a survivor holds 159 MB in `-Xmx200m`. It still runs there, and drops it
 | 96 MB | 57-character keys in one partition | **All workers died** while an array of text grew. Half a partition of headroom was a wrong guess: a growing array needs 1.25 times its size, in one piece. |
 
 Measuring after every 2 ms took 13% of a takeover's samples, so the interval now grows with the free memory.
+
+With both fixes, the two fatal cases end in a suspension, and the live job's worst windows take 0.84 and 0.67 s.
+The run on `-Xmx200m` was before the larger headroom.
