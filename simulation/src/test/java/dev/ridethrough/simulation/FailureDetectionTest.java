@@ -36,6 +36,19 @@ class FailureDetectionTest {
   }
 
   @Test
+  void evictsSilentGatewayAfterTwoSeconds() {
+    MemberFleet fleet = new MemberFleet(1, 9, 3);
+    SimulatedProcess<ClusterMember> gateway =
+        fleet.cluster.startProcess(
+            "gateway", NodeIdentity.Role.GATEWAY, "rack-0", ClusterMember::new);
+    fleet.scheduler.runFor(2_000);
+    gateway.cutPower();
+
+    assertThat(fleet.waitUntil(() -> !fleet.state.isMember(gateway.getIdentity()), 2_100))
+        .isGreaterThan(1_500);
+  }
+
+  @Test
   void keepsBaseTimeoutAfterOneLongFreeze() {
     MemberFleet fleet = new MemberFleet(1, 9, 3);
     List<SimulatedProcess<ClusterMember>> rack = fleet.listRack("rack-0");
@@ -209,11 +222,13 @@ class FailureDetectionTest {
     assertThat(fleet.countMembers(fleet.members)).isEqualTo(6);
   }
 
-  @Test
-  void keepsNewerProcessWhenOlderOneWithSameIdResumes() {
+  /** The newer process starts before or after the eviction of the older one. */
+  @ParameterizedTest
+  @ValueSource(longs = {1_000, 5_000})
+  void keepsNewerProcessWhenOlderOneWithSameIdResumes(long startDelayMillis) {
     MemberFleet fleet = new MemberFleet(9, 3, 3);
-    fleet.members.getFirst().pauseProcess(3_000);
-    fleet.scheduler.runFor(1_000);
+    fleet.members.getFirst().pauseProcess(startDelayMillis + 2_000);
+    fleet.scheduler.runFor(startDelayMillis);
     SimulatedProcess<ClusterMember> newer = fleet.startMember("worker-0", "rack-0");
     fleet.waitUntil(() -> newer.getAgent().isReady(), 500);
 
