@@ -62,7 +62,16 @@ final class ColumnNames {
    * @param correction ends the message about a missing column
    */
   int[] mapFields(List<String> fieldNames, String location, String correction) {
-    int[] columns = fieldNames.stream().mapToInt(this::findColumn).toArray();
+    return mapFields(fieldNames, location, correction, UNDECLARED);
+  }
+
+  /** Maps no field to {@code computedColumn}, whose values the caller supplies. */
+  int[] mapFields(List<String> fieldNames, String location, String correction, int computedColumn) {
+    int[] columns =
+        fieldNames.stream()
+            .mapToInt(this::findColumn)
+            .map(column -> column == computedColumn ? UNDECLARED : column)
+            .toArray();
     boolean[] present = new boolean[names.size()];
     for (int column : Arrays.stream(columns).filter(index -> index != UNDECLARED).toArray()) {
       if (present[column]) {
@@ -74,7 +83,7 @@ final class ColumnNames {
     }
     List<String> missingNames =
         IntStream.range(0, names.size())
-            .filter(column -> !present[column])
+            .filter(column -> !present[column] && column != computedColumn)
             .mapToObj(names::get)
             .toList();
     if (!missingNames.isEmpty()) {
@@ -134,7 +143,7 @@ final class ColumnNames {
         .toString();
   }
 
-  private static String normalizeName(String name) {
+  static String normalizeName(String name) {
     return Normalizer.normalize(name, Normalizer.Form.NFKC).strip().toLowerCase(Locale.ROOT);
   }
 }

@@ -27,6 +27,12 @@ final class CsvParser {
   private final IntArrayList recordEnds;
   private int[] fieldColumns = new int[0];
 
+  /**
+   * Null unless the job declares a decimal comma or event time fields, which cost a string for each
+   * value and cannot be inferred safely; see journal/input-shapes.md.
+   */
+  private @Nullable CsvFieldConverter converter;
+
   /** The first error of the current record. */
   private @Nullable String error;
 
@@ -70,7 +76,23 @@ final class CsvParser {
         fieldNames.stream().filter(name -> names.findColumn(name) != ColumnNames.UNDECLARED).count()
             >= source.columns().size();
     String correction = hasAllColumns ? "add it" : suggestCorrection(names, start, end);
-    fieldColumns = names.mapFields(fieldNames, "the CSV header", correction);
+    boolean joinsEventTime = !source.textFormat().eventTimeFields().isEmpty();
+    if (!joinsEventTime
+        && fieldNames.stream()
+            .noneMatch(name -> names.findColumn(name) == source.eventTimeIndex())) {
+      correction +=
+          "; if other fields hold the event time, set source.csv_event_time_fields,"
+              + " such as [date, time], or [\"\"] for an unnamed field";
+    }
+    fieldColumns =
+        names.mapFields(
+            fieldNames,
+            "the CSV header",
+            correction,
+            joinsEventTime ? source.eventTimeIndex() : ColumnNames.UNDECLARED);
+    if (joinsEventTime || source.textFormat().decimalSeparator() == ',') {
+      converter = new CsvFieldConverter(source, fieldNames, builder);
+    }
     return end;
   }
 
@@ -101,11 +123,17 @@ final class CsvParser {
     do {
       int column =
           fieldCount < fieldColumns.length ? fieldColumns[fieldCount] : ColumnNames.UNDECLARED;
-      end = parseField(column, end + 1);
+      end =
+          converter == null
+              ? parseField(column, end + 1)
+              : parseConvertedField(converter, fieldCount, column, end + 1);
       fieldCount++;
     } while (fields.isSeparator(end));
     if (fieldCount != fieldColumns.length && !QUOTE_ERROR.equals(error)) {
       error = describeFieldCount(fieldCount);
+    }
+    if (converter != null && error == null) {
+      error = converter.appendEventTime();
     }
     if (error == null) {
       builder.addRows(1);
@@ -128,6 +156,27 @@ final class CsvParser {
       error = QUOTE_ERROR;
     } else if (column != ColumnNames.UNDECLARED && error == null) {
       appendScannedField(column);
+    }
+    return end;
+  }
+
+  private int parseConvertedField(
+      CsvFieldConverter fieldConverter, int fieldIndex, int column, int start) {
+    if (!fieldConverter.convertsField(fieldIndex, column)) {
+      return parseField(column, start);
+    }
+    int end = fields.scanField(start);
+    if (fields.isMalformed()) {
+      error = QUOTE_ERROR;
+    } else if (error == null) {
+      String text =
+          Utf8.decodeText(fields.getValueBytes(), fields.getValueStart(), fields.getValueEnd());
+      fieldConverter.storeTimePart(fieldIndex, text);
+      if (fieldConverter.hasDecimalComma(column)) {
+        error = fieldConverter.appendCommaNumber(column, text);
+      } else if (column != ColumnNames.UNDECLARED) {
+        appendScannedField(column);
+      }
     }
     return end;
   }

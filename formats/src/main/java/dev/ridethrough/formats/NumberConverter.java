@@ -7,7 +7,10 @@ import java.math.RoundingMode;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
-/** Converts numbers to the stored form of one column type, and never drops a significant digit. */
+/**
+ * Converts numbers to the stored form of one column type, exactly unless the column declares
+ * rounding.
+ */
 final class NumberConverter {
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> power * 10).limit(19).toArray();
@@ -44,7 +47,19 @@ final class NumberConverter {
   private final long minimum;
   private final long maximum;
 
+  /**
+   * Accepts floating-point measurements. Off by default because it drops digits; see
+   * journal/input-shapes.md.
+   */
+  private final boolean roundsInput;
+
   NumberConverter(String typeName, int scale, long minimum, long maximum) {
+    this(typeName, scale, minimum, maximum, false);
+  }
+
+  private NumberConverter(
+      String typeName, int scale, long minimum, long maximum, boolean roundsInput) {
+    this.roundsInput = roundsInput;
     this.typeName = typeName;
     this.scale = scale;
     this.minimum = minimum;
@@ -65,6 +80,10 @@ final class NumberConverter {
       }
       default -> new NumberConverter(type.kind().name(), 0, Long.MIN_VALUE, Long.MAX_VALUE);
     };
+  }
+
+  NumberConverter copyWithRounding() {
+    return new NumberConverter(typeName, scale, minimum, maximum, true);
   }
 
   static long getPowerOfTen(int exponent) {
@@ -103,7 +122,10 @@ final class NumberConverter {
           "is not a valid "
               + typeName
               + "; write digits with '.' as the decimal point, without grouping or units,"
-              + " and an empty field or JSON null for NULL");
+              + " and an empty field or JSON null for NULL"
+              + (isNumber(text.replace(',', '.'))
+                  ? "; for a decimal comma in CSV, set source.csv_decimal_separator to \",\""
+                  : ""));
     }
     if (scale == 0 && GROUPED_THOUSAND.matcher(text).matches()) {
       throw new InvalidRecordException(
@@ -130,7 +152,7 @@ final class NumberConverter {
 
   long convertDecimal(BigDecimal value) throws InvalidRecordException {
     BigDecimal rounded = value.setScale(scale, RoundingMode.HALF_EVEN);
-    if (rounded.compareTo(value) != 0 && !isFloatingPointResidue(value, rounded)) {
+    if (!roundsInput && rounded.compareTo(value) != 0 && !isFloatingPointResidue(value, rounded)) {
       throw new InvalidRecordException(describeExcessDigits(value.stripTrailingZeros()));
     }
     if (rounded.unscaledValue().bitLength() >= Long.SIZE
@@ -150,7 +172,8 @@ final class NumberConverter {
             .formatted(typeName, scale)
         + (value.scale() <= MAX_SUGGESTED_SCALE
             ? ", or declare DECIMAL(p,%d)".formatted(value.scale())
-            : "");
+            : "")
+        + ", or list a DECIMAL column in source.rounded_columns";
   }
 
   /** Recognizes a printed double that differs from {@code rounded} only by its rounding error. */

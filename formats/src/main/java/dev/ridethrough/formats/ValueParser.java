@@ -29,7 +29,11 @@ final class ValueParser {
   ValueParser(Column column, TextFormat format) {
     this.column = column;
     kind = column.type().kind();
-    numbers = NumberConverter.forType(column.type());
+    NumberConverter exactConverter = NumberConverter.forType(column.type());
+    numbers =
+        format.roundedColumns().contains(column.name())
+            ? exactConverter.copyWithRounding()
+            : exactConverter;
     timestamps = new TimestampParser(kind == Kind.TIMESTAMP ? format : TextFormat.DEFAULT);
     verbatimRange =
         switch (kind) {

@@ -42,6 +42,9 @@ final class SourceSection {
         "log_partitions",
         "max_log_size",
         "csv_separator",
+        "csv_decimal_separator",
+        "csv_event_time_fields",
+        "rounded_columns",
         "timestamp_format",
         "time_zone",
         "kafka");
@@ -69,14 +72,27 @@ final class SourceSection {
             .findChild("max_log_size")
             .map(value -> Settings.readBytes(value, 1 << 20, 1L << 50))
             .orElse(DEFAULT_MAX_LOG_BYTES),
-        new TextFormat(
-            source
-                .findChild("csv_separator")
-                .map(SourceSection::readSeparator)
-                .orElse(TextFormat.DEFAULT.separator()),
-            source.findChild("timestamp_format").map(SourceSection::readPattern).orElse(null),
-            source.findChild("time_zone").map(SourceSection::readTimeZone).orElse(null)),
+        readTextFormat(source, columns),
         source.findChild("kafka").map(Settings::readKafkaSource).orElse(null));
+  }
+
+  private static TextFormat readTextFormat(YamlValue source, List<Column> columns) {
+    return new TextFormat(
+        source
+            .findChild("csv_separator")
+            .map(SourceSection::readSeparator)
+            .orElse(TextFormat.DEFAULT.separator()),
+        source.findChild("timestamp_format").map(SourceSection::readPattern).orElse(null),
+        source.findChild("time_zone").map(SourceSection::readTimeZone).orElse(null),
+        source
+            .findChild("csv_decimal_separator")
+            .map(SourceSection::readDecimalSeparator)
+            .orElse('.'),
+        source
+            .findChild("csv_event_time_fields")
+            .map(SourceSection::readTimeFields)
+            .orElse(List.of()),
+        readRoundedColumns(source, columns));
   }
 
   private static List<Column> readColumns(YamlValue section) {
@@ -123,6 +139,12 @@ final class SourceSection {
       case "VARCHAR", "STRING" -> ColumnType.of(Kind.VARCHAR);
       case "TIMESTAMP", "TIMESTAMP(3)" -> ColumnType.of(Kind.TIMESTAMP);
       case "BIGINT", "BOOLEAN" -> ColumnType.of(Kind.valueOf(text));
+      case "DOUBLE", "DOUBLE PRECISION", "FLOAT", "REAL" ->
+          throw value.createError(
+              "the type '"
+                  + value.readText()
+                  + "' is not supported, because floating-point sums are inexact;"
+                  + " declare DECIMAL(p,s), and list the column in source.rounded_columns");
       default ->
           throw value.createError(
               "the type '%s' is not one of INT, BIGINT, DECIMAL(p,s), VARCHAR, BOOLEAN, TIMESTAMP"
@@ -146,6 +168,40 @@ final class SourceSection {
               .formatted(text));
     }
     return text.charAt(0);
+  }
+
+  private static char readDecimalSeparator(YamlValue value) {
+    String text = value.readText();
+    if (!text.equals(".") && !text.equals(",")) {
+      throw value.createError("'%s' is not \".\" or \",\"".formatted(text));
+    }
+    return text.charAt(0);
+  }
+
+  private static List<String> readTimeFields(YamlValue value) {
+    List<String> names = new ArrayList<>();
+    for (YamlValue element : value.readElements()) {
+      String name = element.isEmptyText() ? "" : element.readText();
+      if (names.stream().anyMatch(name::equalsIgnoreCase)) {
+        throw element.createError("the field '%s' appears twice".formatted(name));
+      }
+      names.add(name);
+    }
+    return List.copyOf(names);
+  }
+
+  private static List<String> readRoundedColumns(YamlValue source, List<Column> columns) {
+    List<String> names = new ArrayList<>();
+    for (YamlValue element :
+        source.findChild("rounded_columns").map(YamlValue::readElements).orElse(List.of())) {
+      Column column = columns.get(readColumnIndex(element, columns));
+      if (column.type().kind() != Kind.DECIMAL) {
+        throw element.createError(
+            "the column %s is %s, and must be DECIMAL".formatted(column.name(), column.type()));
+      }
+      names.add(column.name());
+    }
+    return List.copyOf(names);
   }
 
   private static String readPattern(YamlValue value) {

@@ -48,6 +48,10 @@ record YamlValue(String document, Node node, String path, int lineNumber) {
     return new JobFileException(lineNumber, path.isEmpty() ? cause : path + ": " + cause);
   }
 
+  boolean isEmptyText() {
+    return node instanceof ScalarNode scalar && scalar.getValue().isEmpty();
+  }
+
   boolean isMapping() {
     return node instanceof MappingNode;
   }

@@ -37,6 +37,38 @@ class JobFileTest {
   }
 
   @Test
+  void readsInputConversions() {
+    String settings =
+        """
+        csv_decimal_separator: ","
+        csv_event_time_fields: ["", time]
+        rounded_columns: [VALUE]
+        """;
+
+    assertThat(planFile(addSourceSettings(settings)).source().textFormat())
+        .isEqualTo(new TextFormat(',', null, null, ',', List.of("", "time"), List.of("value")));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "csv_decimal_separator: x | is not",
+        "csv_event_time_fields: [day, DAY] | appears twice",
+        "rounded_columns: [id] | must be DECIMAL",
+        "rounded_columns: [volts] | is not in source.columns"
+      })
+  void refusesInvalidInputConversion(String setting, String expected) {
+    assertThatThrownBy(() -> planFile(addSourceSettings(setting))).hasMessageContaining(expected);
+  }
+
+  @Test
+  void suggestsRoundingForDouble() {
+    assertThatThrownBy(() -> planFile(MINIMAL_FILE.replace("amount: BIGINT", "amount: DOUBLE")))
+        .hasMessageContaining("source.rounded_columns");
+  }
+
+  @Test
   void appliesDefaults() {
     JobPlan plan = JobPlanner.planJob(MINIMAL_FILE, new ClusterSize(12, 600));
 

@@ -1,5 +1,7 @@
 package dev.ridethrough.core.plan;
 
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,8 +10,28 @@ import org.jspecify.annotations.Nullable;
  * @param timestampFormat {@code epoch_seconds}, {@code epoch_millis} or a date-time pattern; null
  *     accepts ISO 8601 and epoch milliseconds
  * @param timeZone the zone of timestamps without an offset; null rejects them
+ * @param decimalSeparator the decimal separator of numbers in CSV
+ * @param eventTimeFields the CSV fields that, joined by spaces, form the event time; if empty, it
+ *     is read from the field with its column's name
+ * @param roundedColumns the DECIMAL columns whose input, in any format, is rounded to their scale
  */
 public record TextFormat(
-    char separator, @Nullable String timestampFormat, @Nullable String timeZone) {
+    char separator,
+    @Nullable String timestampFormat,
+    @Nullable String timeZone,
+    Character decimalSeparator,
+    List<String> eventTimeFields,
+    List<String> roundedColumns) {
   public static final TextFormat DEFAULT = new TextFormat(',', null, null);
+
+  /** Applies the defaults of the fields that are optional in a stored plan. */
+  public TextFormat {
+    decimalSeparator = Objects.requireNonNullElse(decimalSeparator, '.');
+    eventTimeFields = Objects.requireNonNullElse(eventTimeFields, List.of());
+    roundedColumns = Objects.requireNonNullElse(roundedColumns, List.of());
+  }
+
+  public TextFormat(char separator, @Nullable String timestampFormat, @Nullable String timeZone) {
+    this(separator, timestampFormat, timeZone, '.', List.of(), List.of());
+  }
 }
