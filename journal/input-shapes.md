@@ -13,3 +13,9 @@ A float32 printed as a double, such as `230.10000610351562`, rejected its record
 | Round declared columns, half to even | Yes: ties do not bias a sum. |
 
 The rejected options were reasoned about, not built. The three new fields of `TextFormat` are optional in a stored plan.
+
+## EXTRACT and SUBSTRING
+
+The evaluator has unary and binary operators, so `SUBSTRING` with a length is planned as `LEFT(SUBSTRING(text, start), length)`.
+Engines disagree on a start below 1, so it is refused at submission, which needs constant arguments.
+`EXTRACT` uses UTC, as windows do. It is not monotonic, so of an uncertain timestamp it is unknown, like `MOD`.

@@ -105,6 +105,11 @@ record CallFactory(SqlCall node) {
       }
       case AND, OR, NOT -> checkType(operands, BOOLEAN);
       case UPPER, LOWER, CONCAT -> checkType(operands, VARCHAR);
+      case SUBSTRING, LEFT -> checkType(List.of(operands.getFirst()), VARCHAR);
+      case EXTRACT -> {
+        checkType(List.of(operands.getLast()), Expressions.TIMESTAMP);
+        yield BIGINT;
+      }
       case LIKE -> {
         checkType(operands, VARCHAR);
         yield BOOLEAN;

@@ -9,6 +9,7 @@ import dev.ridethrough.core.plan.ColumnType.Kind;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.Literal;
 import dev.ridethrough.core.plan.Expression.Operator;
+import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -16,6 +17,7 @@ import java.util.function.Function;
 import org.apache.calcite.sql.SqlBasicTypeNameSpec;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.fun.SqlCase;
@@ -59,6 +61,8 @@ final class ScalarFunctions {
       case "NULLIF" -> bindNullIf();
       case "CASE" -> bindCase();
       case "ROUND" -> bindRound();
+      case "EXTRACT" -> bindExtract();
+      case "SUBSTRING" -> bindSubstring();
       case "CAST" -> bindCast();
       default -> bindPredicate(name);
     };
@@ -192,6 +196,57 @@ final class ScalarFunctions {
     return scale >= factory.checkNumbers(value).scale()
         ? value.getFirst()
         : factory.createTypedCall(Operator.ROUND, value, factory.createDecimalType(scale));
+  }
+
+  private Expression bindExtract() {
+    if (node.operandCount() != 2 || !(node.operand(0) instanceof SqlIntervalQualifier unit)) {
+      throw new QueryException(node, "EXTRACT needs the form EXTRACT(unit FROM timestamp)");
+    }
+    String unitName = unit.timeFrameName == null ? unit.getStartUnit().name() : unit.timeFrameName;
+    ChronoField field =
+        switch (unitName.toUpperCase(Locale.ROOT)) {
+          case "YEAR" -> ChronoField.YEAR;
+          case "MONTH" -> ChronoField.MONTH_OF_YEAR;
+          case "DAY" -> ChronoField.DAY_OF_MONTH;
+          case "DOY" -> ChronoField.DAY_OF_YEAR;
+          case "ISODOW" -> ChronoField.DAY_OF_WEEK;
+          case "HOUR" -> ChronoField.HOUR_OF_DAY;
+          case "MINUTE" -> ChronoField.MINUTE_OF_HOUR;
+          case "SECOND" -> ChronoField.SECOND_OF_MINUTE;
+          default ->
+              throw refuseConstruct(
+                  node,
+                  "EXTRACT of " + unitName,
+                  "the units are YEAR, MONTH, DAY, DOY, ISODOW, HOUR, MINUTE and SECOND");
+        };
+    return factory.createCall(
+        Operator.EXTRACT,
+        new Literal(field.name(), Expressions.VARCHAR),
+        operandBinder.apply(node.operand(1)));
+  }
+
+  private Expression bindSubstring() {
+    List<Expression> operands = bindOperands(Math.clamp(node.operandCount(), 2, 3));
+    checkSubstringArgument(operands.get(1), "start", 1);
+    Expression suffix = factory.createCall(Operator.SUBSTRING, operands.subList(0, 2));
+    if (operands.size() == 2) {
+      return suffix;
+    }
+    checkSubstringArgument(operands.get(2), "length", 0);
+    return factory.createCall(Operator.LEFT, suffix, operands.get(2));
+  }
+
+  private void checkSubstringArgument(Expression argument, String name, int minimum) {
+    if (!(argument instanceof Literal(String text, ColumnType type))
+        || !type.holdsNumbers()
+        || text == null
+        || !text.matches("\\d{1,9}")
+        || Integer.parseInt(text) < minimum) {
+      throw new QueryException(
+          node,
+          "the %s of SUBSTRING must be an integer constant from %d to 999999999"
+              .formatted(name, minimum));
+    }
   }
 
   private Expression bindCast() {

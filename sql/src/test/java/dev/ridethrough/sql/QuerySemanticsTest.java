@@ -40,6 +40,22 @@ class QuerySemanticsTest {
           SUM(9223372036854775807 + 0 * id)        | 18446744073709551614
           SUM(`order`)                             | null
           IF(MAX(id) > 1, 'many', 'one')           | many
+          EXTRACT(YEAR FROM TIMESTAMP '2024-03-03 23:58:59.999') | 2024
+          EXTRACT(MONTH FROM TIMESTAMP '2024-03-03 23:58:59.999') | 3
+          EXTRACT(DOY FROM TIMESTAMP '2024-03-03 23:58:59.999') | 63
+          EXTRACT(ISODOW FROM TIMESTAMP '2024-03-03 23:58:59.999') | 7
+          EXTRACT(HOUR FROM TIMESTAMP '2024-03-03 23:58:59.999') | 23
+          EXTRACT(MINUTE FROM TIMESTAMP '2024-03-03 23:58:59.999') | 58
+          EXTRACT(SECOND FROM TIMESTAMP '2024-03-03 23:58:59.999') | 59
+          EXTRACT(DAY FROM TIMESTAMP '2024-02-29 00:00:00') | 29
+          SUM(EXTRACT(SECOND FROM ts))             | 2
+          EXTRACT(SECOND FROM window_end)          | 10
+          SUBSTRING('a😀b😀c' FROM 3 FOR 2)          | b😀
+          SUBSTRING('abc', 2)                      | bc
+          SUBSTRING('abc', 2, 9)                   | bc
+          SUBSTRING('abc', 9) = ''                 | true
+          SUBSTRING(NULL, 1, 1)                    | null
+          COUNT(*) FILTER (WHERE SUBSTRING(tag, 3, 1) = '本') | 1
           MAX(id > 1)                              | true
           MAX(ts)                                  | 1970-01-01T00:00:01.002Z
           window_time                              | 1970-01-01T00:00:09.999Z

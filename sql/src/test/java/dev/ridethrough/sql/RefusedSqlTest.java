@@ -39,7 +39,11 @@ class RefusedSqlTest {
           amount                                 | amount must be in GROUP BY
           CAST(SUM(amount) AS DOUBLE)            | CAST to DOUBLE is not supported
           CAST(SUM(amount) AS DECIMAL)           | CAST to DECIMAL(p,s) needs
-          MAX(EXTRACT(HOUR FROM ts))             | EXTRACT is not supported
+          MAX(EXTRACT(WEEK FROM ts))             | EXTRACT of WEEK is not supported
+          MAX(EXTRACT(HOUR FROM id))             | EXTRACT expects TIMESTAMP
+          COUNT(SUBSTRING(id, 1))                | SUBSTRING expects VARCHAR
+          COUNT(SUBSTRING(tag, 0))               | the start of SUBSTRING
+          COUNT(SUBSTRING(tag, 1, id))           | the length of SUBSTRING
           MAX(FLOOR(ts TO HOUR))                 | FLOOR with 2 arguments is not supported
           MAX(ts + INTERVAL '1' HOUR)            | INTERVAL outside TUMBLE and HOP
           MAX(window_end)                        | a window column in MAX

@@ -5,6 +5,9 @@ import dev.ridethrough.core.plan.Expression.Call;
 import dev.ridethrough.core.plan.Expression.Operator;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 import java.util.Locale;
 
 /**
@@ -39,6 +42,13 @@ final class ExactOperations {
               .divide(checkDivisor(right), call.type().scale(), getRoundingMode(call.type()));
       case MODULO -> ((BigDecimal) left).remainder(checkDivisor(right));
       case LIKE -> matchesPattern((String) left, (String) right);
+      case SUBSTRING ->
+          ((String) left)
+              .substring(findCharIndex((String) left, ((BigDecimal) right).intValueExact() - 1));
+      case LEFT ->
+          ((String) left)
+              .substring(0, findCharIndex((String) left, ((BigDecimal) right).intValueExact()));
+      case EXTRACT -> extractField(ChronoField.valueOf((String) left), (BigDecimal) right);
       case CONCAT -> left + (String) right;
       default -> testComparison(call.operator(), Values.compareValues(left, right));
     };
@@ -55,6 +65,19 @@ final class ExactOperations {
       case GREATER_OR_EQUAL -> order >= 0;
       default -> throw new IllegalArgumentException("operator=" + operator + " is no comparison");
     };
+  }
+
+  /**
+   * Returns the index after {@code codePointCount} code points, or the length of a shorter text.
+   */
+  private static int findCharIndex(String text, int codePointCount) {
+    return text.offsetByCodePoints(
+        0, Math.min(codePointCount, text.codePointCount(0, text.length())));
+  }
+
+  private static BigDecimal extractField(ChronoField field, BigDecimal epochMillis) {
+    Instant time = Instant.ofEpochMilli(epochMillis.longValueExact());
+    return BigDecimal.valueOf(time.atOffset(ZoneOffset.UTC).getLong(field));
   }
 
   private static BigDecimal checkDivisor(Object divisor) {

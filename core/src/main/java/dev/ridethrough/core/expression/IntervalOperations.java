@@ -41,7 +41,7 @@ final class IntervalOperations {
     return switch (call.operator()) {
       case ADD, SUBTRACT, MULTIPLY -> applyToBounds(call, left, right);
       case DIVIDE -> right.containsZero() ? UNKNOWN : applyToBounds(call, left, right);
-      case MODULO -> UNKNOWN;
+      case MODULO, EXTRACT -> UNKNOWN;
       default -> compareRanges(call.operator(), left, right);
     };
   }

@@ -57,6 +57,12 @@ public sealed interface Expression {
     UPPER,
     LOWER,
     CONCAT,
+    /** The text from a 1-based code point index to its end. */
+    SUBSTRING,
+    /** A prefix of the text with at most the given number of code points. */
+    LEFT,
+    /** The operands are the name of a ChronoField, and a timestamp, which is read in UTC. */
+    EXTRACT,
     /** Three-valued. Operands after the first false one are not evaluated. */
     AND,
     /** Three-valued. Operands after the first true one are not evaluated. */
