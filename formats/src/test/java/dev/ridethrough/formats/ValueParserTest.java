@@ -190,7 +190,8 @@ class ValueParserTest {
   @Test
   void suggestsOnlyRoundingForPrintedQuotient() {
     assertThatThrownBy(() -> parseValue(Kind.DECIMAL, TextFormat.DEFAULT, "0.0003333333333333333"))
-        .hasMessageEndingWith("round it to scale 2");
+        .hasMessageEndingWith(
+            "round it to scale 2, or list a DECIMAL column in source.rounded_columns");
   }
 
   @Property(seed = "1", tries = 5000)
