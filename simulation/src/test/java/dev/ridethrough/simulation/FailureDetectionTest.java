@@ -208,6 +208,26 @@ class FailureDetectionTest {
   }
 
   @Test
+  void stopsEvictingMemberWhoseStepsAreSlowAndRestoresItsTimeout() {
+    MemberFleet fleet = new MemberFleet(7, 6, 3);
+    SimulatedProcess<ClusterMember> slowMember = fleet.members.getFirst();
+    long startMillis = 0;
+    for (int step = 0; step < 30; step++) {
+      if (step == 3) {
+        startMillis = fleet.scheduler.getEpochMillis();
+      }
+      slowMember.pauseProcess(10_000);
+      fleet.scheduler.runFor(10_300);
+    }
+    assertThat(fleet.countChangedNodes(startMillis)).isZero();
+    assertThat(fleet.countMembers(fleet.members)).isEqualTo(6);
+
+    fleet.scheduler.runFor(16_000);
+    slowMember.cutPower();
+    fleet.waitUntil(() -> fleet.countMembers(fleet.members) == 5, 4_100);
+  }
+
+  @Test
   void neverEvictsMemberWhoseMessagesAreInterrupted() {
     MemberFleet fleet = new MemberFleet(13, 6, 3);
     NodeIdentity victim = fleet.members.getFirst().getIdentity();

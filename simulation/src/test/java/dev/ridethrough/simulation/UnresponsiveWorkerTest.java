@@ -41,7 +41,7 @@ class UnresponsiveWorkerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 6})
+  @ValueSource(ints = {1, 6, 9})
   void publishesExactResultsWhileStepsAreSlow(int slowWorkerCount) {
     runSlowSteps(fixture.workers.subList(0, slowWorkerCount));
 

@@ -29,6 +29,12 @@ final class FailureDetector implements Agent, Transport.Handler {
    */
   private static final long MAX_STEP_MILLIS = 30;
 
+  /** Two steps above this duration within {@link #SLOW_STEP_EXPIRY_MILLIS} raise the timeout. */
+  private static final long SLOW_STEP_MILLIS = 2_000;
+
+  private static final long SLOW_STEP_EXPIRY_MILLIS = 15_000;
+  private static final long MAX_SLOW_STEP_TIMEOUT_MILLIS = 60_000;
+
   /** A watch, and the append of its report or refutation. */
   private record Entry(Watch watch, RetryingCall append) {}
 
@@ -37,6 +43,8 @@ final class FailureDetector implements Agent, Transport.Handler {
   private final PeerMonitor peerMonitor;
   private List<Entry> entries = List.of();
   private long minTimeoutMillis;
+  private long slowStepTimeoutMillis;
+  private long slowStepExpiryMillis = Long.MIN_VALUE;
   private long overdueMillis;
   private long idleIntervalMillis = IDLE_INTERVAL_MILLIS;
   private boolean member;
@@ -103,6 +111,7 @@ final class FailureDetector implements Agent, Transport.Handler {
   public int doWork() {
     long nowMillis = environment.clock().getMonotonicMillis();
     runningMillis += Math.min(nowMillis - lastStepMillis, idleIntervalMillis + MAX_STEP_MILLIS);
+    updateSlowStepTimeout(nowMillis);
     lastStepMillis = nowMillis;
     if (client.isReady() && membershipVersion != client.getState().getMembershipVersion()) {
       updateWatches();
@@ -138,6 +147,23 @@ final class FailureDetector implements Agent, Transport.Handler {
       if (getAddress(entry).equals(address)) {
         entry.watch().handleDisconnect();
       }
+    }
+  }
+
+  /**
+   * Requests twice the step duration while steps are repeatedly slow. Otherwise each step ends in
+   * an eviction, and a job that has only such workers never completes a recovery.
+   */
+  private void updateSlowStepTimeout(long nowMillis) {
+    long stepMillis = nowMillis - lastStepMillis;
+    if (lastStepMillis >= slowStepExpiryMillis) {
+      slowStepTimeoutMillis = 0;
+    } else if (stepMillis > SLOW_STEP_MILLIS) {
+      slowStepTimeoutMillis =
+          Math.clamp(2 * stepMillis, slowStepTimeoutMillis, MAX_SLOW_STEP_TIMEOUT_MILLIS);
+    }
+    if (stepMillis > SLOW_STEP_MILLIS) {
+      slowStepExpiryMillis = nowMillis + SLOW_STEP_EXPIRY_MILLIS;
     }
   }
 
@@ -193,7 +219,7 @@ final class FailureDetector implements Agent, Transport.Handler {
   private byte[] encodeHeartbeat(boolean response) {
     long timeoutMillis =
         Math.max(
-            minTimeoutMillis,
+            Math.max(minTimeoutMillis, slowStepTimeoutMillis),
             environment.identity().role() == NodeIdentity.Role.WORKER
                 ? WORKER_TIMEOUT_MILLIS
                 : GATEWAY_TIMEOUT_MILLIS);
