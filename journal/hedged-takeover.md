@@ -58,3 +58,14 @@ One run each, with all nodes on one VM of 8 vCPUs, `--rate 2000000 --meters 3000
 
 In the last run, `job status` expected 700 to 800 ms. Partitions lacked a standby for about 5 s after each freeze; the time until new standbys
 held backups was not measured.
+
+## One adaptive rule came back
+
+With the plain timeout alone, a job whose workers all have 10 s steps nearly stopped, because each step ended in an eviction. Deleting the test of that case had hidden it,
+and an independent review found it. After two steps of over 2 s within 15 s, a node again asks for twice its step as its timeout.
+
+| exact windows of 300 after 300 simulated seconds | 312b88b | plain timeout | with the rule |
+| --- | --- | --- | --- |
+| one worker | 298 | 2 | 298 |
+| three, in phase | 298 | 0 | 298 |
+| three, staggered | 291 | 57 | 286 |
