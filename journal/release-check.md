@@ -312,3 +312,45 @@ A fuzzer of appends, rolls, truncations at batch boundaries and restarts found n
 Each run was made once. On one machine, 54 windows were checked only against a range. On separate machines the normal p99 was 1.51 s, and the slowest
 result took 4.0 s with a fault of one rack and 59 s after a loss of all. The second client had no violation in 420,279 records, nor the Kafka source in 323,750.
 No broker reported corruption, and the replicas agreed at 375,776 offsets.
+
+## The seventh check
+
+The first on our own log. A Python recorder and checker, outside the repository, ran four jobs at once at up to 460,000 records/s: hopping windows, text keys,
+rankings, distinct counts, a key with 90% of its job's rows, and a backfill. It checks exact values, bounds, budgets, group sets, version order across
+gateways and streams, repeated batches, and that every window becomes exact. Removing one chunk of rows from its history makes it fail.
+
+| commit | runs | faults | acknowledged | exact (approximate) results | safety violations |
+| --- | --- | --- | --- | --- | --- |
+| 9e2afbb, one run later | 11 of the kinds below, also with clock steps of 5 minutes | 82 | 1,139M | | 0 |
+| a604a74 | kills and pauses of every role and of racks, and kills of the cluster | 18 | 110M | 1,204 (18) | 0 |
+| a604a74 | deleted, old, truncated and bit-flipped broker directories | 11 | 92M | 1,704 (2) | 0 |
+| a604a74 | a broker dead for 130 s, then all three replaced | 8 | 108M | 1,051 (0) | 0 |
+| a604a74 | worker faults with limited replay | 6 | 50M | 482 (33) | 0 |
+| a604a74 | two upgrades from 312b88b with open windows, one with an old disk and a kill during the migration | 15 | 105M | 1,520 (0) | 0 |
+| a604a74 | three machines with TLS: five partitions, three power losses | 8 | 87M | 1,074 (9) | 0 |
+| 91f9a6c | broker faults | 3 | 16M | 404 (0) | 0 |
+
+Reading the code found [a voter that was ready without its blobs](voter-recovery.md#two-faults-found-in-review). That is fixed.
+
+In the last fault on three machines, the partitioned machine was lost for an unknown reason, just before another broker's directory was deleted. With two empty disks the
+cluster stayed down and named the cause. After `--trust-disk` it counted every acknowledged record once.
+
+| what the checker reported | cause |
+| --- | --- |
+| Groups out of UTF-8 order | Text keys are listed in UTF-16 order, as in 312b88b. That differs only beyond U+FFFF. The checker now expects it. |
+| Four batches rejected as `late` | The client chose an unreachable gateway at random for 11 and 15 s, beyond `producer_timeout`. It now rotates through the gateways. |
+| Two windows missing from a final read | The read came 5 s after their close, which followed a 5-minute outage. They were exact 0.4 s later. |
+| Windows not exact after 5 minutes in one run, and one window after 12 minutes in another | Replay was limited to 400 records/s (50,000 in the large job), against 3,200 on the hot key. That is probably the documented case of a limit that is too low, but both runs ended before it was proven. With 2 to 6 times the limits, the slowest took 28 s. |
+
+The release's `job`, `ingest` and `results` commands work on the new cluster. Its `cluster status` refuses version 2 of `cluster.json`.
+
+Results took over 15 s only around outages of more than one rack, with one exception of 16 s: a machine sent no packets for over 20 s, and that job's client was the one that stayed on its gateway.
+The 2 s limit was not checked, since 11 to 22 nodes shared 8 cores. On three machines the median was 0.6 to 0.7 s.
+Memory limits, Kafka endpoints and the rejected list were not checked.
+
+| changed fault test | review |
+| --- | --- |
+| `BrokerDiskIT` | As strict for empty, old and corrupt disks, and now end to end. It no longer deletes only a broker's input files, or asserts that the corrupt broker was refilled. |
+| `SecureClusterIT` | Stricter: it asserts why the connection was refused, and that brokers require a token. |
+| `CorruptLogIT` | The same faults, assertions and timeouts, on an unmodified Kafka. It no longer covers the default log. |
+| `TrimmedReplicaIT` | Removed with the embedded Kafka that it tested. |
