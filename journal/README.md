@@ -13,6 +13,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [What a backup keeps, and its certificate](backup-encoding.md)
 - [Backups in one pass, and increments](one-pass-backups.md)
 - [What a takeover costs on a loaded worker](takeover-cost.md)
+- [Profile of a restore at the long window's end](restore-profile.md)
 - [Hedged takeover and slow eviction](hedged-takeover.md)
 - [Replaying a five-minute window](replay-speed.md)
 
@@ -41,6 +42,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [A time to live for jobs](job-time-to-live.md)
 - [Building, starting and sizing the processes](launcher.md)
 - [Running 600 workers](fleet.md)
+- [What a lightly loaded worker costs](worker-wake-ups.md)
 
 ## The log
 
@@ -79,6 +81,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Parsers: libraries, or our own](text-parsers.md)
 - [Ambiguous input is rejected, not guessed](ambiguous-input.md)
 - [Four kinds of input that were misread without a message](silent-misreads.md)
+- [Decimal commas, split event times and rounding](input-shapes.md)
 - [Loading files](file-ingest.md)
 - [Reading a user's topic exactly once](kafka-source.md)
 - [When a source partition stops holding windows](source-idleness.md)

@@ -459,3 +459,45 @@ These break a timing promise. None has given a wrong value or bound.
 | A new cluster's gateways get 12M readings/s on cores that another cluster also loads | One window closed [16 s late](new-job.md#a-gateway-can-do-the-same). |
 | A hypervisor takes 12 to 35% of one machine's CPU time | Windows have taken up to 3.0 s. |
 | Many small workers share a slow machine, in a surge or while a rack restarts | A window can take up to 2.3 s. |
+
+## 600 workers
+
+At 312b88b, `benchmarks/results/fleet.json` has each run and its commit.
+
+| measure | target | measured |
+| --- | --- | --- |
+| normal delay, p99 over two 5-minute windows | 1.5 s | 1.18 s; median 0.92 s |
+| a rack of workers fails at the peak, 1.0, 1.8 and 0.3 s before a 5-minute window ends | 2 s | **5.03**, 1.38 and **2.17 s** |
+| time to the exact result, in those runs | 60 s | 12.0, 8.1 and 7.2 s |
+| the rack also holds a broker and a gateway, before a 10 s window ends | 6 s | 5.3, 3.1 and 5.3 s |
+| all workers restart with 10 minutes of backlog: live results | 2 s | **4.1 s** for the window that ends 1 s after the last worker's start, then at most 1.42 s |
+| the same: all windows exact | 5 min | 113 s after the first worker's start, 54 s after the last one's |
+| peak resident memory of a worker | 256 MB | 243 MB; median 195 to 217 MB |
+| false evictions in six surges | 0 | **3** |
+| false evictions when a job is submitted to a fleet that has just started | | 0 |
+| connections of a worker | constant | about 29; a merger about 112, and once 270 |
+| connections of a gateway, a broker and the control topic's leader | | 130; 515 to 690; 2,200 |
+| control topic and heartbeats that a worker receives | constant | 224 and 798 B/s; among 12 workers on one machine, 206 and 793 B/s |
+| 600 one-core machines at 2M readings/s, for 350 s: normal p99, and two rack losses | one run | 1.26 s; 1.87 and 1.41 s |
+
+No group was unavailable after a rack loss, and no value or bound was wrong. The run with the backlog and the normal delay
+lacks the checker's final read of all results.
+
+- **The 5.03 s** followed the three false evictions, which then raised every failure timeout to 4 s. A fleet of this size now raises it
+  once for every 13, which has run in the simulation only.
+- **The 2.17 s** is a failure 0.3 s before the window's end. It was detected 0.5 s later, so the takeover began after the end.
+- **Two windows without a fault took 2.3 and 2.1 s**, which the checker reports as 6 `NORMAL_DELAY` violations. The first is the
+  close at which those three workers, on two machines, did not answer for 0.5 s. The second ended 42 s after a rack loss, while the rack's
+  20 JVMs were starting.
+- **A broker's connections follow the workers for each broker**, so add brokers with workers.
+
+These were measured on an earlier build, with 8 vCPUs on every machine:
+
+| measure | target | measured |
+| --- | --- | --- |
+| a rack of workers fails at the peak with `mode: none` (1-minute windows, 6 gateways) | | 2.7, 3.6 and 2.5 s |
+| the same with `mode: full` | | 1.6, 1.9 and 1.8 s, exact at once |
+| backup bytes a reading, `full` and `adaptive`; a partition has only 15,000 meters | | 7.6 and 0.19 |
+| throughput of a backfill, from 4 to 32 machines that each run all roles; values not checked | 0.8 of linear | 10.6M to 72.3M readings/s: 0.85; 0.81 against the best run on 4 |
+| power loss of one of 3 machines, and of all, at 200,000 readings/s | no loss | no violation; worst delay 1.4 and 25 s |
+| rolling restart of those 3 machines; adding and draining a worker | no late window | worst delay 1.8 s; 1.3 s |

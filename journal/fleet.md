@@ -185,3 +185,14 @@ shown it. The Java client has that timeout.
 
 That run also lost the first machine 0.7 s before a window's end and restarted it 4 s later. The window took 6.5 s, and
 two later ones 4.2 and 4.4 s while the machine rejoined. The cause of those two was not found.
+
+## With the new log and hedging
+
+One run at b92d5f8, with 12 silent losses at the peak; [sizing](../docs/sizing.md#results) has the figures. Against 312b88b, cores fell from 74 to 42, and the
+p99 without a fault from 2.3 to 1.5 s. **The worst loss did not improve**: 5.2 s against 5.3.
+
+- Four losses of a rack with every role took 1.5 to 2.4 s. The last two took 4.6 and 5.2 s, of which the close took 4.1 and 3.7 s.
+- The election is not the cause. In the first, a new leader was elected 0.3 s after the freeze, and the worst window was the one 10 s later. The second lost no leader.
+- In the second, the sampled gateways and producers were over 90% idle for one sample of 2 s, and the two surviving voters' machines then fell to 13% idle.
+  So ingest seems to have stalled and then caught up. The cause was not traced.
+- The voters each hold a store as well, and serve the control topic to all 604 nodes. Their machines were much busier than another broker's.
