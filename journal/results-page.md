@@ -21,5 +21,5 @@ table is still copied by hand. The first release's reports lack those fields and
   1.63 s and the first 5.98 s, while four returns took 2.1 to 6.1 s. Starting JVMs on the same cores is the probable cause; it was not isolated.
 - The 25 s of one `trade` run was predicted: the expected delay was 23 s just before that loss. Its machine had 11% steal time on average.
   The run's other two losses took 1.7 s.
-- `job status` predicted the delay of `adaptive` within 30% in 4 of the 14 losses of `trade`.
+- `job status` predicted the delay of `adaptive` within 30% in 5 of the 14 losses of `trade`.
 - One `new-job` run at 49138a8 did not start, because another run held its ports.
