@@ -329,6 +329,7 @@ gateways and streams, repeated batches, and that every window becomes exact. Rem
 | a604a74 | two upgrades from 312b88b with open windows, one with an old disk and a kill during the migration | 15 | 105M | 1,520 (0) | 0 |
 | a604a74 | three machines with TLS: five partitions, three power losses | 8 | 87M | 1,074 (9) | 0 |
 | 91f9a6c | broker faults | 3 | 16M | 404 (0) | 0 |
+| 5a1e8d5 | three on one machine each: pauses and racks, kills and disks, and an interrupted upgrade | 22 | 147M | 1,667 (16) | 0 |
 
 Reading the code found [a voter that was ready without its blobs](voter-recovery.md#two-faults-found-in-review). That is fixed.
 
