@@ -102,6 +102,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Defective replicas in the simulation](replica-faults.md)
 - [An audit of the interface from outside](interface-audit.md)
 - [The release check](release-check.md)
+- [Generating the results page](results-page.md)
 
 ## Speed
 
