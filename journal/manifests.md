@@ -33,6 +33,9 @@ so a leaderless store can replace Kafka.
 - Failed notices were dropped as a mere optimization. With a long pane, the blocks then stay in the workers' memory until the seal, so they are sent again.
 - A manifest releases many held blocks at once, and a seal was exempt from the replay limit, so replay ignored its limit (`GeneratedQueriesIT`).
 - An independent review found that the adapted simulation oracle no longer checked the last open windows, and that a repair never got past a corrupt offset.
+- The ledger took the offset after a committed block as reached, but the block store reports one offset for all appends. If the sealing gateway froze before
+  its report while no later pane had rows, the next release voided every later commit, and the job answered 503 for good. `JavaClientIT` hung in 2 of 50 repetitions.
+  Only reported offsets count now.
 - Manifests were repeated for ever for a job with no workers. They now wait for a primary.
 
 ## What verification costs

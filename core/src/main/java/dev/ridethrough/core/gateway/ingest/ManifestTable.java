@@ -104,8 +104,9 @@ final class ManifestTable {
                     (logPartition, range) -> {
                       openEntry(series, logPartition, range.firstOffset())
                           .addRange(range.firstSequence(), range.endSequence());
+                      // A log that reports one offset for all appends never reaches a later one.
                       endOffsets[logPartition] =
-                          Math.max(endOffsets[logPartition], range.endOffset());
+                          Math.max(endOffsets[logPartition], range.endOffset() - 1);
                     }));
   }
 

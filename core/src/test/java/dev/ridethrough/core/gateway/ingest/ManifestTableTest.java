@@ -42,6 +42,15 @@ class ManifestTableTest {
   }
 
   @Test
+  void admitsBlocksAfterReleaseIfLogReportsOneOffsetForAllAppends() {
+    table.addBlocks(createBlock(FIRST_PANE, 0, 1));
+    table.addClose(0, 1_000);
+    table.releasePanes(1_000);
+
+    assertThat(table.isTrimmed(createBlock(SECOND_PANE, 0, 1))).isFalse();
+  }
+
+  @Test
   void createsNoManifestOfReleasedPane() {
     table.addBlocks(createBlock(FIRST_PANE, 0, 0));
     table.addBlocks(createBlock(SECOND_PANE, 0, 1));
