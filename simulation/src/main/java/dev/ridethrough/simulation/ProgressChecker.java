@@ -10,6 +10,7 @@ import dev.ridethrough.core.node.Log.OffsetRange;
 import dev.ridethrough.simulation.client.JobDriver;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.StoredPartition;
+import dev.ridethrough.simulation.fault.BrokerFleet;
 import dev.ridethrough.simulation.fault.Fleet;
 import dev.ridethrough.simulation.fault.Machine;
 import java.util.Collections;
@@ -21,7 +22,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a simulation whose faults have ended until the cluster has recovered completely. */
-record ProgressChecker(SimulatedCluster cluster, Fleet fleet, List<JobDriver> jobs) {
+record ProgressChecker(
+    SimulatedCluster cluster, Fleet fleet, BrokerFleet brokers, List<JobDriver> jobs) {
   /** The time that P3 allows from a recovery to the exact results. */
   private static final long TIMEOUT_MILLIS = 300_000;
 
@@ -38,6 +40,7 @@ record ProgressChecker(SimulatedCluster cluster, Fleet fleet, List<JobDriver> jo
     long deadlineMillis = Collections.max(jobDeadlines);
     waitUntilDone(() -> continueShutdown(jobDeadlines), deadlineMillis);
     waitUntilDone(this::findAbsentMember, deadlineMillis);
+    waitUntilDone(brokers::findIncompleteBroker, deadlineMillis);
     boolean checksCleanup = cluster.getScheduler().drawBoolean(CLEANUP_CHECK_PROBABILITY);
     for (JobState job : fleet.getClusterState().listJobs()) {
       waitUntilDone(() -> findOpenRecovery(job), deadlineMillis);
@@ -132,7 +135,7 @@ record ProgressChecker(SimulatedCluster cluster, Fleet fleet, List<JobDriver> jo
         return partition + " does not exist";
       }
       OffsetRange range = stored.getOffsetRange();
-      if (range.endOffset() > 0
+      if (range.endOffset() > range.startOffset()
           && stored.getRecord(range.startOffset()).timestampMillis() < floorMillis) {
         return "%s is not trimmed: %s".formatted(partition, range);
       }

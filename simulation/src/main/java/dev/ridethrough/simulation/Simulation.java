@@ -7,9 +7,11 @@ import dev.ridethrough.simulation.check.RunReport;
 import dev.ridethrough.simulation.client.JobDriver;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.simulation.fault.BrokerFleet;
 import dev.ridethrough.simulation.fault.FaultInjector;
 import dev.ridethrough.simulation.fault.FaultProfile;
 import dev.ridethrough.simulation.fault.Fleet;
+import dev.ridethrough.simulation.workload.Draws;
 import dev.ridethrough.simulation.workload.JobSpec;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -27,6 +29,7 @@ public final class Simulation {
   private static final int LARGEST_WORKER_COUNT = 1_000;
   private static final int RACK_SIZE = 20;
   private static final int MAX_TRACED_RECORD_BYTES = 300;
+  private static final long START_TIMEOUT_MILLIS = 10_000;
 
   /**
    * The outcome of one seed.
@@ -45,6 +48,7 @@ public final class Simulation {
   private final RandomGenerator random;
   private final RunReport report;
   private final int workerCount;
+  private final BrokerFleet brokers;
   private final Fleet fleet;
   private final List<JobDriver> jobs = new ArrayList<>();
 
@@ -55,9 +59,20 @@ public final class Simulation {
     report = new RunReport(scheduler, trace);
     workerCount = fixedWorkerCount == null ? drawWorkerCount() : fixedWorkerCount;
     int rackCount = Math.max(workerCount / RACK_SIZE, random.nextInt(1, 5));
+    brokers =
+        new BrokerFleet(
+            cluster, usesBrokers(seed) ? Draws.drawElement(random, 1, 3, 3, 3, 3, 3, 4, 5) : 0);
     fleet = new Fleet(cluster, rackCount, random.nextInt(1, 4), workerCount);
-    report.traceEvent(() -> "%s in %d racks".formatted(fleet.listMachines(), rackCount));
+    report.traceEvent(
+        () -> "%s in %d racks, brokers=%s".formatted(fleet.listMachines(), rackCount, brokers));
     cluster.getBroker().addAppendListener(this::traceControlRecord);
+  }
+
+  /**
+   * Returns whether {@code seed} runs on the production brokers instead of the model of the log.
+   */
+  public static boolean usesBrokers(long seed) {
+    return Math.floorMod(seed, 4) == 2;
   }
 
   /** Runs {@code seed}, with a random number of workers unless {@code workerCount} is given. */
@@ -67,7 +82,8 @@ public final class Simulation {
     Throwable failure = null;
     try {
       simulation.runFaults();
-      new ProgressChecker(simulation.cluster, simulation.fleet, simulation.jobs).checkProgress();
+      new ProgressChecker(simulation.cluster, simulation.fleet, simulation.brokers, simulation.jobs)
+          .checkProgress();
     } catch (RuntimeException | AssertionError | StackOverflowError cause) {
       failure = cause;
     }
@@ -90,9 +106,13 @@ public final class Simulation {
   }
 
   private void runFaults() {
-    FaultProfile profile = FaultProfile.drawProfile(random, workerCount < RACK_SIZE);
+    FaultProfile profile =
+        FaultProfile.drawProfile(random, workerCount < RACK_SIZE, brokers.isReplicated());
 
     report.traceEvent(profile::toString);
+    if (profile.scope() != FaultProfile.Scope.EVERYTHING) {
+      scheduler.runUntil(() -> brokers.findIncompleteBroker() == null, START_TIMEOUT_MILLIS);
+    }
     // A job usually finds its workers, and otherwise they join while it runs.
     scheduler.runFor(
         profile.scope() != FaultProfile.Scope.EVERYTHING || random.nextInt(4) > 0 ? 200 : 0);
@@ -104,7 +124,7 @@ public final class Simulation {
       }
     }
     scheduler.runFor(random.nextLong(3_000));
-    FaultInjector injector = new FaultInjector(cluster, fleet, profile, report);
+    FaultInjector injector = new FaultInjector(cluster, fleet, brokers, profile, report);
     injector.startFaults();
     scheduler.runFor(profile.durationMillis());
     injector.stopFaults();

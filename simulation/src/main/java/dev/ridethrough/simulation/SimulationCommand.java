@@ -10,12 +10,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -44,6 +47,9 @@ public final class SimulationCommand implements Callable<Integer> {
 
   @Option(names = "--seed", description = "Runs only this seed, and prints its trace.")
   private @Nullable Long tracedSeed;
+
+  @Option(names = "--brokers-only", description = "Skips the seeds that use the model of the log.")
+  private boolean skipsModelSeeds;
 
   @Option(names = "--workers", description = "The number of workers. By default it is random.")
   private @Nullable Integer workerCount;
@@ -92,13 +98,17 @@ public final class SimulationCommand implements Callable<Integer> {
   }
 
   private void runSeeds(PrintWriter output) throws InterruptedException, ExecutionException {
-    AtomicLong nextIndex = new AtomicLong();
+    Queue<Long> seeds =
+        LongStream.iterate(firstSeed, seed -> seed + 1)
+            .filter(seed -> !skipsModelSeeds || Simulation.usesBrokers(seed))
+            .limit(seedCount)
+            .boxed()
+            .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
     Runnable runner =
         () -> {
-          long index = nextIndex.getAndIncrement();
-          while (index < seedCount
-              && addOutcome(Simulation.runSeed(firstSeed + index, workerCount, null), output)) {
-            index = nextIndex.getAndIncrement();
+          Long seed = seeds.poll();
+          while (seed != null && addOutcome(Simulation.runSeed(seed, workerCount, null), output)) {
+            seed = seeds.poll();
           }
         };
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {

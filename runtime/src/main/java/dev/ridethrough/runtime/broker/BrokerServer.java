@@ -1,14 +1,12 @@
 package dev.ridethrough.runtime.broker;
 
+import dev.ridethrough.broker.StoreServer;
 import dev.ridethrough.broker.disk.Disk;
 import dev.ridethrough.broker.disk.FileDisk;
 import dev.ridethrough.broker.disk.ThreadDiskQueue;
 import dev.ridethrough.broker.ordered.BrokerMetadata;
-import dev.ridethrough.broker.ordered.OrderedClient;
 import dev.ridethrough.broker.ordered.OrderedServer;
 import dev.ridethrough.broker.store.BlockStore;
-import dev.ridethrough.broker.store.StoreEnvironment;
-import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.runtime.config.BrokerPorts;
@@ -86,19 +84,12 @@ public final class BrokerServer {
   public void startServer(SenderFilter senderFilter) throws IOException {
     OrderedServer orderedServer =
         createOrderedServer(new LoopTransport(transport, raftLoop, senderFilter));
-    Transport storeTransport = new LoopTransport(transport, storeLoop, senderFilter);
-    OrderedClient client =
-        new OrderedClient(
-            BrokerPorts.listTransportAddresses(config),
-            new SystemClock(),
-            createRandom(),
-            storeTransport);
-    BlockStore store = createStore(storeTransport, client);
+    StoreServer store = createStore(new LoopTransport(transport, storeLoop, senderFilter));
     raftLoop.startAgent(orderedServer);
     storeLoop.startAgent(
         () -> {
-          metadata = client.getMetadata();
-          return store.doWork() + client.doWork();
+          metadata = store.getOrderedClient().getMetadata();
+          return store.doWork();
         });
 
     Supplier<BrokerStatus> statusSupplier =
@@ -135,21 +126,16 @@ public final class BrokerServer {
             witness == null ? null : new FileDisk(witness)));
   }
 
-  private BlockStore createStore(Transport storeTransport, OrderedClient client)
-      throws IOException {
+  private StoreServer createStore(Transport storeTransport) throws IOException {
     Disk disk = new FileDisk(files.dataDirectory().resolve("blocks"));
-    MemoryPool memory =
-        new MemoryPool(MemoryPool.computeCapacityBytes(Runtime.getRuntime().maxMemory()));
-    BlockStore store =
-        new BlockStore(
-            BlockStore.Config.createDefault(config.id()),
-            new StoreEnvironment(
-                new SystemClock(), createRandom(), storeTransport, memory, client::getMetadata),
-            threadName -> new ThreadDiskQueue(threadName, disk, storeLoop));
-    store.setReleaseHandler(
-        (topic, partitionIndex, stores) ->
-            client.releaseEarlierStores(topic, partitionIndex, stores, Callback.ignoreOutcome()));
-    return store;
+    return new StoreServer(
+        BlockStore.Config.createDefault(config.id()),
+        BrokerPorts.listTransportAddresses(config),
+        new SystemClock(),
+        createRandom(),
+        storeTransport,
+        new MemoryPool(MemoryPool.computeCapacityBytes(Runtime.getRuntime().maxMemory())),
+        threadName -> new ThreadDiskQueue(threadName, disk, storeLoop));
   }
 
   private static <T> T readState(EventLoop eventLoop, Supplier<T> reader) {

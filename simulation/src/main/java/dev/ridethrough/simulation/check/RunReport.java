@@ -12,6 +12,7 @@ public final class RunReport {
   /** A kind of event. */
   public enum Counter {
     FAULT,
+    BROKER_FAULT,
     ACKNOWLEDGED_ROW,
     REJECTED_ROW,
     UNKNOWN_REPLY,

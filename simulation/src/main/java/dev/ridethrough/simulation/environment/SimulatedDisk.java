@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A disk in memory that outlives processes. It tears, loses and corrupts writes on request. */
 public final class SimulatedDisk implements Disk {
+  public static final long DEFAULT_CAPACITY_BYTES = 1L << 40;
+
   /** Smaller than a real sector, so that small writes tear too. */
   private static final int SECTOR_BYTES = 64;
 
@@ -46,7 +48,7 @@ public final class SimulatedDisk implements Disk {
   private final Scheduler scheduler;
   private final Map<String, StoredFile> files = new TreeMap<>();
   private final Map<String, StoredFile> unsyncedDeletions = new TreeMap<>();
-  private long capacityBytes = 1L << 40;
+  private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private long extraLatencyMicros;
   private double lostWriteProbability;
   private double errorProbability;

@@ -99,8 +99,7 @@ public final class SimulatedLog implements Log {
 
   private LogCursor openReplicaCursor(
       LogPartition partition, int replicaIndex, long offset, ReadClass readClass) {
-    boolean replaysInput =
-        readClass == ReadClass.REPLAY && process.getIdentity().role() == NodeIdentity.Role.WORKER;
+
     return new SimulatedCursor(
         scheduler,
         broker,
@@ -108,10 +107,31 @@ public final class SimulatedLog implements Log {
         partition,
         replicaIndex,
         offset,
-        () ->
-            blockedReadClasses.contains(readClass)
-                || blockedReadPartitions.contains(partition)
-                || (replaysInput && broker.isReplayBlocked()));
+        () -> isReadBlocked(partition, readClass));
+  }
+
+  boolean isReadBlocked(LogPartition partition, ReadClass readClass) {
+    boolean replaysInput =
+        readClass == ReadClass.REPLAY && process.getIdentity().role() == NodeIdentity.Role.WORKER;
+    return blockedReadClasses.contains(readClass)
+        || blockedReadPartitions.contains(partition)
+        || (replaysInput && broker.isReplayBlocked());
+  }
+
+  /**
+   * Returns whether requests for {@code partition} are blocked, and if so lets {@code callback}
+   * time out.
+   */
+  <T> boolean failIfBlocked(LogPartition partition, Callback<T> callback) {
+    boolean isBlocked = isRequestBlocked(partition);
+    if (isBlocked) {
+      new Request<>(partition, () -> null, callback).sendRequest(0);
+    }
+    return isBlocked;
+  }
+
+  private boolean isRequestBlocked(LogPartition partition) {
+    return requestsBlocked || isUnreachable.test(partition);
   }
 
   @Override
@@ -211,7 +231,7 @@ public final class SimulatedLog implements Log {
     }
 
     private void runRequest() {
-      if (!requestsBlocked && !isUnreachable.test(partition) && broker.isAvailable(partition)) {
+      if (!isRequestBlocked(partition) && broker.isAvailable(partition)) {
         T result = operation.get();
         scheduleWithTimeout(
             broker.getConditions().drawLatencyMicros(scheduler),

@@ -1,9 +1,11 @@
 package dev.ridethrough.simulation.environment;
 
+import dev.ridethrough.broker.BrokerLog;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
@@ -12,6 +14,7 @@ import dev.ridethrough.core.node.Transport;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -40,6 +43,7 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
   private final Queue<Runnable> inbox = new ArrayDeque<>();
   private final MemoryPool memory = new MemoryPool(MemoryPool.computeCapacityBytes(Long.MAX_VALUE));
   private final Map<String, Long> byteCountsByKind = new HashMap<>();
+  private final @Nullable BrokerLog brokerLog;
   private final A agent;
   private boolean alive = true;
   private boolean stepScheduled;
@@ -47,17 +51,33 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
   private long inputRecordNanos = MESSAGE_NANOS;
   private long heapBytes = Long.MAX_VALUE;
 
+  /** With no {@code brokerAddresses}, the agent uses the model of the log. */
   SimulatedProcess(
-      SimulatedCluster cluster, NodeIdentity identity, Function<NodeEnvironment, A> agentFactory) {
+      SimulatedCluster cluster,
+      NodeIdentity identity,
+      List<String> brokerAddresses,
+      Function<NodeEnvironment, A> agentFactory) {
     this.scheduler = cluster.getScheduler();
     this.network = cluster.getNetwork();
     this.identity = identity;
     clock = new SimulatedClock(scheduler);
     log = new SimulatedLog(scheduler, cluster.getBroker(), this);
+    brokerLog =
+        brokerAddresses.isEmpty()
+            ? null
+            : new BrokerLog(
+                brokerAddresses,
+                identity.rack(),
+                clock,
+                scheduler.getRandom().split(),
+                this,
+                memory);
+    Log agentLog =
+        brokerLog == null ? log : new ObservedBrokerLog(brokerLog, this, cluster.getBroker());
     agent =
         agentFactory.apply(
             new NodeEnvironment(
-                identity, clock, scheduler.getRandom().split(), log, this, this, memory));
+                identity, clock, scheduler.getRandom().split(), agentLog, this, this, memory));
     scheduler.scheduleMicros(
         scheduler.getRandom().nextLong(IDLE_INTERVAL_MICROS), this::runIdleStep);
   }
@@ -217,6 +237,10 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
     }
   }
 
+  private int runDutyCycle() {
+    return agent.doWork() + (brokerLog == null ? 0 : brokerLog.doWork());
+  }
+
   private void runStep() {
     if (clock.getRemainingWorkMicros() > 0) {
       requestStep(clock.getRemainingWorkMicros());
@@ -226,13 +250,13 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
     if (resumeMicros != 0 && isRunning()) {
       resumeMicros = 0;
       if (scheduler.drawBoolean(0.5)) {
-        agent.doWork();
+        runDutyCycle();
       }
     }
     while (isRunning() && !inbox.isEmpty()) {
       inbox.remove().run();
     }
-    if (isRunning() && agent.doWork() > 0) {
+    if (isRunning() && runDutyCycle() > 0) {
       requestStep(BUSY_INTERVAL_MICROS);
     }
     if (memory.getReservedBytes() > heapBytes) {

@@ -97,6 +97,15 @@ public final class StoredPartition {
     appendWaiters.add(action);
   }
 
+  /**
+   * Trims the records that precede the first one with a timestamp of at least {@code timeMillis}.
+   */
+  void trimBeforeTime(long timeMillis) {
+    while (startOffset < records.size() && getRecord(startOffset).timestampMillis() < timeMillis) {
+      trimBefore(startOffset + 1);
+    }
+  }
+
   public long trimBefore(long offset) {
     if (offset > records.size()) {
       throw new IllegalArgumentException(

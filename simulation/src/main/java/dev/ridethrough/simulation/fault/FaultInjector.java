@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Starts random faults, which may overlap, and ends each after a random time. */
 public final class FaultInjector {
@@ -32,6 +33,21 @@ public final class FaultInjector {
 
   private static final int BURST_RECORD_COUNT = 2_100;
 
+  /**
+   * The faults of the log's model. On the production brokers, each stands for a random fault of
+   * theirs.
+   */
+  private static final Set<FaultKind> MODEL_KINDS =
+      EnumSet.of(
+          FaultKind.UNRELIABLE_LOG,
+          FaultKind.PARTIAL_APPENDS,
+          FaultKind.DAMAGED_REPLICA,
+          FaultKind.LOG_OUTAGE,
+          FaultKind.FULL_DISK,
+          FaultKind.STALE_LEADER,
+          FaultKind.BROKER_CLOCK_JUMP,
+          FaultKind.LATE_DUPLICATES);
+
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final SimulatedBroker broker;
@@ -39,12 +55,18 @@ public final class FaultInjector {
   private final Fleet fleet;
   private final FaultProfile profile;
   private final RunReport report;
+  private final BrokerFleet brokers;
+  private final @Nullable BrokerFaults brokerFaults;
   private final List<Runnable> repairs = new ArrayList<>();
   private boolean stopped;
   private boolean draining;
 
   public FaultInjector(
-      SimulatedCluster cluster, Fleet fleet, FaultProfile profile, RunReport report) {
+      SimulatedCluster cluster,
+      Fleet fleet,
+      BrokerFleet brokers,
+      FaultProfile profile,
+      RunReport report) {
     this.cluster = cluster;
     this.scheduler = cluster.getScheduler();
     this.broker = cluster.getBroker();
@@ -52,6 +74,11 @@ public final class FaultInjector {
     this.fleet = fleet;
     this.profile = profile;
     this.report = report;
+    this.brokers = brokers;
+    brokerFaults =
+        brokers.listMachines().isEmpty()
+            ? null
+            : new BrokerFaults(cluster, brokers, random, report);
   }
 
   public void startFaults() {
@@ -87,10 +114,33 @@ public final class FaultInjector {
   private void injectFault() {
     FaultKind kind = Draws.drawFromList(random, profile.kinds());
     long durationMillis = profile.drawFaultMillis(random);
-    List<Machine<?>> victims = drawVictims();
     report.addCount(RunReport.Counter.FAULT, 1);
+    if (brokerFaults != null && MODEL_KINDS.contains(kind)) {
+      scheduleRepair(
+          brokerFaults.startFault(durationMillis, profile.scope() == Scope.ONE_BROKER),
+          durationMillis);
+      return;
+    }
+    List<Machine<?>> victims = drawVictims();
     report.traceEvent(() -> "%s for %d ms, victims=%s".formatted(kind, durationMillis, victims));
-    Runnable repair = startFault(kind, victims, durationMillis);
+    scheduleRepair(startFault(kind, victims, durationMillis), durationMillis);
+    if (brokerFaults != null && FaultProfile.CRASH_KINDS.contains(kind) && drawRackFault()) {
+      Set<String> racks =
+          victims.stream()
+              .map(machine -> machine.getProcess().getIdentity().rack())
+              .collect(Collectors.toSet());
+      scheduleRepair(brokerFaults.crashRacks(kind, racks, durationMillis), durationMillis);
+    }
+  }
+
+  /** Returns whether a crash also strikes the brokers in its victims' racks. */
+  private boolean drawRackFault() {
+    return profile.scope() == Scope.ONE_RACK
+        ? brokers.isReplicated()
+        : profile.scope() == Scope.EVERYTHING && random.nextBoolean();
+  }
+
+  private void scheduleRepair(Runnable repair, long durationMillis) {
     repairs.add(repair);
     scheduler.scheduleMillis(
         durationMillis,
@@ -133,9 +183,9 @@ public final class FaultInjector {
       case CLOCK_JUMP ->
           changeProcesses(
               victims,
-              each -> skewClock(each.getClock(), 86_400_000),
+              each -> skewClock(each.getClock(), 86_400_000, random),
               each -> each.getClock().setSkewMillis(0));
-      case BROKER_CLOCK_JUMP -> skewClock(broker.getClock(), 120_000);
+      case BROKER_CLOCK_JUMP -> skewClock(broker.getClock(), 120_000, random);
       case LATE_DUPLICATES -> runWithoutRepair(this::appendDuplicates);
     };
   }
@@ -313,7 +363,7 @@ public final class FaultInjector {
     return () -> broker.setStaleReadProbability(0);
   }
 
-  private Runnable skewClock(SimulatedClock clock, long maxSkewMillis) {
+  static Runnable skewClock(SimulatedClock clock, long maxSkewMillis, RandomGenerator random) {
     long skewMillis = Draws.drawLogUniform(random, maxSkewMillis / 1_000) * 1_000;
     clock.setSkewMillis(random.nextBoolean() ? skewMillis : -skewMillis);
     return () -> clock.setSkewMillis(0);

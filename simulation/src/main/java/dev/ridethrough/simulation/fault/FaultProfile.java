@@ -24,7 +24,9 @@ public record FaultProfile(
   public enum Scope {
     /** Workers drain, return and join. */
     PLANNED_CHANGES,
-    /** One rack of workers fails once, and returns. */
+    /** One production broker fails in any way, at any time. */
+    ONE_BROKER,
+    /** One rack of workers fails once, with any production brokers in it, and returns. */
     ONE_RACK,
     /**
      * One worker loses its link to another, to its input or to the results, until the faults end.
@@ -37,19 +39,29 @@ public record FaultProfile(
 
   private static final List<FaultKind> PLANNED_KINDS =
       List.of(FaultKind.DRAIN, FaultKind.NEW_WORKER);
-  private static final List<FaultKind> CRASH_KINDS =
+  static final List<FaultKind> CRASH_KINDS =
       List.of(FaultKind.KILL, FaultKind.POWER_LOSS, FaultKind.PAUSE);
   private static final List<FaultKind> LINK_KINDS =
       List.of(
           FaultKind.BROKEN_LINK, FaultKind.INPUT_DISCONNECTION, FaultKind.RESULTS_DISCONNECTION);
 
-  public static FaultProfile drawProfile(RandomGenerator random, boolean allowsLongRun) {
+  public static FaultProfile drawProfile(
+      RandomGenerator random, boolean allowsLongRun, boolean hasReplicatedBrokers) {
     // Long seeds reach what happens after 30 s of lag, and the longest reach the ledger's trim.
     boolean trimsLedger = allowsLongRun && random.nextInt(1_000) == 0;
     long timeScale = trimsLedger || (allowsLongRun && random.nextInt(25) == 0) ? 4 : 1;
     long gapMillis = timeScale * random.nextLong(400, 3_000);
     long faultMillis = timeScale * 16_000;
     long durationMillis = trimsLedger ? 1_200_000 : random.nextLong(5_000, timeScale * 24_000);
+    if (hasReplicatedBrokers && !trimsLedger && random.nextInt(6) == 0) {
+      return new FaultProfile(
+          Scope.ONE_BROKER,
+          List.of(FaultKind.LOG_OUTAGE),
+          false,
+          gapMillis,
+          faultMillis,
+          durationMillis);
+    }
     int percentile = trimsLedger ? 100 : random.nextInt(100);
     if (percentile < 3) {
       return new FaultProfile(
@@ -82,7 +94,7 @@ public record FaultProfile(
   /** Returns the limit for a live job. A throttled replay may make a result late or unavailable. */
   public DelayLimit getDelayLimit(boolean throttlesReplay) {
     return switch (scope) {
-      case PLANNED_CHANGES -> DelayLimit.USABLE;
+      case PLANNED_CHANGES, ONE_BROKER -> DelayLimit.USABLE;
       case ONE_RACK -> throttlesReplay ? DelayLimit.RECOVERY : DelayLimit.USABLE;
       case ONE_LINK -> throttlesReplay ? DelayLimit.RECOVERY : DelayLimit.USABLE_IN_RECOVERY;
       case WORKERS -> DelayLimit.RECOVERY;

@@ -1,0 +1,56 @@
+package dev.ridethrough.broker;
+
+import dev.ridethrough.broker.disk.DiskQueue;
+import dev.ridethrough.broker.ordered.OrderedClient;
+import dev.ridethrough.broker.store.BlockStore;
+import dev.ridethrough.broker.store.StoreEnvironment;
+import dev.ridethrough.broker.store.StoreStatus;
+import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.node.Transport;
+import java.util.List;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** A broker's {@link BlockStore}, and the client through which it follows Raft's metadata. */
+public final class StoreServer implements Agent {
+  private final OrderedClient client;
+  private final BlockStore store;
+
+  /**
+   * @param queueFactory returns a new queue on the store's disk, given a name for its thread
+   */
+  public StoreServer(
+      BlockStore.Config config,
+      List<String> bootstrapAddresses,
+      Clock clock,
+      RandomGenerator random,
+      Transport transport,
+      MemoryPool memory,
+      Function<String, DiskQueue> queueFactory) {
+    client = new OrderedClient(bootstrapAddresses, clock, random, transport);
+    store =
+        new BlockStore(
+            config,
+            new StoreEnvironment(clock, random, transport, memory, client::getMetadata),
+            queueFactory);
+    store.setReleaseHandler(
+        (topic, partitionIndex, stores) ->
+            client.releaseEarlierStores(topic, partitionIndex, stores, Callback.ignoreOutcome()));
+  }
+
+  public OrderedClient getOrderedClient() {
+    return client;
+  }
+
+  public StoreStatus getStatus() {
+    return store.getStatus();
+  }
+
+  @Override
+  public int doWork() {
+    return store.doWork() + client.doWork();
+  }
+}

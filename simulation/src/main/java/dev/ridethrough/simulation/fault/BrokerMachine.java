@@ -1,0 +1,143 @@
+package dev.ridethrough.simulation.fault;
+
+import dev.ridethrough.broker.StoreServer;
+import dev.ridethrough.broker.ordered.OrderedClient;
+import dev.ridethrough.broker.ordered.OrderedServer;
+import dev.ridethrough.broker.store.BlockStore;
+import dev.ridethrough.broker.store.StoreStatus;
+import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.simulation.environment.SimulatedDisk;
+import dev.ridethrough.simulation.environment.SimulatedProcess;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One broker's disks, and the latest process that runs the production servers on them. */
+final class BrokerMachine {
+  /** Small, so that a seed fills, reuses and compacts segments. */
+  private static final int SEGMENT_BYTES = 16 << 10;
+
+  private static final long RESERVED_DISK_BYTES = 4 << 10;
+
+  /** The two directories of a broker. */
+  record Disks(SimulatedDisk ordered, SimulatedDisk blocks) {
+    static Disks createEmpty(Scheduler scheduler) {
+      return new Disks(new SimulatedDisk(scheduler), new SimulatedDisk(scheduler));
+    }
+
+    Disks copyDisks() {
+      return new Disks(ordered.copyDisk(), blocks.copyDisk());
+    }
+
+    void forEachDisk(Consumer<SimulatedDisk> action) {
+      action.accept(ordered);
+      action.accept(blocks);
+    }
+  }
+
+  private record Servers(OrderedServer ordered, StoreServer store) implements Agent {
+    @Override
+    public int doWork() {
+      return ordered.doWork() + store.doWork();
+    }
+  }
+
+  private final SimulatedCluster cluster;
+  private final String id;
+  private final String rack;
+  private final List<String> bootstrapAddresses;
+  private Disks disks;
+  private SimulatedDisk volatileMemory;
+  private SimulatedProcess<Servers> process;
+
+  BrokerMachine(SimulatedCluster cluster, String id, String rack, List<String> bootstrapAddresses) {
+    this.cluster = cluster;
+    this.id = id;
+    this.rack = rack;
+    this.bootstrapAddresses = bootstrapAddresses;
+    disks = Disks.createEmpty(cluster.getScheduler());
+    volatileMemory = new SimulatedDisk(cluster.getScheduler());
+    process = cluster.startBrokerProcess(id, rack, this::createServers);
+  }
+
+  SimulatedProcess<?> getProcess() {
+    return process;
+  }
+
+  String getRack() {
+    return rack;
+  }
+
+  Disks getDisks() {
+    return disks;
+  }
+
+  OrderedClient getOrderedClient() {
+    return process.getAgent().store().getOrderedClient();
+  }
+
+  boolean isLeader() {
+    return process.isAlive() && process.getAgent().ordered().getStatus().isLeader();
+  }
+
+  /** Returns null if the broker is ready and lacks no copy, and otherwise its state. */
+  @Nullable String describeIncompleteState() {
+    OrderedServer.ServerStatus ordered = process.getAgent().ordered().getStatus();
+    StoreStatus store = process.getAgent().store().getStatus();
+    return ordered.isReady()
+            && ordered.missingBlobCount() == 0
+            && store.isCaughtUp()
+            && store.missingEntryCount() == 0
+        ? null
+        : "%s has not caught up: %s, %s".formatted(id, ordered, store);
+  }
+
+  void cutPower() {
+    process.cutPower();
+    disks.forEachDisk(SimulatedDisk::cutPower);
+    volatileMemory = new SimulatedDisk(cluster.getScheduler());
+  }
+
+  /** Cuts the power, and makes the next process use {@code newDisks}. */
+  void replaceDisks(Disks newDisks) {
+    cutPower();
+    disks = newDisks;
+  }
+
+  void restartIfDead() {
+    if (!process.isAlive()) {
+      process = cluster.startBrokerProcess(id, rack, this::createServers);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return id;
+  }
+
+  private Servers createServers(NodeEnvironment node) {
+    SimulatedProcess<?> owner = (SimulatedProcess<?>) node.transport();
+    return new Servers(
+        new OrderedServer(
+            new OrderedServer.Config(
+                id, node.identity().address(), rack, bootstrapAddresses, false),
+            node.clock(),
+            node.random(),
+            owner,
+            new OrderedServer.Storage(
+                disks.ordered().createQueue(owner),
+                disks.ordered().createQueue(owner),
+                volatileMemory)),
+        new StoreServer(
+            new BlockStore.Config(id, SEGMENT_BYTES, RESERVED_DISK_BYTES),
+            bootstrapAddresses,
+            node.clock(),
+            node.random(),
+            owner,
+            node.memory(),
+            _ -> disks.blocks().createQueue(owner)));
+  }
+}
