@@ -209,7 +209,7 @@ public final class PreparedInput implements Closeable {
         && paneCount < MAX_BATCH_PANES) {
       FileRecord record = sorted.next();
       if (record.timeMillis() >= paneEndMillis) {
-        paneEndMillis = plan.getPaneStart(record.timeMillis()) + plan.paneMillis();
+        paneEndMillis = plan.createPaneLayout().getPaneEnd(record.timeMillis());
         paneCount++;
       }
       records.add(record);

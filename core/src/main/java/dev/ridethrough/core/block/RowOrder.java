@@ -1,6 +1,7 @@
 package dev.ridethrough.core.block;
 
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.PaneLayout;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 
@@ -20,12 +21,12 @@ record RowOrder(int[] rows, int[] partitions, int[] paneEnds) {
     Partitioner.computePartitions(keys, validRows, partitionCount, partitions);
     int[] byPartition = sortByBucket(validRows, partitions, new int[partitionCount]);
     ValueRange times = batch.computeEventTimeRange();
-    if (validRows.length > 0
-        && plan.getPaneStart(times.minimum()) == plan.getPaneStart(times.maximum())) {
+    PaneLayout panes = plan.createPaneLayout();
+    if (validRows.length > 0 && times.maximum() < panes.getPaneEnd(times.minimum())) {
       return new RowOrder(byPartition, partitions, new int[] {validRows.length});
     }
     int[] paneIndexes = new int[batch.getRowCount()];
-    int[] paneEnds = new int[indexPanes(plan, batch, validRows, paneIndexes)];
+    int[] paneEnds = new int[indexPanes(panes, batch, validRows, paneIndexes)];
     return new RowOrder(sortByBucket(byPartition, paneIndexes, paneEnds), partitions, paneEnds);
   }
 
@@ -49,15 +50,16 @@ record RowOrder(int[] rows, int[] partitions, int[] paneEnds) {
   }
 
   /** Stores each row's pane as its rank among the batch's panes, and returns the pane count. */
-  private static int indexPanes(JobPlan plan, RowBatch batch, int[] rows, int[] paneIndexes) {
+  private static int indexPanes(PaneLayout panes, RowBatch batch, int[] rows, int[] paneIndexes) {
     Long2IntOpenHashMap arrivalIndexes = new Long2IntOpenHashMap();
-    long paneMillis = plan.paneMillis();
-    long paneStartMillis = -paneMillis;
+    long paneStartMillis = 0;
+    long paneMillis = 0;
     int arrivalIndex = 0;
     for (int row : rows) {
       long timeMillis = batch.getEventTimeMillis(row);
       if (Long.compareUnsigned(timeMillis - paneStartMillis, paneMillis) >= 0) {
-        paneStartMillis = plan.getPaneStart(timeMillis);
+        paneStartMillis = panes.getPaneStart(timeMillis);
+        paneMillis = panes.getPaneEnd(timeMillis) - paneStartMillis;
         arrivalIndexes.putIfAbsent(paneStartMillis, arrivalIndexes.size());
         arrivalIndex = arrivalIndexes.get(paneStartMillis);
       }

@@ -1,7 +1,7 @@
 package dev.ridethrough.core.block;
 
 /**
- * The close of every pane before {@code timeMillis}, a multiple of the pane size.
+ * The close of every pane before {@code timeMillis}, a pane boundary.
  *
  * @param closedAtMillis the ledger's append time of the close
  */

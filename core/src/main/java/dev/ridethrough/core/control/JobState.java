@@ -117,8 +117,10 @@ public final class JobState {
         IntStream.range(0, finishedEnds.size())
             .mapToLong(
                 index ->
-                    WindowEnds.findFirstAbsentEnd(getWindow(index), finishedEnds.get(index))
-                        - getWindow(index).sizeMillis())
+                    getWindow(index)
+                        .getStart(
+                            WindowEnds.findFirstAbsentEnd(
+                                getWindow(index), finishedEnds.get(index))))
             .min()
             .orElseThrow());
   }

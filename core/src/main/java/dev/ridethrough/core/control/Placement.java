@@ -2,6 +2,7 @@ package dev.ridethrough.core.control;
 
 import dev.ridethrough.core.control.JobState.Phase;
 import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.WindowSpec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -55,14 +56,18 @@ record Placement(
    * its result.
    */
   private boolean isNearWindowEnd(JobState job) {
-    long sizeMillis = job.getPlan().getLongestWindowMillis();
+    WindowSpec window = job.getPlan().findLongestWindow();
+    long sizeMillis = window.sizeMillis();
+    long sliceIndex = window.getSliceIndex(timeMillis);
+    long startMillis =
+        window.getSliceBoundary(sliceIndex - Math.floorMod(sliceIndex, window.getSliceCount()));
     long resultMillis =
         Math.min(
             job.getPlan().source().watermarkDelayMillis() + RESULT_MARGIN_MILLIS, sizeMillis / 8);
     return job.isLive()
         && sizeMillis > job.getPlan().paneMillis()
-        && (timeMillis % sizeMillis < resultMillis
-            || sizeMillis - timeMillis % sizeMillis
+        && (timeMillis - startMillis < resultMillis
+            || window.getFirstEndStartingFrom(startMillis) - timeMillis
                 < Math.min(STANDBY_FREEZE_MILLIS, sizeMillis * 3 / 4));
   }
 

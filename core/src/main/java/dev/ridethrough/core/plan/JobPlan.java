@@ -1,6 +1,7 @@
 package dev.ridethrough.core.plan;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A planned job. It is immutable, and is stored as JSON in the control topic.
  *
- * @param paneMillis the greatest common divisor of all window sizes and slides
+ * @param paneMillis the greatest common divisor of all slides. With window offsets or time zones it
+ *     is only an estimate of a pane's length; see {@link PaneLayout}.
  * @param lifetime null for a job that runs until it is deleted
  */
 public record JobPlan(
@@ -55,22 +57,31 @@ public record JobPlan(
   public long getLastWindowEnd(long timeMillis) {
     long endMillis = 0;
     for (QueryPlan query : queries) {
-      long slideMillis = query.window().slideMillis();
-      endMillis = Math.max(endMillis, timeMillis / slideMillis * slideMillis);
+      endMillis = Math.max(endMillis, query.window().getSliceStart(timeMillis));
     }
     return endMillis;
   }
 
   @JsonIgnore
   public long getLongestWindowMillis() {
-    return queries.stream()
-        .mapToLong(query -> query.window().sizeMillis())
-        .max()
-        .orElse(paneMillis);
+    return findLongestWindow().sizeMillis();
   }
 
-  /** Returns the start of the pane that contains {@code timeMillis}. */
+  public WindowSpec findLongestWindow() {
+    return queries.stream()
+        .map(QueryPlan::window)
+        .max(Comparator.comparingLong(WindowSpec::sizeMillis))
+        .orElseGet(() -> new WindowSpec(paneMillis, paneMillis));
+  }
+
+  public PaneLayout createPaneLayout() {
+    return PaneLayout.fromQueries(paneMillis, queries);
+  }
+
+  /**
+   * Returns the start of the pane that contains {@code timeMillis}. A loop should keep a layout.
+   */
   public long getPaneStart(long timeMillis) {
-    return Math.floorDiv(timeMillis, paneMillis) * paneMillis;
+    return createPaneLayout().getPaneStart(timeMillis);
   }
 }

@@ -7,28 +7,28 @@ import java.util.TreeMap;
 
 /**
  * Converts between sets of panes and sets of windows. In a set of windows, the window that ends at
- * {@code e} is the range {@code (e - slide, e]}, so that consecutive windows form one range however
- * many of them are empty.
+ * {@code e} is the range {@code (previous end, e]}, so that consecutive windows form one range
+ * however many of them are empty.
  */
 public final class WindowEnds {
   private WindowEnds() {}
 
   /** Returns the set of windows that end from {@code firstEndMillis} to {@code lastEndMillis}. */
   public static TimeRanges createEnds(WindowSpec window, long firstEndMillis, long lastEndMillis) {
-    return TimeRanges.of(firstEndMillis - window.slideMillis() + 1, lastEndMillis + 1);
+    return TimeRanges.of(window.getPreviousEnd(firstEndMillis) + 1, lastEndMillis + 1);
   }
 
   /** Returns the panes of the window that ends at {@code endMillis}. */
   public static TimeRanges getPanes(WindowSpec window, long endMillis) {
-    return TimeRanges.of(Math.max(0, endMillis - window.sizeMillis()), endMillis);
+    return TimeRanges.of(window.getFirstPaneStart(endMillis), endMillis);
   }
 
   /** Returns the panes of all windows in {@code ends}. */
   public static TimeRanges getPanes(WindowSpec window, TimeRanges ends) {
     TimeRanges panes = TimeRanges.EMPTY;
     for (TimeRange range : ends.ranges()) {
-      long startMillis = window.getFirstEnd(range.startMillis() - 1) - window.sizeMillis();
-      panes = panes.addRanges(TimeRanges.of(Math.max(0, startMillis), range.endMillis() - 1));
+      long startMillis = window.getFirstPaneStart(window.getFirstEnd(range.startMillis() - 1));
+      panes = panes.addRanges(TimeRanges.of(startMillis, range.endMillis() - 1));
     }
     return panes;
   }
@@ -39,9 +39,9 @@ public final class WindowEnds {
     for (TimeRange range : panes.ranges()) {
       long firstEndMillis =
           range.startMillis() == 0
-              ? window.slideMillis()
-              : window.getFirstEnd(range.startMillis() + window.sizeMillis() - 1);
-      long lastEndMillis = window.getFirstEnd(range.endMillis()) - window.slideMillis();
+              ? window.getFirstEnd(0)
+              : window.getFirstEndStartingFrom(range.startMillis());
+      long lastEndMillis = window.getSliceStart(range.endMillis());
       ends = ends.addRanges(createEnds(window, firstEndMillis, lastEndMillis));
     }
     return ends;

@@ -30,9 +30,9 @@ record InputRow(
   /** Returns a reader of the input that {@code column} refers to. */
   static CompiledExpression<InputRow> compileColumn(QueryPlan query, ColumnReference column) {
     Input input = query.output().inputs().get(column.index());
-    long sizeMillis = query.window().sizeMillis();
+
     return switch (input.kind()) {
-      case WINDOW_START -> row -> BigDecimal.valueOf(row.windowEndMillis - sizeMillis);
+      case WINDOW_START -> row -> BigDecimal.valueOf(query.window().getStart(row.windowEndMillis));
       case WINDOW_END -> row -> BigDecimal.valueOf(row.windowEndMillis);
       case KEY -> row -> row.readKey(input.index(), column.type());
       case VALUE -> row -> row.readValue(input, column.type());

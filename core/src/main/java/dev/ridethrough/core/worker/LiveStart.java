@@ -33,7 +33,7 @@ final class LiveStart {
       WindowSpec window = operator.window();
       TimeRanges finishedEnds = finished.getEnds(operator.index());
       long endMillis = window.getFirstEnd(finishedEnds.findFirstAbsent(recentMillis) - 1);
-      startMillis = Math.min(startMillis, endMillis - paneMillis);
+      startMillis = Math.min(startMillis, job.getPlan().getPaneStart(endMillis - 1));
     }
     return Math.max(job.findInputFloorMillis(), startMillis);
   }

@@ -1,6 +1,8 @@
 package dev.ridethrough.core.worker;
 
 import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.plan.PaneLayout;
+import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
@@ -17,13 +19,13 @@ final class ReplayPause {
 
   private final long paneMillis;
   private final long watermarkDelayMillis;
-  private final List<WindowSpec> windows;
+  private final PaneLayout closes;
   private long catchUpDeadlineMillis = Long.MAX_VALUE;
 
   ReplayPause(long paneMillis, long watermarkDelayMillis, List<WindowSpec> windows) {
     this.paneMillis = paneMillis;
     this.watermarkDelayMillis = watermarkDelayMillis;
-    this.windows = windows;
+    closes = new PaneLayout(windows);
   }
 
   /**
@@ -47,15 +49,14 @@ final class ReplayPause {
   private boolean isPausedForClose(long nowEpochMillis, Supplier<TimeRanges> missingPanes) {
     long marginMillis = Math.min(MAX_MARGIN_MILLIS, paneMillis / 10);
     long shiftedMillis = nowEpochMillis - watermarkDelayMillis + marginMillis;
-    long phaseMillis = Math.floorMod(shiftedMillis, paneMillis);
-    long endMillis = shiftedMillis - phaseMillis;
-    if (phaseMillis >= 2 * marginMillis || endMillis <= 0) {
+    long endMillis = closes.getPaneStart(shiftedMillis);
+    if (shiftedMillis - endMillis >= 2 * marginMillis || endMillis <= 0) {
       return false;
     }
     TimeRanges missing = missingPanes.get();
-    return windows.stream()
+    return closes.windows().stream()
         .filter(window -> window.getFirstEnd(endMillis - 1) == endMillis)
-        .map(window -> TimeRanges.of(Math.max(0, endMillis - window.sizeMillis()), endMillis))
+        .map(window -> WindowEnds.getPanes(window, endMillis))
         .noneMatch(panes -> missing.intersectRanges(panes).hasAny());
   }
 }

@@ -60,7 +60,7 @@ public final class WarmUp {
         query.reductions().stream().map(reduction -> reduceRows(reduction, relativeError)).toList();
     WindowResult result =
         new ResultBuilder(plan, queryIndex)
-            .buildResult(query.window().sizeMillis(), 0, exact, tables);
+            .buildResult(query.window().getLastEnd(0), 0, exact, tables);
     return new ResultRecordCodec(plan)
         .encodeCandidate(result, 0).stream().mapToLong(fragment -> fragment.length).sum();
   }

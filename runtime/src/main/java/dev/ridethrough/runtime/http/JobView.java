@@ -178,7 +178,7 @@ record JobView(
     for (int index = 0; index < job.getPlan().queries().size(); index++) {
       WindowSpec window = job.getPlan().queries().get(index).window();
       long pendingEndMillis = WindowEnds.findFirstAbsentEnd(window, job.getFinishedEnds(index));
-      timeMillis = Math.min(timeMillis, pendingEndMillis - job.getPlan().paneMillis());
+      timeMillis = Math.min(timeMillis, job.getPlan().getPaneStart(pendingEndMillis - 1));
     }
     return timeMillis > 0 ? Instant.ofEpochMilli(timeMillis) : null;
   }

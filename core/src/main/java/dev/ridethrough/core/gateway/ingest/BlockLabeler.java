@@ -6,6 +6,8 @@ import dev.ridethrough.core.block.Series;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.PaneLayout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,11 +48,13 @@ final class BlockLabeler {
 
   private final long writerId;
   private final long paneMillis;
+  private final PaneLayout panes;
   private final NavigableMap<Series, Map<Integer, Long>> blockCounts = new TreeMap<>();
 
-  BlockLabeler(long writerId, long paneMillis) {
+  BlockLabeler(long writerId, JobPlan plan) {
     this.writerId = writerId;
-    this.paneMillis = paneMillis;
+    paneMillis = plan.paneMillis();
+    panes = plan.createPaneLayout();
   }
 
   /**
@@ -64,7 +68,8 @@ final class BlockLabeler {
     if (blocks.isEmpty() || blocks.getFirst().paneStartMillis() < closedMillis) {
       return List.of();
     }
-    long firstPane = blocks.getFirst().paneStartMillis() / paneMillis;
+    long firstStartMillis = blocks.getFirst().paneStartMillis();
+    long firstPane = firstStartMillis / paneMillis;
     long endPane = blocks.getLast().paneStartMillis() / paneMillis + 1;
     boolean groupsPanes =
         endPane - firstPane > MAX_UNGROUPED_PANE_COUNT
@@ -73,9 +78,19 @@ final class BlockLabeler {
     List<LabeledBlock> labeledBlocks = new ArrayList<>(blocks.size());
     for (EncodedBlock block : blocks) {
       long pane = block.paneStartMillis() / paneMillis;
-      long paneCount = groupsPanes ? findGroupSize(pane, firstPane, endPane) : 1;
-      long startMillis = (pane & -paneCount) * paneMillis;
-      labeledBlocks.add(labelBlock(block, startMillis, startMillis + paneCount * paneMillis));
+      long startMillis = block.paneStartMillis();
+      long lastMillis = startMillis;
+      if (groupsPanes) {
+        long paneCount = findGroupSize(pane, firstPane, endPane);
+        long groupStartMillis = (pane & -paneCount) * paneMillis;
+        // The series has the panes that start in the group, which need not be aligned with them.
+        startMillis =
+            groupStartMillis <= firstStartMillis
+                ? firstStartMillis
+                : panes.getPaneEnd(groupStartMillis - 1);
+        lastMillis = groupStartMillis + paneCount * paneMillis - 1;
+      }
+      labeledBlocks.add(labelBlock(block, startMillis, panes.getPaneEnd(lastMillis)));
     }
     return labeledBlocks;
   }

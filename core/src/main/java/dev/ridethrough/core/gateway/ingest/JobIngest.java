@@ -75,7 +75,7 @@ final class JobIngest implements LedgerReader.Listener {
     schedule = new EntrySchedule(environment, writer, admissions);
     sealer = new Sealer(environment, controlClient, job, writer);
     silentGateways = new SilentGateways(environment.clock(), peers, job);
-    labeler = new BlockLabeler(writer.getWriterId(), job.getPlan().paneMillis());
+    labeler = new BlockLabeler(writer.getWriterId(), job.getPlan());
     notices = new NoticeWriter(environment, job.getId());
     maintenance = new InputMaintenance(environment, job, this::submitCommand);
     answerer = new BatchAnswerer(reader, conditions);

@@ -79,8 +79,9 @@ public final class LatePanes {
     Long paneStartMillis = countsByPaneStart.ceilingKey(minStartMillis);
     while (paneStartMillis != null && windows.size() < limit) {
       long endMillis =
-          window.getFirstEnd(Math.max(paneStartMillis, minStartMillis + window.sizeMillis() - 1));
-      long startMillis = endMillis - window.sizeMillis();
+          Math.max(
+              window.getFirstEnd(paneStartMillis), window.getFirstEndStartingFrom(minStartMillis));
+      long startMillis = window.getStart(endMillis);
       if (startMillis >= toMillis) {
         break;
       }
@@ -92,7 +93,7 @@ public final class LatePanes {
       }
       previousStartMillis = startMillis;
       previousEndMillis = endMillis;
-      minStartMillis = startMillis + window.slideMillis();
+      minStartMillis = window.getFirstEnd(startMillis);
       paneStartMillis = countsByPaneStart.ceilingKey(minStartMillis);
     }
     return windows;
@@ -104,15 +105,15 @@ public final class LatePanes {
       return null;
     }
     long endMillis = window.getFirstEnd(countsByPaneStart.lastKey());
-    long startMillis = endMillis - window.sizeMillis();
+    long startMillis = window.getStart(endMillis);
     return startMillis < getMinWindowStart(window)
         ? null
         : createWindow(startMillis, endMillis, sumRecords(startMillis, endMillis));
   }
 
-  /** A sliding window that contains time 0 may start before it. */
+  /** A window that contains time 0 may start before it. */
   private long getMinWindowStart(WindowSpec window) {
-    return retainedFromMillis == 0 ? -window.sizeMillis() : retainedFromMillis;
+    return retainedFromMillis == 0 ? window.getStart(window.getFirstEnd(0)) : retainedFromMillis;
   }
 
   private long sumRecords(long fromMillis, long toMillis) {

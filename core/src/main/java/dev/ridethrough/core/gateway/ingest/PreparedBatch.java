@@ -3,6 +3,7 @@ package dev.ridethrough.core.gateway.ingest;
 import dev.ridethrough.core.block.BlockEncoder;
 import dev.ridethrough.core.block.EncodedBlock;
 import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
@@ -104,6 +105,7 @@ public record PreparedBatch(
   }
 
   TimeRanges computeStoredPanes() {
+    PaneLayout panes = admission.plan().createPaneLayout();
     List<TimeRange> ranges = new ArrayList<>();
     for (EncodedBlock block : blocks) {
       long startMillis = block.paneStartMillis();
@@ -112,8 +114,7 @@ public record PreparedBatch(
               || ranges.size() == MAX_PANE_RANGE_COUNT)) {
         startMillis = ranges.removeLast().startMillis();
       }
-      ranges.add(
-          new TimeRange(startMillis, block.paneStartMillis() + admission.plan().paneMillis()));
+      ranges.add(new TimeRange(startMillis, panes.getPaneEnd(block.paneStartMillis())));
     }
     return new TimeRanges(ranges);
   }

@@ -108,7 +108,7 @@ final class JobResults {
     Long nextEnd =
         versions.isEmpty() ? null : windows.higherKey(versions.getLast().windowEndMillis());
     Long nextFromMillis =
-        nextEnd == null ? null : Long.valueOf(nextEnd - query.getQuery().window().sizeMillis());
+        nextEnd == null ? null : Long.valueOf(query.getQuery().window().getStart(nextEnd));
     loadResults(query, versions, results -> new ResultPage(results, nextFromMillis), callback);
   }
 

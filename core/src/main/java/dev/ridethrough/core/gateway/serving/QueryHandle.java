@@ -23,9 +23,8 @@ public record QueryHandle(UUID jobId, JobPlan plan, int queryIndex) {
     return plan.queries().get(queryIndex);
   }
 
-  /** Returns the end of a window that starts at {@code startMillis}, at most Long.MAX_VALUE. */
+  /** Returns the end of the earliest window that starts at or after {@code startMillis}. */
   long getWindowEnd(long startMillis) {
-    long sizeMillis = getQuery().window().sizeMillis();
-    return Math.min(startMillis, Long.MAX_VALUE - sizeMillis) + sizeMillis;
+    return getQuery().window().getFirstEndStartingFrom(startMillis);
   }
 }

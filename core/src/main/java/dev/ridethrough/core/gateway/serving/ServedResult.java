@@ -19,7 +19,7 @@ public record ServedResult(QueryHandle query, ResultVersion version, List<byte[]
   }
 
   public long getWindowStartMillis() {
-    return version.windowEndMillis() - query.getQuery().window().sizeMillis();
+    return query.getQuery().window().getStart(version.windowEndMillis());
   }
 
   /** Decodes a version that has all its records. A larger one needs a {@link PayloadReader}. */

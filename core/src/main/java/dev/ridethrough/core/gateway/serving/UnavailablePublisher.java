@@ -95,9 +95,9 @@ final class UnavailablePublisher {
               .subtractRanges(TimeRanges.of(closedWindows.closedTimeMillis() + 1, Long.MAX_VALUE))
               .subtractRanges(query.getFinishedEnds());
       for (TimeRange range : unfinishedEnds.ranges().reversed()) {
-        for (long endMillis = window.getFirstEnd(range.endMillis() - 1) - window.slideMillis();
+        for (long endMillis = window.getSliceStart(range.endMillis() - 1);
             endMillis >= range.startMillis() && results.size() < maxSize;
-            endMillis -= window.slideMillis()) {
+            endMillis = window.getPreviousEnd(endMillis)) {
           if (!query.hasVersion(endMillis)) {
             long closedAtMillis = closedWindows.closedAtMillisByEnd().applyAsLong(endMillis);
             boolean isLost = lostEnds.containsTime(endMillis);

@@ -2,6 +2,7 @@ package dev.ridethrough.core.state.partition;
 
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.state.operator.AggregationState;
@@ -28,6 +29,7 @@ public final class PartitionState {
   private static final long MIN_COMPACTION_PERIOD_MILLIS = 60_000;
 
   private final JobPlan plan;
+  private final PaneLayout paneLayout;
   private final int partition;
   private final Consumer<PartialBatch> output;
   private final List<AggregationState> aggregations;
@@ -35,7 +37,8 @@ public final class PartitionState {
   private final List<PaneAssembler> assemblers = new ArrayList<>();
   private final NavigableMap<Long, Long> closedAtBySealTime = new TreeMap<>();
   private final InputRate inputRate = new InputRate();
-  private final long compactionPeriodMillis;
+  private final WindowSpec longestWindow;
+  private final long compactionSliceCount;
   private final boolean keepsLastPane;
   private PaneAssembler live;
   private TimeRanges lostPanes = TimeRanges.EMPTY;
@@ -75,16 +78,18 @@ public final class PartitionState {
       Consumer<PartialBatch> output,
       List<AggregationState> aggregations) {
     this.plan = plan;
+    paneLayout = plan.createPaneLayout();
     this.partition = partition;
     this.output = output;
     this.aggregations = aggregations;
     for (OperatorPlan operator : operatorPlans) {
       AggregationState aggregation = aggregations.get(operator.aggregationIndex());
-      operators.add(new WindowOperator(operator, aggregation, partition, plan.paneMillis()));
+      operators.add(new WindowOperator(operator, aggregation, partition, paneLayout));
     }
-    long longestWindowMillis = plan.getLongestWindowMillis();
-    compactionPeriodMillis =
-        Math.ceilDiv(MIN_COMPACTION_PERIOD_MILLIS, longestWindowMillis) * longestWindowMillis;
+    longestWindow = plan.findLongestWindow();
+    compactionSliceCount =
+        Math.ceilDiv(MIN_COMPACTION_PERIOD_MILLIS, longestWindow.sizeMillis())
+            * longestWindow.getSliceCount();
     keepsLastPane =
         operatorPlans.stream().anyMatch(operator -> !operator.errorBudget().allowsError());
     compactedTimeMillis = liveStartMillis;
@@ -227,16 +232,17 @@ public final class PartitionState {
     latestSealMillis = Math.max(latestSealMillis, seal.timeMillis());
     operators.forEach(operator -> operator.addPanes(range, panes));
     if (source == live) {
-      panes.forEach(
-          p ->
-              inputRate.addSample((double) p.getRowCount() / plan.paneMillis(), plan.paneMillis()));
+      for (Pane pane : panes) {
+        long paneMillis = paneLayout.getPaneMillis(pane.getStartMillis());
+        inputRate.addSample((double) pane.getRowCount() / paneMillis, paneMillis);
+      }
       sealedLiveRowCount += panes.stream().mapToLong(Pane::getRowCount).sum();
       replaceLastPane(null);
       compactKeys(seal.timeMillis(), panes);
     }
     for (WindowOperator operator : operators) {
       // The partial of a longer window takes another pass over the keys, and so a step of its own.
-      if (source == live && operator.getPlan().window().sizeMillis() > plan.paneMillis()) {
+      if (source == live && !paneLayout.isOnePane(operator.getPlan().window())) {
         continue;
       }
       emitWindows(operator, true, Long.MAX_VALUE);
@@ -284,7 +290,8 @@ public final class PartitionState {
 
   /** Runs when the longest window is full and not yet released, so that its keys count as alive. */
   private void compactKeys(long sealedTimeMillis, List<Pane> sealedPanes) {
-    if (sealedTimeMillis / compactionPeriodMillis == compactedTimeMillis / compactionPeriodMillis) {
+    if (longestWindow.getSliceIndex(sealedTimeMillis) / compactionSliceCount
+        == longestWindow.getSliceIndex(compactedTimeMillis) / compactionSliceCount) {
       return;
     }
     compactedTimeMillis = sealedTimeMillis;

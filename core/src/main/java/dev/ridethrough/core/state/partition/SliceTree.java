@@ -30,8 +30,8 @@ final class SliceTree {
 
   private final OperatorPlan plan;
   private final AggregationState aggregation;
-  private final long slideMillis;
-  private final long topSpanMillis;
+  private final WindowSpec window;
+  private final long topSliceCount;
   private final NavigableMap<Long, Slice> slicesByStart = new TreeMap<>();
   private final Map<TimeRange, Segment> sums = new LinkedHashMap<>();
 
@@ -41,14 +41,13 @@ final class SliceTree {
   SliceTree(OperatorPlan plan, AggregationState aggregation) {
     this.plan = plan;
     this.aggregation = aggregation;
-    WindowSpec window = plan.window();
-    slideMillis = window.slideMillis();
-    long spanMillis = slideMillis;
+    window = plan.window();
+    long sliceCount = 1;
     // A sum that spans more than half a window is read by too few windows to repay its cost.
-    while (spanMillis * FAN_OUT <= window.sizeMillis() / 2) {
-      spanMillis *= FAN_OUT;
+    while (sliceCount * FAN_OUT <= window.getSliceCount() / 2) {
+      sliceCount *= FAN_OUT;
     }
-    topSpanMillis = spanMillis;
+    topSliceCount = sliceCount;
   }
 
   /** Returns the slices by start, for reading only. */
@@ -75,13 +74,13 @@ final class SliceTree {
    * Returns nothing if {@code budget} is exhausted while sums are built; the next call reuses them.
    */
   Optional<List<byte[]>> encodePartials(long endMillis, StepBudget budget) {
-    TimeRange window = new TimeRange(endMillis - plan.window().sizeMillis(), endMillis);
-    SortedMap<Long, Slice> slices = slicesByStart.subMap(window.startMillis(), endMillis);
+    TimeRange range = new TimeRange(window.getStart(endMillis), endMillis);
+    SortedMap<Long, Slice> slices = slicesByStart.subMap(range.startMillis(), endMillis);
     if (cachedPartials == null
         || cachedPartials.firstMillis() != slices.firstKey()
         || cachedPartials.lastMillis() != slices.lastKey()) {
       List<Segment> segments = new ArrayList<>();
-      if (!collectSegments(window, topSpanMillis, budget, segments)) {
+      if (!collectSegments(range, topSliceCount, budget, segments)) {
         return Optional.empty();
       }
       budget.chargeSegments(segments);
@@ -99,22 +98,22 @@ final class SliceTree {
 
   /**
    * Adds disjoint segments that cover {@code range} to {@code output}, from nodes of at most {@code
-   * spanMillis}. Returns false if {@code budget} did not suffice.
+   * sliceCount} slices. Returns false if {@code budget} did not suffice.
    */
   private boolean collectSegments(
-      TimeRange range, long spanMillis, StepBudget budget, List<Segment> output) {
+      TimeRange range, long sliceCount, StepBudget budget, List<Segment> output) {
     Map.Entry<Long, Slice> slice = slicesByStart.ceilingEntry(range.startMillis());
     while (slice != null && slice.getKey() < range.endMillis()) {
-      TimeRange node = getNode(slice.getKey(), spanMillis);
+      TimeRange node = getNode(slice.getKey(), sliceCount);
       TimeRange overlap =
           new TimeRange(
               Math.max(node.startMillis(), range.startMillis()),
               Math.min(node.endMillis(), range.endMillis()));
-      if (spanMillis == slideMillis) {
+      if (sliceCount == 1) {
         output.addAll(slice.getValue().listValueSegments());
       } else if (overlap.equals(node)
-          ? !collectSum(node, budget, output)
-          : !collectSegments(overlap, spanMillis / FAN_OUT, budget, output)) {
+          ? !collectSum(node, sliceCount, budget, output)
+          : !collectSegments(overlap, sliceCount / FAN_OUT, budget, output)) {
         return false;
       }
       slice = slicesByStart.ceilingEntry(node.endMillis());
@@ -122,12 +121,13 @@ final class SliceTree {
     return true;
   }
 
-  private boolean collectSum(TimeRange node, StepBudget budget, List<Segment> output) {
+  private boolean collectSum(
+      TimeRange node, long sliceCount, StepBudget budget, List<Segment> output) {
     Segment sum = sums.get(node);
     if (sum == null) {
       List<Segment> children = new ArrayList<>();
-      long childSpanMillis = (node.endMillis() - node.startMillis()) / FAN_OUT;
-      if (!collectSegments(node, childSpanMillis, budget, children)) {
+
+      if (!collectSegments(node, sliceCount / FAN_OUT, budget, children)) {
         return false;
       }
       if (children.size() == 1) {
@@ -151,16 +151,17 @@ final class SliceTree {
         && startMillis <= cachedPartials.lastMillis()) {
       cachedPartials = null;
     }
-    for (long spanMillis = topSpanMillis; spanMillis > slideMillis; spanMillis /= FAN_OUT) {
-      Segment sum = sums.remove(getNode(startMillis, spanMillis));
+    for (long sliceCount = topSliceCount; sliceCount > 1; sliceCount /= FAN_OUT) {
+      Segment sum = sums.remove(getNode(startMillis, sliceCount));
       if (sum != null) {
         sum.release();
       }
     }
   }
 
-  private static TimeRange getNode(long timeMillis, long spanMillis) {
-    long startMillis = Math.floorDiv(timeMillis, spanMillis) * spanMillis;
-    return new TimeRange(startMillis, startMillis + spanMillis);
+  private TimeRange getNode(long timeMillis, long sliceCount) {
+    long firstIndex = Math.floorDiv(window.getSliceIndex(timeMillis), sliceCount) * sliceCount;
+    return new TimeRange(
+        window.getSliceBoundary(firstIndex), window.getSliceBoundary(firstIndex + sliceCount));
   }
 }

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.state.partition;
 
+import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.state.operator.AggregationState;
@@ -29,7 +30,8 @@ public final class WindowOperator {
   private final WindowSpec window;
   private final AggregationState aggregation;
   private final int partition;
-  private final long paneMillis;
+  private final PaneLayout paneLayout;
+  private final boolean isOnePane;
   private final SliceTree tree;
 
   /** Partials of exact one-pane windows, which need no slice, until their emission. */
@@ -46,12 +48,14 @@ public final class WindowOperator {
   /** The windows that are finished, or whose exact partial has been emitted. */
   private TimeRanges doneEnds = TimeRanges.EMPTY;
 
-  WindowOperator(OperatorPlan plan, AggregationState aggregation, int partition, long paneMillis) {
+  WindowOperator(
+      OperatorPlan plan, AggregationState aggregation, int partition, PaneLayout paneLayout) {
     this.plan = plan;
     this.aggregation = aggregation;
     this.partition = partition;
-    this.paneMillis = paneMillis;
+    this.paneLayout = paneLayout;
     window = plan.window();
+    isOnePane = paneLayout.isOnePane(window);
     tree = new SliceTree(plan, aggregation);
   }
 
@@ -61,7 +65,7 @@ public final class WindowOperator {
 
   /** Adds the backup of a {@link SliceContent}, unless its slice has some of {@code panes}. */
   public void restoreSlice(long lastEndMillis, TimeRanges panes, Segment segment, int lossCount) {
-    long startMillis = lastEndMillis - window.sizeMillis();
+    long startMillis = window.getFirstPaneStart(lastEndMillis);
     TimeRanges slicePanes = panes.subtractRanges(TimeRanges.of(0, startMillis));
     if (!isNeeded(startMillis)
         || (tree.getSlices().containsKey(startMillis)
@@ -96,14 +100,14 @@ public final class WindowOperator {
 
   /** Returns a slice of {@link #streamUnheldSlices} as it is now, unless it has been released. */
   public Optional<SliceContent> findSlice(long timeMillis, long lastEndMillis) {
-    return Optional.of(lastEndMillis - window.sizeMillis())
+    return Optional.of(window.getFirstPaneStart(lastEndMillis))
         .filter(tree.getSlices()::containsKey)
         .map(startMillis -> describeSlice(startMillis, findBackupPanes(timeMillis)));
   }
 
   /** Returns the panes before {@code timeMillis} that exact partials still depend on. */
   TimeRanges findUnreadPanes(long timeMillis) {
-    return findNeededPanes(window.slideMillis(), timeMillis).subtractRanges(exactPanes);
+    return findNeededPanes(window.getFirstEnd(0), timeMillis).subtractRanges(exactPanes);
   }
 
   /**
@@ -128,10 +132,10 @@ public final class WindowOperator {
         addExactPane(startMillis, segment);
         continue;
       }
-      TimeRanges lossyPane = TimeRanges.of(startMillis, startMillis + paneMillis);
+      TimeRanges lossyPane = TimeRanges.of(startMillis, paneLayout.getPaneEnd(startMillis));
       newPanes = newPanes.subtractRanges(lossyPane);
       // A longer window may rank the omitted keys, so it leaves the pane missing until replay.
-      if (!pane.omitsLightKeys() || window.sizeMillis() == paneMillis) {
+      if (!pane.omitsLightKeys() || isOnePane) {
         restoreSlice(window.getLastEnd(startMillis), lossyPane, segment, pane.getLossCount());
       }
     }
@@ -187,7 +191,7 @@ public final class WindowOperator {
     if (!tree.getSlices().isEmpty()) {
       long endMillis = window.getFirstEnd(tree.getSlices().lastKey());
       TimeRanges.of(0, endMillis)
-          .subtractRanges(findNeededPanes(window.slideMillis(), endMillis))
+          .subtractRanges(findNeededPanes(window.getFirstEnd(0), endMillis))
           .ranges()
           .forEach(tree::removeSlices);
     }
@@ -203,13 +207,13 @@ public final class WindowOperator {
   }
 
   private void addExactPane(long paneStartMillis, Segment segment) {
-    long startMillis = getSliceStart(paneStartMillis);
+    long startMillis = window.getSliceStart(paneStartMillis);
     if (segment.isEmpty() || !isNeeded(startMillis)) {
       return;
     }
-    if (window.sizeMillis() == paneMillis && !tree.getSlices().containsKey(startMillis)) {
+    if (isOnePane && !tree.getSlices().containsKey(startMillis)) {
       readyPartials.put(
-          startMillis + paneMillis,
+          paneLayout.getPaneEnd(startMillis),
           aggregation.encodePartials(plan.reductions(), List.of(segment)));
     } else {
       tree.openSlice(startMillis).addExactPane(paneStartMillis, segment);
@@ -232,16 +236,19 @@ public final class WindowOperator {
       budget.chargeWindow(reductions.get());
       partials.add(
           new WindowPartial(endMillis, closedAtByEnd.applyAsLong(endMillis), reductions.get()));
-      endMillis = findEndWithRows(endMillis + window.slideMillis());
+      endMillis = findEndWithRows(window.getFirstEnd(endMillis));
     }
-    long limitMillis = Math.min(ends.endMillis(), endMillis - window.slideMillis() + 1);
+    long limitMillis =
+        endMillis == Long.MAX_VALUE
+            ? ends.endMillis()
+            : Math.min(ends.endMillis(), window.getPreviousEnd(endMillis) + 1);
     return new PartialBatch(
         plan.index(), partition, TimeRanges.of(ends.startMillis(), limitMillis), exact, partials);
   }
 
   /** Returns the first window with rows from {@code endMillis} on, or Long.MAX_VALUE. */
   private long findEndWithRows(long endMillis) {
-    Long startMillis = tree.getSlices().ceilingKey(endMillis - window.sizeMillis());
+    Long startMillis = tree.getSlices().ceilingKey(window.getStart(endMillis));
     return Math.min(
         startMillis == null ? Long.MAX_VALUE : Math.max(endMillis, window.getFirstEnd(startMillis)),
         Objects.requireNonNullElse(readyPartials.ceilingKey(endMillis), Long.MAX_VALUE));
@@ -262,8 +269,8 @@ public final class WindowOperator {
   /** A slice covers its own panes, and those since the previous slice, which have no rows. */
   private NavigableMap<Long, Slice> selectCoveringSlices(TimeRange panes) {
     NavigableMap<Long, Slice> slices =
-        tree.getSlices().tailMap(getSliceStart(panes.startMillis()), true);
-    Long lastStartMillis = slices.ceilingKey(getSliceStart(panes.endMillis() - 1));
+        tree.getSlices().tailMap(window.getSliceStart(panes.startMillis()), true);
+    Long lastStartMillis = slices.ceilingKey(window.getSliceStart(panes.endMillis() - 1));
     return lastStartMillis == null ? slices : slices.headMap(lastStartMillis, true);
   }
 
@@ -281,9 +288,5 @@ public final class WindowOperator {
 
   private long getFirstEnd(TimeRanges ends) {
     return window.getFirstEnd(ends.ranges().getFirst().startMillis() - 1);
-  }
-
-  private long getSliceStart(long timeMillis) {
-    return window.getFirstEnd(timeMillis) - window.slideMillis();
   }
 }

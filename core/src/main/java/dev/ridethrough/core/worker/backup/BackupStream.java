@@ -5,7 +5,9 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport;
+import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.plan.WindowEnds;
+import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.state.operator.BackupHeader;
 import dev.ridethrough.core.state.operator.Completeness;
 import dev.ridethrough.core.state.operator.Segment;
@@ -34,7 +36,7 @@ final class BackupStream {
 
   private final NodeEnvironment environment;
   private final UUID jobId;
-  private final long paneMillis;
+  private final PaneLayout paneLayout;
   private final PartitionState state;
   private final NodeIdentity standby;
   private final BackupSession session;
@@ -59,7 +61,7 @@ final class BackupStream {
     this.standby = standby;
     this.session = session;
     jobId = job.getId();
-    paneMillis = job.getPlan().paneMillis();
+    paneLayout = job.getPlan().createPaneLayout();
     dictionaryVersion = state.getDictionaryVersion();
     heldKeyCounts = new int[state.listAggregations().size()];
   }
@@ -134,7 +136,7 @@ final class BackupStream {
         && held.incrementCount() < MAX_INCREMENT_COUNT
         && pane != null) {
       TimeRanges lastPane =
-          TimeRanges.of(pane.getStartMillis(), pane.getStartMillis() + paneMillis);
+          TimeRanges.of(pane.getStartMillis(), paneLayout.getPaneEnd(pane.getStartMillis()));
       if (completeness.equals(Completeness.EXACT)
           && lastPane.equals(panes.subtractRanges(held.panes()))) {
         panes = lastPane;
@@ -161,7 +163,9 @@ final class BackupStream {
     heldSlices.put(
         key,
         new HeldSlice(slice.panes(), BackupHeader.fromBackup(segment).exact(), incrementCount));
-    TimeRanges expiredPanes = TimeRanges.of(0, sealedTimeMillis - operator.window().sizeMillis());
+    WindowSpec window = operator.window();
+    TimeRanges expiredPanes =
+        TimeRanges.of(0, window.getStart(window.getFirstEnd(sealedTimeMillis - 1)));
     heldPanesByOperator.put(
         operator.index(),
         getHeldPanes(operator).addRanges(slice.panes()).subtractRanges(expiredPanes));

@@ -105,6 +105,6 @@ final class OpenPaneEncoder {
   }
 
   private boolean isOnePane(OperatorBackups operator) {
-    return operator.getPlan().window().sizeMillis() == plan.paneMillis();
+    return plan.createPaneLayout().isOnePane(operator.getPlan().window());
   }
 }

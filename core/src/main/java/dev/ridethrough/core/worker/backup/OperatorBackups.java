@@ -157,8 +157,8 @@ final class OperatorBackups {
   }
 
   OperatorStatus describeStatus(JobPlan plan, @Nullable BackupStream stream, long eventTimeMillis) {
-    long windowMillis = getPlan().window().sizeMillis();
     long endMillis = getNextEnd();
+    long windowMillis = endMillis - getPlan().window().getStart(endMillis);
     long sealedMillis = windowMillis - (endMillis - getSealedTimeMillis());
     long backedMillis = stream == null ? 0 : stream.getBackedMillis(getPlan(), endMillis);
     long unbackedMillis = Math.max(0, sealedMillis - backedMillis);

@@ -33,7 +33,7 @@ enum BatchPriority {
    */
   static boolean isCurrent(PartialBatch batch, JobState job, FinishedWindows finished) {
     OperatorPlan operator = finished.operators().get(batch.operatorIndex());
-    long nextEndMillis = batch.getLastEndMillis() + operator.window().slideMillis();
+    long nextEndMillis = operator.window().getFirstEnd(batch.getLastEndMillis());
     return job.isLive() && nextEndMillis >= job.getClosedTimeMillis() - CURRENT_PERIOD_MILLIS;
   }
 }

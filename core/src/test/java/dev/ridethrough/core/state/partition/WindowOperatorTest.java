@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
@@ -181,7 +182,7 @@ class WindowOperatorTest {
     Instance(WindowSpec window) {
       this.window = window;
       OperatorPlan plan = new OperatorPlan(0, 0, window, REDUCTIONS, List.of(0), ErrorBudget.ZERO);
-      operator = new WindowOperator(plan, aggregation, 0, PANE_MILLIS);
+      operator = new WindowOperator(plan, aggregation, 0, PaneLayout.createUniform(PANE_MILLIS));
     }
 
     void skipWindows(TimeRanges ends) {
