@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The input of a job.
  *
  * @param maxLogBytes the size of one replica of the input log at which ingest answers 429
+ * @param lateness null if a record is rejected once any of its windows has closed
  */
 public record SourcePlan(
     String name,
@@ -17,4 +18,33 @@ public record SourcePlan(
     long producerTimeoutMillis,
     long maxLogBytes,
     TextFormat textFormat,
-    @Nullable KafkaEndpoint kafka) {}
+    @Nullable KafkaEndpoint kafka,
+    @Nullable LatenessPlan lateness) {
+  /** Creates a source without allowed lateness. */
+  public SourcePlan(
+      String name,
+      List<Column> columns,
+      int partitionKeyIndex,
+      int eventTimeIndex,
+      long watermarkDelayMillis,
+      long producerTimeoutMillis,
+      long maxLogBytes,
+      TextFormat textFormat,
+      @Nullable KafkaEndpoint kafka) {
+    this(
+        name,
+        columns,
+        partitionKeyIndex,
+        eventTimeIndex,
+        watermarkDelayMillis,
+        producerTimeoutMillis,
+        maxLogBytes,
+        textFormat,
+        kafka,
+        null);
+  }
+
+  public boolean allowsLateness() {
+    return lateness != null;
+  }
+}
