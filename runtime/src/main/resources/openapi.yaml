@@ -525,6 +525,8 @@ components:
         name: {type: string}
         window_size_millis: {type: integer, format: int64}
         window_slide_millis: {type: integer, format: int64}
+        window_offset_millis: {type: integer, format: int64}
+        time_zone: {type: [string, "null"]}
         error_budget: {type: object, properties: {relative: {type: number}, absolute: {type: number}}}
         key_columns: {$ref: "#/components/schemas/Columns"}
         row_columns: {$ref: "#/components/schemas/Columns"}
@@ -532,12 +534,20 @@ components:
         ranking_limit: {type: [integer, "null"]}
         window_count: {type: integer}
         inexact_window_count: {type: integer}
-        oldest_inexact_window_ends: {type: array, maxItems: 5, items: {$ref: "#/components/schemas/Time"}}
+        oldest_inexact_windows:
+          type: array
+          maxItems: 5
+          items:
+            type: object
+            properties:
+              window_start: {$ref: "#/components/schemas/Time"}
+              window_end: {$ref: "#/components/schemas/Time"}
         newest_late_window: {$ref: "#/components/schemas/LateWindow"}
         latest:
           type: [object, "null"]
           properties:
             window_end: {$ref: "#/components/schemas/Time"}
+            next_window_end: {$ref: "#/components/schemas/Time"}
             status: {$ref: "#/components/schemas/Status"}
             published_at: {$ref: "#/components/schemas/Time"}
     Operator:

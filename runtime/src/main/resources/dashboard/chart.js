@@ -1,5 +1,5 @@
 import { createPlaceholder, createShape, getElement, renderChildren } from "./dom.js";
-import { formatCount, formatDigits, formatPercent, formatTime } from "./format.js";
+import { formatCount, formatDigits, formatPercent, formatDate, formatTime, formatWindow, MIN_DATED_WINDOW_MILLIS } from "./format.js";
 import { updateSelection } from "./selection.js";
 
 const MARGIN = { left: 58, right: 10, top: 8, bottom: 22 };
@@ -26,12 +26,13 @@ export function renderChart(feed, columnName, rowIndex) {
       : createPlaceholder(columnName ? "No value to plot yet" : "This query has no numeric column"));
 }
 
-function createPoint({ startMillis, status, group, superseded }, columnName, rowIndex) {
+function createPoint({ startMillis, endMillis, status, group, superseded }, columnName, rowIndex) {
   const row = group?.rows[rowIndex];
   const boundedRow = status === "approximate" ? row : superseded?.rows[rowIndex];
   const bounds = boundedRow?.bounds?.[columnName];
   return {
     startMillis,
+    endMillis,
     status,
     value: row?.[columnName] ?? null,
     estimate: bounds ? { value: boundedRow[columnName], bounds } : null,
@@ -48,10 +49,13 @@ function createChart(feed, points, width, height) {
   const bottom = height - MARGIN.bottom;
   const layout = { right, step, getX, slideMillis };
   const tickMillis = Math.ceil(MIN_TICK_SPACING / step) * slideMillis;
+  const formatLabel = slideMillis >= MIN_DATED_WINDOW_MILLIS ? formatDate : formatTime;
   const timeLabels = [];
   for (let start = lastStartMillis - slideMillis; getX(start) > MARGIN.left + 20; start -= tickMillis) {
     const attributes = { x: getX(start), y: height - 5, "text-anchor": "middle" };
-    timeLabels.push(createShape("text", attributes, formatTime(start + feed.query.window_size_millis)));
+    // A clock change moves the windows of a time zone by less than half a slide.
+    const point = points.find((candidate) => Math.abs(candidate.startMillis - start) <= slideMillis / 2);
+    timeLabels.push(createShape("text", attributes, formatLabel(point?.endMillis ?? start + feed.query.window_size_millis)));
   }
   return createShape(
     "svg",
@@ -142,10 +146,9 @@ function createBoundsPlot(points, layout, top, bottom, relativeBudget) {
   ];
 }
 
-function describePoint(feed, point) {
-  const endMillis = point.startMillis + feed.query.window_size_millis;
+function describePoint(point) {
   const value = point.value === null ? (point.status === "unavailable" ? "unavailable" : "no value") : `${formatDigits(point.value)} (${point.status})`;
-  const parts = [`${formatTime(point.startMillis)} – ${formatTime(endMillis)}: ${value}`];
+  const parts = [`${formatWindow(point.startMillis, point.endMillis)}:  ${value}`];
   if (point.estimate) {
     const [lower, upper] = point.estimate.bounds.map(formatDigits);
     parts.push(`${point.status === "exact" ? "first served as" : "certainly"} between ${lower} and ${upper}`);
@@ -161,7 +164,7 @@ export function renderReadout(feed, group, columnName, rowIndex) {
   const entry = feed.history.get(startMillis) ?? { startMillis, status: group?.status, group };
   const readout = getElement("chart-readout");
   readout.className = entry.status ?? "";
-  readout.textContent = feed.displayed && columnName ? describePoint(feed, createPoint(entry, columnName, rowIndex)) : "";
+  readout.textContent = feed.displayed && columnName ? describePoint(createPoint(entry, columnName, rowIndex)) : "";
 }
 
 function createWindowTarget(feed, point, layout, bottom) {
@@ -173,5 +176,5 @@ function createWindowTarget(feed, point, layout, bottom) {
     height: bottom - MARGIN.top,
     onClick: () => updateSelection({ window: point.startMillis }),
   };
-  return createShape("rect", attributes, createShape("title", {}, describePoint(feed, point)));
+  return createShape("rect", attributes, createShape("title", {}, describePoint(point)));
 }

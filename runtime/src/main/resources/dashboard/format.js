@@ -1,3 +1,4 @@
+export const MIN_DATED_WINDOW_MILLIS = 6 * 3600 * 1000;
 const COMPACT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 const PERCENT_FORMAT = new Intl.NumberFormat("en", { style: "percent", maximumSignificantDigits: 2 });
 const BOUND_FORMAT = new Intl.NumberFormat("en", { style: "percent", maximumFractionDigits: 2, roundingMode: "ceil" });
@@ -8,6 +9,13 @@ export const formatPercent = (fraction) => PERCENT_FORMAT.format(fraction);
 export const formatBound = (fraction) => BOUND_FORMAT.format(fraction);
 export const formatTime = (time) => new Date(time).toISOString().slice(11, 19);
 export const formatDate = (time) => new Date(time).toISOString().slice(0, 10);
+
+/** Includes the dates of a window so long that its times alone are ambiguous. */
+export function formatWindow(start, end) {
+  const isLong = new Date(end) - new Date(start) >= MIN_DATED_WINDOW_MILLIS;
+  return [start, end].map((time) => (isLong ? `${formatDate(time)} ${formatTime(time)}` : formatTime(time))).join(" – ");
+}
+
 export const formatCount = (count, noun) => `${formatDigits(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const formatValue = (value) => (value === null ? "NULL" : String(value));
 

@@ -10,7 +10,8 @@ const STALE_MARGIN_MILLIS = 3000;
 
 /** Returns whether the result that follows the window ending at `windowEnd` is overdue. */
 export function isStale(job, query, windowEnd, nowMillis) {
-  const dueMillis = Date.parse(windowEnd) + query.window_slide_millis + job.source.watermark_delay_millis;
+  const nextEndMillis = windowEnd === query.latest?.window_end ? Date.parse(query.latest.next_window_end) : Date.parse(windowEnd) + query.window_slide_millis;
+  const dueMillis = nextEndMillis + job.source.watermark_delay_millis;
   return job.mode === "live" && nowMillis > dueMillis + STALE_MARGIN_MILLIS;
 }
 
@@ -51,9 +52,9 @@ function findOlderResultsAlert(job) {
   const olderCount = job.queries.reduce((sum, { inexact_window_count: count, latest }) => sum + count - (latest && latest.status !== "exact" ? 1 : 0), 0);
   if (olderCount <= 0) return null;
   const links = job.queries.flatMap((query) =>
-    query.oldest_inexact_window_ends.filter((end) => end !== query.latest.window_end).map((end) => [
-      `${query.name} at ${formatTime(end)}`,
-      formatLink({ job: job.name, query: query.name, window: Date.parse(end) - query.window_size_millis }),
+    query.oldest_inexact_windows.filter((entry) => entry.window_end !== query.latest.window_end).map((entry) => [
+      `${query.name} at ${formatTime(entry.window_end)}`,
+      formatLink({ job: job.name, query: query.name, window: Date.parse(entry.window_start) }),
     ]));
   return ["approximate", "Not exact", `${formatCount(olderCount, "older result")} not exact${job.missing_input.length > 0 ? "" : " yet"}:`, links.slice(0, MAX_LINK_COUNT)];
 }
@@ -76,7 +77,8 @@ export function renderQueryTabs(job, selectedName, nowMillis, selectQuery) {
     selected: query.name === selectedName,
     status: getQueryStatus(job, query, nowMillis),
     window: formatDuration(query.window_size_millis) +
-      (query.window_slide_millis === query.window_size_millis ? "" : ` by ${formatDuration(query.window_slide_millis)}`),
+      (query.window_slide_millis === query.window_size_millis ? "" : ` by ${formatDuration(query.window_slide_millis)}`) +
+      (query.time_zone ? ` in ${query.time_zone}` : ""),
   }));
   renderChildren("queries", tabs, () =>
     tabs.map((tab) =>

@@ -1,6 +1,6 @@
 import { renderChart, renderReadout } from "./chart.js";
 import { addKeyNavigation, createLabel, getElement, renderChildren, renderOptions } from "./dom.js";
-import { formatCount, formatDate, formatKey, formatTime } from "./format.js";
+import { formatCount, formatDate, formatKey, formatWindow } from "./format.js";
 import { getGroupId, ResultFeed } from "./result-feed.js";
 import { arrangeGroups, listMeasureNames, renderGroups, renderRanking, scrollToGroup } from "./result-table.js";
 import { getSelectedInteger, getSelectedKey, getSelection, selectKey, updateSelection } from "./selection.js";
@@ -137,7 +137,7 @@ export class QueryPanel {
   #renderWindowHeader(stale) {
     const { displayed, pinnedStartMillis } = this.feed;
     const title = getElement("window-title");
-    title.textContent = displayed ? `${formatTime(displayed.window_start)} – ${formatTime(displayed.window_end)} UTC` : "Groups";
+    title.textContent = displayed ? `${formatWindow(displayed.window_start, displayed.window_end)} UTC` : "Groups";
     title.title = displayed ? `${formatDate(displayed.window_start)}, version ${displayed.version}` : "";
     const statuses = displayed ? [displayed.status, ...(stale ? ["stale"] : [])] : [];
     const lateRecordCount = this.feed.lateRecordCounts.get(Date.parse(displayed?.window_start));

@@ -17,7 +17,7 @@ export class ResultFeed {
   pinnedStartMillis = null;
   connected = false;
 
-  /** By window start: {startMillis, version, status, group, superseded}. */
+  /** By window start: {startMillis, endMillis, version, status, group, superseded}. */
   history = new Map();
 
   /** By window start. Windows without late records are absent. */
@@ -166,6 +166,7 @@ export class ResultFeed {
     const group = result.groups.find((candidate) => getGroupId(candidate.key) === groupId);
     this.history.set(startMillis, {
       startMillis,
+      endMillis: Date.parse(result.window_end),
       version: Number(result.version),
       status: group?.status ?? (result.status === "unavailable" ? "unavailable" : "neutral"),
       group,

@@ -14,8 +14,10 @@ final class ExpressionGenerator {
       "CAST(CAST(%s AS DECIMAL(70,30)) / NULLIF(%s, 0) AS DECIMAL(38,6))";
 
   private final RandomGenerator random;
+  private final String timeZone;
 
-  ExpressionGenerator(RandomGenerator random) {
+  ExpressionGenerator(RandomGenerator random, String timeZone) {
+    this.timeZone = timeZone;
     this.random = random;
   }
 
@@ -24,6 +26,13 @@ final class ExpressionGenerator {
   }
 
   SqlText generateKey() {
+    if (random.nextInt(14) == 0) {
+      String unit = selectOption("DAY", "HOUR", "MINUTE", "SECOND");
+      return new SqlText(
+          "EXTRACT(%s FROM ts)".formatted(unit),
+          "EXTRACT(%s FROM DATEADD(MILLISECOND, ts, TIMESTAMP WITH TIME ZONE '1970-01-01 00:00:00Z') AT TIME ZONE '%s')"
+              .formatted(unit, timeZone));
+    }
     return fromCommon(
         selectOption(
             "region",
@@ -100,8 +109,9 @@ final class ExpressionGenerator {
             ? fillTemplate(" FILTER (WHERE %s)", generateCondition(1))
             : fromCommon("");
     SqlText number = generateNumber(random.nextInt(3));
-    return switch (random.nextInt(10)) {
+    return switch (random.nextInt(11)) {
       case 0 -> fillTemplate("COUNT(*)%s", filter);
+      case 10 -> generateVariance(filter);
       case 1 -> fillTemplate("COUNT(%s)%s", generateKey(), filter);
       case 2 -> fillTemplate("COUNT(DISTINCT %s)%s", generateKey(), filter);
       case 3 -> fillTemplate("MIN(%s)%s", number, filter);
@@ -112,6 +122,25 @@ final class ExpressionGenerator {
               "CAST(AVG(CAST(%s AS DECIMAL(70,30)))%s AS DECIMAL(38,6))", number, filter);
       default -> fillTemplate("SUM(%s)%s", number, filter);
     };
+  }
+
+  /** H2's own functions compute with doubles, so the reference uses decimals. */
+  private SqlText generateVariance(SqlText filter) {
+    String name =
+        selectOption("VAR_POP", "VAR_SAMP", "VARIANCE", "STDDEV_POP", "STDDEV_SAMP", "STDDEV");
+    String squaredDeviations =
+        "SUM(CAST(%1$s AS DECIMAL(70,30)) * %1$s)%2$s - AVG(CAST(%1$s AS DECIMAL(70,30)))%2$s *"
+            + " SUM(%1$s)%2$s";
+    String variance =
+        "(%s) / NULLIF(COUNT(%%1$s)%%2$s - %d, 0)"
+            .formatted(squaredDeviations, name.endsWith("POP") ? 0 : 1);
+    String value = name.startsWith("VAR") ? variance : "DECIMAL_SQRT(%s)".formatted(variance);
+    // The first CAST removes the error of AVG, which would otherwise decide ties.
+    return fillTemplates(
+        name + "(%s)%s",
+        "CAST(CAST(%s AS DECIMAL(70,20)) AS DECIMAL(38,6))".formatted(value),
+        generateNumber(0),
+        filter);
   }
 
   private SqlText generateNumber(int depth) {

@@ -82,8 +82,10 @@ public record GeneratedJob(
 
   /** Returns the start of every window of {@code query} that overlaps the records. */
   public static List<Long> listWindowStarts(GeneratedQuery query) {
+    long sliceStartMillis =
+        START_MILLIS - Math.floorMod(-query.offsetMillis(), query.slideMillis());
     return LongStream.iterate(
-            START_MILLIS - query.sizeMillis() + query.slideMillis(),
+            sliceStartMillis - query.sizeMillis() + query.slideMillis(),
             start -> start < END_MILLIS,
             start -> start + query.slideMillis())
         .boxed()
@@ -91,9 +93,16 @@ public record GeneratedJob(
   }
 
   private static String formatQuery(GeneratedQuery query) {
-    return "  %s:\n    error_budget: {relative: %s%%, absolute: %s}\n    sql: |\n      %s\n"
+    return """
+      %s:
+        time_zone: %s
+        error_budget: {relative: %s%%, absolute: %s}
+        sql: |
+          %s
+    """
         .formatted(
             query.name(),
+            query.timeZone(),
             query.relativeBudget().movePointRight(2),
             query.absoluteBudget(),
             query.sql());

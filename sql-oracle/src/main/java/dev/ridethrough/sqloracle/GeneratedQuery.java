@@ -19,6 +19,8 @@ public record GeneratedQuery(
     String referenceSql,
     long sizeMillis,
     long slideMillis,
+    long offsetMillis,
+    String timeZone,
     BigDecimal relativeBudget,
     BigDecimal absoluteBudget,
     List<String> keyNames,

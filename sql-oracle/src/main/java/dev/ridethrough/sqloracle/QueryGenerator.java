@@ -24,10 +24,13 @@ final class QueryGenerator {
 
   private final int slideSeconds;
   private final int sizeSeconds;
+  private final int offsetSeconds;
+  private final String timeZone;
 
   QueryGenerator(RandomGenerator random, String partitionKey) {
     this.random = random;
-    ExpressionGenerator expressions = new ExpressionGenerator(random);
+    timeZone = List.of("UTC", "Asia/Kathmandu", "America/St_Johns").get(random.nextInt(3));
+    ExpressionGenerator expressions = new ExpressionGenerator(random, timeZone);
     ranking =
         random.nextBoolean() ? new Ranking(1 + random.nextInt(6), random.nextInt(3) > 0) : null;
     Stream<SqlText> rankedKey =
@@ -44,6 +47,7 @@ final class QueryGenerator {
     having = random.nextInt(5) == 0 ? expressions.generateHaving() : null;
     slideSeconds = 2 * (1 + random.nextInt(3));
     sizeSeconds = slideSeconds * (random.nextBoolean() ? 1 : 2 + random.nextInt(2));
+    offsetSeconds = random.nextInt(3) == 0 ? random.nextInt(-7, 8) : 0;
   }
 
   GeneratedQuery generateQuery(String name) {
@@ -53,6 +57,8 @@ final class QueryGenerator {
         writeReferenceSql(),
         sizeSeconds * 1000L,
         slideSeconds * 1000L,
+        offsetSeconds * 1000L,
+        timeZone,
         BigDecimal.valueOf(List.of(5, 20, 100).get(random.nextInt(3)), 3),
         BigDecimal.valueOf(random.nextInt(3) == 0 ? 500 : 0),
         listNames("k", 0, groupKeyCount),
@@ -62,11 +68,14 @@ final class QueryGenerator {
   }
 
   private String writeSubjectSql() {
+    String sizeAndOffset =
+        "INTERVAL '%d' SECOND".formatted(sizeSeconds)
+            + (offsetSeconds == 0 ? "" : ", INTERVAL '%d' SECOND".formatted(offsetSeconds));
     String window =
         sizeSeconds == slideSeconds
-            ? "TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '%d' SECOND)".formatted(sizeSeconds)
-            : "HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '%d' SECOND, INTERVAL '%d' SECOND)"
-                .formatted(slideSeconds, sizeSeconds);
+            ? "TUMBLE(TABLE events, DESCRIPTOR(ts), %s)".formatted(sizeAndOffset)
+            : "HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '%d' SECOND, %s)"
+                .formatted(slideSeconds, sizeAndOffset);
     String aggregation =
         "SELECT window_start, window_end%s%s FROM TABLE(%s)%s GROUP BY window_start, window_end%s%s"
             .formatted(
@@ -108,7 +117,7 @@ final class QueryGenerator {
                 filter == null ? "TRUE" : filter.reference());
     // H2 2.4.240 sizes a group's state by the SELECT list, and reads past its end if a FILTER
     // skips an aggregate. The padding has one item for each aggregate that a query can have.
-    String padding = ", 0".repeat(10);
+    String padding = ", 0".repeat(30);
     return "SELECT constant_key%s%s FROM (%s) GROUP BY constant_key%s%s%s"
         .formatted(
             padding + keyList,

@@ -1,6 +1,7 @@
 package dev.ridethrough.sqloracle;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -22,6 +23,8 @@ public final class ReferenceEngine implements AutoCloseable {
     seed = job.seed();
     connection = DriverManager.getConnection("jdbc:h2:mem:;DATABASE_TO_LOWER=TRUE");
     try (Statement statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE ALIAS DECIMAL_SQRT FOR '%s.computeSquareRoot'".formatted(getClass().getName()));
       // Ridethrough computes with INT columns as BIGINT.
       statement.execute(
           "CREATE TABLE events (ts BIGINT, id BIGINT, name VARCHAR, region BIGINT, tag VARCHAR,"
@@ -36,6 +39,11 @@ public final class ReferenceEngine implements AutoCloseable {
         insert.executeUpdate();
       }
     }
+  }
+
+  /** H2 calls this, because its own SQRT returns a double. */
+  public static @Nullable BigDecimal computeSquareRoot(@Nullable BigDecimal value) {
+    return value == null ? null : value.max(BigDecimal.ZERO).sqrt(MathContext.DECIMAL128);
   }
 
   public ExpectedWindow computeWindow(GeneratedQuery query, long startMillis) throws SQLException {

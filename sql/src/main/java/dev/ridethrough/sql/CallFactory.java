@@ -97,6 +97,8 @@ record CallFactory(SqlCall node) {
         ColumnType type = checkNumbers(operands);
         yield type.equals(BIGINT) ? BIGINT : createQuotientType(type);
       }
+      case SQRT_OF_QUOTIENT -> createQuotientType(checkNumbers(operands));
+      case AT_TIME_ZONE -> Expressions.TIMESTAMP;
       case FLOOR, CEIL, ROUND, CAST ->
           checkNumbers(operands).equals(BIGINT) ? BIGINT : createDecimalType(0);
       case EQUAL, NOT_EQUAL, LESS_THAN, LESS_OR_EQUAL, GREATER_THAN, GREATER_OR_EQUAL -> {

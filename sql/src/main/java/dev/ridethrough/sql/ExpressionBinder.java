@@ -70,7 +70,7 @@ final class ExpressionBinder {
 
   private Expression bindNode(SqlNode node, Scope scope) {
     return switch (node) {
-      case SqlLiteral literal -> Literals.bindLiteral(literal);
+      case SqlLiteral literal -> Literals.bindLiteral(literal, state.getTimeZone());
       case SqlIdentifier identifier -> bindIdentifier(identifier, scope);
       case SqlCall call when !call.isA(SqlKind.QUERY) && call.getKind() != SqlKind.SCALAR_QUERY -> {
         if (++depth > Limits.MAX_NESTING_DEPTH) {
@@ -110,15 +110,16 @@ final class ExpressionBinder {
     if (call.getKind() == SqlKind.FILTER) {
       return bindAggregate(call.operand(0), bindCondition(call.operand(1), Scope.ROW), scope);
     }
-    return AGGREGATE_NAMES.contains(new CallFactory(call).getName())
+    return isAggregate(new CallFactory(call).getName())
         ? bindAggregate(call, null, scope)
-        : new ScalarFunctions(call, operand -> bindNode(operand, scope)).bindCall();
+        : new ScalarFunctions(call, state.getTimeZone(), operand -> bindNode(operand, scope))
+            .bindCall();
   }
 
   private Expression bindAggregate(SqlCall call, @Nullable Expression filter, Scope scope) {
     CallFactory factory = new CallFactory(call);
     String name = factory.getName();
-    if (!AGGREGATE_NAMES.contains(name)) {
+    if (!isAggregate(name)) {
       throw refuseConstruct(call, name);
     }
     if (!scope.allowsAggregates || !groupsRows) {
@@ -136,6 +137,10 @@ final class ExpressionBinder {
       }
       return state.referTo(new Variable.DistinctCount(argument), Expressions.BIGINT);
     }
+    VarianceFunction variance = VarianceFunction.FUNCTIONS_BY_NAME.get(name);
+    if (variance != null) {
+      return variance.createExpression(factory, state, argument);
+    }
     return switch (name) {
       case "COUNT" -> referToCount(argument);
       case "SUM" -> referToSum(factory, argument);
@@ -152,6 +157,10 @@ final class ExpressionBinder {
             new Variable.Aggregate(Measure.Kind.valueOf(name), argument), argument.type());
       }
     };
+  }
+
+  private static boolean isAggregate(String name) {
+    return AGGREGATE_NAMES.contains(name) || VarianceFunction.FUNCTIONS_BY_NAME.containsKey(name);
   }
 
   /** COUNT(*) counts the constant TRUE. A row that fails the FILTER gives NULL. */

@@ -4,8 +4,10 @@ import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.Call;
 import dev.ridethrough.core.plan.Expression.Literal;
 import dev.ridethrough.core.plan.Expression.Operator;
+import dev.ridethrough.core.time.ZoneSnapshot;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,12 @@ final class ExpressionFormatter {
       return String.join(" " + symbol + " ", operands);
     }
     return switch (call.operator()) {
+      case AT_TIME_ZONE ->
+          "%s AT TIME ZONE '%s'"
+              .formatted(
+                  operands.getFirst(),
+                  ZoneSnapshot.decodeText(
+                      Objects.requireNonNull(((Literal) call.operands().getLast()).text())));
       case CASE -> formatCase(operands);
       case CAST -> "CAST(%s AS %s)".formatted(operands.getFirst(), call.type());
       case ROUND -> "ROUND(%s, %d)".formatted(operands.getFirst(), call.type().scale());

@@ -12,6 +12,7 @@ import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
 import dev.ridethrough.core.plan.RecoveryPlan.ControllerInput;
 import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.core.time.ZoneSnapshot;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -110,10 +111,16 @@ public final class JobPlanner {
     entries.forEach(
         (name, query) -> {
           Settings.checkName(name, query);
-          YamlValue sql = query.checkKeys("sql", "error_budget").getChild("sql");
+          YamlValue sql = query.checkKeys("sql", "error_budget", "time_zone").getChild("sql");
           YamlValue.LocatedText text = sql.readUnfoldedText();
+          ZoneSnapshot timeZone =
+              query
+                  .findChild("time_zone")
+                  .map(Settings::readTimeZone)
+                  .map(ZoneSnapshot::captureZone)
+                  .orElse(null);
           try {
-            LogicalQuery logicalQuery = QueryBinder.bindQuery(text.text(), source);
+            LogicalQuery logicalQuery = QueryBinder.bindQuery(text.text(), source, timeZone);
             queries.add(
                 new QueryPlanner(logicalQuery, catalog)
                     .planQuery(name, readErrorBudget(query, jobBudget)));

@@ -3,6 +3,7 @@ package dev.ridethrough.sql;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.Literal;
+import dev.ridethrough.core.time.ZoneSnapshot;
 import java.math.BigDecimal;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -13,12 +14,13 @@ import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlUnknownLiteral;
 import org.apache.calcite.sql.type.SqlTypeName;
+import org.jspecify.annotations.Nullable;
 
 /** Translates SQL literals. */
 final class Literals {
   private Literals() {}
 
-  static Expression bindLiteral(SqlLiteral node) {
+  static Expression bindLiteral(SqlLiteral node, @Nullable ZoneSnapshot zone) {
     if (node.getValue() == null) {
       return Expressions.NULL;
     }
@@ -26,7 +28,7 @@ final class Literals {
       case SqlNumericLiteral number -> bindNumber(number);
       case SqlCharStringLiteral text ->
           new Literal(text.getValueAs(String.class), Expressions.VARCHAR);
-      case SqlUnknownLiteral typed when typed.tag.equals("TIMESTAMP") -> bindTimestamp(typed);
+      case SqlUnknownLiteral typed when typed.tag.equals("TIMESTAMP") -> bindTimestamp(typed, zone);
       case SqlUnknownLiteral typed ->
           throw QueryException.refuseConstruct(node, "a " + typed.tag + " literal");
       case SqlIntervalLiteral _ ->
@@ -57,11 +59,12 @@ final class Literals {
     return new Literal(number.toPlainString(), integer ? Expressions.BIGINT : decimalType);
   }
 
-  private static Expression bindTimestamp(SqlUnknownLiteral node) {
+  private static Expression bindTimestamp(SqlUnknownLiteral node, @Nullable ZoneSnapshot zone) {
     try {
       LocalDateTime time = LocalDateTime.parse(node.getValue().replace(' ', 'T'));
+      ZoneOffset offset = zone == null ? ZoneOffset.UTC : zone.rules().getOffset(time);
       return new Literal(
-          Long.toString(time.toInstant(ZoneOffset.UTC).toEpochMilli()), Expressions.TIMESTAMP);
+          Long.toString(time.toInstant(offset).toEpochMilli()), Expressions.TIMESTAMP);
     } catch (DateTimeParseException | ArithmeticException error) {
       throw new QueryException(
           node, "'%s' is not of the form 'yyyy-MM-dd HH:mm:ss'".formatted(node.getValue()));

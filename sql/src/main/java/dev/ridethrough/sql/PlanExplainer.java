@@ -178,9 +178,15 @@ public final class PlanExplainer {
 
   private static String formatWindow(WindowSpec window) {
     String size = Settings.formatMillis(window.sizeMillis());
-    return window.sizeMillis() == window.slideMillis()
-        ? "tumbling, " + size
-        : "hopping, %s every %s".formatted(size, Settings.formatMillis(window.slideMillis()));
+    String shape =
+        window.sizeMillis() == window.slideMillis()
+            ? "tumbling, " + size
+            : "hopping, %s every %s".formatted(size, Settings.formatMillis(window.slideMillis()));
+    return shape
+        + (window.getOffsetMillis() == 0
+            ? ""
+            : " with offset " + Settings.formatMillis(window.getOffsetMillis()))
+        + (window.getTimeZone() == null ? "" : " in " + window.getTimeZone());
   }
 
   private static String formatBudget(ErrorBudget budget) {

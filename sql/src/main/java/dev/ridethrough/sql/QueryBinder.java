@@ -4,6 +4,7 @@ import static dev.ridethrough.sql.QueryException.refuseConstruct;
 
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.core.time.ZoneSnapshot;
 import dev.ridethrough.sql.ExpressionBinder.Scope;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Translates Calcite's syntax tree to a {@link LogicalQuery}. It accepts a list of constructs and
@@ -30,14 +32,14 @@ final class QueryBinder {
   private final QueryState state;
   private int depth;
 
-  private QueryBinder(SourcePlan source) {
+  private QueryBinder(SourcePlan source, @Nullable ZoneSnapshot timeZone) {
     this.source = source;
-    this.state = new QueryState(source);
+    this.state = new QueryState(source, timeZone);
   }
 
-  static LogicalQuery bindQuery(String sql, SourcePlan source) {
+  static LogicalQuery bindQuery(String sql, SourcePlan source, @Nullable ZoneSnapshot timeZone) {
     SqlNode query = QueryParser.parseQuery(sql, source);
-    QueryBinder binder = new QueryBinder(source);
+    QueryBinder binder = new QueryBinder(source, timeZone);
     return binder.state.buildQuery(query, binder.bindRelation(query, List.of()).columns());
   }
 
@@ -96,7 +98,7 @@ final class QueryBinder {
   }
 
   private Relation bindWindow(SqlCall call, List<SqlWithItem> views) {
-    WindowFunction function = WindowFunction.parseCall(call);
+    WindowFunction function = WindowFunction.parseCall(call, state.getTimeZone());
     Relation input = bindRelation(function.table(), views);
     NamedExpression eventTime = state.listSourceColumns().get(source.eventTimeIndex());
     List<NamedExpression> columns = new ArrayList<>(input.columns());

@@ -10,6 +10,7 @@ import dev.ridethrough.core.plan.OutputPlan.InputKind;
 import dev.ridethrough.core.plan.OutputPlan.SortKey;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.time.ZoneSnapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,12 +37,14 @@ final class QueryState {
   private final List<Expression> groupKeys = new ArrayList<>();
   private final Map<Expression, String> groupKeyNames = new HashMap<>();
   private final List<Expression> havingConditions = new ArrayList<>();
+  private final @Nullable ZoneSnapshot timeZone;
   private @Nullable WindowSpec window;
   private boolean grouped;
   private @Nullable RankingSpec ranking;
   private @Nullable Integer rankingLimit;
 
-  QueryState(SourcePlan source) {
+  QueryState(SourcePlan source, @Nullable ZoneSnapshot timeZone) {
+    this.timeZone = timeZone;
     for (Column column : source.columns()) {
       Expression reference = referTo(new Variable.SourceColumn(column.name()), column.type());
       sourceColumns.add(new NamedExpression(column.name(), reference));
@@ -67,6 +70,11 @@ final class QueryState {
 
   List<NamedExpression> listSourceColumns() {
     return sourceColumns;
+  }
+
+  /** Returns the zone of windows, EXTRACT and TIMESTAMP literals, or null for UTC. */
+  @Nullable ZoneSnapshot getTimeZone() {
+    return timeZone;
   }
 
   boolean isGrouped() {

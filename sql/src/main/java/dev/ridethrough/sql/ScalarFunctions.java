@@ -9,6 +9,7 @@ import dev.ridethrough.core.plan.ColumnType.Kind;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.Literal;
 import dev.ridethrough.core.plan.Expression.Operator;
+import dev.ridethrough.core.time.ZoneSnapshot;
 import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,15 +22,19 @@ import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.fun.SqlCase;
+import org.jspecify.annotations.Nullable;
 
 /** Translates one scalar SQL operator or function. Anything not listed here is refused. */
 final class ScalarFunctions {
   private final SqlCall node;
   private final CallFactory factory;
+  private final @Nullable ZoneSnapshot timeZone;
   private final Function<SqlNode, Expression> operandBinder;
 
-  ScalarFunctions(SqlCall node, Function<SqlNode, Expression> operandBinder) {
+  ScalarFunctions(
+      SqlCall node, @Nullable ZoneSnapshot timeZone, Function<SqlNode, Expression> operandBinder) {
     this.node = node;
+    this.timeZone = timeZone;
     this.factory = new CallFactory(node);
     this.operandBinder = operandBinder;
   }
@@ -219,10 +224,15 @@ final class ScalarFunctions {
                   "EXTRACT of " + unitName,
                   "the units are YEAR, MONTH, DAY, DOY, ISODOW, HOUR, MINUTE and SECOND");
         };
+    Expression time = operandBinder.apply(node.operand(1));
+    if (timeZone != null) {
+      factory.checkType(List.of(time), Expressions.TIMESTAMP);
+      time =
+          factory.createCall(
+              Operator.AT_TIME_ZONE, time, new Literal(timeZone.encodeText(), Expressions.VARCHAR));
+    }
     return factory.createCall(
-        Operator.EXTRACT,
-        new Literal(field.name(), Expressions.VARCHAR),
-        operandBinder.apply(node.operand(1)));
+        Operator.EXTRACT, new Literal(field.name(), Expressions.VARCHAR), time);
   }
 
   private Expression bindSubstring() {

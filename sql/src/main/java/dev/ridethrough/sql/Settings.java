@@ -3,6 +3,8 @@ package dev.ridethrough.sql;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -53,6 +55,15 @@ final class Settings {
           "'%s' is not an integer from %d to %d".formatted(text, minimum, maximum));
     }
     return Long.parseLong(text);
+  }
+
+  static ZoneId readTimeZone(YamlValue value) {
+    try {
+      return ZoneId.of(value.readText());
+    } catch (DateTimeException error) {
+      throw value.createError(
+          "'%s' is not a time zone such as UTC or Europe/London".formatted(value.readText()));
+    }
   }
 
   static boolean readBoolean(YamlValue value) {

@@ -5,7 +5,6 @@ import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.ColumnType.Kind;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.TextFormat;
-import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
@@ -83,7 +82,7 @@ final class SourceSection {
             .map(SourceSection::readSeparator)
             .orElse(TextFormat.DEFAULT.separator()),
         source.findChild("timestamp_format").map(SourceSection::readPattern).orElse(null),
-        source.findChild("time_zone").map(SourceSection::readTimeZone).orElse(null),
+        source.findChild("time_zone").map(Settings::readTimeZone).map(ZoneId::getId).orElse(null),
         source
             .findChild("csv_decimal_separator")
             .map(SourceSection::readDecimalSeparator)
@@ -215,15 +214,6 @@ final class SourceSection {
       throw value.createError(
           "'%s' is not epoch_seconds, epoch_millis or a date-time pattern (%s)"
               .formatted(text, error.getMessage()));
-    }
-  }
-
-  private static String readTimeZone(YamlValue value) {
-    try {
-      return ZoneId.of(value.readText()).getId();
-    } catch (DateTimeException error) {
-      throw value.createError(
-          "'%s' is not a time zone such as UTC or Europe/London".formatted(value.readText()));
     }
   }
 }

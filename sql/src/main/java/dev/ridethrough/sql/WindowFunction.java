@@ -3,7 +3,9 @@ package dev.ridethrough.sql;
 import static dev.ridethrough.sql.QueryException.refuseConstruct;
 
 import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.time.ZoneSnapshot;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -13,6 +15,7 @@ import org.apache.calcite.sql.SqlIntervalLiteral.IntervalValue;
 import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
 
 /** A call of TUMBLE or HOP, with Flink's order and names of arguments. */
 record WindowFunction(SqlNode table, SqlNode timeColumn, WindowSpec window) {
@@ -20,14 +23,15 @@ record WindowFunction(SqlNode table, SqlNode timeColumn, WindowSpec window) {
   static final String USAGE =
       "write FROM TABLE(TUMBLE(TABLE source, DESCRIPTOR(event_time), INTERVAL '10' SECOND))";
 
-  static WindowFunction parseCall(SqlCall call) {
+  static WindowFunction parseCall(SqlCall call, @Nullable ZoneSnapshot timeZone) {
     String name = new CallFactory(call).getName();
-    List<SqlNode> arguments =
+    List<String> requiredNames =
         switch (name) {
-          case "TUMBLE" -> orderArguments(call, List.of("DATA", "TIMECOL", "SIZE"));
-          case "HOP" -> orderArguments(call, List.of("DATA", "TIMECOL", "SLIDE", "SIZE"));
+          case "TUMBLE" -> List.of("DATA", "TIMECOL", "SIZE");
+          case "HOP" -> List.of("DATA", "TIMECOL", "SLIDE", "SIZE");
           default -> throw refuseConstruct(call, name, "the window functions are TUMBLE and HOP");
         };
+    List<SqlNode> arguments = orderArguments(call, requiredNames);
     SqlNode table = arguments.get(0);
     if (table.getKind() == SqlKind.EXPLICIT_TABLE) {
       table = ((SqlCall) table).operand(0);
@@ -37,8 +41,12 @@ record WindowFunction(SqlNode table, SqlNode timeColumn, WindowSpec window) {
         || descriptor.operandCount() != 1) {
       throw new QueryException(call, name + " needs DESCRIPTOR with one column; " + USAGE);
     }
-    long slideMillis = readMillis(arguments.get(2));
-    long sizeMillis = readMillis(arguments.getLast());
+    long slideMillis = readMillis(arguments.get(2), Limits.MIN_WINDOW_MILLIS);
+    long sizeMillis = readMillis(arguments.get(requiredNames.size() - 1), Limits.MIN_WINDOW_MILLIS);
+    long offsetMillis =
+        arguments.size() > requiredNames.size()
+            ? readMillis(arguments.getLast(), -Limits.MAX_WINDOW_MILLIS)
+            : 0;
     if (sizeMillis % slideMillis != 0 || sizeMillis / slideMillis > Limits.MAX_SLIDES_PER_WINDOW) {
       throw new QueryException(
           call,
@@ -49,16 +57,19 @@ record WindowFunction(SqlNode table, SqlNode timeColumn, WindowSpec window) {
                   Limits.MAX_SLIDES_PER_WINDOW));
     }
     return new WindowFunction(
-        table, descriptor.operand(0), new WindowSpec(sizeMillis, slideMillis));
+        table,
+        descriptor.operand(0),
+        new WindowSpec(sizeMillis, slideMillis, offsetMillis, timeZone));
   }
 
-  private static List<SqlNode> orderArguments(SqlCall call, List<String> parameterNames) {
-    String name = new CallFactory(call).getName();
-    if (call.operandCount() > parameterNames.size()) {
-      throw refuseConstruct(call, name + " with an offset", "windows are aligned to the epoch");
+  /** Returns the required arguments, followed by the offset if the call has one. */
+  private static List<SqlNode> orderArguments(SqlCall call, List<String> requiredNames) {
+    List<String> parameterNames = new ArrayList<>(requiredNames);
+    if (call.operandCount() > requiredNames.size()) {
+      parameterNames.add("OFFSET");
     }
     SqlNode[] arguments = new SqlNode[parameterNames.size()];
-    for (int position = 0; position < call.operandCount(); position++) {
+    for (int position = 0; position < Math.min(call.operandCount(), arguments.length); position++) {
       SqlNode argument = call.operand(position);
       int index = position;
       if (argument.getKind() == SqlKind.ARGUMENT_ASSIGNMENT) {
@@ -70,35 +81,46 @@ record WindowFunction(SqlNode table, SqlNode timeColumn, WindowSpec window) {
         arguments[index] = argument;
       }
     }
-    if (Arrays.asList(arguments).contains(null)) {
+    if (call.operandCount() > arguments.length || Arrays.asList(arguments).contains(null)) {
       throw new QueryException(
-          call, "%s takes the arguments %s".formatted(name, String.join(", ", parameterNames)));
+          call,
+          "%s takes the arguments %s, and optionally OFFSET"
+              .formatted(new CallFactory(call).getName(), String.join(", ", requiredNames)));
     }
     return List.of(arguments);
   }
 
-  private static long readMillis(SqlNode node) {
+  private static long readMillis(SqlNode node, long minMillis) {
     if (!(node instanceof SqlIntervalLiteral literal)) {
       throw new QueryException(node, "expected a literal such as INTERVAL '10' SECOND");
     }
     IntervalValue interval = literal.getValueAs(IntervalValue.class);
     SqlIntervalQualifier unit = interval.getIntervalQualifier();
+    String text = interval.getIntervalLiteral();
     if (unit.isYearMonth()
         || !unit.isSingleDatetimeField()
-        || interval.getSign() < 0
-        || !interval.getIntervalLiteral().matches("\\d{1,18}(\\.\\d{1,18})?")) {
+        || (minMillis > 0 && (interval.getSign() < 0 || text.startsWith("-")))
+        || !text.matches("[-+]?\\d{1,18}(\\.\\d{1,18})?")) {
       throw refuseConstruct(
-          node, node.toString(), "write a positive number of SECOND, MINUTE, HOUR or DAY");
+          node,
+          node.toString(),
+          "write a %snumber of SECOND, MINUTE, HOUR or DAY"
+              .formatted(minMillis > 0 ? "positive " : ""));
     }
     BigDecimal millis =
-        new BigDecimal(interval.getIntervalLiteral()).multiply(unit.getStartUnit().multiplier);
-    if (millis.signum() == 0
-        || millis.remainder(BigDecimal.valueOf(Limits.MIN_WINDOW_MILLIS)).signum() != 0
+        new BigDecimal(text)
+            .multiply(unit.getStartUnit().multiplier)
+            .multiply(BigDecimal.valueOf(interval.getSign()));
+    if (millis.remainder(BigDecimal.valueOf(Limits.MIN_WINDOW_MILLIS)).signum() != 0
+        || millis.compareTo(BigDecimal.valueOf(minMillis)) < 0
         || millis.compareTo(BigDecimal.valueOf(Limits.MAX_WINDOW_MILLIS)) > 0) {
       throw new QueryException(
           node,
-          "%s is not a whole number of seconds from 1s to %s"
-              .formatted(node, Settings.formatMillis(Limits.MAX_WINDOW_MILLIS)));
+          "%s is not a whole number of seconds from %s to %s"
+              .formatted(
+                  node,
+                  (minMillis < 0 ? "-" : "") + Settings.formatMillis(Math.abs(minMillis)),
+                  Settings.formatMillis(Limits.MAX_WINDOW_MILLIS)));
     }
     return millis.longValueExact();
   }

@@ -54,7 +54,7 @@ final class InProcessJob {
 
   WindowResult computeExactResult(int queryIndex, long startMillis) {
     QueryPlan query = plan.queries().get(queryIndex);
-    long endMillis = startMillis + query.window().sizeMillis();
+    long endMillis = query.window().getLastEnd(startMillis);
     List<ReducedTable> tables =
         query.reductions().stream()
             .map(reduction -> mergeExactPartials(reduction, startMillis, endMillis).buildTable())

@@ -22,7 +22,9 @@ class RefusedSqlTest {
       quoteCharacter = '~',
       textBlock =
           """
-          STDDEV_POP(amount)                     | STDDEV_POP is not supported
+          COVAR_POP(amount, id)                  | COVAR_POP is not supported
+          STDDEV(tag)                            | STDDEV expects a number
+          VARIANCE(DISTINCT amount)              | VARIANCE(DISTINCT ...) is not supported
           LISTAGG(tag)                           | LISTAGG is not supported
           APPROX_COUNT_DISTINCT(id)              | APPROX_COUNT_DISTINCT is not supported
           PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY amount) | WITHIN GROUP is not supported
@@ -103,7 +105,9 @@ class RefusedSqlTest {
           SESSION  | ts | INTERVAL '5' SECOND                       | SESSION is not supported
           CUMULATE | ts | INTERVAL '5' SECOND, INTERVAL '10' SECOND | CUMULATE is not supported
           TUMBLE   | id | INTERVAL '5' SECOND                       | DESCRIPTOR must name the event time
-          TUMBLE   | ts | INTERVAL '5' SECOND, INTERVAL '1' SECOND  | TUMBLE with an offset
+          TUMBLE   | ts | INTERVAL '5' SECOND, INTERVAL '.5' SECOND | write a number of SECOND
+          TUMBLE   | ts | INTERVAL '5' SECOND, INTERVAL '32' DAY    | seconds from -31d to 31d
+          TUMBLE   | ts | INTERVAL '5' SECOND, 1, 2                 | and optionally OFFSET
           TUMBLE   | ts | INTERVAL '0.5' SECOND                     | not a whole number of seconds
           TUMBLE   | ts | INTERVAL '0' SECOND                       | not a whole number of seconds
           TUMBLE   | ts | INTERVAL '32' DAY                         | from 1s to 31d

@@ -4,6 +4,7 @@ import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Expression.Call;
 import dev.ridethrough.core.plan.Expression.Operator;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -40,6 +41,8 @@ final class ExactOperations {
       case DIVIDE ->
           ((BigDecimal) left)
               .divide(checkDivisor(right), call.type().scale(), getRoundingMode(call.type()));
+      case SQRT_OF_QUOTIENT ->
+          computeQuotientRoot((BigDecimal) left, checkDivisor(right), call.type().scale());
       case MODULO -> ((BigDecimal) left).remainder(checkDivisor(right));
       case LIKE -> matchesPattern((String) left, (String) right);
       case SUBSTRING ->
@@ -78,6 +81,18 @@ final class ExactOperations {
   private static BigDecimal extractField(ChronoField field, BigDecimal epochMillis) {
     Instant time = Instant.ofEpochMilli(epochMillis.longValueExact());
     return BigDecimal.valueOf(time.atOffset(ZoneOffset.UTC).getLong(field));
+  }
+
+  /** Uses {@code round(sqrt(x)) = (floor(sqrt(floor(4x))) + 1) / 2}, which needs only integers. */
+  private static BigDecimal computeQuotientRoot(
+      BigDecimal dividend, BigDecimal divisor, int scale) {
+    BigInteger quotient =
+        dividend
+            .multiply(BigDecimal.valueOf(4))
+            .divide(divisor, 2 * scale, RoundingMode.FLOOR)
+            .unscaledValue();
+    return new BigDecimal(
+        quotient.max(BigInteger.ZERO).sqrt().add(BigInteger.ONE).shiftRight(1), scale);
   }
 
   private static BigDecimal checkDivisor(Object divisor) {

@@ -6,7 +6,10 @@ import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.Call;
 import dev.ridethrough.core.plan.Expression.ColumnReference;
 import dev.ridethrough.core.plan.Expression.Literal;
+import dev.ridethrough.core.time.ZoneSnapshot;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +56,7 @@ public final class ExpressionCompiler<R> {
       case OR -> row -> evaluateConnective(operands, true, row);
       case CASE -> row -> evaluateCase(operands, 0, row);
       case COALESCE -> row -> evaluateCoalesce(operands, row);
+      case AT_TIME_ZONE -> compileZoneConversion(first, (Literal) call.operands().getLast());
       case IS_NULL ->
           row -> {
             Object value = first.evaluateRow(row);
@@ -63,6 +67,18 @@ public final class ExpressionCompiler<R> {
               ? row -> applyUnary(call, first.evaluateRow(row))
               : row -> applyBinary(call, first.evaluateRow(row), last.evaluateRow(row));
     };
+  }
+
+  private CompiledExpression<R> compileZoneConversion(
+      CompiledExpression<R> timestamp, Literal zoneText) {
+    ZoneSnapshot zone = ZoneSnapshot.decodeText(Objects.requireNonNull(zoneText.text()));
+    return row ->
+        switch (timestamp.evaluateRow(row)) {
+          case null -> null;
+          case BigDecimal millis ->
+              millis.add(BigDecimal.valueOf(zone.getOffsetMillis(millis.longValueExact())));
+          default -> UNKNOWN;
+        };
   }
 
   private @Nullable Object applyUnary(Call call, @Nullable Object operand) {

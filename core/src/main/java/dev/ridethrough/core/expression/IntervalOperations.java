@@ -40,7 +40,8 @@ final class IntervalOperations {
     Range right = Range.fromValue(rightValue);
     return switch (call.operator()) {
       case ADD, SUBTRACT, MULTIPLY -> applyToBounds(call, left, right);
-      case DIVIDE -> right.containsZero() ? UNKNOWN : applyToBounds(call, left, right);
+      case DIVIDE, SQRT_OF_QUOTIENT ->
+          right.containsZero() ? UNKNOWN : applyToBounds(call, left, right);
       case MODULO, EXTRACT -> UNKNOWN;
       default -> compareRanges(call.operator(), left, right);
     };

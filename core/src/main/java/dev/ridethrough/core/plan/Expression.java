@@ -37,6 +37,8 @@ public sealed interface Expression {
     MULTIPLY,
     /** Truncates an integer result, and rounds a DECIMAL result half away from zero. */
     DIVIDE,
+    /** The square root of a quotient, rounded once like DIVIDE. A negative quotient counts as 0. */
+    SQRT_OF_QUOTIENT,
     /** The result has the sign of the dividend. */
     MODULO,
     ABS,
@@ -63,6 +65,8 @@ public sealed interface Expression {
     LEFT,
     /** The operands are the name of a ChronoField, and a timestamp, which is read in UTC. */
     EXTRACT,
+    /** Adds to a timestamp the offset of a zone, which is a literal with a ZoneSnapshot's text. */
+    AT_TIME_ZONE,
     /** Three-valued. Operands after the first false one are not evaluated. */
     AND,
     /** Three-valued. Operands after the first true one are not evaluated. */

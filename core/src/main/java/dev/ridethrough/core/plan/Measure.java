@@ -3,7 +3,7 @@ package dev.ridethrough.core.plan;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One accumulator. It skips NULL values; SUM, MIN and MAX of no values are NULL.
+ * One accumulator. It skips NULL values; all but COUNT are NULL over no values.
  *
  * @param columnIndex a log column that is not VARCHAR, except for COUNT; null for COUNT(*)
  */
@@ -13,6 +13,14 @@ public record Measure(Kind kind, @Nullable Integer columnIndex) {
     SUM,
     COUNT,
     MIN,
-    MAX
+    MAX,
+    /** The sum of the low 64 bits of each square, taken as a signed number. */
+    SQUARE_SUM_LOW,
+    /** With the low sum, the sum of squares is {@code high * 2^64 + low}. */
+    SQUARE_SUM_HIGH;
+
+    public boolean isSquareSum() {
+      return this == SQUARE_SUM_LOW || this == SQUARE_SUM_HIGH;
+    }
   }
 }

@@ -9,7 +9,9 @@ import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.OutputPlan;
 import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.time.ZoneSnapshot;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -26,6 +28,8 @@ record QueryView(
     String name,
     long windowSizeMillis,
     long windowSlideMillis,
+    long windowOffsetMillis,
+    @Nullable String timeZone,
     ErrorBudget errorBudget,
     List<ColumnView> keyColumns,
     List<ColumnView> rowColumns,
@@ -33,14 +37,22 @@ record QueryView(
     @Nullable Integer rankingLimit,
     int windowCount,
     int inexactWindowCount,
-    List<Instant> oldestInexactWindowEnds,
+    List<Window> oldestInexactWindows,
     @Nullable Latest latest,
     LatePanes.@Nullable Window newestLateWindow) {
 
   record ColumnView(String name, String type) {}
 
+  record Window(Instant windowStart, Instant windowEnd) {
+    static Window fromEnd(WindowSpec window, long endMillis) {
+      return new Window(
+          Instant.ofEpochMilli(window.getStart(endMillis)), Instant.ofEpochMilli(endMillis));
+    }
+  }
+
   /** The newest window. {@code publishedAt} is when its current version was appended to the log. */
-  record Latest(Instant windowEnd, ResultStatus status, Instant publishedAt) {}
+  record Latest(
+      Instant windowEnd, Instant nextWindowEnd, ResultStatus status, Instant publishedAt) {}
 
   static List<QueryView> describeQueries(
       JobPlan plan, List<QuerySummary> summaries, @Nullable LatePanes latePanes) {
@@ -61,10 +73,14 @@ record QueryView(
     OutputPlan output = query.output();
     OutputPlan.Ranking ranking = output.ranking();
     ResultVersion latest = summary.latest();
+    WindowSpec window = query.window();
+    ZoneSnapshot timeZone = window.getTimeZone();
     return new QueryView(
         query.name(),
-        query.window().sizeMillis(),
-        query.window().slideMillis(),
+        window.sizeMillis(),
+        window.slideMillis(),
+        window.getOffsetMillis(),
+        timeZone == null ? null : timeZone.id(),
         query.errorBudget(),
         describeColumns(output.keyColumns()),
         describeColumns(output.rowColumns()),
@@ -75,14 +91,17 @@ record QueryView(
         ranking == null ? null : ranking.limit(),
         summary.windowCount(),
         summary.inexactWindowCount(),
-        summary.oldestInexactEndsMillis().stream().map(Instant::ofEpochMilli).toList(),
+        summary.oldestInexactEndsMillis().stream()
+            .map(endMillis -> Window.fromEnd(window, endMillis))
+            .toList(),
         latest == null
             ? null
             : new Latest(
                 Instant.ofEpochMilli(latest.windowEndMillis()),
+                Instant.ofEpochMilli(window.getFirstEnd(latest.windowEndMillis())),
                 latest.status(),
                 Instant.ofEpochMilli(latest.publishedAtMillis())),
-        latePanes == null ? null : latePanes.findNewestWindow(query.window()));
+        latePanes == null ? null : latePanes.findNewestWindow(window));
   }
 
   private static boolean isAggregated(OutputPlan output, Expression expression) {

@@ -5,6 +5,8 @@ import dev.ridethrough.simulation.workload.QuerySpec.Aggregate;
 import dev.ridethrough.simulation.workload.QuerySpec.Ranking;
 import dev.ridethrough.simulation.workload.Row;
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -12,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class Oracle {
   /** One row of a group. {@code member} is null outside a ranking. */
   record ExpectedRow(@Nullable Object member, List<@Nullable BigDecimal> values) {}
+
+  private static final MathContext PRECISION = new MathContext(80);
 
   private Oracle() {}
 
@@ -82,9 +87,33 @@ final class Oracle {
       case MAX -> amounts.reduce(BigDecimal::max).orElse(null);
       case COUNT_ROWS -> BigDecimal.valueOf(rows.size());
       case COUNT_AMOUNTS -> BigDecimal.valueOf(amounts.count());
+      case VAR_POP -> computeVariance(amounts.toList(), 0).map(Oracle::roundQuotient).orElse(null);
+      case STDDEV_SAMP ->
+          computeVariance(amounts.toList(), 1)
+              .map(variance -> roundQuotient(variance.sqrt(PRECISION)))
+              .orElse(null);
       case DISTINCT_ITEMS -> countDistinct(rows, Row.Field.ITEM);
       case DISTINCT_TAGS -> countDistinct(rows, Row.Field.TAG);
     };
+  }
+
+  /** Sums the squared deviations from the mean, each multiplied by the count to keep it exact. */
+  private static Optional<BigDecimal> computeVariance(
+      List<BigDecimal> values, int countCorrection) {
+    if (values.size() <= countCorrection) {
+      return Optional.empty();
+    }
+    BigDecimal count = BigDecimal.valueOf(values.size());
+    BigDecimal sum = values.stream().reduce(BigDecimal.ZERO, BigDecimal::add);
+    BigDecimal divisor = count.pow(2).multiply(BigDecimal.valueOf(values.size() - countCorrection));
+    return values.stream()
+        .map(value -> value.multiply(count).subtract(sum).pow(2))
+        .reduce(BigDecimal::add)
+        .map(total -> total.divide(divisor, PRECISION));
+  }
+
+  private static BigDecimal roundQuotient(BigDecimal value) {
+    return value.setScale(6, RoundingMode.HALF_UP);
   }
 
   private static BigDecimal countDistinct(List<Row> rows, Row.Field field) {

@@ -8,6 +8,7 @@ import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.workload.JobSpec;
 import dev.ridethrough.simulation.workload.QuerySpec;
+import dev.ridethrough.simulation.workload.WindowShape;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -87,11 +88,17 @@ public final class QueryHistory {
                     formatVersion(endMillis, versions.lastKey())));
   }
 
+  public WindowShape getWindow() {
+    return query.window();
+  }
+
   /** Returns the windows that need an exact version: those with a group, or with any version. */
   public SortedSet<Long> listRequiredEnds() {
     SortedSet<Long> ends = new TreeSet<>();
     for (long timeMillis : rows.listTimes()) {
-      for (long end = query.getLastEnd(timeMillis); end > timeMillis; end -= query.slideMillis()) {
+      for (long end = query.window().getLastEnd(timeMillis);
+          end > timeMillis;
+          end = query.window().getPreviousEnd(end)) {
         ends.add(end);
       }
     }
@@ -105,6 +112,13 @@ public final class QueryHistory {
     String name = formatVersion(result.windowEndMillis(), number);
     report.traceEvent(() -> name + " is " + result.status());
     report.addCount(countResult(result), 1);
+    checkPromise(
+        query.window().isEnd(result.windowEndMillis())
+            && served.getWindowStartMillis() == query.window().getStart(result.windowEndMillis()),
+        "P2: %s with start=%d is no window of %s",
+        name,
+        served.getWindowStartMillis(),
+        query.window());
     if (result.status() == ResultStatus.UNAVAILABLE) {
       checkPromise(
           result.groups().isEmpty() && result.reason() != null, "P2: %s is %s", name, result);
@@ -157,7 +171,7 @@ public final class QueryHistory {
 
   private Map<List<@Nullable Object>, List<Oracle.ExpectedRow>> evaluateWindow(long endMillis) {
     return Oracle.evaluateQuery(
-        query, job.amountScale(), rows.listRows(endMillis - query.sizeMillis(), endMillis));
+        query, job.amountScale(), rows.listRows(query.window().getStart(endMillis), endMillis));
   }
 
   private static boolean wasSeenBefore(Map<Long, Version> versions, long timeMicros) {

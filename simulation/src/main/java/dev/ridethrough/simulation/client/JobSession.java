@@ -86,7 +86,7 @@ final class JobSession {
   private long findLastEnd() {
     long lastTimeMillis = countedRows.getLastTimeMillis();
     return spec.queries().stream()
-        .mapToLong(query -> query.getLastEnd(lastTimeMillis))
+        .mapToLong(query -> query.window().getLastEnd(lastTimeMillis))
         .max()
         .orElseThrow();
   }

@@ -8,6 +8,7 @@ import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.gateway.serving.ServingException;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.simulation.check.QueryHistory;
+import dev.ridethrough.simulation.workload.WindowShape;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -77,10 +78,10 @@ record SimulatedPoller(ClientContext context, QueryHandle query, QueryHistory hi
   }
 
   private void handlePage(ResultPage page, long fromMillis, long requestMicros) {
-    long sizeMillis = query.getQuery().window().sizeMillis();
+    WindowShape window = history.getWindow();
     Long nextFromMillis = page.nextFromMillis();
-    long toEnd = nextFromMillis == null ? Long.MAX_VALUE : nextFromMillis + sizeMillis;
-    history.addPage(page.results(), fromMillis + sizeMillis, toEnd, requestMicros);
+    long toEnd = nextFromMillis == null ? Long.MAX_VALUE : window.getFirstEndFrom(nextFromMillis);
+    history.addPage(page.results(), window.getFirstEndFrom(fromMillis), toEnd, requestMicros);
     if (nextFromMillis == null) {
       schedulePoll();
     } else {

@@ -45,10 +45,7 @@ final class SimulatedSubscriber {
     StreamPosition position = lastPosition;
     connection.<Subscription>sendRequest(
         (gateway, callback) ->
-            gateway
-                .getResultService()
-                .openSubscription(
-                    query, -query.getQuery().window().sizeMillis(), position, callback),
+            gateway.getResultService().openSubscription(query, Long.MIN_VALUE, position, callback),
         Callback.of(
             subscription -> pollStream(connection, subscription, requestMicros),
             _ -> context.scheduleRetry(this::openStream)));

@@ -3,9 +3,12 @@ package dev.ridethrough.simulation.workload;
 import dev.ridethrough.simulation.workload.QuerySpec.Aggregate;
 import dev.ridethrough.simulation.workload.Row.Field;
 import java.math.BigDecimal;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A random job: its job file, and what the oracle needs to know about it.
@@ -14,6 +17,8 @@ import java.util.random.RandomGenerator;
  *     and lossy
  * @param bulk whether the input is a fast backfill with thousands of panes, and some windows are
  *     long
+ * @param calendarZone if not null, the input is a backfill of several days around a clock change of
+ *     this zone, and the windows are hours or days long
  * @param expiresResults whether the retention of results is shorter than the simulation
  */
 public record JobSpec(
@@ -21,6 +26,7 @@ public record JobSpec(
     String yaml,
     boolean favorsApproximation,
     boolean bulk,
+    @Nullable ZoneId calendarZone,
     boolean throttlesReplay,
     boolean expiresResults,
     boolean hasTextItems,
@@ -48,6 +54,7 @@ public record JobSpec(
   public static JobSpec drawJob(
       String name, int workerCount, boolean favorsApproximation, RandomGenerator random) {
     boolean bulk = random.nextInt(500) == 0 && workerCount < 10;
+    ZoneId calendarZone = !bulk && random.nextInt(10) == 0 ? WindowShape.drawZone(random) : null;
     boolean hasTextItems = random.nextInt(4) == 0;
     int amountScale = random.nextInt(4) == 0 ? 2 : 0;
     int partitionCount = 1 + random.nextInt(2 * workerCount + 2);
@@ -99,8 +106,15 @@ public record JobSpec(
     int paneSeconds = Draws.drawElement(random, 1, 1, 2);
     for (int index = random.nextInt(bulk ? 1 : 0, 3); index >= 0; index--) {
       long queryPaneMillis = paneSeconds * (bulk && index > 0 ? 600_000L : 1_000L);
-      QuerySpec query = drawQuery(queryPaneMillis, favorsApproximation, random);
+      WindowShape window =
+          calendarZone == null
+              ? WindowShape.drawShape(queryPaneMillis, favorsApproximation, random)
+              : WindowShape.drawCalendarShape(calendarZone, random);
+      QuerySpec query = drawQuery(window, random);
       yaml.append("  query_%d:\n    sql: %s\n".formatted(queries.size(), query.formatSql()));
+      if (!window.zone().equals(ZoneOffset.UTC)) {
+        yaml.append("    time_zone: %s\n".formatted(window.zone()));
+      }
       queries.add(query);
     }
     return new JobSpec(
@@ -108,6 +122,7 @@ public record JobSpec(
         yaml.toString(),
         favorsApproximation,
         bulk,
+        calendarZone,
         throttlesReplay,
         expiresResults,
         hasTextItems,
@@ -123,13 +138,7 @@ public record JobSpec(
         : Draws.drawElement(random, "full", "none", "fixed_interval", "fixed_divergence");
   }
 
-  private static QuerySpec drawQuery(
-      long paneMillis, boolean favorsLongWindows, RandomGenerator random) {
-    boolean hopping = random.nextInt(4) == 0;
-    long slideMillis =
-        paneMillis
-            * (hopping ? 1 : Draws.drawElement(random, 1, favorsLongWindows ? 4 : 1, 2, 3, 5));
-    long sizeMillis = slideMillis * (hopping ? random.nextInt(2, 5) : 1);
+  private static QuerySpec drawQuery(WindowShape window, RandomGenerator random) {
     boolean ranked = random.nextInt(5) < 2;
     Field member = random.nextInt(4) == 0 ? Field.TAG : Field.ITEM;
     List<Field> groupFields = new ArrayList<>();
@@ -148,8 +157,7 @@ public record JobSpec(
               : Aggregate.values()[random.nextInt(functionCount)]);
     } while (random.nextInt(4) == 0);
     return new QuerySpec(
-        sizeMillis,
-        slideMillis,
+        window,
         random.nextInt(8) == 0,
         List.copyOf(groupFields),
         List.copyOf(aggregates),

@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param minRowCount above 1, the query has {@code HAVING COUNT(*) >= minRowCount}
  */
 public record QuerySpec(
-    long sizeMillis,
-    long slideMillis,
+    WindowShape window,
     boolean positiveOnly,
     List<Field> groupFields,
     List<Aggregate> aggregates,
@@ -27,6 +26,8 @@ public record QuerySpec(
     MAX("MAX(amount)"),
     COUNT_ROWS("COUNT(*)"),
     COUNT_AMOUNTS("COUNT(amount)"),
+    VAR_POP("VAR_POP(amount)"),
+    STDDEV_SAMP("STDDEV_SAMP(amount)"),
     DISTINCT_ITEMS("COUNT(DISTINCT item)"),
     DISTINCT_TAGS("COUNT(DISTINCT tag)");
 
@@ -40,11 +41,6 @@ public record QuerySpec(
   /** The first {@code limit} values of {@code member} in each group, by the first aggregate. */
   public record Ranking(Field member, boolean descending, int limit) {}
 
-  /** Returns the end of the last window that contains {@code timeMillis}. */
-  public long getLastEnd(long timeMillis) {
-    return timeMillis / slideMillis * slideMillis + sizeMillis;
-  }
-
   String formatSql() {
     List<String> partitionColumns = new ArrayList<>(List.of("window_start", "window_end"));
     groupFields.forEach(field -> partitionColumns.add(formatField(field)));
@@ -55,7 +51,7 @@ public record QuerySpec(
     for (int index = 0; index < aggregates.size(); index++) {
       sql.append(", %s AS value_%d".formatted(aggregates.get(index).sql, index));
     }
-    sql.append(" FROM TABLE(").append(formatWindow()).append(')');
+    sql.append(" FROM TABLE(").append(window.formatSql()).append(')');
     sql.append(positiveOnly ? " WHERE amount > 0" : "").append(" GROUP BY ").append(groupList);
     sql.append(minRowCount > 1 ? " HAVING COUNT(*) >= " + minRowCount : "");
     if (ranking != null) {
@@ -68,14 +64,6 @@ public record QuerySpec(
                   ranking.limit()));
     }
     return sql.toString();
-  }
-
-  private String formatWindow() {
-    String size = "INTERVAL '%d' SECOND".formatted(sizeMillis / 1_000);
-    return sizeMillis == slideMillis
-        ? "TUMBLE(TABLE events, DESCRIPTOR(ts), %s)".formatted(size)
-        : "HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '%d' SECOND, %s)"
-            .formatted(slideMillis / 1_000, size);
   }
 
   private static String formatField(Field field) {

@@ -1,6 +1,9 @@
 package dev.ridethrough.simulation.workload;
 
 import dev.ridethrough.simulation.environment.Scheduler;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -60,9 +63,18 @@ public final class RowGenerator {
     long ageMillis =
         Draws.drawElement(
             random, 0L, 0L, 0L, 0L, 0L, 70_000L, 3_600_000L, Scheduler.START_EPOCH_MILLIS);
-    originMillis = Scheduler.START_EPOCH_MILLIS - (job.bulk() ? BULK_AGE_MILLIS : ageMillis);
-    int maxSpeedFactor = job.bulk() ? 1_000 : 3;
-    speedFactor = isLive() ? 1 : 1 + random.nextInt(maxSpeedFactor);
+    ZoneId zone = job.calendarZone();
+    if (zone == null) {
+      originMillis = Scheduler.START_EPOCH_MILLIS - (job.bulk() ? BULK_AGE_MILLIS : ageMillis);
+      int maxSpeedFactor = job.bulk() ? 1_000 : 3;
+      speedFactor = isLive() ? 1 : 1 + random.nextInt(maxSpeedFactor);
+    } else {
+      Instant searchStart = WindowShape.CALENDAR_START.plus(Duration.ofDays(random.nextInt(365)));
+      speedFactor = random.nextInt(2_000, 20_000);
+      originMillis =
+          zone.getRules().nextTransition(searchStart).getInstant().toEpochMilli()
+              - speedFactor * random.nextLong(2_000, 15_000);
+    }
   }
 
   /** Returns whether event time is the true time from the start. */

@@ -39,7 +39,7 @@ class DashboardIT {
         if (body.queries) {
           const [from, to] = ["2023-11-14T22:13:20Z", "2023-11-14T22:13:21Z"];
           body.queries[0].inexact_window_count = 1;
-          body.queries[0].oldest_inexact_window_ends = [to];
+          body.queries[0].oldest_inexact_windows = [{window_start: from, window_end: to}];
           body.missing_input = [{from, to, partitions: [0]}];
           body.last_refusal = {message: "the log is full", refused_at: new Date()};
           body.kafka_source = {last_gap: "offsets 1 to 2 were deleted"};

@@ -37,7 +37,7 @@ final class Accumulator {
 
   static boolean isAdditive(Measure.Kind kind) {
     return switch (kind) {
-      case SUM, COUNT -> true;
+      case SUM, COUNT, SQUARE_SUM_LOW, SQUARE_SUM_HIGH -> true;
       case MIN, MAX -> false;
     };
   }

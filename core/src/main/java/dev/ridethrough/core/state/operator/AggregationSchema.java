@@ -48,6 +48,15 @@ record AggregationSchema(
     return kind != ColumnType.Kind.TIMESTAMP && kind != ColumnType.Kind.BOOLEAN;
   }
 
+  /** Returns whether the measure is a term of a variance, which would magnify any rounding. */
+  boolean isVarianceTerm(int measureIndex) {
+    Integer column = plan.measures().get(measureIndex).columnIndex();
+    return isAdditive(measureIndex)
+        && plan.measures().stream()
+            .anyMatch(
+                other -> other.kind().isSquareSum() && Objects.equals(other.columnIndex(), column));
+  }
+
   /** Returns the first row in {@code [fromRow, toRow)} that passes the filter, or {@code toRow}. */
   int findAcceptedRow(Block block, int fromRow, int toRow) {
     return plan.filterColumnIndex() == null ? fromRow : findRow(block, fromRow, toRow, true);

@@ -98,10 +98,14 @@ final class BatchAggregator {
   private void addMeasures(QueuedBatch batch) {
     for (int index = 0; index < inputs.length; index++) {
       ColumnQueue queue = measureQueues[index];
-      if (queue == null || schema.measureKinds().get(index) == Measure.Kind.COUNT) {
+      Measure.Kind kind = schema.measureKinds().get(index);
+      if (queue == null || kind == Measure.Kind.COUNT) {
         inputs[index].loadCounts(queue, batch);
       } else {
         inputs[index].loadRows(queue, batch);
+      }
+      if (kind.isSquareSum()) {
+        inputs[index].squareValues(kind, batch.rowCount);
       }
     }
     System.arraycopy(queueKeyIds, batch.firstRow, batchKeyIds, 0, batch.rowCount);

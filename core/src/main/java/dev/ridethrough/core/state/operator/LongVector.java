@@ -3,6 +3,7 @@ package dev.ridethrough.core.state.operator;
 import dev.ridethrough.core.block.ColumnQueue;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.Measure;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,19 @@ final class LongVector extends ValueVector {
       loadNulls(queue, batch);
       zeroNullRows(batch.rowCount);
       clearNulls();
+    }
+  }
+
+  /** Replaces each value with its term of a square sum of {@code kind}. */
+  void squareValues(Measure.Kind kind, int count) {
+    long[] terms = values;
+    for (int row = 0; row < count; row++) {
+      long value = terms[row];
+      long low = value * value;
+      terms[row] =
+          kind == Measure.Kind.SQUARE_SUM_LOW
+              ? low
+              : Math.multiplyHigh(value, value) + (low >>> 63);
     }
   }
 

@@ -43,6 +43,7 @@ final class RoundingPolicy {
 
     if (!completeness.allowsError()
         || measure.hasCarries()
+        || snapshot.schema().isVarianceTerm(measureIndex)
         || !snapshot.schema().isNumeric(measureIndex)) {
       return new int[0];
     }

@@ -45,17 +45,26 @@ public final class ReferenceModel {
       Object input =
           measure.kind() == Measure.Kind.COUNT ? (Object) (cell == null ? 0L : 1L) : cell;
       if (input != null) {
-        BigInteger value = BigInteger.valueOf((Long) input);
+        BigInteger value = computeTerm(measure.kind(), BigInteger.valueOf((Long) input));
         values[index] =
             values[index] == null
                 ? value
                 : switch (measure.kind()) {
-                  case SUM, COUNT -> values[index].add(value);
+                  case SUM, COUNT, SQUARE_SUM_LOW, SQUARE_SUM_HIGH -> values[index].add(value);
                   case MIN -> values[index].min(value);
                   case MAX -> values[index].max(value);
                 };
       }
     }
+  }
+
+  private static BigInteger computeTerm(Measure.Kind kind, BigInteger value) {
+    BigInteger low = BigInteger.valueOf(value.pow(2).longValue());
+    return switch (kind) {
+      case SQUARE_SUM_LOW -> low;
+      case SQUARE_SUM_HIGH -> value.pow(2).subtract(low).shiftRight(Long.SIZE);
+      default -> value;
+    };
   }
 
   public void checkTable(Reduction reduction, ReducedTable table, boolean exact) {
