@@ -11,6 +11,12 @@ public final class JsonCodec {
 
   private JsonCodec() {}
 
+  /** Builds the serializers of {@code type}, which takes tens of milliseconds at the first use. */
+  public static void prepareType(Class<?> type) {
+    MAPPER.readerFor(type);
+    MAPPER.writerFor(type);
+  }
+
   public static byte[] encodeValue(int version, Object value) {
     byte[] json = MAPPER.writeValueAsBytes(value);
     return new ByteWriter().writeByte(version).writeRawBytes(json, 0, json.length).toByteArray();

@@ -21,7 +21,9 @@ record Placement(
   private static final long MIN_RESTORING_AGE_MILLIS = 5_000;
 
   private static final long STANDBY_FREEZE_MILLIS = 90_000;
-  private static final long RESULT_MARGIN_MILLIS = 1_500;
+
+  /** Covers the eviction of a primary that fell silent just before the result. */
+  private static final long RESULT_MARGIN_MILLIS = 5_000;
 
   private static final Comparator<WorkerLoad> PARTITION_PREFERENCE =
       Comparator.<WorkerLoad, Boolean>comparing(worker -> worker.atRisk)
@@ -63,7 +65,7 @@ record Placement(
         window.getSliceBoundary(sliceIndex - Math.floorMod(sliceIndex, window.getSliceCount()));
     long resultMillis =
         Math.min(
-            job.getPlan().source().watermarkDelayMillis() + RESULT_MARGIN_MILLIS, sizeMillis / 8);
+            job.getPlan().source().watermarkDelayMillis() + RESULT_MARGIN_MILLIS, sizeMillis / 6);
     return job.isLive()
         && sizeMillis > job.getPlan().paneMillis()
         && (timeMillis - startMillis < resultMillis

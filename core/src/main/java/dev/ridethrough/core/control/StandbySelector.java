@@ -84,8 +84,8 @@ final class StandbySelector {
   }
 
   private boolean isOverloaded(WorkerLoad standby, WorkerLoad primary) {
-    int quota = getTakeoverQuota(primary).getQuota(standby);
-    return standby.takeoverCounts[primary.rackIndex] > quota + quota / 8;
+    return standby.takeoverCounts[primary.rackIndex]
+        > getTakeoverQuota(primary).getToleratedCount(standby);
   }
 
   private TakeoverQuota getTakeoverQuota(WorkerLoad primary) {

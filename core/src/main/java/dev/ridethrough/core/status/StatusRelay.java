@@ -36,6 +36,8 @@ public final class StatusRelay {
   public StatusRelay(NodeEnvironment environment) {
     this.environment = environment;
     environment.transport().setHandler(Transport.Channel.STATUS, this::handleMessage);
+    // The first request could otherwise stall a close.
+    List.of(PartitionStatus.class, JobStatusReport.class).forEach(JsonCodec::prepareType);
   }
 
   /** Sends this worker's statuses, and those collected here, one level up. */

@@ -26,7 +26,6 @@ import dev.ridethrough.core.worker.merge.OperatorPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Set;
 import java.util.function.IntSupplier;
 
 /**
@@ -234,7 +233,7 @@ final class JobRunner {
     overdueMillis = nowMillis - onTimeAtMillis;
     hedgeFreeAtMillis = host.hasHedges() ? hedgeFreeAtMillis : nowMillis;
     counters.addHedges(
-        host.setHedgedPartitions(hedges.selectPartitions(job, isNearClose(), isOverdue)));
+        host.setHedgedPartitions(job, hedges.selectPartitions(job, isNearClose(), isOverdue)));
   }
 
   private boolean isNearClose() {
@@ -265,7 +264,7 @@ final class JobRunner {
       return false;
     }
     hedges.handleMemoryShortage();
-    host.setHedgedPartitions(Set.of());
+    host.stopHedges();
     return true;
   }
 

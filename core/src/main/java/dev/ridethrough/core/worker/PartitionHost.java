@@ -96,11 +96,10 @@ final class PartitionHost {
         .toList();
   }
 
-  /** Adds the hedged partitions that need replay to give a current window any result. */
+  /** Adds the hedged partitions. */
   List<PartitionState> listReplayingPartitions() {
     return partitions.values().stream()
         .filter(state -> !lostPartitions.contains(state.getPartition()))
-        .filter(state -> !isHedged(state) || state.findMissingPanes().hasAny())
         .toList();
   }
 
@@ -110,16 +109,20 @@ final class PartitionHost {
         || partitionsToRestore.contains(partition);
   }
 
+  void stopHedges() {
+    List.copyOf(hedgedPartitions).forEach(this::stopPartition);
+  }
+
   boolean hasHedges() {
     return !hedgedPartitions.isEmpty();
   }
 
   /** Runs exactly {@code selected} as duplicates, and returns how many of them it has started. */
-  int setHedgedPartitions(Set<Integer> selected) {
+  int setHedgedPartitions(JobState job, Set<Integer> selected) {
     hedgedPartitions.stream()
         .filter(partition -> !selected.contains(partition))
         .toList()
-        .forEach(this::stopPartition);
+        .forEach(partition -> releasePartition(job, partition));
     List<Integer> started = selected.stream().filter(partition -> !isRunning(partition)).toList();
     hedgedPartitions.addAll(started);
     partitionsToRestore.addAll(started);
@@ -177,8 +180,9 @@ final class PartitionHost {
   }
 
   /**
-   * Keeps a lost partition running until its new primary is ready. If this worker was suspected
-   * falsely, its partials are then still on time, and the mergers drop the duplicates.
+   * Keeps a lost or hedged partition running until its new primary is ready. If that one has no
+   * backups, or this worker was suspected falsely, its partials are then still on time, and the
+   * mergers drop the duplicates.
    */
   private void releasePartition(JobState job, int partition) {
     PartitionState state = partitions.get(partition);
@@ -186,6 +190,9 @@ final class PartitionHost {
       stopPartition(partition);
     } else {
       successorPartitions.remove(partition);
+      if (hedgedPartitions.remove(partition)) {
+        backups.addPartition(job, state);
+      }
       lostPartitions.add(partition);
       replay.stopPartition(state);
     }

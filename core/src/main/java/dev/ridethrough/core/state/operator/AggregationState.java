@@ -115,7 +115,8 @@ public final class AggregationState {
   }
 
   /**
-   * Encodes a segment that still receives rows, as an increment if few keys have changed.
+   * Encodes a segment that still receives rows, as an increment if few keys have changed and no
+   * value is omitted.
    *
    * @param allowsIncrement whether the replica holds every earlier checkpoint of {@code segment}
    * @param earlierParts the rest of the longer windows that the checkpoint must serve too. It omits
@@ -129,13 +130,15 @@ public final class AggregationState {
     Snapshot snapshot = Snapshot.fromSegments(this, List.of(segment));
     boolean isDense = snapshot.table().keyIds() == null;
     BitVector changedKeys = snapshot.tracker().takeChangedKeys(isDense);
+    boolean extendsChain =
+        allowsIncrement && isDense && snapshot.tracker().getOmittedKeys().countBits() == 0;
     BitVector omittableKeys =
         earlierParts.stream()
             .map(part -> part.getTracker().getOmittedKeys())
             .reduce(BitVector::intersectBits)
             .orElse(null);
     return new BackupEncoder(
-            snapshot, completeness, allowsIncrement && isDense ? changedKeys : null, omittableKeys)
+            snapshot, completeness, extendsChain ? changedKeys : null, omittableKeys)
         .encodeBackup();
   }
 
@@ -156,10 +159,20 @@ public final class AggregationState {
 
   /** Encodes several reductions, and adds the parts only once. */
   public List<byte[]> encodePartials(List<Reduction> reductions, List<Segment> parts) {
-    Snapshot snapshot = Snapshot.fromSegments(this, parts);
-    return reductions.stream()
-        .map(reduction -> PartialBuilder.buildPartial(snapshot, reduction).encodePartial())
-        .toList();
+    Optional<Summary> summary = Snapshot.summarizeSegments(this, parts);
+    List<Partial> partials =
+        summary.stream()
+            .flatMap(sum -> reductions.stream().map(new SummaryReducer(this, sum)::buildPartial))
+            .flatMap(Optional::stream)
+            .toList();
+    if (partials.size() < reductions.size()) {
+      Snapshot snapshot = Snapshot.fromSegments(this, parts);
+      partials =
+          reductions.stream()
+              .map(reduction -> PartialBuilder.buildPartial(snapshot, reduction))
+              .toList();
+    }
+    return partials.stream().map(Partial::encodePartial).toList();
   }
 
   /** Returns the size of the dictionary and the buffers, without the segments. */

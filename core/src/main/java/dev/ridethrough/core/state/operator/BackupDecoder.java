@@ -2,7 +2,7 @@ package dev.ridethrough.core.state.operator;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.FormatException;
-import java.util.Arrays;
+import dev.ridethrough.core.plan.Measure;
 import java.util.List;
 
 /** Restores what {@link BackupEncoder} wrote, directly into the arrays of a segment. */
@@ -29,13 +29,21 @@ final class BackupDecoder {
       int keyCount = readKeyCount(reader, state.getDictionary());
       int slotCount = IntegerCodec.checkRange(reader.readVarLong(), keyCount + 1);
       int[] keyIds = reader.readOptional(() -> IntegerCodec.readInts(reader, slotCount, keyCount));
-      if (header.incremental() != index > 0 || (keyIds != null && backups.size() > 1)) {
+      boolean isSummary = header.omitsValues();
+      if (header.incremental() != index > 0
+          || ((keyIds != null || isSummary) && backups.size() > 1)
+          || (isSummary && (keyIds != null || !state.getSchema().hasMembers()))) {
         throw new FormatException(
-            "backup at index=%d of count=%d has incremental=%s and sparse=%s"
-                .formatted(index, backups.size(), header.incremental(), keyIds != null));
+            "backup at index=%d of count=%d has %s and sparse=%s"
+                .formatted(index, backups.size(), header, keyIds != null));
       }
-      new BackupDecoder(reader, SlotGroups.fromSlots(state, slotCount, keyIds), slotCount)
-          .readSlots(slots, header.omitsValues());
+      BackupDecoder decoder =
+          new BackupDecoder(reader, SlotGroups.fromSlots(state, slotCount, keyIds), slotCount);
+      if (isSummary) {
+        return new Segment(state, decoder.readSummary(state.getSchema().measureKinds()));
+      }
+      decoder.readSlots(slots);
+
       if (keyIds != null) {
         MeasureColumn[] measures = slots.getMeasures();
         slots = new KeySlots(state.getSchema().measureKinds());
@@ -55,44 +63,33 @@ final class BackupDecoder {
     return heldKeyCount;
   }
 
-  private void readSlots(KeySlots slots, boolean omitsValues) {
+  private void readSlots(KeySlots slots) {
     slots.ensureCapacity(slotCount);
     BitVector listedSlots = readBits();
-    BitVector keptSlots = omitsValues ? readBits().intersectBits(listedSlots) : listedSlots;
-
     slots.getPresentSlots().addAll(listedSlots);
     for (MeasureColumn column : slots.getMeasures()) {
-      BitVector nullSlots = readBits().intersectBits(keptSlots);
-      BitVector nonNullSlots = listedSlots.subtractBits(nullSlots);
-      if (omitsValues) {
-        // Whole words are faster to fill, so the kept slots are filled too, and then overwritten.
-        fillSlots(column, nonNullSlots.getWords(0), reader.readVarLong() & Long.MAX_VALUE);
-      }
-      new BackupColumn(
-              keptSlots.subtractBits(nullSlots),
-              groups.groupOfSlot(),
-              reader.readOptional(this::readShifts))
-          .readColumn(reader, column);
-      column.markOverwritten(nonNullSlots);
+      readColumn(column, listedSlots.subtractBits(readBits()), groups.groupOfSlot());
     }
   }
 
-  private static void fillSlots(MeasureColumn column, long[] words, long limit) {
-    column.separateBounds();
-    for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
-      fillWord(words[wordIndex], wordIndex << 6, column.getLower().getLows(), ~limit);
-      fillWord(words[wordIndex], wordIndex << 6, column.getUpper().getLows(), limit);
+  private Summary readSummary(List<Measure.Kind> kinds) {
+    BitVector keys = readBits();
+    BitVector keptKeys = readBits().intersectBits(keys);
+    int[] keptIds = keptKeys.listIndexes();
+    int[] keptGroups = IntMapping.selectValues(groups.groupOfSlot(), keptIds);
+    MeasureColumn[] values = MeasureColumn.createColumns(kinds, keptIds.length);
+    long[] limits = new long[values.length];
+    for (int index = 0; index < values.length; index++) {
+      limits[index] = reader.readVarLong() & Long.MAX_VALUE;
+      readColumn(values[index], BitVector.createFull(keptIds.length), keptGroups);
     }
+    return new Summary(kinds, keys, keys.subtractBits(keptKeys), limits, keptIds, values);
   }
 
-  private static void fillWord(long word, int firstSlot, long[] values, long value) {
-    if (word == -1) {
-      Arrays.fill(values, firstSlot, firstSlot + Long.SIZE, value);
-      return;
-    }
-    for (long bits = word; bits != 0; bits &= bits - 1) {
-      values[firstSlot + Long.numberOfTrailingZeros(bits)] = value;
-    }
+  private void readColumn(MeasureColumn column, BitVector nonNullSlots, int[] groupOfSlot) {
+    new BackupColumn(nonNullSlots, groupOfSlot, reader.readOptional(this::readShifts))
+        .readColumn(reader, column);
+    column.markOverwritten(nonNullSlots);
   }
 
   private BitVector readBits() {

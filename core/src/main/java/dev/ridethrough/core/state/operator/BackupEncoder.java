@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>the {@link BackupHeader};
  *   <li>the listed keys: all present ones, or in an increment those that have changed;
- *   <li>those among them whose values are kept;
- *   <li>for each measure, its NULL slots, the limit of the omitted values, each group's shift, and
- *       the kept values.
+ *   <li>those among them whose values are kept, if some are omitted, which no increment does;
+ *   <li>for each measure, its NULL slots or the limit of the omitted values, each group's shift,
+ *       and the kept values.
  * </ol>
  */
 final class BackupEncoder {
@@ -21,6 +21,7 @@ final class BackupEncoder {
   private final Snapshot snapshot;
   private final MemberTable table;
   private final boolean incremental;
+  private final boolean omitsValues;
   private final BitVector listedSlots;
   private final OmissionPolicy.Selection omission;
   private final BitVector keptSlots;
@@ -29,7 +30,7 @@ final class BackupEncoder {
   /**
    * Chooses what the backup keeps.
    *
-   * @param changedKeys the keys of an increment of a dense snapshot, or null for a whole backup
+   * @param changedKeys the keys of an increment of a dense snapshot, or null if it must be whole
    * @param omittableKeys restricts the keys whose values may be omitted, unless it is null
    */
   BackupEncoder(
@@ -39,11 +40,13 @@ final class BackupEncoder {
       @Nullable BitVector omittableKeys) {
     this.snapshot = snapshot;
     table = snapshot.table();
-    incremental = changedKeys != null;
-    listedSlots = changedKeys == null ? table.presentSlots() : changedKeys;
-    OmissionPolicy omissionPolicy = new OmissionPolicy(snapshot, completeness, listedSlots);
+    OmissionPolicy omissionPolicy = new OmissionPolicy(snapshot, completeness);
     List<RankingForecast> forecasts = omissionPolicy.forecastRankings();
     omission = omissionPolicy.selectSlots(forecasts, omittableKeys);
+    omitsValues = omission.slots().countBits() > 0;
+    incremental = changedKeys != null && !omitsValues;
+    listedSlots = changedKeys == null || omitsValues ? table.presentSlots() : changedKeys;
+
     keptSlots = listedSlots.subtractBits(omission.slots());
     RoundingPolicy rounding = new RoundingPolicy(snapshot, completeness, forecasts);
     shiftsByMeasure = new int[table.measures().length][];
@@ -51,7 +54,6 @@ final class BackupEncoder {
   }
 
   byte[] encodeBackup() {
-    boolean omitsValues = omission.slots().countBits() > 0;
     boolean exact =
         snapshot.exact()
             && !omitsValues
@@ -61,12 +63,12 @@ final class BackupEncoder {
     new BackupHeader(exact, incremental, omitsValues).writeTo(writer);
     writeKeys(writer);
     if (omitsValues) {
-      BitmapCodec.writeBits(writer, keptSlots, table.slotCount());
+      writeSummary(writer);
+    } else {
+      writeMeasures(writer);
     }
-    for (int index = 0; index < shiftsByMeasure.length; index++) {
-      writeMeasure(writer, index, omitsValues);
-    }
-    snapshot.tracker().setOmittedKeys(table.keyIds() == null ? omission.slots() : new BitVector());
+    snapshot.tracker().setOmittedKeys(omission.slots());
+
     return writer.toByteArray();
   }
 
@@ -76,17 +78,36 @@ final class BackupEncoder {
     BitmapCodec.writeBits(writer, listedSlots, table.slotCount());
   }
 
-  private void writeMeasure(ByteWriter writer, int measureIndex, boolean omitsValues) {
-    MeasureColumn column = table.measures()[measureIndex];
-    BitVector nullSlots = keptSlots.subtractBits(column.getLower().getNonNullSlots());
-    BitmapCodec.writeBits(writer, nullSlots, table.slotCount());
-    if (omitsValues) {
-      writer.writeVarLong(omission.limitsByMeasure()[measureIndex]);
+  private void writeMeasures(ByteWriter writer) {
+    for (int index = 0; index < shiftsByMeasure.length; index++) {
+      MeasureColumn column = table.measures()[index];
+      BitVector nullSlots = keptSlots.subtractBits(column.getLower().getNonNullSlots());
+      BitmapCodec.writeBits(writer, nullSlots, table.slotCount());
+      writeColumn(writer, index, column, keptSlots.subtractBits(nullSlots), table.groupOfSlot());
     }
+  }
+
+  /** Writes the kept values as consecutive slots. None is NULL. */
+  private void writeSummary(ByteWriter writer) {
+    BitmapCodec.writeBits(writer, keptSlots, table.slotCount());
+    int[] slots = keptSlots.listIndexes();
+    int[] groups = IntMapping.selectValues(table.groupOfSlot(), slots);
+    MeasureColumn[] columns = MeasureColumn.selectSlots(table.measures(), slots);
+    for (int index = 0; index < columns.length; index++) {
+      writer.writeVarLong(omission.limitsByMeasure()[index]);
+      writeColumn(writer, index, columns[index], BitVector.createFull(slots.length), groups);
+    }
+  }
+
+  private void writeColumn(
+      ByteWriter writer,
+      int measureIndex,
+      MeasureColumn column,
+      BitVector slots,
+      int[] groupOfSlot) {
     int[] shifts = shiftsByMeasure[measureIndex].length == 0 ? null : shiftsByMeasure[measureIndex];
     writer.writeOptional(shifts, values -> writeShifts(writer, values));
-    new BackupColumn(keptSlots.subtractBits(nullSlots), table.groupOfSlot(), shifts)
-        .writeColumn(writer, column);
+    new BackupColumn(slots, groupOfSlot, shifts).writeColumn(writer, column);
   }
 
   private void writeShifts(ByteWriter writer, int[] shiftsByGroup) {

@@ -8,7 +8,7 @@ import dev.ridethrough.core.codec.ByteWriter;
  *
  * @param exact whether the listed keys decode to exact values
  * @param incremental whether it lists only the keys that have changed since the previous one
- * @param omitsValues whether some listed keys have only their group's limit
+ * @param omitsValues whether some listed keys have only a limit
  */
 public record BackupHeader(boolean exact, boolean incremental, boolean omitsValues) {
   private static final int VERSION = 2;

@@ -44,16 +44,6 @@ final class BackupTracker {
     omittedKeys = keys;
   }
 
-  /** Returns the light keys of the latest trial of {@code ranking}. */
-  BitVector findLightKeys(Reduction.TopMembers ranking) {
-    for (Trial trial : trials.reversed()) {
-      if (trial.key().ranking().equals(ranking)) {
-        return trial.lightKeys();
-      }
-    }
-    return new BitVector();
-  }
-
   void addTrial(Trial trial) {
     trials.removeIf(earlier -> earlier.key().equals(trial.key()));
     trials.add(trial);

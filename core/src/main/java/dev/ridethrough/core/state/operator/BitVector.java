@@ -101,6 +101,21 @@ final class BitVector {
     return indexes;
   }
 
+  /** Returns, for each of the set {@code indexes}, the number of set bits below it. */
+  int[] findRanks(int[] indexes) {
+    int[] wordRanks = new int[words.length];
+    for (int wordIndex = 1; wordIndex < words.length; wordIndex++) {
+      wordRanks[wordIndex] = wordRanks[wordIndex - 1] + Long.bitCount(words[wordIndex - 1]);
+    }
+    int[] ranks = new int[indexes.length];
+    for (int position = 0; position < indexes.length; position++) {
+      int index = indexes[position];
+      ranks[position] =
+          wordRanks[index >>> 6] + Long.bitCount(words[index >>> 6] & ~(-1L << index));
+    }
+    return ranks;
+  }
+
   long getRetainedBytes() {
     return (long) Long.BYTES * words.length;
   }

@@ -39,6 +39,14 @@ final class MeasureColumn {
         .toArray(MeasureColumn[]::new);
   }
 
+  /** Adds slot {@code i} of each source to {@code targetSlots[i]}, which are distinct. */
+  static void addColumns(MeasureColumn[] targets, int[] targetSlots, MeasureColumn[] sources) {
+    int[] sourceSlots = IntMapping.createIdentity(targetSlots.length);
+    for (int index = 0; index < targets.length; index++) {
+      targets[index].addSlots(targetSlots, sources[index], sourceSlots);
+    }
+  }
+
   static void writeColumns(ByteWriter writer, MeasureColumn[] columns, int slotCount) {
     for (MeasureColumn column : columns) {
       column.lower.writeSlots(writer, slotCount);

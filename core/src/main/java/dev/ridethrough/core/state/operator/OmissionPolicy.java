@@ -9,19 +9,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the members whose values a backup omits. A member is <em>light</em> if its magnitude is
- * within a limit, a fraction of the median expected cut-off. Light members are omitted from the
- * groups whose cut-off is well above every score that a light member has reached in earlier
- * windows. The limit, against which each omitted value was compared, is the certificate.
+ * within a limit, which most members keep to. Light members are omitted from the groups whose
+ * cut-off is well above every score that a light member has reached in earlier windows. The limit,
+ * against which each omitted value was compared, is the certificate.
  */
 final class OmissionPolicy {
-  /** The limit, as a share of the median hinted cut-off for the covered time. */
-  private static final double LIGHT_SHARE = 1.0 / 6;
+  /** The share of the members that should exceed the limit. */
+  private static final double HEAVY_SHARE = 0.04;
+
+  private static final int SAMPLE_COUNT = 512;
+
+  /** The highest limit, as a share of the median hinted cut-off for the covered time. */
+  private static final double MAX_MEDIAN_SHARE = 1.0 / 3;
+
+  /**
+   * A group whose first score is below this share of that median may have fallen below its hint.
+   */
+  private static final double MIN_FIRST_SHARE = 1.0 / 6;
 
   /** A group omits nothing if the limit exceeds this share of its own cut-off. */
-  private static final double MAX_LIGHT_SHARE = 0.5;
-
-  /** The limit is doubled if more than this share of the members exceed it. */
-  private static final double MAX_HEAVY_SHARE = 0.1;
+  private static final double MAX_LIGHT_SHARE = 0.4;
 
   /** A final cut-off must exceed the limit by this multiple of the highest score in the history. */
   private static final double GAIN_MARGIN = 1.3;
@@ -37,15 +44,18 @@ final class OmissionPolicy {
   private final Snapshot snapshot;
   private final MemberTable table;
   private final Completeness completeness;
-  private final BitVector listedSlots;
+
   private final boolean canOmit;
 
-  OmissionPolicy(Snapshot snapshot, Completeness completeness, BitVector listedSlots) {
+  OmissionPolicy(Snapshot snapshot, Completeness completeness) {
     this.snapshot = snapshot;
     this.completeness = completeness;
-    this.listedSlots = listedSlots;
     table = snapshot.table();
-    canOmit = completeness.allowsError() && snapshot.schema().hasMembers() && hasOnlyPlainSums();
+    canOmit =
+        completeness.allowsError()
+            && snapshot.schema().hasMembers()
+            && table.keyIds() == null
+            && hasOnlyPlainSums();
   }
 
   List<RankingForecast> forecastRankings() {
@@ -60,17 +70,19 @@ final class OmissionPolicy {
 
   /** Without a ranking, no reduction reads the values, so all are omitted. */
   Selection selectSlots(List<RankingForecast> forecasts, @Nullable BitVector omittableKeys) {
-    BitVector slots = canOmit ? listedSlots : new BitVector();
+    BitVector slots = canOmit ? table.presentSlots() : new BitVector();
     if (omittableKeys != null) {
-      slots = table.keyIds() == null ? slots.intersectBits(omittableKeys) : new BitVector();
+      slots = slots.intersectBits(omittableKeys);
     }
     for (RankingForecast forecast : forecasts) {
       slots = slots.intersectBits(forecast.omittableSlots());
     }
     long[] limits = new long[table.measures().length];
-    if (slots.countBits() > 0) {
-      Arrays.setAll(limits, index -> findLimit(forecasts, index));
+    // A summary that keeps most keys is slower to encode and to restore than all values.
+    if (2L * slots.countBits() <= table.presentSlots().countBits()) {
+      return new Selection(new BitVector(), limits);
     }
+    Arrays.setAll(limits, index -> findLimit(forecasts, index));
     return new Selection(slots, limits);
   }
 
@@ -90,7 +102,8 @@ final class OmissionPolicy {
       MeasureColumn measure = table.measures()[index];
       if (!snapshot.schema().isAdditive(index)
           || measure.hasCarries()
-          || listedSlots.subtractBits(measure.getLower().getNonNullSlots()).countBits() > 0) {
+          || table.presentSlots().subtractBits(measure.getLower().getNonNullSlots()).countBits()
+              > 0) {
         return false;
       }
     }
@@ -108,38 +121,27 @@ final class OmissionPolicy {
     return forecast.orElseGet(() -> RankingForecast.fromSnapshot(snapshot, ranking, completeness));
   }
 
-  /** Reads every listed value once; the rest of the forecast reads only the heavy members. */
+  /** Reads every value once; the rest of the forecast reads only the heavy members. */
   private RankingForecast forecastOmission(
       Reduction.TopMembers ranking, ScaleHints.Estimate estimate, GainHistory gains) {
     double[] hinted = estimate.scaleMagnitudes(Double.POSITIVE_INFINITY);
-    long limit = (long) (LIGHT_SHARE * RankingForecast.computeScale(hinted));
-    BitVector lightSlots = findLightSlots(table.measures()[ranking.measureIndex()], limit);
-    if (lightSlots.countBits() < (1 - MAX_HEAVY_SHARE) * listedSlots.countBits()
-        && limit < Long.MAX_VALUE / 2) {
-      limit *= 2;
-      lightSlots = findLightSlots(table.measures()[ranking.measureIndex()], limit);
-    }
+    MeasureColumn measure = table.measures()[ranking.measureIndex()];
+    double medianCutOff = RankingForecast.computeScale(hinted);
+    long limit = Math.min(sampleLimit(measure), (long) (MAX_MEDIAN_SHARE * medianCutOff));
+    BitVector lightSlots = SlotFilters.selectSmallSlots(table.presentSlots(), measure, limit);
     GainHistory.Key key =
         GainHistory.Key.fromRemainingFraction(ranking, completeness.getRemainingFraction());
-    BitVector allLightSlots = lightSlots;
-    if (table.keyIds() == null) {
-      // The keys that an increment does not list are as light as they were.
-      allLightSlots = snapshot.tracker().findLightKeys(ranking).subtractBits(listedSlots);
-      allLightSlots.addAll(lightSlots);
-      snapshot
-          .tracker()
-          .addTrial(new BackupTracker.Trial(gains, key, estimate.scale(), allLightSlots));
-    }
-    double[] firstScores =
-        findFirstScores(ranking, table.presentSlots().subtractBits(allLightSlots));
+    snapshot.tracker().addTrial(new BackupTracker.Trial(gains, key, estimate.scale(), lightSlots));
+    double[] firstScores = findFirstScores(ranking, table.presentSlots().subtractBits(lightSlots));
+
     double[] cutOffs = estimate.scaleMagnitudes(RankingForecast.computeScale(firstScores));
     double minCutOff =
         (limit + GAIN_MARGIN * gains.estimateMaxScore(key) * estimate.scale())
             / estimate.remainingGrowth();
     byte[] omittingGroups = new byte[cutOffs.length];
     for (int group = 0; group < cutOffs.length; group++) {
-      // A group without a heavy member may have fallen far below its hint.
-      double cutOff = firstScores[group] > limit ? cutOffs[group] : 0;
+      double cutOff =
+          firstScores[group] > Math.max(limit, MIN_FIRST_SHARE * medianCutOff) ? cutOffs[group] : 0;
       boolean omits = cutOff > minCutOff && limit < MAX_LIGHT_SHARE * cutOff;
       omittingGroups[group] = (byte) (omits ? 1 : 0);
       cutOffs[group] = RankingForecast.HINT_SHARE * cutOff;
@@ -148,12 +150,19 @@ final class OmissionPolicy {
         ranking, cutOffs, SlotFilters.selectGroups(lightSlots, table, omittingGroups), limit);
   }
 
-  private BitVector findLightSlots(MeasureColumn measure, long limit) {
-    BitVector slots =
-        listedSlots.subtractBits(SlotFilters.findLargeValues(measure.getLower().getLows(), limit));
-    return measure.isExact()
-        ? slots
-        : slots.subtractBits(SlotFilters.findLargeValues(measure.getUpper().getLows(), limit));
+  /** Returns a magnitude that about {@link #HEAVY_SHARE} of the present members exceed. */
+  private long sampleLimit(MeasureColumn measure) {
+    long[] values = measure.getUpper().getLows();
+    long[] magnitudes = new long[Math.min(SAMPLE_COUNT, table.slotCount())];
+    int count = 0;
+    for (int index = 0; index < magnitudes.length; index++) {
+      int slot = (int) ((long) index * table.slotCount() / magnitudes.length);
+      if (table.presentSlots().isSet(slot)) {
+        magnitudes[count++] = values[slot] ^ values[slot] >> 63;
+      }
+    }
+    Arrays.sort(magnitudes, 0, count);
+    return count == 0 ? 0 : magnitudes[(int) ((1 - HEAVY_SHARE) * count)];
   }
 
   /** A group without a heavy member gets the lowest positive score, which lowers the scale. */

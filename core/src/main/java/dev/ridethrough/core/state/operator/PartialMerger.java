@@ -122,10 +122,7 @@ public final class PartialMerger {
 
   private static void addValues(
       MeasureColumn[] target, int slotCount, int[] targetSlots, MeasureColumn[] source) {
-    int[] sourceSlots = IntMapping.createIdentity(targetSlots.length);
-    for (int index = 0; index < target.length; index++) {
-      target[index].ensureCapacity(slotCount);
-      target[index].addSlots(targetSlots, source[index], sourceSlots);
-    }
+    Arrays.stream(target).forEach(column -> column.ensureCapacity(slotCount));
+    MeasureColumn.addColumns(target, targetSlots, source);
   }
 }

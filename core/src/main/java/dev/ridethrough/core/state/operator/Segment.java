@@ -1,12 +1,17 @@
 package dev.ridethrough.core.state.operator;
 
 import dev.ridethrough.core.block.Block;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The measures of one partition over some set of rows, exact or with certified intervals. */
 public final class Segment {
   private final AggregationState state;
   private KeySlots slots;
+
+  /** Further rows, which are not in {@link #slots}. */
+  private @Nullable Summary summary;
+
   private @Nullable BackupTracker tracker;
   private boolean empty = true;
   private boolean exact = true;
@@ -17,7 +22,7 @@ public final class Segment {
 
   Segment(AggregationState state) {
     this.state = state;
-    slots = new KeySlots(state.getSchema().measureKinds());
+    slots = createSlots();
   }
 
   /** Takes ownership of decoded {@code slots}. */
@@ -28,24 +33,55 @@ public final class Segment {
     empty = slots.getPresentSlots().countBits() == 0;
   }
 
+  Segment(AggregationState state, Summary summary) {
+    this(state);
+    this.summary = summary;
+    exact = false;
+    empty = summary.keys().countBits() == 0;
+  }
+
   /** Adds this partition's rows of a block that has not been added before. */
   public void addRows(Block block) {
     checkOwner(state);
     empty &= !state.bufferRows(this, block);
   }
 
-  /** Adds a segment of the same state over disjoint rows, and leaves it unchanged. */
+  /** Adds a segment of the same state over disjoint rows. Its intervals may become wider. */
   public void addSegment(Segment other) {
     checkOwner(state);
     other.checkOwner(state);
-    if (!other.empty) {
-      slots.addAll(other.getSlots(), state.getAggregatedKeyCount());
-      if (tracker != null) {
-        tracker.takeChangedKeys(false);
-      }
-      empty = false;
-      exact &= other.exact;
+    if (other.empty) {
+      return;
     }
+    Summary added = other.summarizeRows();
+    if (added == null) {
+      slots.addAll(other.getSlots(), state.getAggregatedKeyCount());
+    } else {
+      summary = summary == null ? added : Summary.addParts(List.of(summary, added), createSlots());
+    }
+    if (tracker != null) {
+      tracker.takeChangedKeys(false);
+    }
+    empty = false;
+    exact &= other.exact;
+  }
+
+  /**
+   * Adds {@code other} as {@link #addSegment} does, and releases it. An empty segment takes its
+   * arrays.
+   */
+  public void moveSegment(Segment other) {
+    if (empty && tracker == null && other.summary == null) {
+      checkOwner(state);
+      other.checkOwner(state);
+      slots = other.getSlots();
+      other.slots = createSlots();
+      empty = other.empty;
+      exact &= other.exact;
+    } else {
+      addSegment(other);
+    }
+    other.release();
   }
 
   /** Returns false if any of its rows came from a backup that rounded or omitted something. */
@@ -73,14 +109,17 @@ public final class Segment {
   }
 
   public long getRetainedBytes() {
-    return slots.getRetainedBytes() + (tracker == null ? 0 : tracker.getRetainedBytes());
+    return slots.getRetainedBytes()
+        + (summary == null ? 0 : summary.getRetainedBytes())
+        + (tracker == null ? 0 : tracker.getRetainedBytes());
   }
 
   /** Frees the segment's memory. Later use of the segment throws IllegalStateException. */
   public void release() {
     if (!released) {
       state.releaseSlots(slots);
-      slots = new KeySlots(state.getSchema().measureKinds());
+      slots = createSlots();
+      summary = null;
       tracker = null;
       released = true;
     }
@@ -93,9 +132,25 @@ public final class Segment {
     }
   }
 
+  /** Returns all rows, which expands a summary to an interval for each key. */
   KeySlots getSlots() {
     flushRows();
+    if (summary != null) {
+      summary.addToSlots(slots, state.getAggregatedKeyCount());
+      summary = null;
+    }
     return slots;
+  }
+
+  /** Moves all rows into the summary and returns it, or returns null if there is none. */
+  @Nullable Summary summarizeRows() {
+    if (summary != null) {
+      flushRows();
+      summary = Summary.addParts(List.of(summary), slots);
+      state.releaseSlots(slots);
+      slots = createSlots();
+    }
+    return summary;
   }
 
   BackupTracker getTracker() {
@@ -132,5 +187,9 @@ public final class Segment {
   void renumberKeys(int[] newKeyIds, int[] newGroupIds, int keyCount) {
     slots.renumberKeys(IntMapping.selectValues(newKeyIds, slots.listKeyIds()), keyCount);
     tracker = null;
+  }
+
+  private KeySlots createSlots() {
+    return new KeySlots(state.getSchema().measureKinds());
   }
 }

@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Predicates over all slots of a table, without a branch on the data. */
 final class SlotFilters {
@@ -16,11 +17,19 @@ final class SlotFilters {
 
   private SlotFilters() {}
 
-  /**
-   * Returns the slots whose value is below {@code ~limit} or above {@code limit}, which is not
-   * negative.
-   */
-  static BitVector findLargeValues(long[] values, long limit) {
+  /** Returns those of {@code slots} whose bounds are from {@code ~limit} to {@code limit >= 0}. */
+  static BitVector selectSmallSlots(BitVector slots, MeasureColumn measure, long limit) {
+    if (measure.hasCarries()) {
+      return new BitVector();
+    }
+    BitVector smallSlots = slots.subtractBits(findLargeValues(measure.getLower().getLows(), limit));
+    return measure.isExact()
+        ? smallSlots
+        : smallSlots.subtractBits(findLargeValues(measure.getUpper().getLows(), limit));
+  }
+
+  private static BitVector findLargeValues(long[] values, long limit) {
+
     BitVector slots = new BitVector();
     long[] words = slots.getWords(values.length);
     byte[] flags = new byte[CHUNK_SLOT_COUNT];
@@ -34,9 +43,11 @@ final class SlotFilters {
 
   /** Returns those of {@code slots} whose group has 1, and not 0, in {@code flagsByGroup}. */
   static BitVector selectGroups(BitVector slots, MemberTable table, byte[] flagsByGroup) {
+    long flagCount =
+        IntStream.range(0, flagsByGroup.length).map(group -> flagsByGroup[group]).sum();
     BitVector members = new BitVector();
-    if (Arrays.equals(flagsByGroup, new byte[flagsByGroup.length])) {
-      return members;
+    if (flagCount == 0 || flagCount == flagsByGroup.length) {
+      return flagCount == 0 ? members : slots;
     }
     long[] words = members.getWords(table.slotCount());
     byte[] flags = new byte[CHUNK_SLOT_COUNT];

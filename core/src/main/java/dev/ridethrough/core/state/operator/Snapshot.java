@@ -1,6 +1,8 @@
 package dev.ridethrough.core.state.operator;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The sum of some segments, from which a partial or a backup is encoded. It may share arrays with a
@@ -32,6 +34,24 @@ record Snapshot(
             keyIds);
     return new Snapshot(
         state.getSchema(), dictionary, table, groups, sum.getTracker(), sum.isExact());
+  }
+
+  /** Returns the sum of {@code parts}, or nothing if none of them has a summary. */
+  static Optional<Summary> summarizeSegments(AggregationState state, List<Segment> parts) {
+    List<Summary> summaries = new ArrayList<>();
+    List<Segment> otherParts = new ArrayList<>();
+    for (Segment part : parts) {
+      part.checkOwner(state);
+      Summary summary = part.summarizeRows();
+      if (summary == null) {
+        otherParts.add(part);
+      } else {
+        summaries.add(summary);
+      }
+    }
+    return summaries.isEmpty()
+        ? Optional.empty()
+        : Optional.of(Summary.addParts(summaries, addSegments(state, otherParts).getSlots()));
   }
 
   /** Returns the key of each of {@code selectedGroups}. */

@@ -27,14 +27,14 @@ final class Slice {
     exact = aggregation.createSegment();
   }
 
-  /** Adds a segment that covers {@code panes} whole, none of whose rows the slice has. */
+  /**
+   * Takes ownership of a segment that covers {@code panes} whole, none of whose rows the slice has.
+   */
   void addRestored(TimeRanges panes, Segment segment, int lossCount) {
     if (segment.isExact()) {
-      exact.addSegment(segment);
+      exact.moveSegment(segment);
     } else {
-      Segment summary = aggregation.createSegment();
-      summary.addSegment(segment);
-      parts.add(new ApproximatePart(panes, summary, lossCount, aggregation.createSegment()));
+      parts.add(new ApproximatePart(panes, segment, lossCount, aggregation.createSegment()));
     }
   }
 
@@ -53,8 +53,7 @@ final class Slice {
     for (Iterator<ApproximatePart> iterator = parts.iterator(); iterator.hasNext(); ) {
       ApproximatePart part = iterator.next();
       if (exactPanes.containsAll(part.panes())) {
-        exact.addSegment(part.repair());
-        part.repair().release();
+        exact.moveSegment(part.repair());
         part.summary().release();
         iterator.remove();
       }

@@ -63,7 +63,10 @@ public final class WindowOperator {
     return plan;
   }
 
-  /** Adds the backup of a {@link SliceContent}, unless its slice has some of {@code panes}. */
+  /**
+   * Takes ownership of the backup of a {@link SliceContent}, and adds it unless its slice has some
+   * of {@code panes}.
+   */
   public void restoreSlice(long lastEndMillis, TimeRanges panes, Segment segment, int lossCount) {
     long startMillis = window.getFirstPaneStart(lastEndMillis);
     TimeRanges slicePanes = panes.subtractRanges(TimeRanges.of(0, startMillis));
@@ -72,9 +75,10 @@ public final class WindowOperator {
             && knownPanes.intersectRanges(slicePanes).hasAny())) {
       return;
     }
-    tree.openSlice(startMillis).addRestored(slicePanes, segment, lossCount);
+
     knownPanes = knownPanes.addRanges(panes);
     exactPanes = exactPanes.addRanges(segment.isExact() ? panes : panes.subtractRanges(slicePanes));
+    tree.openSlice(startMillis).addRestored(slicePanes, segment, lossCount);
   }
 
   /** Returns the panes that backups can cover for the windows that end after {@code timeMillis}. */
@@ -136,7 +140,9 @@ public final class WindowOperator {
       newPanes = newPanes.subtractRanges(lossyPane);
       // A longer window may rank the omitted keys, so it leaves the pane missing until replay.
       if (!pane.omitsLightKeys() || isOnePane) {
-        restoreSlice(window.getLastEnd(startMillis), lossyPane, segment, pane.getLossCount());
+        Segment copy = aggregation.createSegment();
+        copy.addSegment(segment);
+        restoreSlice(window.getLastEnd(startMillis), lossyPane, copy, pane.getLossCount());
       }
     }
     exactPanes = exactPanes.addRanges(newPanes);

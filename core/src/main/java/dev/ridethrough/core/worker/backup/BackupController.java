@@ -29,7 +29,7 @@ final class BackupController {
   private static final double SAFETY_FACTOR = 1.5;
 
   /** No backup is sent to save less time than this, even if the target is out of reach. */
-  private static final long MIN_SAVED_MILLIS = 100;
+  private static final long MIN_SAVED_MILLIS = 50;
 
   /** A checkpoint this shortly before the close is planned as the last one. */
   private static final long LAST_CHECKPOINT_LEAD_MILLIS = 600;

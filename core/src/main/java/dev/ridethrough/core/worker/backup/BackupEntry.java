@@ -93,6 +93,23 @@ sealed interface BackupEntry {
     };
   }
 
+  /** Returns about the encoded size, which spares the message's buffer its copies. */
+  default int estimateBytes() {
+    return 1024
+        + switch (this) {
+          case Keys keys -> keys.keys().length;
+          case Window window -> window.segment().length;
+          case Checkpoint checkpoint ->
+              checkpoint.panes().stream()
+                  .mapToInt(
+                      pane ->
+                          Long.BYTES * pane.blockIds().size()
+                              + pane.segments().stream().mapToInt(bytes -> bytes.length).sum())
+                  .sum();
+          default -> 0;
+        };
+  }
+
   default void writeTo(ByteWriter writer) {
     switch (this) {
       case Keys keys ->

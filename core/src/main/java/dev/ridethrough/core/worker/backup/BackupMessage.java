@@ -32,7 +32,10 @@ public record BackupMessage(
 
   byte[] encodeMessage() {
     ByteWriter writer =
-        new ByteWriter().writeByte(VERSION).writeUuid(jobId).writeVarLong(partition);
+        new ByteWriter(entries.stream().mapToInt(BackupEntry::estimateBytes).sum())
+            .writeByte(VERSION)
+            .writeUuid(jobId)
+            .writeVarLong(partition);
     writer.writeSignedVarLong(session.epoch()).writeVarLong(session.number());
     writer.writeBoolean(fromStandby).writeVarLong(sequence);
     return writer.writeList(entries, entry -> entry.writeTo(writer)).toByteArray();

@@ -105,7 +105,6 @@ public final class StandbyCopy {
             .get(operator.getPlan().aggregationIndex())
             .decodeBackup(window.segment());
     operator.restoreSlice(window.endMillis(), window.panes(), segment, window.lossCount());
-    segment.release();
   }
 
   private void addWindow(BackupEntry.Window window) {

@@ -28,8 +28,9 @@ class CertificatePropertyTest {
       headers.addAll(job.headers);
     }
     assertThat(approximateCount).isGreaterThan(SEED_COUNT / 4);
+    assertThat(headers).filteredOn(BackupHeader::omitsValues).hasSizeGreaterThan(SEED_COUNT / 4);
     assertThat(headers)
-        .filteredOn(header -> header.incremental() && header.omitsValues())
+        .filteredOn(header -> header.incremental() && !header.exact())
         .hasSizeGreaterThan(SEED_COUNT / 50);
   }
 
