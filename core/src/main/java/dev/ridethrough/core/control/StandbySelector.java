@@ -66,6 +66,7 @@ final class StandbySelector {
       WorkerLoad primary = getPrimary(partition);
       WorkerLoad best = findBestStandby(partition);
       if (best != null
+          && justifiesMove(standby, best, primary)
           && best.takeoverCounts[primary.rackIndex] < getTakeoverQuota(primary).getQuota(best)
           && changeCounts.merge(primary.identity.id(), 1, Integer::sum)
               <= Math.ceilDiv(primary.partitions.size(), 8)) {
@@ -84,8 +85,15 @@ final class StandbySelector {
   }
 
   private boolean isOverloaded(WorkerLoad standby, WorkerLoad primary) {
-    return standby.takeoverCounts[primary.rackIndex]
-        > getTakeoverQuota(primary).getToleratedCount(standby);
+    int quota = getTakeoverQuota(primary).getQuota(standby);
+    return standby.takeoverCounts[primary.rackIndex] > quota + quota / 8;
+  }
+
+  /** Equal workers can report loads a third apart, and a move discards the backups. */
+  private static boolean justifiesMove(WorkerLoad standby, WorkerLoad target, WorkerLoad primary) {
+    return standby.takeoverCounts[primary.rackIndex] > target.takeoverCounts[primary.rackIndex] + 1
+        || 2L * standby.partitionLoadPpm * standby.getTotalPartitionCount()
+            > 3L * target.partitionLoadPpm * target.getTotalPartitionCount();
   }
 
   private TakeoverQuota getTakeoverQuota(WorkerLoad primary) {

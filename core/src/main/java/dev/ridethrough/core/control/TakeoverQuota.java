@@ -13,7 +13,7 @@ record TakeoverQuota(int maxPartitionCount, long maxLoadPpm) {
 
   static TakeoverQuota dividePartitions(int partitionCount, List<WorkerLoad> survivors) {
     if (survivors.isEmpty()) {
-      return new TakeoverQuota(partitionCount, TARGET_LOAD_PPM);
+      return new TakeoverQuota(partitionCount, Long.MAX_VALUE);
     }
     long loadPpm = TARGET_LOAD_PPM;
     while (new TakeoverQuota(partitionCount, loadPpm).sumQuotas(survivors) < partitionCount) {
@@ -33,14 +33,6 @@ record TakeoverQuota(int maxPartitionCount, long maxLoadPpm) {
             maxLoadPpm / worker.partitionLoadPpm - worker.getTotalPartitionCount(),
             0,
             maxPartitionCount);
-  }
-
-  /**
-   * Returns the count above which a standby is replaced. Reports of equal loads can differ widely.
-   */
-  int getToleratedCount(WorkerLoad worker) {
-    int quota = new TakeoverQuota(maxPartitionCount, maxLoadPpm + maxLoadPpm / 2).getQuota(worker);
-    return quota + quota / 8;
   }
 
   private int sumQuotas(List<WorkerLoad> workers) {
