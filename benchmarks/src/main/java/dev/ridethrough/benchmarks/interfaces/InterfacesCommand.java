@@ -27,6 +27,8 @@ public final class InterfacesCommand implements Callable<Integer> {
     CLIENTS,
     OUTPUTS,
     SUBSCRIBERS,
+    /** Starts a second cluster, whose gateway has a small heap. */
+    STALLED_SUBSCRIBERS,
     SCALING,
     /** The benchmarks {@code formats} and {@code operators speed}, which need no cluster. */
     ONE_CORE
@@ -57,6 +59,10 @@ public final class InterfacesCommand implements Callable<Integer> {
           case CLIENTS -> inputs.measureClients();
           case OUTPUTS -> new OutputCases(cluster, report).measureOutputs();
           case SUBSCRIBERS -> new SubscriberCase(cluster, report).measureSubscribers();
+          case STALLED_SUBSCRIBERS ->
+              new StalledSubscriberCase(
+                      new ClusterOptions(3, 3, 1, 3, null, parentDirectory, List.of()), report)
+                  .measureStalledSubscribers();
           case SCALING -> new ScalingCases(cluster, report).measureScaling();
           case ONE_CORE -> measureOneCore(report);
         }
