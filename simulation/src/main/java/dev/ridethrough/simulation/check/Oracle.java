@@ -130,6 +130,11 @@ final class Oracle {
         .thenComparing(ExpectedRow::member, Comparator.nullsFirst(Oracle::compareMembers));
   }
 
+  static int compareKeys(List<@Nullable Object> first, List<@Nullable Object> second) {
+    return Arrays.compare(
+        first.toArray(), second.toArray(), Comparator.nullsFirst(Oracle::compareMembers));
+  }
+
   /** The order of code points is the order of UTF-8 bytes. */
   private static int compareMembers(Object first, Object second) {
     return first instanceof String text

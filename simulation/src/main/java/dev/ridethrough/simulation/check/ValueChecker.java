@@ -11,20 +11,25 @@ import dev.ridethrough.simulation.workload.JobSpec;
 import dev.ridethrough.simulation.workload.QuerySpec;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** P2: compares one version of one window with the oracle. {@code window} names it in messages. */
 record ValueChecker(JobSpec job, QuerySpec query, String window) {
   void checkResult(WindowResult result, Map<List<@Nullable Object>, List<ExpectedRow>> expected) {
-    Set<List<@Nullable Object>> keys = new HashSet<>();
+    SequencedSet<List<@Nullable Object>> keys = new LinkedHashSet<>();
     for (Group group : result.groups()) {
       List<@Nullable Object> key = new ArrayList<>();
       group.key().forEach(value -> key.add(toKeyValue(value)));
+      checkPromise(
+          keys.isEmpty() || Oracle.compareKeys(keys.getLast(), key) <= 0,
+          "P2: %s lists %s out of order",
+          window,
+          group);
       List<ExpectedRow> expectedRows = expected.get(key);
       checkPromise(expectedRows != null && keys.add(key), "P2: %s has an extra %s", window, group);
       checkGroup(group, Objects.requireNonNull(expectedRows));

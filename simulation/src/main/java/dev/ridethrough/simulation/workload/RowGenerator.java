@@ -57,7 +57,8 @@ public final class RowGenerator {
     negativeProbability = Draws.drawElement(random, 0.0, 0.0, 0.1, 0.5);
     nullProbability = Draws.drawElement(random, 0.0, 0.0, 0.02, 0.3);
     strayProbability = Draws.drawElement(random, 0.0, 0.01, 0.05);
-    hasFutureRows = !job.bulk() && random.nextInt(30) == 0;
+    // A window of hours that holds a current row would close after the simulation.
+    hasFutureRows = !job.bulk() && job.calendarZone() == null && random.nextInt(30) == 0;
     maxJitterMillis = unsorted ? 30_000_000 : Draws.drawElement(random, 1, 200, 2_000);
     // Live, a backfill that turns live, a backfill, and a backfill from the epoch.
     long ageMillis =

@@ -6,12 +6,14 @@ import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.Commands;
 import dev.ridethrough.verification.cluster.PortRange;
 import dev.ridethrough.verification.http.ApiClient;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,22 +21,47 @@ import org.junit.jupiter.api.io.TempDir;
 class DemoIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
+  private static @TempDir Path releaseDirectory;
+  private static Path launcher;
+
+  @BeforeAll
+  static void installRelease() {
+    launcher = unpackRelease(releaseDirectory.resolve("release with spaces"));
+  }
+
   @Test
-  void showsResultsThroughRackLossAndCleansUp(@TempDir Path directory) throws Exception {
-    Path launcher = unpackRelease(directory.resolve("release with spaces"));
+  void printsExactResultsAndStopsAfterItsDuration(@TempDir Path directory) throws Exception {
     Path output = directory.resolve("demo.out");
     try (PortRange ports = PortRange.reserveRange()) {
-      Process demo =
-          new ProcessBuilder(
-                  launcher.toString(),
-                  "demo",
-                  "--kill-rack-every=30s",
-                  "--rate=5000",
-                  "--base-port=" + ports.getBasePort())
-              .directory(directory.toFile())
-              .redirectErrorStream(true)
-              .redirectOutput(output.toFile())
-              .start();
+      Process demo = startDemo(output, ports, "--duration=16s");
+      List<ProcessHandle> nodes;
+      try {
+        ApiClient gateway =
+            new ApiClient(URI.create(waitForOutput(demo, output, "Dashboard: (\\S+)/")));
+        nodes = demo.descendants().toList();
+        gateway.sendGet("/").requireStatus(200);
+        assertThat(gateway.getJobStatus("gridwell").required("definition").asString())
+            .isEqualTo(
+                TestFiles.readText(
+                    Commands.findRepositoryRoot().resolve("examples/gridwell.yaml")));
+        assertThat(demo.waitFor(TIMEOUT)).isTrue();
+      } finally {
+        demo.destroy();
+      }
+      assertThat(demo.exitValue()).isZero();
+      assertThat(TestFiles.readText(output))
+          .containsPattern("feeder_load_10s +window ending \\S+ +exact +[1-9]")
+          .doesNotContain("Killed");
+      assertThat(nodes).isNotEmpty().noneMatch(ProcessHandle::isAlive);
+      assertThat(Path.of(waitForOutput(demo, output, "Data and logs: (.+)"))).doesNotExist();
+    }
+  }
+
+  @Test
+  void showsResultsThroughRackLossAndCleansUp(@TempDir Path directory) throws Exception {
+    Path output = directory.resolve("demo.out");
+    try (PortRange ports = PortRange.reserveRange()) {
+      Process demo = startDemo(output, ports, "--kill-rack-every=30s");
       List<ProcessHandle> nodes;
       try {
         URI dashboardUrl = URI.create(waitForOutput(demo, output, "Dashboard: (\\S+)/"));
@@ -53,6 +80,19 @@ class DemoIT {
       assertThat(nodes).isNotEmpty().noneMatch(ProcessHandle::isAlive);
       assertThat(Path.of(waitForOutput(demo, output, "Data and logs: (.+)"))).doesNotExist();
     }
+  }
+
+  private static Process startDemo(Path output, PortRange ports, String option) throws IOException {
+    return new ProcessBuilder(
+            launcher.toString(),
+            "demo",
+            option,
+            "--rate=5000",
+            "--base-port=" + ports.getBasePort())
+        .directory(output.getParent().toFile())
+        .redirectErrorStream(true)
+        .redirectOutput(output.toFile())
+        .start();
   }
 
   /** Returns the path of the archive's launcher. */

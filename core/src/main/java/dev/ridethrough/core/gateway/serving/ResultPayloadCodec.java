@@ -3,6 +3,7 @@ package dev.ridethrough.core.gateway.serving;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.expression.Values;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.result.WindowResult.Bounds;
@@ -162,12 +163,10 @@ final class ResultPayloadCodec {
     return order;
   }
 
-  /** The values of one column have one type. NULL sorts first. */
-  @SuppressWarnings("unchecked")
+  /** The values of one column have one type. */
   private static int compareValues(@Nullable Object left, @Nullable Object right) {
-    if (left == null || right == null) {
-      return Boolean.compare(left != null, right != null);
-    }
-    return ((Comparable<Object>) left).compareTo(right);
+    return left instanceof Instant leftTime && right instanceof Instant rightTime
+        ? leftTime.compareTo(rightTime)
+        : Values.compareValues(left, right);
   }
 }
