@@ -70,15 +70,17 @@ public final class ColumnQueue {
     int targetRow = 0;
     for (int slice = fromSlice; slice < toSlice; slice++) {
       long header = headers[HEADER_LENGTH * slice + 1];
-      int count = (int) header >>> ROW_COUNT_SHIFT;
-      PackedLongs.unpackValues(
-          packedValues.getBuffer(),
-          (int) (header >>> POSITION_SHIFT),
-          (int) header & WIDTH_MASK,
-          headers[HEADER_LENGTH * slice],
-          target,
-          targetRow,
-          targetRow + count);
+      int count = getRowCount(slice);
+      while (slice + 1 < toSlice && continuesIntoNextSlice(slice)) {
+        count += getRowCount(++slice);
+      }
+      int bitPosition = (int) (header >>> POSITION_SHIFT);
+      new PackedLongs(
+              packedValues.getBuffer(),
+              bitPosition / Byte.SIZE,
+              headers[HEADER_LENGTH * slice],
+              (int) header & WIDTH_MASK)
+          .unpackValues(bitPosition % Byte.SIZE, target, targetRow, targetRow + count);
       if (text) {
         addLengths(target, targetRow, count, minTextLengths.getInt(slice));
       }
@@ -122,6 +124,20 @@ public final class ColumnQueue {
     return packedValues.getBuffer().length
         + textBytes.getBuffer().length
         + (long) Long.BYTES * headers.length;
+  }
+
+  private int getRowCount(int slice) {
+    return (int) headers[HEADER_LENGTH * slice + 1] >>> ROW_COUNT_SHIFT;
+  }
+
+  /** Slices of whole bytes are adjacent, so those with one base and width unpack as one. */
+  private boolean continuesIntoNextSlice(int slice) {
+    int start = HEADER_LENGTH * slice;
+    int width = (int) headers[start + 1] & WIDTH_MASK;
+    return !text
+        && width % Byte.SIZE == 0
+        && width == ((int) headers[start + HEADER_LENGTH + 1] & WIDTH_MASK)
+        && headers[start] == headers[start + HEADER_LENGTH];
   }
 
   private void appendValues(PackedLongs source, int firstIndex, int count, long addend) {

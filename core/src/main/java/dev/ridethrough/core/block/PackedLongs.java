@@ -6,6 +6,7 @@ import dev.ridethrough.core.codec.FormatException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * A view of values stored as unsigned differences from {@code base}, {@code bitWidth} bits each.
@@ -18,20 +19,24 @@ record PackedLongs(byte[] bytes, int offset, long base, int bitWidth) {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /** Writes the first {@code count} values, and overwrites them in {@code values}. */
+  /** Writes the first {@code count} values, and may overwrite them in {@code values}. */
   static void writeValues(ByteWriter writer, long[] values, int count) {
     ValueRange range = ValueRange.fromValues(values, 0, Math.max(1, count));
     int bitWidth = computeBitWidth(range);
-    writer.writeSignedVarLong(range.minimum()).writeByte(bitWidth);
-    if (bitWidth > 0 && count > 0) {
-      packInPlace(values, count, range.minimum(), bitWidth);
+    boolean isAligned = AlignedLongs.isAligned(bitWidth);
+    long base = isAligned ? AlignedLongs.chooseBase(range, bitWidth) : range.minimum();
+    writer.writeSignedVarLong(base).writeByte(bitWidth);
+    if (isAligned) {
+      AlignedLongs.writeValues(writer, values, count, base, bitWidth);
+    } else if (bitWidth > 0 && count > 0) {
+      packInPlace(values, count, base, bitWidth);
       writer.writeWords(values, Math.ceilDiv(count * bitWidth, Byte.SIZE));
     }
   }
 
   private static int computeBitWidth(ValueRange range) {
-    int neededWidth = Long.SIZE - Long.numberOfLeadingZeros(range.maximum() - range.minimum());
-    return neededWidth > MAX_UNALIGNED_WIDTH ? Long.SIZE : neededWidth;
+    return AlignedLongs.roundWidth(
+        Long.SIZE - Long.numberOfLeadingZeros(range.maximum() - range.minimum()));
   }
 
   /** Replaces the first values with the packed words. */
@@ -92,27 +97,31 @@ record PackedLongs(byte[] bytes, int offset, long base, int bitWidth) {
 
   long getValue(int index) {
     long mask = bitWidth == Long.SIZE ? -1L : (1L << bitWidth) - 1;
-    int bitPosition = index * bitWidth;
-    long word = (long) LONG_VIEW.get(bytes, offset + (bitPosition >>> 3));
-    return base + (word >>> (bitPosition & 7) & mask);
+    return base + (loadBits(index * bitWidth) & mask);
   }
 
-  /** Fills {@code target[fromIndex..toIndex)} with the values from {@code firstBit} on. */
-  static void unpackValues(
-      byte[] bytes, int firstBit, int width, long base, long[] target, int fromIndex, int toIndex) {
-    if (width == Long.SIZE) {
-      int start = firstBit / Byte.SIZE - fromIndex * Long.BYTES;
-      for (int index = fromIndex; index < toIndex; index++) {
-        target[index] = base + (long) LONG_VIEW.get(bytes, start + index * Long.BYTES);
-      }
-      return;
+  /**
+   * Fills {@code target[fromIndex..toIndex)} with the values that start {@code firstBit} bits after
+   * the offset, which is 0 for a width of whole bytes.
+   */
+  void unpackValues(int firstBit, long[] target, int fromIndex, int toIndex) {
+    if (AlignedLongs.isAligned(bitWidth)) {
+      AlignedLongs.unpackValues(bytes, offset, bitWidth, base, target, fromIndex, toIndex);
+    } else if (bitWidth == 0) {
+      Arrays.fill(target, fromIndex, toIndex, base);
+    } else {
+      unpackBits(firstBit, target, fromIndex, toIndex);
     }
+  }
+
+  private void unpackBits(int firstBit, long[] target, int fromIndex, int toIndex) {
+    int width = bitWidth;
     long mask = (1L << width) - 1;
     int bitPosition = firstBit;
     int index = fromIndex;
     if (4 * width <= MAX_UNALIGNED_WIDTH) {
       for (; index < toIndex - 3; index += 4, bitPosition += 4 * width) {
-        long bits = loadBits(bytes, bitPosition);
+        long bits = loadBits(bitPosition);
         target[index] = base + (bits & mask);
         target[index + 1] = base + ((bits >>>= width) & mask);
         target[index + 2] = base + ((bits >>>= width) & mask);
@@ -120,24 +129,24 @@ record PackedLongs(byte[] bytes, int offset, long base, int bitWidth) {
       }
     } else if (3 * width <= MAX_UNALIGNED_WIDTH) {
       for (; index < toIndex - 2; index += 3, bitPosition += 3 * width) {
-        long bits = loadBits(bytes, bitPosition);
+        long bits = loadBits(bitPosition);
         target[index] = base + (bits & mask);
         target[index + 1] = base + ((bits >>>= width) & mask);
         target[index + 2] = base + (bits >>> width & mask);
       }
     } else if (2 * width <= MAX_UNALIGNED_WIDTH) {
       for (; index < toIndex - 1; index += 2, bitPosition += 2 * width) {
-        long bits = loadBits(bytes, bitPosition);
+        long bits = loadBits(bitPosition);
         target[index] = base + (bits & mask);
         target[index + 1] = base + (bits >>> width & mask);
       }
     }
     for (; index < toIndex; index++, bitPosition += width) {
-      target[index] = base + (loadBits(bytes, bitPosition) & mask);
+      target[index] = base + (loadBits(bitPosition) & mask);
     }
   }
 
-  private static long loadBits(byte[] bytes, int bitPosition) {
-    return (long) LONG_VIEW.get(bytes, bitPosition >>> 3) >>> (bitPosition & 7);
+  private long loadBits(int bitPosition) {
+    return (long) LONG_VIEW.get(bytes, offset + (bitPosition >>> 3)) >>> (bitPosition & 7);
   }
 }

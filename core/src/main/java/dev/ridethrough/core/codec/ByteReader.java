@@ -25,6 +25,11 @@ public final class ByteReader {
     endIndex = startIndex + byteCount;
   }
 
+  /** Returns the array that positions refer to. It must not be modified. */
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
   public int getPosition() {
     return position;
   }

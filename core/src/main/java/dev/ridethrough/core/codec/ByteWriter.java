@@ -141,6 +141,13 @@ public final class ByteWriter {
     return this;
   }
 
+  /** Appends {@code byteCount} bytes for the caller to fill, and returns the index of the first. */
+  public int reserveBytes(int byteCount) {
+    ensureRemaining(byteCount);
+    length += byteCount;
+    return length - byteCount;
+  }
+
   /** Returns the backing array, whose first {@link #getLength} bytes are valid until a write. */
   public byte[] getBuffer() {
     return buffer;

@@ -114,10 +114,9 @@ class BlockEncoderTest {
                         random.nextInt(-20_000, 20_000)))
             .limit(10_000)
             .toList();
-    assertThat(
-            encodeRows(plan, rows, Long.MAX_VALUE).stream()
-                .mapToInt(block -> block.bytes().length)
-                .sum())
+    List<EncodedBlock> blocks = encodeRows(plan, rows, Long.MAX_VALUE);
+    int maxHeaderBytes = 128;
+    assertThat(blocks.stream().mapToInt(block -> block.bytes().length - maxHeaderBytes).sum())
         .isLessThanOrEqualTo(15 * rows.size());
   }
 

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.state.operator;
 
+import dev.ridethrough.core.block.PackedChunks;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
@@ -30,6 +31,9 @@ final class Accumulator {
   /** At least the magnitude of every sum. While it is small, additions need no overflow check. */
   private double maxMagnitude;
 
+  /** While true, {@link #nonNullSlots} may lack slots whose sum is not 0. */
+  private boolean defersFlags;
+
   Accumulator(Measure.Kind kind) {
     this.kind = kind;
     additive = isAdditive(kind);
@@ -56,6 +60,7 @@ final class Accumulator {
     Arrays.fill(nonNullSlots.getWords(0), 0);
     carries = null;
     maxMagnitude = 0;
+    defersFlags = false;
   }
 
   /** Returns the backing array, whose elements are the values unless {@link #hasCarries}. */
@@ -80,7 +85,19 @@ final class Accumulator {
     return magnitudeBits;
   }
 
+  /**
+   * Lets {@link #addRows} omit the flags of sums that are not 0. The next read of the flags derives
+   * them in a pass over all slots, so it is worthwhile only before many rows.
+   */
+  void deferFlags() {
+    defersFlags = additive;
+  }
+
   BitVector getNonNullSlots() {
+    if (defersFlags) {
+      defersFlags = false;
+      nonNullSlots.addAll(SlotFilters.findNonZeroValues(lows, lows.length));
+    }
     return nonNullSlots;
   }
 
@@ -93,7 +110,7 @@ final class Accumulator {
   }
 
   boolean isNull(int slot) {
-    return !nonNullSlots.isSet(slot);
+    return !getNonNullSlots().isSet(slot);
   }
 
   BigInteger getValue(int slot) {
@@ -138,12 +155,22 @@ final class Accumulator {
       }
       return;
     }
+    addSums(slots, inputValues, rowCount);
+    if (!defersFlags) {
+      nonNullSlots.setBits(slots, rowCount, lows.length);
+    }
+  }
+
+  private void addSums(int[] slots, long[] addends, int rowCount) {
     long[] sums = lows;
     long[] words = nonNullSlots.getWords(sums.length);
     for (int row = 0; row < rowCount; row++) {
       int slot = slots[row];
-      sums[slot] += inputValues[row];
-      words[slot >>> 6] |= 1L << slot;
+      long sum = sums[slot] + addends[row];
+      sums[slot] = sum;
+      if (sum == 0) {
+        words[slot >>> 6] |= 1L << slot;
+      }
     }
   }
 
@@ -160,7 +187,7 @@ final class Accumulator {
     }
     long[] sums = lows;
     long[] words = nonNullSlots.getWords(sums.length);
-    long[] sourceWords = source.nonNullSlots.getWords(source.lows.length);
+    long[] sourceWords = source.getNonNullSlots().getWords(source.lows.length);
     for (int index = 0; index < sourceSlots.length; index++) {
       int slot = targetSlots[index];
       int sourceSlot = sourceSlots[index];
@@ -172,7 +199,7 @@ final class Accumulator {
   /** Adds each slot of {@code source} to the same slot; all of them are below {@code slotCount}. */
   void addAllSlots(Accumulator source, int slotCount) {
     if (!reserveMagnitude(source.maxMagnitude)) {
-      for (int slot : source.nonNullSlots.listIndexes()) {
+      for (int slot : source.getNonNullSlots().listIndexes()) {
         addSlot(slot, source, slot);
       }
       return;
@@ -182,14 +209,14 @@ final class Accumulator {
     for (int slot = 0, count = Math.min(slotCount, addends.length); slot < count; slot++) {
       sums[slot] += addends[slot];
     }
-    nonNullSlots.addAll(source.nonNullSlots);
+    nonNullSlots.addAll(source.getNonNullSlots());
   }
 
   /** Returns an accumulator whose slot {@code i} is a copy of {@code slots[i]}. */
   Accumulator selectSlots(int[] slots) {
     Accumulator selection = new Accumulator(kind);
     long[] selectedLows = new long[slots.length];
-    long[] words = nonNullSlots.getWords(lows.length);
+    long[] words = getNonNullSlots().getWords(lows.length);
     long allNonNull = 1;
     for (int index = 0; index < slots.length; index++) {
       int slot = slots[index];
@@ -215,13 +242,13 @@ final class Accumulator {
     copy.lows = lows.clone();
     copy.maxMagnitude = maxMagnitude;
     copy.carries = carries == null ? null : carries.clone();
-    copy.nonNullSlots.addAll(nonNullSlots);
+    copy.nonNullSlots.addAll(getNonNullSlots());
     return copy;
   }
 
   /** Every slot at or above {@code slotCount} must be NULL. */
   void writeSlots(ByteWriter writer, int slotCount) {
-    boolean hasNulls = nonNullSlots.countBits() < slotCount;
+    boolean hasNulls = getNonNullSlots().countBits() < slotCount;
     writer.writeBoolean(hasNulls);
     if (hasNulls) {
       int[] slots = nonNullSlots.listIndexes();
@@ -265,7 +292,7 @@ final class Accumulator {
   }
 
   private void writeValues(ByteWriter writer, int count) {
-    IntegerCodec.writeLongs(writer, lows, count);
+    PackedChunks.writeLongs(writer, lows, count);
     writer.writeBoolean(carries != null);
     if (carries != null) {
       IntegerCodec.writeLongs(writer, carries, count);
@@ -275,7 +302,7 @@ final class Accumulator {
   private static Accumulator readValues(ByteReader reader, Measure.Kind kind, int count) {
     Accumulator accumulator = new Accumulator(kind);
     accumulator.nonNullSlots.setRange(0, count);
-    accumulator.lows = IntegerCodec.readLongs(reader, count);
+    accumulator.lows = PackedChunks.readLongs(reader, count);
     if (reader.readBoolean()) {
       accumulator.carries = readCarries(reader, count);
     }

@@ -2,7 +2,7 @@ package dev.ridethrough.core.state.operator;
 
 import dev.ridethrough.core.block.ColumnQueue;
 import dev.ridethrough.core.plan.Measure;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -11,9 +11,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Aggregates queued batches in three passes: over the hash index, the stored keys, and the
  * measures. Each pass streams its own array into the L2 cache and unpacks only the columns that it
- * needs, one batch at a time. Only the key IDs are kept between passes. See journal/fold-kernel.md.
+ * needs, one batch at a time. Only the key IDs are kept between passes. A table that fits the cache
+ * takes one pass. See journal/fold-kernel.md.
  */
 final class BatchAggregator {
+  private static final int MIN_POOLED_ROW_COUNT = QueuedBatch.MAX_ROW_COUNT / 2;
+
   private final AggregationSchema schema;
   private final ColumnQueue[] groupQueues;
   private final ColumnQueue[] memberQueues;
@@ -25,8 +28,9 @@ final class BatchAggregator {
   private final RowSet memberRows;
   private final LongVector[] inputs;
   private final Prefetcher prefetcher = new Prefetcher();
-  private int[] batchKeyIds = IntArrays.EMPTY_ARRAY;
-  private int[] queueKeyIds = IntArrays.EMPTY_ARRAY;
+
+  /** Arrays of key IDs, which every call reuses for its larger batches. */
+  private final List<int[]> keyIdPool = new ArrayList<>();
 
   BatchAggregator(AggregationSchema schema, IntFunction<ColumnQueue> queueByColumn) {
     this.schema = schema;
@@ -48,25 +52,35 @@ final class BatchAggregator {
     int rowCount = 0;
     for (QueuedBatch batch : batches) {
       rowCount += batch.rowCount;
-      batchKeyIds = Capacity.ensureLength(batchKeyIds, batch.rowCount);
     }
-    queueKeyIds = Capacity.ensureLength(queueKeyIds, batches.getLast().getEndRow());
     boolean prefetches = Prefetcher.isWorthwhile(rowCount, dictionary.getKeyCount());
     if (prefetches) {
       dictionary.prefetchIndex(prefetcher);
     }
+    int usedPoolCount = 0;
+    int firstDeferred = 0;
     for (QueuedBatch batch : batches) {
+      batch.keyIds =
+          batch.rowCount < MIN_POOLED_ROW_COUNT
+              ? new int[batch.rowCount]
+              : getPooledArray(usedPoolCount++);
       proposeKeys(batch, dictionary);
+      if (dictionary.getKeyTable().fitsCache()) {
+        addMeasures(batch);
+        firstDeferred++;
+        usedPoolCount = 0;
+      }
     }
+    List<QueuedBatch> deferred = batches.subList(firstDeferred, batches.size());
     if (prefetches && batches.getLast().needsVerification) {
       dictionary.getKeyTable().getKeys().prefetchColumns(prefetcher);
     }
-    for (QueuedBatch batch : batches) {
+    for (QueuedBatch batch : deferred) {
       if (batch.needsVerification) {
         verifyKeys(batch, dictionary);
       }
     }
-    for (QueuedBatch batch : batches) {
+    for (QueuedBatch batch : deferred) {
       addMeasures(batch);
     }
   }
@@ -75,23 +89,27 @@ final class BatchAggregator {
     return groupRows.getRetainedBytes()
         + memberRows.getRetainedBytes()
         + Arrays.stream(inputs).mapToLong(LongVector::getRetainedBytes).sum()
-        + (long) Integer.BYTES * (batchKeyIds.length + queueKeyIds.length);
+        + (long) Integer.BYTES * QueuedBatch.MAX_ROW_COUNT * keyIdPool.size();
+  }
+
+  private int[] getPooledArray(int index) {
+    if (index == keyIdPool.size()) {
+      keyIdPool.add(new int[QueuedBatch.MAX_ROW_COUNT]);
+    }
+    return keyIdPool.get(index);
   }
 
   private void proposeKeys(QueuedBatch batch, KeyDictionary dictionary) {
     RowSet probes = loadProbes(batch);
     resolveGroups(batch, dictionary);
-    batch.needsVerification = !dictionary.getKeyTable().proposeKeys(probes, batchKeyIds);
-    System.arraycopy(batchKeyIds, 0, queueKeyIds, batch.firstRow, batch.rowCount);
+    batch.needsVerification = !dictionary.getKeyTable().proposeKeys(probes, batch.keyIds);
   }
 
   private void verifyKeys(QueuedBatch batch, KeyDictionary dictionary) {
     RowSet probes = loadProbes(batch);
-    System.arraycopy(queueKeyIds, batch.firstRow, batchKeyIds, 0, batch.rowCount);
-    if (!dictionary.getKeyTable().verifyKeys(probes, batchKeyIds)) {
+    if (!dictionary.getKeyTable().verifyKeys(probes, batch.keyIds)) {
       resolveGroups(batch, dictionary);
-      dictionary.getKeyTable().correctKeys(probes, batchKeyIds);
-      System.arraycopy(batchKeyIds, 0, queueKeyIds, batch.firstRow, batch.rowCount);
+      dictionary.getKeyTable().correctKeys(probes, batch.keyIds);
     }
   }
 
@@ -108,8 +126,7 @@ final class BatchAggregator {
         inputs[index].squareValues(kind, batch.rowCount);
       }
     }
-    System.arraycopy(queueKeyIds, batch.firstRow, batchKeyIds, 0, batch.rowCount);
-    batch.segment.aggregateRows(batchKeyIds, inputs, batch.rowCount, prefetcher);
+    batch.segment.aggregateRows(batch.keyIds, inputs, batch.rowCount, prefetcher);
   }
 
   /** Returns the batch's keys. If they are members, their group IDs are unspecified. */

@@ -5,9 +5,13 @@ final class IntMapping {
   private IntMapping() {}
 
   static int[] createIdentity(int count) {
-    int[] indexes = new int[count];
-    for (int index = 0; index < count; index++) {
-      indexes[index] = index;
+    return createRange(0, count);
+  }
+
+  static int[] createRange(int fromIndex, int toIndex) {
+    int[] indexes = new int[toIndex - fromIndex];
+    for (int position = 0; position < indexes.length; position++) {
+      indexes[position] = fromIndex + position;
     }
     return indexes;
   }

@@ -70,9 +70,13 @@ final class IntegerCodec {
 
   /** Reads values that must be at least 0 and below {@code limit}. */
   static int[] readInts(ByteReader reader, int count, int limit) {
-    long[] widened = readLongs(reader, count);
-    int[] values = new int[count];
-    for (int index = 0; index < count; index++) {
+    return narrowValues(readLongs(reader, count), limit);
+  }
+
+  /** Converts values that must be at least 0 and below {@code limit}. */
+  static int[] narrowValues(long[] widened, int limit) {
+    int[] values = new int[widened.length];
+    for (int index = 0; index < values.length; index++) {
       values[index] = checkRange(widened[index], limit);
     }
     return values;

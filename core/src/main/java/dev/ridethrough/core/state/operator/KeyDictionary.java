@@ -3,6 +3,8 @@ package dev.ridethrough.core.state.operator;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 
 /**
  * Maps an aggregation's keys to dense IDs. Groups have their own table; a member key is a group ID
@@ -18,6 +20,11 @@ final class KeyDictionary {
 
   private final BitVector isGroupOrdered = new BitVector();
   private int orderedMemberCount;
+
+  /** By group, how many of the first {@code countedMemberCount} members it has. */
+  private int[] groupSizes = IntArrays.EMPTY_ARRAY;
+
+  private int countedMemberCount;
 
   KeyDictionary(AggregationSchema schema) {
     this.schema = schema;
@@ -83,10 +90,22 @@ final class KeyDictionary {
     return orderedGroups.toIntArray();
   }
 
+  /** Returns the number of members of each group, in a new array. */
+  int[] countMembersByGroup() {
+    groupSizes = Capacity.ensureLength(groupSizes, getGroupCount());
+    int[] groupIds = getMemberKeys().getGroupIds();
+    int memberCount = getMemberKeys().getRowCount();
+    for (int id = countedMemberCount; id < memberCount; id++) {
+      groupSizes[groupIds[id]]++;
+    }
+    countedMemberCount = memberCount;
+    return Arrays.copyOf(groupSizes, getGroupCount());
+  }
+
   long getRetainedBytes() {
     return groups.getRetainedBytes()
         + members.getRetainedBytes()
-        + (long) Integer.BYTES * orderedGroups.elements().length;
+        + (long) Integer.BYTES * (orderedGroups.elements().length + groupSizes.length);
   }
 
   KeyTable getKeyTable() {

@@ -91,6 +91,7 @@ final class KeySlots {
       ensureCapacity(keyCount);
       for (MeasureColumn measure : measures) {
         prefetcher.loadArray(measure.getLower().getLows(), keyCount);
+        measure.getLower().deferFlags();
       }
     }
   }

@@ -4,8 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /**
  * An append-only map from keys to dense IDs in insertion order. Keys are stored by ID in a {@link
- * RowSet}. The hash index is built when first needed; it uses linear probing over 32-bit entries,
- * each holding {@code id + 1} in its low bits and spare hash bits above them.
+ * RowSet}. The {@link HashIndex} is built when first needed.
  *
  * <p>A batch is looked up in passes that each access one array, so that cache misses overlap.
  */
@@ -13,17 +12,14 @@ final class KeyTable {
   /** Marks a row without a match in an array of IDs. */
   static final int ABSENT = -1;
 
-  private static final int MIN_INDEX_BITS = 4;
-  private static final int BATCH_SIZE = 4096;
+  private static final int REINDEX_BATCH_SIZE = 1024;
   private static final int MAX_DIRECT_OVERHEAD = 8;
 
   /** The index and the keys of this many numbers take about half of an L2 cache of 1 MB. */
   private static final int MAX_CACHED_KEY_COUNT = 32_768;
 
   private final RowSet keys;
-  private final Prefetcher insertPrefetcher = new Prefetcher();
-  private int[] index = IntArrays.EMPTY_ARRAY;
-  private int indexBits;
+  private HashIndex index = new HashIndex(0);
   private int indexedCount;
 
   /** Has the highest bit of the group IDs of all indexed keys and all probes. */
@@ -37,10 +33,8 @@ final class KeyTable {
 
   private boolean hitsDirectIds;
 
-  /** Scratch arrays for batches of at most {@link #BATCH_SIZE} rows. */
-  private int[] retainedHashes = IntArrays.EMPTY_ARRAY;
-
-  private int[] retainedRows = IntArrays.EMPTY_ARRAY;
+  /** Scratch: the hashes of a batch of rows. */
+  private int[] hashes = IntArrays.EMPTY_ARRAY;
 
   /** Takes ownership of {@code keys}, whose rows must be distinct. */
   KeyTable(RowSet keys) {
@@ -86,14 +80,15 @@ final class KeyTable {
   /**
    * Stores the likely ID of each row, inserting the keys that are certainly absent. Returns true if
    * the IDs are final, and false if they must pass {@link #verifyKeys}: a table that exceeds the
-   * cache accesses only its index here.
+   * cache accesses only its index here. There may be at most {@link HashIndex#BATCH_SIZE} rows.
    */
   boolean proposeKeys(RowSet probes, int[] ids) {
     if (resolvesInOnePass()) {
       resolveKeys(probes, ids);
       return true;
     }
-    lookUpAbsentKeys(probes, ids, findCandidates(probes, ids), true);
+    findCandidates(probes, ids);
+    lookUpAbsentKeys(probes, ids, true);
     return false;
   }
 
@@ -110,14 +105,20 @@ final class KeyTable {
     if (!hashImpliesGroup()) {
       keys.rejectDifferentGroups(probes, ids);
     }
-    lookUpAbsentKeys(probes, ids, computeHashes(probes), true);
+    computeHashes(probes);
+    lookUpAbsentKeys(probes, ids, true);
+  }
+
+  /** Returns whether the index, the keys and their measures fit the L2 cache together. */
+  boolean fitsCache() {
+    return keys.getRowCount() <= MAX_CACHED_KEY_COUNT;
   }
 
   /** Prefetches what {@link #proposeKeys} accesses. */
   void prefetchIndex(Prefetcher prefetcher) {
     prefetcher.loadArray(directIds, directIds.length);
     if (!hitsDirectIds) {
-      prefetcher.loadArray(index, index.length);
+      index.prefetchBuckets(prefetcher);
       if (resolvesInOnePass()) {
         keys.prefetchColumns(prefetcher);
       }
@@ -126,7 +127,8 @@ final class KeyTable {
 
   long getRetainedBytes() {
     return keys.getRetainedBytes()
-        + (long) Integer.BYTES * (index.length + directIds.length + 2 * retainedHashes.length);
+        + index.getRetainedBytes()
+        + (long) Integer.BYTES * (directIds.length + hashes.length);
   }
 
   /** Returns false if {@link #directIds} lacks any value. */
@@ -158,38 +160,42 @@ final class KeyTable {
 
   /** A table with {@link #directIds} needs final IDs to keep them up to date. */
   private boolean resolvesInOnePass() {
-    return keys.getRowCount() <= MAX_CACHED_KEY_COUNT || directIds.length >= keys.getRowCount();
+    return fitsCache() || directIds.length >= keys.getRowCount();
   }
 
   /** While every group ID fits in the spare hash bits, a candidate is in the right group. */
   private boolean hashImpliesGroup() {
-    return groupIdBits >>> -indexBits == 0;
+    return groupIdBits >>> index.getTagBits() == 0;
   }
 
   private void lookUpKeys(RowSet probes, int[] ids, boolean inserts) {
-    if (probes.getRowCount() == 0) {
+    int count = probes.getRowCount();
+    if (count <= HashIndex.BATCH_SIZE) {
+      lookUpBatch(probes, ids, inserts);
       return;
     }
-    int[] hashes = findCandidates(probes, ids);
+    int[] batchIds = new int[HashIndex.BATCH_SIZE];
+    for (int firstRow = 0; firstRow < count; firstRow += batchIds.length) {
+      int endRow = Math.min(count, firstRow + batchIds.length);
+      lookUpBatch(probes.selectRows(IntMapping.createRange(firstRow, endRow)), batchIds, inserts);
+      System.arraycopy(batchIds, 0, ids, firstRow, endRow - firstRow);
+    }
+  }
+
+  private void lookUpBatch(RowSet probes, int[] ids, boolean inserts) {
+    findCandidates(probes, ids);
     keys.rejectDifferentColumns(probes, ids);
     if (!hashImpliesGroup()) {
       keys.rejectDifferentGroups(probes, ids);
     }
-    lookUpAbsentKeys(probes, ids, hashes, inserts);
+    lookUpAbsentKeys(probes, ids, inserts);
   }
 
-  private void lookUpAbsentKeys(RowSet probes, int[] ids, int[] hashes, boolean inserts) {
+  /** {@link #hashes} must be those of {@code probes}. */
+  private void lookUpAbsentKeys(RowSet probes, int[] ids, boolean inserts) {
     int count = probes.getRowCount();
-    if (!hasAbsentId(ids, count)) {
-      return;
-    }
-    for (int firstRow = 0; firstRow < count; firstRow += BATCH_SIZE) {
-      int endRow = Math.min(count, firstRow + BATCH_SIZE);
-      if (count > BATCH_SIZE) {
-        // The entries that findCandidates loaded have been evicted, or moved to a larger index.
-        insertPrefetcher.loadEntries(index, indexBits, hashes, firstRow, endRow);
-      }
-      for (int row = firstRow; row < endRow; row++) {
+    if (hasAbsentId(ids, count)) {
+      for (int row = 0; row < count; row++) {
         if (ids[row] == ABSENT) {
           ids[row] = lookUpKey(probes, row, hashes[row], inserts);
         }
@@ -206,92 +212,36 @@ final class KeyTable {
     return absentCount != 0;
   }
 
-  private int[] computeHashes(RowSet probes) {
-    int count = probes.getRowCount();
-    if (count <= BATCH_SIZE) {
-      retainedHashes = Capacity.ensureLength(retainedHashes, count);
-      retainedRows = Capacity.ensureLength(retainedRows, count);
-    }
-    int[] hashes = count <= BATCH_SIZE ? retainedHashes : new int[count];
-    probes.computeHashes(0, count, hashes);
-    return hashes;
+  private void computeHashes(RowSet probes) {
+    hashes = Capacity.ensureLength(hashes, probes.getRowCount());
+    probes.computeHashes(0, probes.getRowCount(), hashes);
   }
 
-  /** Stores each row's candidate in {@code ids}, and returns the hashes. */
-  private int[] findCandidates(RowSet probes, int[] ids) {
+  /** Stores each row's candidate in {@code ids}, and its hash in {@link #hashes}. */
+  private void findCandidates(RowSet probes, int[] ids) {
     updateIndex(Integer.MAX_VALUE);
     groupIdBits |= probes.mergeGroupIdBits(0);
-    int count = probes.getRowCount();
-    int[] hashes = computeHashes(probes);
-    findCandidates(hashes, count, ids, count <= BATCH_SIZE ? retainedRows : new int[count]);
-    return hashes;
-  }
-
-  /**
-   * Stores, for each hash, the ID of the first entry with the same hash bits, or ABSENT. Each round
-   * advances the unfinished rows by one entry, so that no branch depends on a loaded entry.
-   */
-  private void findCandidates(int[] hashes, int count, int[] ids, int[] pendingRows) {
-    int[] entries = index;
-    int bits = indexBits;
-    int mask = entries.length - 1;
-    for (int row = 0; row < count; row++) {
-      ids[row] = entries[hashes[row] >>> -bits & mask];
-    }
-    // The compiler vectorizes these two loops only if they are separate from the others.
-    for (int row = 0; row < count; row++) {
-      pendingRows[row] = countCollision(ids[row], hashes[row], bits, mask);
-    }
-    for (int row = 0; row < count; row++) {
-      ids[row] = (ids[row] & mask) - 1;
-    }
-    int pendingCount = 0;
-    for (int row = 0; row < count; row++) {
-      int collisionCount = pendingRows[row];
-      pendingRows[pendingCount] = row;
-      pendingCount += collisionCount;
-    }
-    for (int distance = 1; pendingCount > 0; distance++) {
-      int roundCount = pendingCount;
-      pendingCount = 0;
-      for (int position = 0; position < roundCount; position++) {
-        int row = pendingRows[position];
-        int entry = entries[(hashes[row] >>> -bits) + distance & mask];
-        ids[row] = (entry & mask) - 1;
-        pendingRows[pendingCount] = row;
-        pendingCount += countCollision(entry, hashes[row], bits, mask);
-      }
-    }
-  }
-
-  /** Returns 1 if the entry is occupied and has other hash bits, and otherwise 0. */
-  private static int countCollision(int entry, int hash, int bits, int mask) {
-    return (-((entry ^ hash << bits) >>> bits) & -(entry & mask)) >>> 31;
+    computeHashes(probes);
+    index.findCandidates(hashes, probes.getRowCount(), ids);
   }
 
   private int lookUpKey(RowSet probes, int row, int hash, boolean inserts) {
-    int mask = index.length - 1;
-    int tag = hash << indexBits;
-    int position = hash >>> -indexBits;
-    for (int entry = index[position]; entry != 0; entry = index[position]) {
-      if ((entry & ~mask) == tag && keys.equalsRow((entry & mask) - 1, probes, row)) {
-        return (entry & mask) - 1;
+    int position = index.getHomePosition(hash);
+    for (; !index.isEmpty(position); position = index.getNextPosition(position)) {
+      int id = index.matchEntry(position, hash);
+      if (id != ABSENT && keys.equalsRow(id, probes, row)) {
+        return id;
       }
-      position = position + 1 & mask;
     }
     if (!inserts) {
       return ABSENT;
     }
     keys.appendRow(probes, row);
-    index[position] = tag | ++indexedCount;
-    if (isOverloaded(indexBits)) {
+    index.setEntry(position, hash, indexedCount++);
+    if (indexedCount > index.getCapacity()) {
       updateIndex(Integer.MAX_VALUE);
     }
     return indexedCount - 1;
-  }
-
-  private boolean isOverloaded(int bits) {
-    return keys.getRowCount() > 5L << bits - 3;
   }
 
   /**
@@ -299,37 +249,22 @@ final class KeyTable {
    * if the load exceeds 5/8. Returns whether every key is indexed.
    */
   boolean updateIndex(int maxKeyCount) {
-    int bits = Math.max(indexBits, MIN_INDEX_BITS);
-    while (isOverloaded(bits)) {
-      bits++;
-    }
-    if (bits != indexBits) {
-      index = new int[1 << bits];
-      indexBits = bits;
+    if (keys.getRowCount() > index.getCapacity()) {
+      index = new HashIndex(keys.getRowCount());
       indexedCount = 0;
     }
     int endId = (int) Math.min(keys.getRowCount(), (long) indexedCount + maxKeyCount);
     if (indexedCount < endId) {
       groupIdBits |= keys.mergeGroupIdBits(Math.max(indexedCount, groupIdKeyCount));
       groupIdKeyCount = keys.getRowCount();
-      int[] hashes = new int[Math.min(endId - indexedCount, BATCH_SIZE)];
+      int[] keyHashes = new int[Math.min(endId - indexedCount, REINDEX_BATCH_SIZE)];
       while (indexedCount < endId) {
-        indexKeys(hashes, Math.min(endId - indexedCount, hashes.length));
+        int count = Math.min(endId - indexedCount, keyHashes.length);
+        keys.computeHashes(indexedCount, count, keyHashes);
+        index.addEntries(keyHashes, count, indexedCount);
+        indexedCount += count;
       }
     }
     return indexedCount == keys.getRowCount();
-  }
-
-  private void indexKeys(int[] hashes, int count) {
-    int mask = index.length - 1;
-    keys.computeHashes(indexedCount, count, hashes);
-    insertPrefetcher.loadEntries(index, indexBits, hashes, 0, count);
-    for (int row = 0; row < count; row++) {
-      int position = hashes[row] >>> -indexBits;
-      while (index[position] != 0) {
-        position = position + 1 & mask;
-      }
-      index[position] = hashes[row] << indexBits | ++indexedCount;
-    }
   }
 }

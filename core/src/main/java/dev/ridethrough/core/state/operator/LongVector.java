@@ -1,6 +1,7 @@
 package dev.ridethrough.core.state.operator;
 
 import dev.ridethrough.core.block.ColumnQueue;
+import dev.ridethrough.core.block.PackedChunks;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.Measure;
@@ -53,6 +54,13 @@ final class LongVector extends ValueVector {
       if (isNull(row)) {
         values[row] = 0;
       }
+    }
+  }
+
+  /** As {@link #mixHashes} on hashes of 0, with one multiplication less. */
+  void storeHashes(int firstRow, int count, int[] hashes) {
+    for (int index = 0; index < count; index++) {
+      hashes[index] = KeyTable.mixHash(0, values[firstRow + index]);
     }
   }
 
@@ -109,12 +117,12 @@ final class LongVector extends ValueVector {
 
   @Override
   void writeValues(ByteWriter writer, int count) {
-    IntegerCodec.writeLongs(writer, values, count);
+    PackedChunks.writeLongs(writer, values, count);
   }
 
   @Override
   void readValues(ByteReader reader, int count) {
-    values = IntegerCodec.readLongs(reader, count);
+    values = PackedChunks.readLongs(reader, count);
   }
 
   @Override

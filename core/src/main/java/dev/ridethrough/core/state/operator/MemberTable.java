@@ -32,34 +32,16 @@ record MemberTable(
     return keyIds == null ? slots : IntMapping.selectValues(keyIds, slots);
   }
 
-  /** Returns the number of present slots of each group. */
-  int[] countSlots() {
+  /** Returns the number of {@code slots} in each group. */
+  int[] countSlots(BitVector slots) {
     int[] counts = new int[groupCount];
-    long[] words = presentSlots.getWords(slotCount);
+    long[] words = slots.getWords(0);
     for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
       for (long word = words[wordIndex]; word != 0; word &= word - 1) {
         counts[groupOfSlot[wordIndex << 6 | Long.numberOfTrailingZeros(word)]]++;
       }
     }
     return counts;
-  }
-
-  /**
-   * Returns the present slots whose {@code values[slot] ^ complement} reaches their group's
-   * minimum.
-   */
-  int[] listSlotsAbove(long[] values, long complement, long[] minScores) {
-    IntArrayList slots = new IntArrayList();
-    long[] words = presentSlots.getWords(slotCount);
-    for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
-      for (long word = words[wordIndex]; word != 0; word &= word - 1) {
-        int slot = wordIndex << 6 | Long.numberOfTrailingZeros(word);
-        if ((values[slot] ^ complement) >= minScores[groupOfSlot[slot]]) {
-          slots.add(slot);
-        }
-      }
-    }
-    return slots.toIntArray();
   }
 
   /**
@@ -87,9 +69,9 @@ record MemberTable(
     return memberKeys.getColumn(0).isNull(getKeyId(slot));
   }
 
-  /** Returns the number of present members of each group whose first column is not NULL. */
-  int[] countNonNullMembers() {
-    int[] counts = countSlots();
+  /** Returns each group's count of present slots, less the members whose first column is NULL. */
+  int[] subtractNullMembers(int[] slotCounts) {
+    int[] counts = slotCounts.clone();
     if (memberKeys.getColumn(0).hasNulls()) {
       for (int slot : presentSlots.listIndexes()) {
         counts[groupOfSlot[slot]] -= isNullMember(slot) ? 1 : 0;

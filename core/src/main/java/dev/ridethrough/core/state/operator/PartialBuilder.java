@@ -80,8 +80,8 @@ final class PartialBuilder {
   }
 
   private Partial reduceDistinctCount(Reduction.DistinctCount reduction) {
-    int[] counts = table.countNonNullMembers();
-    int[] slotCounts = table.memberKeys().getColumn(0).hasNulls() ? table.countSlots() : counts;
+    int[] slotCounts = snapshot.countSlots();
+    int[] counts = table.subtractNullMembers(slotCounts);
     int[] groups = listGroups(group -> slotCounts[group] > 0);
     for (int group : groups) {
       int unlistedCount = reduction.partitionLocal() ? counts[group] : 0;

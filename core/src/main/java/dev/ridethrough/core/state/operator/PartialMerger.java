@@ -4,7 +4,6 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.result.ReducedTable;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +45,7 @@ public final class PartialMerger {
       // A ranked member lives in one partition, so it needs no lookup.
       int firstRow = memberKeys.getRowCount();
       memberKeys.appendRows(partial.members());
-      int[] rows = IntStream.range(firstRow, memberKeys.getRowCount()).toArray();
+      int[] rows = IntMapping.createRange(firstRow, memberKeys.getRowCount());
       addValues(memberValues, memberKeys.getRowCount(), rows, partial.memberValues());
     } else {
       members.resolveKeys(partial.members());

@@ -38,15 +38,6 @@ final class Prefetcher {
     checksum += sum;
   }
 
-  /** Loads the entry of {@code index} that the high {@code indexBits} of each row's hash select. */
-  void loadEntries(int[] index, int indexBits, int[] hashes, int firstRow, int endRow) {
-    int sum = 0;
-    for (int row = firstRow; row < endRow; row++) {
-      sum += index[hashes[row] >>> -indexBits];
-    }
-    checksum += sum;
-  }
-
   void loadArray(byte[] array, int length) {
     int sum = 0;
     for (int index = 0; index < length; index += LINE_BYTES) {

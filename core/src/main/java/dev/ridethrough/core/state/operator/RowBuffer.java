@@ -16,7 +16,6 @@ import java.util.TreeMap;
  * journal/fold-kernel.md.
  */
 final class RowBuffer {
-  private static final int BATCH_ROW_COUNT = 1024;
   private static final int MIN_BUFFERED_ROW_COUNT = 16_384;
   private static final int MAX_BUFFERED_ROW_COUNT = 262_144;
   private static final int MAX_BYTES = 4 << 20;
@@ -63,8 +62,10 @@ final class RowBuffer {
       aggregateRows();
     }
     while (row < blockEndRow) {
-      int endRow = schema.findRejectedRow(block, row, Math.min(blockEndRow, row + BATCH_ROW_COUNT));
-      appendSlice(segment, block, row, endRow - row);
+      QueuedBatch batch = openBatch(segment);
+      int maxEndRow = Math.min(blockEndRow, row + QueuedBatch.MAX_ROW_COUNT - batch.rowCount);
+      int endRow = schema.findRejectedRow(block, row, maxEndRow);
+      appendSlice(batch, block, row, endRow - row);
       row = schema.findAcceptedRow(block, endRow, blockEndRow);
     }
     if (isAggregationDue()) {
@@ -99,24 +100,28 @@ final class RowBuffer {
         + aggregator.getRetainedBytes();
   }
 
-  private void appendSlice(Segment segment, Block block, int firstRow, int count) {
+  /** Returns the last batch, or a new one if that cannot take a row of {@code segment}. */
+  private QueuedBatch openBatch(Segment segment) {
     if (batches.isEmpty() || !canExtend(batches.getLast(), segment)) {
       batches.add(new QueuedBatch(segment, sliceCount, rowCount));
     }
+    return batches.getLast();
+  }
+
+  private void appendSlice(QueuedBatch batch, Block block, int firstRow, int count) {
     for (ColumnQueue queue : queues) {
       queue.appendSlice(block, firstRow, count);
     }
-    QueuedBatch batch = batches.getLast();
     batch.endSlice = ++sliceCount;
     batch.rowCount += count;
     rowCount += count;
-    segment.countBufferedRows(count);
+    batch.segment.countBufferedRows(count);
   }
 
   private boolean canExtend(QueuedBatch batch, Segment segment) {
     return batch.segment == segment
         && batch.endSlice == sliceCount
-        && batch.rowCount < BATCH_ROW_COUNT;
+        && batch.rowCount < QueuedBatch.MAX_ROW_COUNT;
   }
 
   private void clearQueues() {

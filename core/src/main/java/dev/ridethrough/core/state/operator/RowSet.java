@@ -1,6 +1,7 @@
 package dev.ridethrough.core.state.operator;
 
 import dev.ridethrough.core.block.ColumnQueue;
+import dev.ridethrough.core.block.PackedChunks;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.ColumnType;
@@ -85,9 +86,15 @@ final class RowSet {
    * low {@code n} bits, so do their group IDs.
    */
   void computeHashes(int firstRow, int count, int[] hashes) {
-    Arrays.fill(hashes, 0, count, 0);
-    for (ValueVector column : columns) {
-      column.mixHashes(firstRow, count, hashes);
+    if (columns.length > 0 && columns[0] instanceof LongVector numbers) {
+      numbers.storeHashes(firstRow, count, hashes);
+    } else {
+      Arrays.fill(hashes, 0, count, 0);
+    }
+    for (int index = 0; index < columns.length; index++) {
+      if (index > 0 || columns[index] instanceof TextVector) {
+        columns[index].mixHashes(firstRow, count, hashes);
+      }
     }
     if (grouped) {
       // The compiler vectorizes the loop only if both arrays have the same index.
@@ -156,7 +163,7 @@ final class RowSet {
       column.writeRows(writer, rowCount);
     }
     if (grouped) {
-      IntegerCodec.writeInts(writer, groupIds, rowCount);
+      PackedChunks.writeInts(writer, groupIds, rowCount);
     }
   }
 
@@ -169,7 +176,7 @@ final class RowSet {
       column.readRows(reader, rowCount);
     }
     if (grouped) {
-      groupIds = IntegerCodec.readInts(reader, rowCount, groupCount);
+      groupIds = IntegerCodec.narrowValues(PackedChunks.readLongs(reader, rowCount), groupCount);
     }
     return this;
   }

@@ -15,6 +15,11 @@ final class SlotFilters {
   /** Moves the lowest bits of a long's eight bytes into its highest byte. */
   private static final long BIT_GATHER_MULTIPLIER = 0x0102040810204080L;
 
+  private interface ChunkFilter {
+    /** Stores 1 or 0 in {@code flags[0..count)}, for the slots from {@code firstSlot} on. */
+    void flagSlots(int firstSlot, int count, byte[] flags);
+  }
+
   private SlotFilters() {}
 
   /** Returns those of {@code slots} whose bounds are from {@code ~limit} to {@code limit >= 0}. */
@@ -29,34 +34,69 @@ final class SlotFilters {
   }
 
   private static BitVector findLargeValues(long[] values, long limit) {
+    return collectFlags(
+        values.length,
+        (firstSlot, count, flags) -> flagLargeValues(values, firstSlot, count, limit, flags));
+  }
 
-    BitVector slots = new BitVector();
-    long[] words = slots.getWords(values.length);
-    byte[] flags = new byte[CHUNK_SLOT_COUNT];
-    for (int firstSlot = 0; firstSlot < values.length; firstSlot += CHUNK_SLOT_COUNT) {
-      int count = Math.min(CHUNK_SLOT_COUNT, values.length - firstSlot);
-      flagLargeValues(values, firstSlot, count, limit, flags);
-      packFlags(flags, count, words, firstSlot >>> 6);
-    }
-    return slots;
+  /** Returns the slots below {@code slotCount} whose value is not 0. */
+  static BitVector findNonZeroValues(long[] values, int slotCount) {
+    return collectFlags(
+        slotCount, (firstSlot, count, flags) -> flagNonZeroValues(values, firstSlot, count, flags));
+  }
+
+  /**
+   * Returns the slots below {@code slotCount} whose {@code value ^ complement} is at least {@code
+   * minScore} rounded down to an even number.
+   */
+  static BitVector findHighScores(long[] values, int slotCount, long complement, long minScore) {
+    return collectFlags(
+        slotCount,
+        (firstSlot, count, flags) ->
+            flagHighScores(values, firstSlot, count, complement, minScore >> 1, flags));
   }
 
   /** Returns those of {@code slots} whose group has 1, and not 0, in {@code flagsByGroup}. */
   static BitVector selectGroups(BitVector slots, MemberTable table, byte[] flagsByGroup) {
     long flagCount =
         IntStream.range(0, flagsByGroup.length).map(group -> flagsByGroup[group]).sum();
-    BitVector members = new BitVector();
     if (flagCount == 0 || flagCount == flagsByGroup.length) {
-      return flagCount == 0 ? members : slots;
+      return flagCount == 0 ? new BitVector() : slots;
     }
-    long[] words = members.getWords(table.slotCount());
-    byte[] flags = new byte[CHUNK_SLOT_COUNT];
-    for (int firstSlot = 0; firstSlot < table.slotCount(); firstSlot += CHUNK_SLOT_COUNT) {
-      int count = Math.min(CHUNK_SLOT_COUNT, table.slotCount() - firstSlot);
-      flagMembers(table.groupOfSlot(), firstSlot, count, flagsByGroup, flags);
+    return collectFlags(
+            table.slotCount(),
+            (firstSlot, count, flags) ->
+                flagMembers(table.groupOfSlot(), firstSlot, count, flagsByGroup, flags))
+        .intersectBits(slots);
+  }
+
+  private static BitVector collectFlags(int slotCount, ChunkFilter filter) {
+    BitVector slots = new BitVector();
+    long[] words = slots.getWords(slotCount);
+    byte[] flags = new byte[Math.min(CHUNK_SLOT_COUNT, slotCount + Long.SIZE)];
+    for (int firstSlot = 0; firstSlot < slotCount; firstSlot += CHUNK_SLOT_COUNT) {
+      int count = Math.min(CHUNK_SLOT_COUNT, slotCount - firstSlot);
+      filter.flagSlots(firstSlot, count, flags);
       packFlags(flags, count, words, firstSlot >>> 6);
     }
-    return members.intersectBits(slots);
+    return slots;
+  }
+
+  /** The compiler vectorizes this loop. */
+  private static void flagNonZeroValues(long[] values, int firstSlot, int count, byte[] flags) {
+    for (int index = 0; index < count; index++) {
+      long value = values[firstSlot + index];
+      flags[index] = (byte) ((value | -value) >>> 63);
+    }
+  }
+
+  /** The compiler vectorizes this loop. Halved scores have a difference that cannot overflow. */
+  private static void flagHighScores(
+      long[] values, int firstSlot, int count, long complement, long minHalfScore, byte[] flags) {
+    long maxRejected = minHalfScore - 1;
+    for (int index = 0; index < count; index++) {
+      flags[index] = (byte) (maxRejected - ((values[firstSlot + index] ^ complement) >> 1) >>> 63);
+    }
   }
 
   /** The compiler vectorizes this loop. */

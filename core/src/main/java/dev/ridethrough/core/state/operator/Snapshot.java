@@ -1,6 +1,7 @@
 package dev.ridethrough.core.state.operator;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -52,6 +53,21 @@ record Snapshot(
     return summaries.isEmpty()
         ? Optional.empty()
         : Optional.of(Summary.addParts(summaries, addSegments(state, otherParts).getSlots()));
+  }
+
+  /** Returns the number of present slots of each group. It visits the absent keys if fewer. */
+  int[] countSlots() {
+    int keyCount = dictionary.getKeyCount();
+    if (groups.numberingDictionary() == null
+        || table.keyIds() != null
+        || table.presentSlots().countBits() <= keyCount / 2) {
+      return table.countSlots(table.presentSlots());
+    }
+    int[] counts = dictionary.countMembersByGroup();
+    int[] absentCounts =
+        table.countSlots(BitVector.createFull(keyCount).subtractBits(table.presentSlots()));
+    Arrays.setAll(counts, group -> counts[group] - absentCounts[group]);
+    return counts;
   }
 
   /** Returns the key of each of {@code selectedGroups}. */

@@ -27,7 +27,7 @@ record SummaryReducer(AggregationState state, Summary summary) {
             keptIds);
     Partial partial = PartialBuilder.buildPartial(createSnapshot(keptTable), ranking);
 
-    int[] omittedCounts = createKeyTable(summary.omittedKeys()).countSlots();
+    int[] omittedCounts = createKeyTable(summary.omittedKeys()).countSlots(summary.omittedKeys());
     int[] groupIds = new int[partial.groups().getRowCount()];
     dictionary.resolveGroups(partial.groups(), groupIds);
     long limit = summary.limits()[ranking.measureIndex()];

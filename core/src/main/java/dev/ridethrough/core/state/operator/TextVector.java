@@ -3,6 +3,7 @@ package dev.ridethrough.core.state.operator;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.ridethrough.core.block.ColumnQueue;
+import dev.ridethrough.core.block.PackedChunks;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import java.lang.invoke.MethodHandles;
@@ -21,6 +22,9 @@ final class TextVector extends ValueVector {
   private byte[] bytes = {};
   private int[] offsets = {0};
 
+  /** Whether {@link #bytes} belongs to a queue, in which case no row may be appended. */
+  private boolean sharesBytes;
+
   /** Scratch for {@link #loadRows}. */
   private long[] queuedEnds = {};
 
@@ -38,11 +42,12 @@ final class TextVector extends ValueVector {
     offsets = Capacity.ensureLength(offsets, count + 1);
     queuedEnds = Capacity.ensureLength(queuedEnds, count);
     queue.readValues(batch.firstSlice, batch.endSlice, queuedEnds);
-    int start = queue.getTextOffset(batch.firstSlice);
+    offsets[0] = queue.getTextOffset(batch.firstSlice);
     for (int row = 0; row < count; row++) {
-      offsets[row + 1] = (int) queuedEnds[row] - start;
+      offsets[row + 1] = (int) queuedEnds[row];
     }
-    appendBytes(queue.getTextBytes(), start, offsets[count], 0);
+    bytes = queue.getTextBytes();
+    sharesBytes = true;
     loadNulls(queue, batch);
   }
 
@@ -132,13 +137,14 @@ final class TextVector extends ValueVector {
     long[] lengths = new long[count];
     Arrays.setAll(lengths, this::getLength);
     writer.writeVarLong(offsets[count]).writeRawBytes(bytes, 0, offsets[count]);
-    IntegerCodec.writeLongs(writer, lengths, count);
+    PackedChunks.writeLongs(writer, lengths, count);
   }
 
   @Override
   void readValues(ByteReader reader, int count) {
     bytes = reader.readBytes();
-    int[] lengths = IntegerCodec.readInts(reader, count, bytes.length + 1);
+    int[] lengths =
+        IntegerCodec.narrowValues(PackedChunks.readLongs(reader, count), bytes.length + 1);
     offsets = new int[count + 1];
     for (int row = 0; row < count; row++) {
       recordLength(lengths[row]);
@@ -149,7 +155,7 @@ final class TextVector extends ValueVector {
 
   @Override
   long getValueBytes() {
-    return bytes.length + (long) Integer.BYTES * offsets.length;
+    return (sharesBytes ? 0 : bytes.length) + (long) Integer.BYTES * offsets.length;
   }
 
   /** Loads the first byte of each row in a loop short enough for the cache misses to overlap. */

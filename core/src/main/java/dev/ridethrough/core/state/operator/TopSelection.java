@@ -12,6 +12,8 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 final class TopSelection {
   private final MemberTable table;
   private final Accumulator values;
+  private final long[] lows;
+  private final boolean hasCarries;
   private final boolean descending;
 
   /** Group {@code g} has the heap {@code slots[starts[g]..starts[g + 1])}. */
@@ -24,6 +26,8 @@ final class TopSelection {
     this.table = table;
     descending = ranking.descending();
     values = table.getRankedValues(ranking);
+    lows = values.getLows();
+    hasCarries = values.hasCarries();
     int[] candidates = TopCandidates.listCandidates(table, ranking);
     int[] groupOfSlot = table.groupOfSlot();
     starts = new int[table.groupCount() + 1];
@@ -59,7 +63,7 @@ final class TopSelection {
       scores.minScores()[group] =
           sizes[group] < limit
               ? Long.MIN_VALUE
-              : values.getLows()[slots[starts[group]]] ^ (descending ? 0 : -1);
+              : lows[slots[starts[group]]] ^ (descending ? 0 : -1);
     }
     return scores;
   }
@@ -118,12 +122,16 @@ final class TopSelection {
 
   /** Returns a negative number if {@code left} ranks before {@code right}. */
   private int compareRanks(int left, int right) {
-    long leftLow = values.getLows()[left];
-    long rightLow = values.getLows()[right];
+    long leftLow = lows[left];
+    long rightLow = lows[right];
     // A NULL slot stores 0.
-    if (leftLow != rightLow && leftLow != 0 && rightLow != 0 && !values.hasCarries()) {
+    if (leftLow != rightLow && leftLow != 0 && rightLow != 0 && !hasCarries) {
       return leftLow > rightLow == descending ? -1 : 1;
     }
+    return compareMembers(left, right);
+  }
+
+  private int compareMembers(int left, int right) {
     int order = Boolean.compare(values.isNull(left), values.isNull(right));
     if (order == 0) {
       order = values.compareSlots(left, values, right) * (descending ? -1 : 1);
