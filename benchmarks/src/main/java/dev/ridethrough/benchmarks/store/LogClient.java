@@ -27,7 +27,11 @@ final class LogClient implements AutoCloseable {
   private final EventLoop eventLoop = new EventLoop("log-client");
   private final NettyTransport transport =
       new NettyTransport(
-          new Endpoint("127.0.0.1", 0), new Endpoint("127.0.0.1", 0), null, eventLoop);
+          new Endpoint("127.0.0.1", 0),
+          new Endpoint("127.0.0.1", 0),
+          null,
+          eventLoop,
+          eventLoop.getIoLoop());
   private final Map<LogCursor, Consumer<LogRecord>> handlersByCursor = new LinkedHashMap<>();
   private final BrokerLog log;
 

@@ -1,5 +1,8 @@
 package dev.ridethrough.core.node;
 
+import java.nio.ByteBuffer;
+import java.util.List;
+
 /** Messages between nodes. A message may be lost, repeated or delayed, but is never altered. */
 public interface Transport {
   /** A class of messages. A large message on one channel does not delay another channel. */
@@ -49,4 +52,11 @@ public interface Transport {
    * is unreachable or its queue is full. The caller must not modify the array afterwards.
    */
   void sendMessage(String address, Channel channel, byte[] message);
+
+  /** Sends the concatenation of {@code parts}, which are on the heap, and are not consumed. */
+  default void sendParts(String address, Channel channel, List<ByteBuffer> parts) {
+    ByteBuffer message = ByteBuffer.allocate(parts.stream().mapToInt(ByteBuffer::remaining).sum());
+    parts.forEach(part -> message.put(part.duplicate()));
+    sendMessage(address, channel, message.array());
+  }
 }

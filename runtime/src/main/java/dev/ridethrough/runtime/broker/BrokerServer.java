@@ -68,7 +68,8 @@ public final class BrokerServer {
             BrokerPorts.getTransportEndpoint(config.listen()),
             BrokerPorts.getTransportEndpoint(config.advertise()),
             config.credentials(),
-            storeLoop);
+            storeLoop,
+            storeLoop.getIoLoop());
   }
 
   public NettyTransport getTransport() {

@@ -1,70 +1,94 @@
 package dev.ridethrough.runtime.node;
 
 import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.runtime.transport.IoLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The thread that runs a node's agent and all its callbacks. The task queue is bounded by its
- * sources: each task completes a call of the agent, or holds a message that the transport counts.
+ * The thread that runs a node's agent, all its callbacks, and its sockets. The task queue is
+ * bounded by its sources: each task completes a call of the agent, or holds a message that the
+ * transport counts.
  */
 public final class EventLoop implements Executor {
   /** Keeps a burst of callbacks from delaying the agent's timers. */
   private static final int MAX_TASKS_PER_CYCLE = 1024;
 
-  private final String threadName;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  private volatile @Nullable Thread thread;
-  private volatile boolean stopped;
+  private final IoLoop ioLoop;
+  private volatile @Nullable Agent agent;
+  private volatile boolean isStepRequested;
+  private long stepDeadlineNanos = System.nanoTime();
 
+  /** Starts a daemon thread, which serves only the sockets until the agent starts. */
   public EventLoop(String threadName) {
-    this.threadName = threadName;
+    Thread thread = new FastThreadLocalThread(this::runCycles, threadName);
+    ioLoop = new IoLoop(thread, () -> agent == null || (!isStepRequested && tasks.isEmpty()));
+    thread.setDaemon(true);
+    thread.setUncaughtExceptionHandler((_, failure) -> ProcessExit.haltAfterFailure(failure));
+    thread.start();
   }
 
-  /** Starts the thread. Tasks submitted earlier run before the first duty cycle. */
-  public void startAgent(Agent agent) {
-    Thread loopThread = Thread.ofPlatform().name(threadName).unstarted(() -> runCycles(agent));
-    loopThread.setUncaughtExceptionHandler((_, failure) -> ProcessExit.haltAfterFailure(failure));
-    thread = loopThread;
-    loopThread.start();
+  /** Returns the thread's sockets. Closing their transport ends the thread. */
+  public IoLoop getIoLoop() {
+    return ioLoop;
+  }
+
+  /** Tasks submitted earlier run before the first duty cycle. */
+  public void startAgent(Agent newAgent) {
+    // The messages that the caller has sent thus precede those of the agent.
+    ioLoop.submitTask(() -> agent = newAgent);
   }
 
   @Override
   public void execute(Runnable task) {
     tasks.add(task);
-    wakeUp();
+    ioLoop.wakeUp();
   }
 
   /** Ends the idle wait, so that the agent runs a duty cycle. Callable from any thread. */
   void wakeUp() {
-    LockSupport.unpark(thread);
+    isStepRequested = true;
+    ioLoop.wakeUp();
   }
 
   public void stopAgent() {
-    stopped = true;
-    wakeUp();
+    agent = null;
   }
 
-  private void runCycles(Agent agent) {
-    while (!stopped) {
-      runTasks();
-      if (agent.doWork() == 0 && tasks.isEmpty()) {
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(agent.getIdleIntervalMillis()));
-      }
+  private void runCycles() {
+    while (!ioLoop.isClosed()) {
+      runCycle();
     }
   }
 
-  private void runTasks() {
+  /** A keepalive or a part of a message runs no step of the agent. */
+  private void runCycle() {
+    ioLoop.pollSockets(
+        agent == null ? IoLoop.TIMER_INTERVAL_NANOS : stepDeadlineNanos - System.nanoTime());
+    Agent currentAgent = agent;
+    if (currentAgent != null
+        && (runTasks() || isStepRequested || System.nanoTime() - stepDeadlineNanos >= 0)) {
+      isStepRequested = false;
+      long idleMillis = currentAgent.doWork() == 0 ? currentAgent.getIdleIntervalMillis() : 0;
+      stepDeadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(idleMillis);
+    }
+    ioLoop.flushMessages();
+  }
+
+  /** Returns whether there was a task. */
+  private boolean runTasks() {
     for (int taskCount = 0; taskCount < MAX_TASKS_PER_CYCLE; taskCount++) {
       Runnable task = tasks.poll();
       if (task == null) {
-        return;
+        return taskCount > 0;
       }
       task.run();
     }
+    return true;
   }
 }

@@ -29,7 +29,8 @@ public final class NodeRuntime implements AutoCloseable {
             config.listen().withPort(config.transportPort()),
             config.advertise().withPort(0),
             config.credentials(),
-            eventLoop);
+            eventLoop,
+            eventLoop.getIoLoop());
     SecureRandom seeds = new SecureRandom();
     NodeIdentity identity =
         new NodeIdentity(

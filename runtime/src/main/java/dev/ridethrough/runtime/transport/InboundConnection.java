@@ -4,54 +4,92 @@ import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.runtime.transport.WireFormat.Handshake;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.timeout.IdleState;
-import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The receiving side of a connection. It stops reading while the agent is behind, so the sender's
- * queue fills instead of this node's heap. Confined to its Netty thread.
+ * queue fills instead of this node's heap. It moves to the thread of its channel's agent, and is
+ * confined to its current thread except for the synchronized methods.
  */
-final class InboundConnection extends ByteToMessageDecoder {
-  private static final long UNHANDLED_LIMIT_BYTES = 1 << 20;
+final class InboundConnection extends ChannelInboundHandlerAdapter
+    implements IoLoop.TimedConnection {
+  private static final long MAX_FRAME_BYTES =
+      Math.min(WireFormat.MAX_MESSAGE_BYTES, Runtime.getRuntime().maxMemory() / 2);
+  private static final long KEEPALIVE_NANOS = WireFormat.KEEPALIVE_INTERVAL.toNanos();
 
+  private final Channel socket;
   private final MessageDispatcher dispatcher;
-  private final AtomicLong unhandledBytes = new AtomicLong();
+  private final long abandonedNanos;
+  private final int unhandledLimitBytes;
+  private IoLoop ioLoop;
+  private long unhandledBytes;
+  private boolean isMoving;
   private boolean magicVerified;
   private @Nullable Handshake handshake;
+  private int header;
   private byte @Nullable [] frame;
+
+  /** The bytes of {@link #frame}, or without one of {@link #header}, that have been received. */
   private int receivedBytes;
+
+  private boolean hasReadSinceCheck;
+  private long readNanos = System.nanoTime();
+  private long keepaliveNanos;
+  private boolean isKeepaliveOwed;
   private boolean closeExpected;
 
-  InboundConnection(MessageDispatcher dispatcher) {
+  InboundConnection(
+      Channel socket, MessageDispatcher dispatcher, IoLoop ioLoop, TransportLimits limits) {
+    this.socket = socket;
     this.dispatcher = dispatcher;
-  }
-
-  /** Reads whole chunks, and at most {@link #UNHANDLED_LIMIT_BYTES} before another peer's turn. */
-  @Override
-  public void handlerAdded(ChannelHandlerContext context) {
+    this.ioLoop = ioLoop;
+    // The sender closes an idle connection first, unless it has vanished.
+    abandonedNanos = 2 * limits.idleTimeout().toNanos();
+    unhandledLimitBytes = limits.getUnhandledBytes();
     int readBytes = OutboundConnection.CHUNK_BYTES;
-    context
-        .channel()
+    socket
         .config()
         .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(64, 2_048, readBytes)
-                .maxMessagesPerRead((int) (UNHANDLED_LIMIT_BYTES / readBytes)));
+            new AdaptiveRecvByteBufAllocator(2_048, 2_048, readBytes)
+                .maxMessagesPerRead(unhandledLimitBytes / readBytes));
   }
 
   @Override
-  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
-    if (closeExpected) {
-      input.skipBytes(input.readableBytes());
-      return;
+  public void handlerAdded(ChannelHandlerContext context) {
+    ioLoop.timedConnections.add(this);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    hasReadSinceCheck = true;
+    try {
+      while (input.isReadable() && !closeExpected) {
+        readFrame(input);
+      }
+    } finally {
+      input.release();
     }
-    if (frame == null && input.readableBytes() >= Integer.BYTES) {
-      readHeader(context, input.readInt());
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (handshake != null && !dispatcher.getIoLoop(handshake.channel()).equals(ioLoop)) {
+      moveToLoop(dispatcher.getIoLoop(handshake.channel()));
+    }
+  }
+
+  private void readFrame(ByteBuf input) {
+    while (frame == null && input.isReadable() && !closeExpected) {
+      header = header << Byte.SIZE | input.readUnsignedByte();
+      if (++receivedBytes == Integer.BYTES) {
+        receivedBytes = 0;
+        handleHeader();
+      }
     }
     byte[] currentFrame = frame;
     if (currentFrame != null) {
@@ -61,18 +99,12 @@ final class InboundConnection extends ByteToMessageDecoder {
       if (receivedBytes == currentFrame.length) {
         frame = null;
         receivedBytes = 0;
-        handleFrame(context, currentFrame);
+        handleFrame(currentFrame);
       }
     }
   }
 
-  /** The superclass requests another read when a decode has no output, which is always here. */
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    discardSomeReadBytes();
-  }
-
-  private void readHeader(ChannelHandlerContext context, int header) {
+  private void handleHeader() {
     if (!magicVerified) {
       if (header != WireFormat.MAGIC) {
         throw new FormatException("magic=%08x, expected %08x".formatted(header, WireFormat.MAGIC));
@@ -80,12 +112,9 @@ final class InboundConnection extends ByteToMessageDecoder {
       magicVerified = true;
     } else if (header == WireFormat.END_OF_STREAM) {
       closeExpected = true;
-      context.close();
+      socket.close();
     } else {
-      long limitBytes =
-          handshake == null
-              ? WireFormat.MAX_HANDSHAKE_BYTES
-              : Math.min(WireFormat.MAX_MESSAGE_BYTES, Runtime.getRuntime().maxMemory() / 2);
+      long limitBytes = handshake == null ? WireFormat.MAX_HANDSHAKE_BYTES : MAX_FRAME_BYTES;
       if (header < 0 || header > limitBytes) {
         throw new FormatException("length=%d is outside 0..%d".formatted(header, limitBytes));
       }
@@ -93,48 +122,78 @@ final class InboundConnection extends ByteToMessageDecoder {
     }
   }
 
-  private void handleFrame(ChannelHandlerContext context, byte[] bytes) {
+  private void handleFrame(byte[] bytes) {
     if (handshake == null) {
       handshake = Handshake.decodeHandshake(bytes);
       return;
     }
-    long messageBytes = WireFormat.measureMessage(bytes);
-    unhandledBytes.addAndGet(messageBytes);
-    updateAutoRead(context);
+    long messageBytes = WireFormat.measureMessage(bytes.length);
+    addUnhandledBytes(messageBytes);
     dispatcher.dispatchMessage(
         handshake.channel(),
         handshake.senderAddress(),
         bytes,
-        () -> {
-          long remainingBytes = unhandledBytes.addAndGet(-messageBytes);
-          if (remainingBytes < UNHANDLED_LIMIT_BYTES
-              && remainingBytes + messageBytes >= UNHANDLED_LIMIT_BYTES) {
-            context.executor().execute(() -> updateAutoRead(context));
-          }
-        });
+        () -> addUnhandledBytes(-messageBytes));
   }
 
-  private void updateAutoRead(ChannelHandlerContext context) {
-    context.channel().config().setAutoRead(unhandledBytes.get() < UNHANDLED_LIMIT_BYTES);
+  private synchronized void addUnhandledBytes(long byteCount) {
+    unhandledBytes += byteCount;
+    if (!isMoving) {
+      socket.config().setAutoRead(unhandledBytes < unhandledLimitBytes);
+    }
   }
 
-  @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (!(event instanceof IdleStateEvent idleEvent)) {
+  private synchronized void moveToLoop(IoLoop target) {
+    if (isMoving || !socket.isActive()) {
       return;
     }
-    if (idleEvent.state() == IdleState.READER_IDLE) {
-      closeExpected = true;
-      context.close();
-    } else if (context.channel().isWritable()) {
-      context.writeAndFlush(context.alloc().buffer(1).writeByte(0));
+    isMoving = true;
+    ioLoop.timedConnections.remove(this);
+    socket
+        .deregister()
+        .addListener(_ -> target.executor.register(socket).addListener(_ -> finishMove(target)));
+  }
+
+  private synchronized void finishMove(IoLoop target) {
+    isMoving = false;
+    ioLoop = target;
+    if (socket.isActive()) {
+      target.timedConnections.add(this);
+      addUnhandledBytes(0);
+    } else {
+      reportClose();
     }
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext context) throws Exception {
-    super.channelInactive(context);
+  public void checkTimers(long nowNanos) {
+    readNanos = hasReadSinceCheck ? nowNanos : readNanos;
+    if (!isKeepaliveOwed && (hasReadSinceCheck || !socket.config().isAutoRead())) {
+      isKeepaliveOwed = true;
+      // All connections from one sender have the same phase, so their keepalives wake it once.
+      long phaseNanos = handshake == null ? 0 : handshake.senderAddress().hashCode() * 0x9E3779B1L;
+      keepaliveNanos =
+          nowNanos + KEEPALIVE_NANOS - Math.floorMod(nowNanos + phaseNanos, KEEPALIVE_NANOS);
+    }
+    hasReadSinceCheck = false;
+    if (nowNanos - readNanos >= abandonedNanos) {
+      closeExpected = true;
+      socket.close();
+    } else if (isKeepaliveOwed && nowNanos - keepaliveNanos >= 0 && socket.isWritable()) {
+      isKeepaliveOwed = false;
+      socket.writeAndFlush(socket.alloc().ioBuffer(1).writeByte(0), socket.voidPromise());
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    ioLoop.timedConnections.remove(this);
+    reportClose();
+  }
+
+  private void reportClose() {
     if (handshake != null && !closeExpected) {
+      closeExpected = true;
       dispatcher.dispatchDisconnect(handshake.channel(), handshake.senderAddress());
     }
   }

@@ -1,12 +1,10 @@
 package dev.ridethrough.runtime.transport;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.Endpoint;
 import dev.ridethrough.runtime.security.Credentials;
-import io.helidon.webserver.http.Handler;
+import dev.ridethrough.runtime.transport.IoLoop.ConnectionKey;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
@@ -15,53 +13,41 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.timeout.IdleStateHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The {@link Transport} on TCP: one connection per peer and channel, opened at first use. */
+/**
+ * The {@link Transport} on TCP: one connection per peer and channel, opened at first use. Sockets
+ * are read and written on the agent's own thread, and other threads may send too.
+ */
 public final class NettyTransport implements Transport, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyTransport.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 1500;
-
-  private record ConnectionKey(String address, Channel channel) {}
 
   private final String ownAddress;
   private final @Nullable Credentials credentials;
   private final TransportLimits limits;
   private final MessageDispatcher dispatcher;
-  private final Map<ConnectionKey, OutboundConnection> connections = new ConcurrentHashMap<>();
+  private final IoLoop ioLoop;
   private final AtomicLong totalQueuedBytes = new AtomicLong();
-  private final EventLoopGroup threads =
-      new MultiThreadIoEventLoopGroup(
-          2, new DefaultThreadFactory("transport", true), NioIoHandler.newFactory());
-
-  /** Sends heartbeats and receives. Netty bounds each read, so no peer can occupy it for long. */
-  private final EventLoop heartbeatThread = threads.next();
-
-  /** Sends on the other channels, where one message may take a second. */
-  private final EventLoop bulkThread = threads.next();
 
   /** Runs the cryptography of TLS handshakes, dozens of which arrive at once at a new merger. */
   private final ExecutorService handshakeExecutor =
@@ -73,13 +59,15 @@ public final class NettyTransport implements Transport, AutoCloseable {
    * @param advertise how other nodes reach it; the port 0 means the bound one
    * @param credentials enables mutual TLS
    * @param agentExecutor runs the handlers on the agent's thread
+   * @param ioLoop the sockets of that thread, which must be polling them
    */
   public NettyTransport(
       Endpoint listen,
       Endpoint advertise,
       @Nullable Credentials credentials,
-      Executor agentExecutor) {
-    this(listen, advertise, credentials, agentExecutor, TransportLimits.fromHeapSize());
+      Executor agentExecutor,
+      IoLoop ioLoop) {
+    this(listen, advertise, credentials, agentExecutor, ioLoop, TransportLimits.fromHeapSize());
   }
 
   NettyTransport(
@@ -87,10 +75,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
       Endpoint advertise,
       @Nullable Credentials credentials,
       Executor agentExecutor,
+      IoLoop ioLoop,
       TransportLimits limits) {
+    this.ioLoop = ioLoop;
     this.credentials = credentials;
     this.limits = limits;
-    dispatcher = new MessageDispatcher(agentExecutor);
+    dispatcher = new MessageDispatcher(agentExecutor, ioLoop);
     int boundPort = bindServer(listen);
     ownAddress = (advertise.port() == 0 ? advertise.withPort(boundPort) : advertise).toString();
   }
@@ -105,28 +95,45 @@ public final class NettyTransport implements Transport, AutoCloseable {
     dispatcher.setHandler(channel, handler);
   }
 
-  /** Sets a handler that runs on {@code executor}, for a process with several agents. */
+  /** Sets a handler that runs on {@code executor}. */
   public void setHandler(Channel channel, Handler handler, Executor executor) {
-    dispatcher.setHandler(channel, handler, executor);
+    setHandler(channel, handler, executor, ioLoop);
+  }
+
+  /** Also has the channel read by {@code agentLoop}, for a process with several agents. */
+  public void setHandler(Channel channel, Handler handler, Executor executor, IoLoop agentLoop) {
+    dispatcher.setHandler(channel, handler, executor, agentLoop);
   }
 
   @Override
   public void sendMessage(String address, Channel channel, byte[] message) {
-    if (message.length > WireFormat.MAX_MESSAGE_BYTES) {
-      LOGGER.error("Dropped a {} message of {} bytes; the limit is 1 GiB", channel, message.length);
-    } else if (address.equals(ownAddress)) {
+    if (address.equals(ownAddress)) {
       dispatcher.dispatchMessage(channel, ownAddress, message, () -> {});
     } else {
-      ConnectionKey key = new ConnectionKey(address, channel);
-      getThread(channel)
-          .execute(
-              () -> connections.computeIfAbsent(key, this::openConnection).sendMessage(message));
+      sendParts(address, channel, List.of(ByteBuffer.wrap(message)));
     }
   }
 
   @Override
+  public void sendParts(String address, Channel channel, List<ByteBuffer> parts) {
+    sendParts(ioLoop, address, channel, parts);
+  }
+
+  /** Sends through the connections of {@code agentLoop}. */
+  public void sendParts(IoLoop agentLoop, String address, Channel channel, List<ByteBuffer> parts) {
+    if (address.equals(ownAddress)) {
+      Transport.super.sendParts(address, channel, parts);
+    } else if (agentLoop.executor.inEventLoop()) {
+      queueMessage(agentLoop, new ConnectionKey(address, channel), parts);
+    } else {
+      agentLoop.submitTask(() -> sendParts(agentLoop, address, channel, parts));
+    }
+  }
+
+  /** Closes the constructor's {@link IoLoop}. */
+  @Override
   public void close() {
-    threads.shutdownGracefully(0, 1000, MILLISECONDS).awaitUninterruptibly();
+    ioLoop.close();
     handshakeExecutor.shutdownNow();
   }
 
@@ -140,27 +147,35 @@ public final class NettyTransport implements Transport, AutoCloseable {
     context.close();
   }
 
-  private EventLoop getThread(Channel channel) {
-    return switch (channel) {
-      case HEARTBEAT, RAFT, ORDERED, ORDERED_REPLY, STORE_REQUEST, STORE_REPLY -> heartbeatThread;
-      default -> bulkThread;
-    };
+  private void queueMessage(IoLoop agentLoop, ConnectionKey key, List<ByteBuffer> parts) {
+    long byteCount = 0;
+    for (int index = 0; index < parts.size(); index++) {
+      byteCount += parts.get(index).remaining();
+    }
+    if (byteCount > WireFormat.MAX_MESSAGE_BYTES) {
+      LOGGER.error(
+          "Dropped a {} message of {} bytes; the limit is 1 GiB", key.channel(), byteCount);
+      return;
+    }
+    OutboundConnection connection =
+        agentLoop.outboundConnections.computeIfAbsent(key, _ -> openConnection(agentLoop, key));
+    connection.addMessage(parts, (int) byteCount);
+    // The rest of the agent's step would otherwise count as the peer's silence.
+    if (key.channel() == Channel.HEARTBEAT) {
+      connection.writeChunks();
+    }
   }
 
   /** Returns the bound port. */
   private int bindServer(Endpoint listen) {
-    // The sender closes an idle connection first, unless it has vanished.
-    long abandonedMillis = 2 * limits.idleTimeout().toMillis();
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(heartbeatThread)
+            .group(ioLoop.executor)
             .channel(NioServerSocketChannel.class)
             .childHandler(
                 createInitializer(
-                    false,
-                    abandonedMillis,
-                    WireFormat.KEEPALIVE_INTERVAL.toMillis(),
-                    () -> new InboundConnection(dispatcher)))
+                    () -> createEngine(false),
+                    socket -> new InboundConnection(socket, dispatcher, ioLoop, limits)))
             .bind(listen.resolveAddress())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -171,43 +186,48 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return ((NioServerSocketChannel) binding.channel()).localAddress().getPort();
   }
 
-  private OutboundConnection openConnection(ConnectionKey key) {
+  private OutboundConnection openConnection(IoLoop agentLoop, ConnectionKey key) {
     OutboundConnection connection =
         new OutboundConnection(
+            agentLoop,
             new WireFormat.Handshake(ownAddress, key.channel()).encodeHandshake(),
             limits,
             totalQueuedBytes,
             closedByPeer -> {
-              connections.remove(key);
+              agentLoop.outboundConnections.remove(key);
               if (closedByPeer) {
                 dispatcher.dispatchDisconnect(key.channel(), key.address());
               }
             });
-    // A name lookup may block, which no Netty thread may.
-    Thread.startVirtualThread(() -> connectSocket(key, connection));
+    // A name lookup may block, and a TLS client's first message takes a key generation.
+    Thread.startVirtualThread(() -> connectSocket(agentLoop, key, connection));
     return connection;
   }
 
-  private void connectSocket(ConnectionKey key, OutboundConnection connection) {
+  private void connectSocket(IoLoop agentLoop, ConnectionKey key, OutboundConnection connection) {
     Endpoint endpoint = Endpoint.parseEndpoint(key.address());
     InetSocketAddress address = new InetSocketAddress(endpoint.host(), endpoint.port());
-    EventLoop thread = getThread(key.channel());
+    SSLEngine engine = createEngine(true);
+    try {
+      if (engine != null) {
+        engine.beginHandshake();
+      }
+    } catch (SSLException cause) {
+      LOGGER.warn("Cannot start a TLS handshake with {}: {}", key.address(), cause.toString());
+      agentLoop.submitTask(() -> connection.markClosed(false));
+      return;
+    }
     new Bootstrap()
-        .group(thread)
+        .group(agentLoop.executor)
         .channel(NioSocketChannel.class)
         .disableResolver()
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-        .handler(
-            createInitializer(
-                true,
-                limits.stallTimeout().toMillis(),
-                limits.idleTimeout().toMillis(),
-                () -> connection))
+        .handler(createInitializer(() -> engine, _ -> connection))
         .connect(address)
         .addListener(
             outcome -> {
               if (!outcome.isSuccess()) {
-                thread.execute(() -> connection.markClosed(isRefusal(outcome.cause())));
+                agentLoop.submitTask(() -> connection.markClosed(isRefusal(outcome.cause())));
               }
             });
   }
@@ -216,24 +236,28 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return failure instanceof ConnectException && !(failure instanceof ConnectTimeoutException);
   }
 
+  /** Returns null without TLS. */
+  private @Nullable SSLEngine createEngine(boolean isClient) {
+    if (credentials == null) {
+      return null;
+    }
+    SSLEngine engine = credentials.getSslContext().createSSLEngine();
+    engine.setUseClientMode(isClient);
+    engine.setNeedClientAuth(true);
+    return engine;
+  }
+
   private ChannelHandler createInitializer(
-      boolean outbound,
-      long readerIdleMillis,
-      long writerIdleMillis,
-      Supplier<ChannelHandler> connectionSupplier) {
+      Supplier<@Nullable SSLEngine> engineSupplier,
+      Function<SocketChannel, ChannelHandler> connectionFactory) {
     return new ChannelInitializer<SocketChannel>() {
       @Override
       protected void initChannel(SocketChannel socket) {
-        if (credentials != null) {
-          SSLEngine engine = credentials.getSslContext().createSSLEngine();
-          engine.setUseClientMode(outbound);
-          engine.setNeedClientAuth(true);
+        SSLEngine engine = engineSupplier.get();
+        if (engine != null) {
           socket.pipeline().addLast(new SslHandler(engine, handshakeExecutor));
         }
-        socket
-            .pipeline()
-            .addLast(new IdleStateHandler(readerIdleMillis, writerIdleMillis, 0, MILLISECONDS))
-            .addLast(connectionSupplier.get());
+        socket.pipeline().addLast(connectionFactory.apply(socket));
       }
     };
   }

@@ -3,22 +3,28 @@ package dev.ridethrough.runtime.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.timeout.IdleState;
-import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.ReferenceCountUtil;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sending side of a connection, with its bounded queue. Messages are copied to the socket in
- * chunks, so a large one needs no buffer of its size. Confined to its Netty thread.
+ * chunks, so small ones share a write, and a large one needs no buffer of its size. Confined to the
+ * thread of its {@link IoLoop}.
  */
-final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
+final class OutboundConnection extends ChannelInboundHandlerAdapter
+    implements IoLoop.TimedConnection {
   /** Larger chunks take fewer system calls and wake-ups, but more direct memory. */
   static final int CHUNK_BYTES =
-      Math.clamp(Long.highestOneBit(Runtime.getRuntime().maxMemory() >> 11), 128 << 10, 512 << 10);
+      Math.clamp(Long.highestOneBit(Runtime.getRuntime().maxMemory() >> 11), 128 << 10, 256 << 10);
+
+  /** Keeps a large message to a fast receiver from delaying the thread's other work. */
+  private static final int MAX_CHUNKS_PER_FLUSH = 16;
 
   /** Learns once that the connection takes no more messages. */
   @FunctionalInterface
@@ -26,38 +32,80 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     void handleClose(boolean closedByPeer);
   }
 
+  private final IoLoop ioLoop;
   private final TransportLimits limits;
   private final AtomicLong totalQueuedBytes;
   private final CloseListener closeListener;
-  private final Queue<byte[]> messages = new ArrayDeque<>();
+
+  /** The unwritten lengths and parts of the messages. */
+  private final Queue<ByteBuffer> parts = new ArrayDeque<>();
+
   private @Nullable ChannelHandlerContext activeContext;
+  private long unwrittenBytes;
+
+  /** The heap size of {@link #parts}. */
   private long queuedBytes;
 
-  /** The bytes of the first queued message that have been written. */
-  private int writtenBytes;
+  private boolean hasSentSinceCheck;
+  private long sendNanos;
 
-  private boolean writing;
+  /** Whether data has been sent since the latest keepalive, and if so from about when. */
+  private boolean isKeepaliveAwaited;
+
+  private long awaitedSinceNanos;
+  private boolean isFlushScheduled;
   private boolean closed;
 
   OutboundConnection(
+      IoLoop ioLoop,
       byte[] handshake,
       TransportLimits limits,
       AtomicLong totalQueuedBytes,
       CloseListener closeListener) {
+    this.ioLoop = ioLoop;
     this.limits = limits;
     this.totalQueuedBytes = totalQueuedBytes;
     this.closeListener = closeListener;
-    queueMessage(handshake);
+    queueHeader(WireFormat.MAGIC);
+    queueHeader(handshake.length);
+    queuePart(ByteBuffer.wrap(handshake));
   }
 
-  /** Drops the message if the queue is full. A short queue accepts a message of any size. */
-  void sendMessage(byte[] message) {
+  /**
+   * Queues a message of {@code byteCount} bytes for the next flush, or drops it if the queue is
+   * full. A short queue accepts a message of any size.
+   */
+  void addMessage(List<ByteBuffer> messageParts, int byteCount) {
     boolean full =
         queuedBytes >= limits.connectionQueueBytes()
             || (queuedBytes >= CHUNK_BYTES && totalQueuedBytes.get() >= limits.totalQueueBytes());
     if (!full) {
-      queueMessage(message);
-      writeMessages();
+      queueHeader(byteCount);
+      for (int index = 0; index < messageParts.size(); index++) {
+        queuePart(messageParts.get(index).slice());
+      }
+      scheduleFlush();
+    }
+  }
+
+  /** Called by the {@link IoLoop}, once for each time that a flush was scheduled. */
+  void flushMessages() {
+    isFlushScheduled = false;
+    writeChunks();
+  }
+
+  /** Writes what the socket accepts at once. */
+  void writeChunks() {
+    ChannelHandlerContext context = activeContext;
+    int chunkCount = 0;
+    while (context != null && !parts.isEmpty() && context.channel().isWritable()) {
+      if (chunkCount++ == MAX_CHUNKS_PER_FLUSH) {
+        scheduleFlush();
+        return;
+      }
+      hasSentSinceCheck = true;
+      awaitKeepalive();
+      context.writeAndFlush(takeChunk(context), context.voidPromise());
     }
   }
 
@@ -65,8 +113,9 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
   void markClosed(boolean closedByPeer) {
     if (!closed) {
       closed = true;
-      messages.clear();
+      parts.clear();
       addQueuedBytes(-queuedBytes);
+      ioLoop.timedConnections.remove(this);
       closeListener.handleClose(closedByPeer);
     }
   }
@@ -74,33 +123,46 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     activeContext = context;
-    context.write(context.alloc().buffer(Integer.BYTES).writeInt(WireFormat.MAGIC));
-    writeMessages();
+    ioLoop.timedConnections.add(this);
+    scheduleFlush();
   }
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    writeMessages();
+    if (!parts.isEmpty() && context.channel().isWritable()) {
+      scheduleFlush();
+    }
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf keepalive) {
-    // The read has already reset the stall timer.
+  public void channelRead(ChannelHandlerContext context, Object keepalive) {
+    ReferenceCountUtil.release(keepalive);
+    isKeepaliveAwaited = false;
   }
 
+  /** Announces the close if it can, as the receiver would otherwise take it for a crash. */
   @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (!(event instanceof IdleStateEvent idleEvent)) {
+  public void checkTimers(long nowNanos) {
+    sendNanos = hasSentSinceCheck || !parts.isEmpty() ? nowNanos : sendNanos;
+    hasSentSinceCheck = false;
+    if (!parts.isEmpty()) {
+      awaitKeepalive();
+    }
+    boolean isStalled =
+        isKeepaliveAwaited && nowNanos - awaitedSinceNanos >= limits.stallTimeout().toNanos();
+    ChannelHandlerContext context = activeContext;
+    if (context == null || (!isStalled && nowNanos - sendNanos < limits.idleTimeout().toNanos())) {
       return;
     }
-    if (idleEvent.state() == IdleState.READER_IDLE) {
-      markClosed(false);
-      context.close();
-    } else if (messages.isEmpty() && !closed) {
-      markClosed(false);
+    boolean isBetweenMessages = parts.isEmpty();
+    markClosed(false);
+    if (isBetweenMessages) {
       context
           .writeAndFlush(context.alloc().buffer(Integer.BYTES).writeInt(WireFormat.END_OF_STREAM))
           .addListener(ChannelFutureListener.CLOSE);
+    }
+    if (isStalled) {
+      context.close();
     }
   }
 
@@ -114,9 +176,28 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     NettyTransport.closeAfterFailure(context, cause);
   }
 
-  private void queueMessage(byte[] message) {
-    messages.add(message);
-    addQueuedBytes(WireFormat.measureMessage(message));
+  private void awaitKeepalive() {
+    if (!isKeepaliveAwaited) {
+      isKeepaliveAwaited = true;
+      awaitedSinceNanos = System.nanoTime();
+    }
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      ioLoop.scheduleFlush(this);
+    }
+  }
+
+  private void queueHeader(int header) {
+    queuePart(ByteBuffer.allocate(Integer.BYTES).putInt(0, header));
+  }
+
+  private void queuePart(ByteBuffer part) {
+    parts.add(part);
+    unwrittenBytes += part.limit();
+    addQueuedBytes(WireFormat.measureMessage(part.limit()));
   }
 
   private void addQueuedBytes(long byteCount) {
@@ -124,31 +205,17 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     totalQueuedBytes.addAndGet(byteCount);
   }
 
-  /** A flush reports writability synchronously, which {@link #writing} keeps from recursing. */
-  private void writeMessages() {
-    ChannelHandlerContext context = activeContext;
-    if (context == null || writing) {
-      return;
-    }
-    writing = true;
-    while (!messages.isEmpty() && context.channel().isWritable()) {
-      context.writeAndFlush(takeChunk(context), context.voidPromise());
-    }
-    writing = false;
-  }
-
   private ByteBuf takeChunk(ChannelHandlerContext context) {
-    byte[] message = messages.element();
-    int chunkBytes = Math.min(CHUNK_BYTES - Integer.BYTES, message.length - writtenBytes);
-    ByteBuf chunk = context.alloc().ioBuffer(Integer.BYTES + chunkBytes);
-    if (writtenBytes == 0) {
-      chunk.writeInt(message.length);
-    }
-    chunk.writeBytes(message, writtenBytes, chunkBytes);
-    writtenBytes += chunkBytes;
-    if (writtenBytes == message.length) {
-      writtenBytes = 0;
-      addQueuedBytes(-WireFormat.measureMessage(messages.remove()));
+    int chunkBytes = (int) Math.min(CHUNK_BYTES, unwrittenBytes);
+    unwrittenBytes -= chunkBytes;
+    ByteBuf chunk = context.alloc().ioBuffer(chunkBytes);
+    for (ByteBuffer part = parts.peek(); part != null; part = parts.peek()) {
+      int byteCount = Math.min(part.remaining(), chunkBytes - chunk.writerIndex());
+      chunk.writeBytes(part.array(), part.arrayOffset() + part.position(), byteCount);
+      if (part.position(part.position() + byteCount).hasRemaining()) {
+        break;
+      }
+      addQueuedBytes(-WireFormat.measureMessage(parts.remove().limit()));
     }
     return chunk;
   }

@@ -9,8 +9,8 @@ import java.time.Duration;
  *
  * <p>The sender writes {@link #MAGIC}, then frames: a big-endian 32-bit length and that many bytes.
  * The first frame is a {@link Handshake}. The length {@link #END_OF_STREAM} announces an orderly
- * close. The receiver writes one byte per {@link #KEEPALIVE_INTERVAL}, so that the sender detects a
- * frozen or unreachable peer without waiting for TCP's retransmission backoff.
+ * close. The receiver writes one byte within {@link #KEEPALIVE_INTERVAL} of any data, so that the
+ * sender detects a frozen or unreachable peer without waiting for TCP's retransmission backoff.
  */
 final class WireFormat {
   /** The ASCII letters "RTT" and the protocol's version. */
@@ -38,7 +38,7 @@ final class WireFormat {
 
   private WireFormat() {}
 
-  static long measureMessage(byte[] message) {
-    return (long) message.length + MESSAGE_OVERHEAD_BYTES;
+  static long measureMessage(int byteCount) {
+    return (long) byteCount + MESSAGE_OVERHEAD_BYTES;
   }
 }

@@ -9,12 +9,16 @@ import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.node.Transport.Channel;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.Endpoint;
+import dev.ridethrough.runtime.node.EventLoop;
 import dev.ridethrough.runtime.security.Credentials;
 import dev.ridethrough.runtime.security.CredentialsGenerator;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,10 +27,15 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class NettyTransportTest {
@@ -49,7 +58,12 @@ class NettyTransportTest {
     Peer(TransportLimits limits, Credentials credentials, Executor executor) {
       transport =
           new NettyTransport(
-              new Endpoint(HOST, 0), new Endpoint(HOST, 0), credentials, executor, limits);
+              new Endpoint(HOST, 0),
+              new Endpoint(HOST, 0),
+              credentials,
+              executor,
+              createIoLoop(),
+              limits);
       transport.setHandler(Channel.BACKUP, this);
       transports.add(transport);
     }
@@ -89,6 +103,72 @@ class NettyTransportTest {
       assertThat(receiver.messages.take()).isEqualTo(message);
     }
     assertThat(receiver.lastSenderAddress).isEqualTo(sender.transport.getAddress());
+  }
+
+  @Test
+  void concatenatesPartsWithoutConsumingThem() throws Exception {
+    Peer sender = new Peer();
+    Peer receiver = new Peer();
+    byte[] message = createMessage(700_000);
+    List<ByteBuffer> parts =
+        List.of(
+            ByteBuffer.wrap(message, 0, 3),
+            ByteBuffer.allocate(0),
+            ByteBuffer.wrap(message).slice(3, 400_000),
+            ByteBuffer.wrap(message).position(400_003));
+
+    for (Peer target : List.of(receiver, sender, receiver)) {
+      sender.transport.sendParts(target.transport.getAddress(), Channel.BACKUP, parts);
+      assertThat(target.messages.take()).isEqualTo(message);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movesConnectionToTheLoopOfItsChannel(boolean usesTls, @TempDir Path directory)
+      throws Exception {
+    Credentials credentials = usesTls ? createCredentials(directory.resolve("own")) : null;
+    Peer sender = new Peer(LIMITS, credentials, Runnable::run);
+    Peer receiver = new Peer(LIMITS, credentials, Runnable::run);
+    IoLoop secondLoop = createIoLoop();
+    AtomicBoolean isOnSecondLoop = new AtomicBoolean();
+    Executor executor =
+        task -> {
+          isOnSecondLoop.set(secondLoop.executor.inEventLoop());
+          task.run();
+        };
+    receiver.transport.setHandler(Channel.BACKUP, receiver, executor, secondLoop);
+
+    for (int round = 0; round < 3; round++) {
+      IntStream.range(0, 50).forEach(index -> sender.sendTo(receiver, createMessage(index << 12)));
+      for (int index = 0; index < 50; index++) {
+        assertThat(receiver.messages.take()).isEqualTo(createMessage(index << 12));
+      }
+    }
+    assertThat(isOnSecondLoop).isTrue();
+    sender.transport.close();
+    assertThat(receiver.disconnects.take()).isEqualTo(sender.transport.getAddress());
+    secondLoop.close();
+  }
+
+  @Test
+  void reportsNoDisconnectAfterItsOwnLoopWasBlocked() throws Exception {
+    var limits =
+        new TransportLimits(Duration.ofMillis(300), LIMITS.idleTimeout(), 1 << 20, 1 << 20);
+    Peer sender = new Peer(limits, null, Runnable::run);
+    Peer receiver =
+        new Peer(
+            LIMITS,
+            null,
+            task -> {
+              task.run();
+              LockSupport.parkNanos(SECONDS.toNanos(1));
+            });
+
+    sender.sendTo(receiver, new byte[1]);
+
+    receiver.messages.take();
+    assertThat(receiver.disconnects.poll(1_500, MILLISECONDS)).isNull();
   }
 
   @Test
@@ -162,6 +242,28 @@ class NettyTransportTest {
   }
 
   @Test
+  void keepsIdleConnectionWithoutKeepalivesUntilMessageIsUnanswered() throws Exception {
+    var limits =
+        new TransportLimits(Duration.ofMillis(600), LIMITS.idleTimeout(), 1 << 20, 1 << 20);
+    Peer sender = new Peer(limits, null, Runnable::run);
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getByName(HOST))) {
+      String address = HOST + ":" + server.getLocalPort();
+      sender.transport.sendMessage(address, Channel.BACKUP, new byte[9]);
+      try (Socket connection = server.accept()) {
+        InputStream input = connection.getInputStream();
+        assertThat(input.read()).isNotNegative();
+        connection.getOutputStream().write(0);
+        connection.setSoTimeout(1_500);
+        assertThatThrownBy(input::readAllBytes).isInstanceOf(SocketTimeoutException.class);
+
+        connection.setSoTimeout(0);
+        sender.transport.sendMessage(address, Channel.BACKUP, new byte[9]);
+        assertThat(input.readAllBytes()).hasSize(9 + 2 * Integer.BYTES);
+      }
+    }
+  }
+
+  @Test
   void closesConnectionThatSpeaksAnotherProtocol() throws Exception {
     Peer receiver = new Peer();
     try (Socket socket = new Socket(HOST, getPort(receiver))) {
@@ -192,9 +294,14 @@ class NettyTransportTest {
   @Test
   void namesOccupiedPort() {
     Endpoint occupied = new Endpoint(HOST, getPort(new Peer()));
-    assertThatThrownBy(() -> new NettyTransport(occupied, occupied, null, Runnable::run))
+    assertThatThrownBy(
+            () -> new NettyTransport(occupied, occupied, null, Runnable::run, createIoLoop()))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining(occupied.toString());
+  }
+
+  private static IoLoop createIoLoop() {
+    return new EventLoop("test-loop").getIoLoop();
   }
 
   private static int getPort(Peer peer) {
