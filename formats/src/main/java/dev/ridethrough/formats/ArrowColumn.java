@@ -18,6 +18,8 @@ import org.apache.arrow.flatbuf.Type;
 /** Fills one source column from the arrays of its Arrow field, and holds the field's dictionary. */
 final class ArrowColumn {
   private static final int MAX_DETAILED_ENTRIES = 1000;
+  private static final ValueRange INT_RANGE = new ValueRange(Integer.MIN_VALUE, Integer.MAX_VALUE);
+  private static final ValueRange LONG_RANGE = new ValueRange(Long.MIN_VALUE, Long.MAX_VALUE);
 
   private final Field field;
   private final BatchBuilder builder;
@@ -64,9 +66,12 @@ final class ArrowColumn {
   }
 
   void appendArray(ArrowArray array) {
-    if (field.dictionary() == null
-        && !array.hasNulls()
-        && (tryCopyValues(array) || tryAppendAscii(array))) {
+    boolean isPlain = field.dictionary() == null && !array.hasNulls();
+    if (isPlain && tryAppendIntegers(array)) {
+      return;
+    }
+    vector.reserveRows(array.length());
+    if (isPlain && tryAppendAscii(array)) {
       return;
     }
     ValueReader reader =
@@ -76,24 +81,26 @@ final class ArrowColumn {
     appendValues(array, reader, vector, (message, row) -> builder.rejectRow(row, message));
   }
 
-  /** The fast path: values without NULL that are in their stored form, and are copied at once. */
-  private boolean tryCopyValues(ArrowArray array) {
+  /** The fast path: values without NULL that are in their stored form, and stay in the body. */
+  private boolean tryAppendIntegers(ArrowArray array) {
     if (!decoder.hasStoredForm()) {
       return false;
     }
-    ByteBuffer values = array.buffers().get(1);
     int firstRow = vector.getRowCount();
-    if (field.typeType() == Type.Int && ((Int) field.type(new Int())).bitWidth() == Integer.SIZE) {
-      vector.appendInts(values.asIntBuffer().limit(array.length()));
-    } else {
-      vector.appendLongs(values.asLongBuffer().limit(array.length()));
-    }
-    ValueRange range = vector.computeRange(firstRow);
-    boolean valid = decoder.isValid(range.minimum()) && decoder.isValid(range.maximum());
+    boolean isNarrow =
+        field.typeType() == Type.Int && ((Int) field.type(new Int())).bitWidth() == Integer.SIZE;
+    vector.appendIntegers(
+        array.buffers().get(1), isNarrow ? Integer.BYTES : Long.BYTES, array.length());
+    boolean valid =
+        isValid(isNarrow ? INT_RANGE : LONG_RANGE) || isValid(vector.computeRange(firstRow));
     if (!valid) {
       vector.truncateRows(firstRow);
     }
     return valid;
+  }
+
+  private boolean isValid(ValueRange range) {
+    return decoder.isValid(range.minimum()) && decoder.isValid(range.maximum());
   }
 
   /** The fast path: ASCII strings without NULL, which are checked and copied all at once. */

@@ -24,7 +24,6 @@ final class ArrowStreamParser {
   private static final String FILE_MAGIC = "ARROW1";
   private static final int MAX_FIELD_COUNT = 16_384;
   private static final int MAX_NAME_BYTES = 1024;
-  private static final int ESTIMATED_VALUE_BYTES = 6;
 
   /** Dictionaries and views can expand a small body without limit. */
   private static final long MAX_DECODED_BYTES = 256L << 20;
@@ -34,10 +33,8 @@ final class ArrowStreamParser {
   private final Map<Integer, ArrowColumn> columnsByField = new HashMap<>();
   private long decodedBytes;
 
-  private ArrowStreamParser(InputSchema schema, int bodyLength) {
-    builder =
-        new BatchBuilder(
-            schema, bodyLength / (ESTIMATED_VALUE_BYTES * schema.source().columns().size()));
+  private ArrowStreamParser(InputSchema schema) {
+    builder = new BatchBuilder(schema, 0);
   }
 
   static RowBatch parseStream(byte[] body, InputSchema schema) {
@@ -46,7 +43,7 @@ final class ArrowStreamParser {
       throw new MalformedBatchException(
           "the body is in the Arrow file (Feather) format; write the IPC stream format");
     }
-    ArrowStreamParser parser = new ArrowStreamParser(schema, body.length);
+    ArrowStreamParser parser = new ArrowStreamParser(schema);
     try {
       parser.readMessages(ByteBuffer.wrap(body));
     } catch (IndexOutOfBoundsException

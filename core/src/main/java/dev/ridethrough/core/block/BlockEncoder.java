@@ -26,6 +26,9 @@ public final class BlockEncoder {
   private static final int MAX_PENDING_ROW_COUNT = 128 << 10;
   private static final int MAX_PENDING_PART_COUNT = 1024;
 
+  /** A batch up to this size stays in the cache, so its parts are written singly, in one buffer. */
+  private static final int CACHED_BATCH_BYTES = 3 << 19;
+
   private final JobPlan plan;
   private final PartitionLayout layout;
   private final int columnCount;
@@ -155,7 +158,9 @@ public final class BlockEncoder {
         parts.add(new BlockWriter.Part(blockId, paneStartMillis, limitMillis, rows));
         pendingRowCount += rows.length;
       }
-      if (pendingRowCount >= MAX_PENDING_ROW_COUNT || parts.size() >= MAX_PENDING_PART_COUNT) {
+      if (pendingRowCount >= MAX_PENDING_ROW_COUNT
+          || parts.size() >= MAX_PENDING_PART_COUNT
+          || batch.getRowCount() * maxRowBytes <= CACHED_BATCH_BYTES) {
         writeParts();
       }
     }

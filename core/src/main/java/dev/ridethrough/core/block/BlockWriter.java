@@ -1,6 +1,7 @@
 package dev.ridethrough.core.block;
 
 import dev.ridethrough.core.codec.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Serializes rows of some columns as the blocks that {@link Block} reads. */
@@ -11,6 +12,10 @@ final class BlockWriter {
   private final List<ColumnVector> columns;
   private final int[] partitions;
   private final int estimatedRowBytes;
+
+  // Both are reused by each call.
+  private final List<ByteWriter> writers = new ArrayList<>();
+  private long[] scratch = new long[0];
 
   /** {@code partitions} holds the partition of each row of {@code columns}. */
   BlockWriter(List<ColumnVector> columns, int[] partitions) {
@@ -32,26 +37,33 @@ final class BlockWriter {
    * column stays in the processor's cache.
    */
   List<byte[]> writeBlocks(List<Part> parts) {
-    List<ByteWriter> writers = parts.stream().map(this::writeHeader).toList();
-    long[] scratch =
-        new long[1 + parts.stream().mapToInt(part -> part.rows.length).max().orElse(0)];
+    for (int index = 0; index < parts.size(); index++) {
+      Part part = parts.get(index);
+      int rowCapacity = part.rows.length + part.rows.length / 8 + 1;
+      if (index == writers.size()) {
+        writers.add(new ByteWriter(128 + estimatedRowBytes * rowCapacity));
+      }
+      scratch = scratch.length > part.rows.length ? scratch : new long[rowCapacity];
+      writeHeader(writers.get(index), part);
+    }
     for (ColumnVector column : columns) {
       for (int index = 0; index < parts.size(); index++) {
         int[] rows = parts.get(index).rows;
         PackedColumn.writeRows(writers.get(index), column, rows, rows.length, scratch);
       }
     }
-    return writers.stream()
-        .map(writer -> InputRecordCodec.finishRecord(writer.writeLong(0)))
-        .toList();
+    List<byte[]> blocks = new ArrayList<>(parts.size());
+    for (int index = 0; index < parts.size(); index++) {
+      blocks.add(InputRecordCodec.finishRecord(writers.get(index).writeLong(0)));
+    }
+    return blocks;
   }
 
-  private ByteWriter writeHeader(Part part) {
-    ByteWriter writer = InputRecordCodec.startBlock(64 + estimatedRowBytes * part.rows.length);
+  private void writeHeader(ByteWriter writer, Part part) {
+    InputRecordCodec.startBlock(writer);
     writer.writeLong(part.blockId).writeVarLong(part.paneStartMillis);
     writer.writeVarLong(Long.MAX_VALUE - part.admittedUntilMillis);
     writePartitionRowCounts(writer, part.rows, part.rows.length);
-    return writer;
   }
 
   private static int estimateValueBytes(ColumnVector column) {

@@ -4,16 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.plan.ColumnType;
 import java.math.BigDecimal;
-import java.nio.IntBuffer;
-import java.nio.LongBuffer;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The values of one column, appended row by row. Not thread-safe. */
 public final class ColumnVector {
   private static final int MAX_PRESIZED_TEXT_BYTES = 1 << 18;
-  private static final int COPY_CHUNK_LENGTH = 1024;
 
   private final ColumnType type;
   private final boolean text;
@@ -22,6 +21,13 @@ public final class ColumnVector {
   /** The value of each row, or for VARCHAR the end of its bytes in {@link #textBytes}. */
   private long[] values;
 
+  /** Holds the values instead of {@link #values}, until another is appended. */
+  private @Nullable IntegerView view;
+
+  /** The range of the first {@link #rangeRowCount} rows. */
+  private ValueRange range = ValueRange.EMPTY;
+
+  private int rangeRowCount;
   private byte[] textBytes = new byte[0];
   private int rowCount;
 
@@ -49,40 +55,38 @@ public final class ColumnVector {
 
   /** Appends a value of any type except VARCHAR, as {@link ColumnType} stores it. */
   public void appendLong(long value) {
-    if (rowCount == values.length) {
+    if (rowCount >= values.length) {
       reserveRows(1);
     }
     values[rowCount++] = value;
   }
 
-  /** Appends the values of {@code source} from index 0 to its limit. */
-  public void appendLongs(LongBuffer source) {
-    reserveRows(source.limit());
-    source.get(0, values, rowCount, source.limit());
-    rowCount += source.limit();
-  }
-
-  /** Appends the values of {@code source} from index 0 to its limit, sign-extended. */
-  public void appendInts(IntBuffer source) {
-    reserveRows(source.limit());
-    int[] chunk = new int[Math.min(source.limit(), COPY_CHUNK_LENGTH)];
-    for (int start = 0; start < source.limit(); start += chunk.length) {
-      int count = Math.min(chunk.length, source.limit() - start);
-      source.get(start, chunk, 0, count);
-      widenValues(chunk, count, values, rowCount);
-      rowCount += count;
+  /**
+   * Appends {@code count} little-endian signed integers of 4 or 8 bytes from the position of {@code
+   * source}. An empty vector does not copy them, so the caller must not modify them afterwards.
+   */
+  public void appendIntegers(ByteBuffer source, int valueBytes, int count) {
+    Objects.checkFromIndexSize(0, (long) count * valueBytes, source.remaining());
+    IntegerView added =
+        new IntegerView(source.array(), source.arrayOffset() + source.position(), valueBytes);
+    if (rowCount == 0) {
+      view = added;
+      values = new long[0];
+    } else {
+      reserveRows(count);
+      added.copyValues(count, values, rowCount);
     }
+    rowCount += count;
   }
 
-  private static void widenValues(int[] source, int count, long[] target, int targetOffset) {
-    for (int index = 0; index < count; index++) {
-      target[targetOffset + index] = source[index];
-    }
-  }
-
-  private void reserveRows(int addedCount) {
+  /** Makes room for {@code addedCount} more rows. */
+  public void reserveRows(int addedCount) {
     if (addedCount > values.length - rowCount) {
       values = Arrays.copyOf(values, Math.max(rowCount + addedCount, 2 * rowCount + 16));
+    }
+    if (view != null) {
+      view.copyValues(rowCount, values, 0);
+      view = null;
     }
   }
 
@@ -147,6 +151,8 @@ public final class ColumnVector {
     if (newRowCount < rowCount) {
       nulls.clear(newRowCount, rowCount);
       rowCount = newRowCount;
+      range = ValueRange.EMPTY;
+      rangeRowCount = 0;
     }
   }
 
@@ -160,16 +166,33 @@ public final class ColumnVector {
 
   /** Returns the stored form of a value that is not VARCHAR, or 0 for NULL. */
   public long getLong(int row) {
-    return values[row];
+    return view == null ? values[row] : view.getValue(row);
   }
 
   /** Returns the range of {@link #getLong} over the rows from {@code firstRow} on. */
   public ValueRange computeRange(int firstRow) {
-    return ValueRange.fromValues(values, firstRow, rowCount);
+    if (firstRow > 0) {
+      return scanRange(firstRow);
+    }
+    if (rangeRowCount != rowCount) {
+      range = scanRange(0);
+      rangeRowCount = rowCount;
+    }
+    return range;
+  }
+
+  private ValueRange scanRange(int firstRow) {
+    return view == null
+        ? ValueRange.fromValues(values, firstRow, rowCount)
+        : view.computeRange(firstRow, rowCount);
   }
 
   /** Stores {@link #getLong} of {@code rows[0..count)} in {@code target}. */
   void gatherLongs(int[] rows, int count, long[] target) {
+    if (view != null) {
+      view.gatherValues(rows, count, target);
+      return;
+    }
     long[] source = values;
     for (int index = 0; index < count; index++) {
       target[index] = source[rows[index]];
@@ -208,6 +231,6 @@ public final class ColumnVector {
     }
     return text
         ? new String(textBytes, getTextOffset(row), getTextLength(row), UTF_8)
-        : values[row];
+        : getLong(row);
   }
 }

@@ -74,7 +74,7 @@ public final class InputRecordCodec {
           new Manifest(0, new Seal(reader.readVarLong(), reader.readVarLong()), new BlockSet(), 0));
     }
     return finishRecord(
-        startBlock(record.length)
+        startBlock(new ByteWriter())
             .writeRawBytes(record, reader.getPosition(), reader.getRemainingBytes()));
   }
 
@@ -107,9 +107,9 @@ public final class InputRecordCodec {
     };
   }
 
-  /** Returns a writer that is positioned after an empty label. */
-  static ByteWriter startBlock(int estimatedBytes) {
-    ByteWriter writer = new ByteWriter(PREFIX_BYTES + LABEL_BYTES + estimatedBytes);
+  /** Clears {@code writer}, and positions it after an empty label. */
+  static ByteWriter startBlock(ByteWriter writer) {
+    writer.clearBytes();
     return writePrefix(writer, BLOCK_TAG).writeRawBytes(new byte[LABEL_BYTES], 0, LABEL_BYTES);
   }
 

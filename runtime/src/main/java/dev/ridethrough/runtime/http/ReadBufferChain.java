@@ -5,7 +5,6 @@ import static dev.ridethrough.runtime.http.HelidonFields.readField;
 import static dev.ridethrough.runtime.http.HelidonFields.writeField;
 
 import io.helidon.common.buffers.DataReader;
-import io.helidon.common.socket.HelidonSocket;
 import io.helidon.webserver.ConnectionContext;
 import io.helidon.webserver.http.ServerRequest;
 import java.io.FilterInputStream;
@@ -38,18 +37,11 @@ public final class ReadBufferChain {
   /** Opens the request's body. The read buffers become garbage as it is read. */
   public static InputStream openBody(ServerRequest request) {
     ReadBufferChain chain = new ReadBufferChain(getReader(request));
-    HelidonSocket socket = getConnection(request).serverSocket();
-    return new FilterInputStream(request.content().inputStream()) {
-      /** Not positive for a chunked body. */
-      private long remainingBytes = request.headers().contentLength().orElse(0);
-
+    return new FilterInputStream(
+        DirectBodyStream.openBody(request, getConnection(request).serverSocket())) {
       @Override
       public int read(byte[] target, int offset, int length) throws IOException {
-        int byteCount =
-            UploadBuffers.isApplicable(socket, remainingBytes)
-                ? UploadBuffers.readBytes(socket, in, target, offset, length)
-                : in.read(target, offset, length);
-        remainingBytes -= Math.max(0, byteCount);
+        int byteCount = in.read(target, offset, length);
         chain.unlinkConsumedBuffers();
         return byteCount;
       }

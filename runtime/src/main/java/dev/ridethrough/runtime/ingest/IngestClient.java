@@ -12,9 +12,13 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import io.helidon.http.Status;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
@@ -26,6 +30,15 @@ final class IngestClient {
   /** The service bounds each of its steps; this only guards against a stalled event loop. */
   private static final long TIMEOUT_SECONDS = 120;
 
+  /** A timed wait would wake the JDK's timer thread twice for each call. */
+  private static final Map<CompletableFuture<?>, Long> DEADLINE_NANOS = new ConcurrentHashMap<>();
+
+  static {
+    Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("ingest-timeouts").daemon().factory())
+        .scheduleWithFixedDelay(IngestClient::failExpiredCalls, 5, 5, TimeUnit.SECONDS);
+  }
+
   private final NodeRuntime runtime;
   private final IngestService service;
 
@@ -35,18 +48,28 @@ final class IngestClient {
   }
 
   <T> T callService(BiConsumer<IngestService, Callback<T>> call) {
+    CompletableFuture<T> outcome = runtime.callAsync(callback -> call.accept(service, callback));
+    DEADLINE_NANOS.put(outcome, System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS));
     try {
-      return runtime
-          .<T>callAsync(callback -> call.accept(service, callback))
-          .get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      return outcome.get();
     } catch (ExecutionException e) {
       throw convertFailure(Objects.requireNonNullElse(e.getCause(), e));
-    } catch (TimeoutException e) {
-      throw convertFailure(e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw convertFailure(e);
+    } finally {
+      DEADLINE_NANOS.remove(outcome);
     }
+  }
+
+  private static void failExpiredCalls() {
+    DEADLINE_NANOS.forEach(
+        (outcome, deadlineNanos) -> {
+          if (System.nanoTime() - deadlineNanos >= 0) {
+            outcome.completeExceptionally(
+                new TimeoutException("no answer within %d s".formatted(TIMEOUT_SECONDS)));
+          }
+        });
   }
 
   <T> T readService(Function<IngestService, T> reader) {

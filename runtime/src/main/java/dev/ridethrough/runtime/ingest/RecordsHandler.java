@@ -129,8 +129,8 @@ final class RecordsHandler implements Handler {
       MemoryBudget.Reservation bodyMemory,
       MemoryBudget.Reservation rowMemory) {
     byte[] body = readBody(request, target, bodyMemory);
-    RowBatch rows = parseBody(getContentType(request), body, target.plan, rowMemory);
     BatchRequest batch = new BatchRequest(producer, Hashing.xxh3_64().hashBytesToLong(body));
+    RowBatch rows = parseBody(getContentType(request), body, target.plan, rowMemory);
     BatchExtent extent = BatchExtent.fromRows(rows);
     turn.awaitStart();
     Admission admission = client.admitBatch(target.jobId, batch, extent);

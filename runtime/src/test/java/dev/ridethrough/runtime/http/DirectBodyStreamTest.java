@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class UploadBuffersTest {
+class DirectBodyStreamTest {
   @Test
   void deliversConcurrentBodiesUnchangedOnReusedConnections() {
     Handler handler =

@@ -1,0 +1,57 @@
+package dev.ridethrough.core.block;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Little-endian signed integers of 4 or 8 bytes each, from {@code offset} in {@code bytes}. */
+@SuppressWarnings("ArrayRecordComponent")
+record IntegerView(byte[] bytes, int offset, int valueBytes) {
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+  long getValue(int index) {
+    return valueBytes == Long.BYTES ? getLong(index) : getInt(index);
+  }
+
+  /** Stores the first {@code count} values in {@code target}, from {@code targetIndex} on. */
+  void copyValues(int count, long[] target, int targetIndex) {
+    for (int index = 0; index < count; index++) {
+      target[targetIndex + index] = getValue(index);
+    }
+  }
+
+  /** Stores the values at {@code indexes[0..count)} in {@code target}. */
+  void gatherValues(int[] indexes, int count, long[] target) {
+    if (valueBytes == Long.BYTES) {
+      for (int position = 0; position < count; position++) {
+        target[position] = getLong(indexes[position]);
+      }
+    } else {
+      for (int position = 0; position < count; position++) {
+        target[position] = getInt(indexes[position]);
+      }
+    }
+  }
+
+  ValueRange computeRange(int fromIndex, int toIndex) {
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (int index = fromIndex; index < toIndex; index++) {
+      long value = getValue(index);
+      minimum = Math.min(minimum, value);
+      maximum = Math.max(maximum, value);
+    }
+    return new ValueRange(minimum, maximum);
+  }
+
+  private long getLong(int index) {
+    return (long) LONG_VIEW.get(bytes, offset + index * Long.BYTES);
+  }
+
+  private int getInt(int index) {
+    return (int) INT_VIEW.get(bytes, offset + index * Integer.BYTES);
+  }
+}
