@@ -34,13 +34,20 @@ record Entry(EntryHeader header, byte[] buffer, int startIndex) {
         : new Entry(header, buffer, startIndex);
   }
 
-  static void writeEntry(EntryHeader header, List<PendingRecord> records, ByteBuffer target) {
-    int startIndex = target.position();
-    header.writeTo(target);
+  static void writeEntry(EntryHeader header, List<PendingRecord> records, MessageParts target) {
+    CRC32C checksum = new CRC32C();
+    Consumer<byte[]> writer =
+        bytes -> {
+          checksum.update(bytes);
+          target.addBytes(bytes, 0, bytes.length);
+        };
+    writer.accept(header.writeTo(ByteBuffer.allocate(EntryHeader.BYTES)).array());
     for (PendingRecord record : records) {
-      target.putLong(record.timestampMillis()).putInt(record.value().length).put(record.value());
+      ByteBuffer prefix = ByteBuffer.allocate(RECORD_OVERHEAD_BYTES);
+      writer.accept(prefix.putLong(record.timestampMillis()).putInt(record.value().length).array());
+      writer.accept(record.value());
     }
-    target.putInt(computeChecksum(target.array(), startIndex, target.position() - startIndex));
+    writer.accept(ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue()).array());
   }
 
   static int computeChecksum(byte[] bytes, int startIndex, int byteCount) {

@@ -9,7 +9,7 @@ import java.util.Set;
 /** The entries of one step that go to the same stores, from their encoding to their outcome. */
 final class Frame {
   final long id;
-  final byte[] message;
+  final MessageParts message;
   final List<Broker> stores;
   final List<PendingRecord> records;
   final long creationMillis;
@@ -19,7 +19,7 @@ final class Frame {
 
   Frame(
       long id,
-      byte[] message,
+      MessageParts message,
       List<Broker> stores,
       List<PendingRecord> records,
       long creationMillis) {

@@ -6,7 +6,6 @@ import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.MemoryPool;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -177,9 +176,8 @@ final class FrameAppender {
   private void addFrame(List<String> storeIds, FrameDraft draft, long nowMillis) {
     long frameId = nextFrameId++;
     long offset = offsetClock.readOffset();
-    ByteBuffer message =
-        MessageCodec.allocateAppend(frameId, metadata.getVersion(), draft.byteCount);
-    reservation.forceResize(reservation.getSizeBytes() + message.capacity());
+    MessageParts message =
+        MessageCodec.startAppend(frameId, metadata.getVersion(), draft.byteCount);
     for (EntryDraft entry : draft.entries) {
       long sequence = entryCounts.merge(entry.partition, 1L, Long::sum) - 1;
       Entry.writeEntry(
@@ -188,16 +186,16 @@ final class FrameAppender {
           entry.records,
           message);
     }
+    reservation.forceResize(reservation.getSizeBytes() + message.getByteCount());
     Frame frame =
-        new Frame(
-            frameId, message.array(), metadata.findBrokers(storeIds), draft.records, nowMillis);
+        new Frame(frameId, message, metadata.findBrokers(storeIds), draft.records, nowMillis);
     pendingFrames.put(frameId, frame);
     frame.stores.forEach(store -> getSender(store.address()).addFrame(frame));
   }
 
   private void removeFrame(Frame frame) {
     pendingFrames.remove(frame.id);
-    reservation.forceResize(reservation.getSizeBytes() - frame.message.length);
+    reservation.forceResize(reservation.getSizeBytes() - frame.message.getByteCount());
     frame.stores.forEach(store -> getSender(store.address()).removeFrame(frame));
   }
 

@@ -86,9 +86,9 @@ final class FrameSender {
         return;
       }
       unsentFrames.remove(frame.id);
-      transmissions.put(frame.id, new Transmission(frame.message.length, nowMillis));
-      unansweredBytes += frame.message.length;
-      transport.sendMessage(address, Channel.STORE_APPEND, frame.message);
+      transmissions.put(frame.id, new Transmission(frame.message.getByteCount(), nowMillis));
+      unansweredBytes += frame.message.getByteCount();
+      transport.sendParts(address, Channel.STORE_APPEND, frame.message.listParts());
     }
   }
 

@@ -16,7 +16,6 @@ import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.log.InputPosition;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -46,8 +45,8 @@ final class MessageCodec {
   private final List<Entry> entries = new ArrayList<>();
   private int entryBytes;
 
-  /** Returns an {@link Append} whose remaining {@code entryBytes} the caller fills with entries. */
-  static ByteBuffer allocateAppend(long frameId, long metadataVersion, int entryBytes) {
+  /** Returns an {@link Append} whose remaining {@code entryBytes} the caller adds as entries. */
+  static MessageParts startAppend(long frameId, long metadataVersion, int entryBytes) {
     MessageCodec codec = new MessageCodec();
     codec.entryBytes = entryBytes;
     codec.addMessage(new Append(frameId, metadataVersion, List.of()));
@@ -143,14 +142,14 @@ final class MessageCodec {
     }
   }
 
-  /** Returns a buffer whose whole array is the transport message. */
-  ByteBuffer encodeMessages() {
-    byte[] prefix =
-        new ByteWriter().writeByte(VERSION).writeVarLong(fields.getLength()).toByteArray();
-    ByteBuffer target = ByteBuffer.allocate(prefix.length + getByteCount());
-    target.put(prefix).put(fields.getBuffer(), 0, fields.getLength());
-    entries.forEach(
-        entry -> target.put(entry.buffer(), entry.startIndex(), entry.header().byteCount()));
+  MessageParts encodeMessages() {
+    ByteWriter prefix = new ByteWriter().writeByte(VERSION).writeVarLong(fields.getLength());
+    MessageParts target = new MessageParts();
+    target.addBytes(prefix.getBuffer(), 0, prefix.getLength());
+    target.addBytes(fields.getBuffer(), 0, fields.getLength());
+    for (Entry entry : entries) {
+      target.addBytes(entry.buffer(), entry.startIndex(), entry.header().byteCount());
+    }
     return target;
   }
 

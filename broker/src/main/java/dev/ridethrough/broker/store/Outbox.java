@@ -36,7 +36,7 @@ final class Outbox {
   }
 
   private void sendBatch(Destination destination, MessageCodec batch) {
-    transport.sendMessage(
-        destination.address(), destination.channel(), batch.encodeMessages().array());
+    transport.sendParts(
+        destination.address(), destination.channel(), batch.encodeMessages().listParts());
   }
 }

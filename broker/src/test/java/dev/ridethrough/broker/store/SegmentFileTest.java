@@ -89,7 +89,9 @@ final class SegmentFileTest {
             Callback.ignoreOutcome());
     EntryHeader header = new EntryHeader(new PartitionKey(1, 0), 1, 0, 0, 0, Entry.MAX_BYTES);
     Entry entry = new Entry(header, new byte[Entry.MAX_BYTES], 0);
-    Entry.writeEntry(header, List.of(record), entry.wrapBytes());
+    MessageParts parts = new MessageParts();
+    Entry.writeEntry(header, List.of(record), parts);
+    parts.listParts().forEach(entry.wrapBytes()::put);
     file.writeEntries(disk, (int) disk.getFileSize(file.getName()), Collections.nCopies(7, entry));
     SegmentFile.Content content = file.recoverContent(disk);
     assertThat(content.rows()).hasSize(10);

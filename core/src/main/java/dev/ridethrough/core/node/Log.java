@@ -36,7 +36,7 @@ public interface Log {
   /**
    * Appends a record and reports its offset once it is durable. After a failure the record may
    * still appear, at any later time. A record may be stored more than once, and appends that are in
-   * flight together may be reordered.
+   * flight together may be reordered. The caller must never modify {@code value}.
    */
   void appendRecord(
       LogPartition partition,
