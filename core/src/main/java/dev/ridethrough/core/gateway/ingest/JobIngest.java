@@ -42,6 +42,7 @@ final class JobIngest implements LedgerReader.Listener {
   private final ConditionQueue conditions;
   private final AdmissionTable admissions;
   private final AppendLimiter limiter;
+  private final AppendGroup appendGroup;
   private final EntrySchedule schedule;
   private final Sealer sealer;
   private final SilentGateways silentGateways;
@@ -72,6 +73,7 @@ final class JobIngest implements LedgerReader.Listener {
     conditions = new ConditionQueue(environment.clock());
     admissions = new AdmissionTable(environment, job, reader, writer, conditions);
     limiter = new AppendLimiter(conditions, job.getPlan().layout().logPartitionCount());
+    appendGroup = new AppendGroup(environment.clock());
     schedule = new EntrySchedule(environment, writer, admissions);
     sealer = new Sealer(environment, controlClient, job, writer);
     silentGateways = new SilentGateways(environment.clock(), peers, job);
@@ -95,6 +97,8 @@ final class JobIngest implements LedgerReader.Listener {
     workTimeMillis = nowMillis;
     int workCount = reader.applyRecords();
     workCount += conditions.runContinuations();
+    workCount +=
+        appendGroup.runDueAppends(getState().getClosedMillis() < getState().getClosingMillis());
     if (nowMillis >= slowCheckTimeMillis) {
       slowCheckTimeMillis = nowMillis + SLOW_CHECK_INTERVAL_MILLIS;
       admissions.checkSlowAttempts();
@@ -172,6 +176,9 @@ final class JobIngest implements LedgerReader.Listener {
     if (refusal != null && producerId != null) {
       renewProducer(producerId);
     }
+    if (refusal == null && hasRecords) {
+      appendGroup.expectBatch();
+    }
     return rejectionReporter.reportRefusal(refusal);
   }
 
@@ -190,6 +197,9 @@ final class JobIngest implements LedgerReader.Listener {
 
   void commitBatch(PreparedBatch batch, Callback<AcceptedRange> requestCallback) {
     Admission admission = batch.admission();
+    if (admission.extent().minTimeMillis() <= admission.extent().maxTimeMillis()) {
+      appendGroup.markArrived();
+    }
     Callback<AcceptedRange> callback =
         rejectionReporter.countBeforeAnswer(
             batch, renewOnFailure(admission.request(), requestCallback));
@@ -255,6 +265,19 @@ final class JobIngest implements LedgerReader.Listener {
           admissions.removeAttempt(admission.attemptId());
           callback.handleFailure(cause);
         };
+    Runnable append = () -> appendBatch(batch, mode, successHandler, failureHandler);
+    if (byteCount == 0) {
+      append.run();
+    } else {
+      appendGroup.addAppend(byteCount, append);
+    }
+  }
+
+  private void appendBatch(
+      PreparedBatch batch,
+      Log.AppendMode mode,
+      Consumer<BlockRanges> successHandler,
+      Consumer<Exception> failureHandler) {
     notices.appendIfDue(getState(), true);
     List<BlockLabeler.LabeledBlock> labeledBlocks =
         labeler.labelBlocks(batch.blocks(), getState().getClosedMillis());
