@@ -6,6 +6,7 @@ import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobLifetime;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.RecoveryPlan;
@@ -13,7 +14,6 @@ import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
 import dev.ridethrough.core.plan.RecoveryPlan.ControllerInput;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.time.ZoneSnapshot;
-import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +63,7 @@ public final class JobPlanner {
             source,
             catalog.listDerivedColumns(),
             readLayout(root, size),
-            computePaneMillis(queries),
+            PaneLayout.computePaneMillis(queries),
             catalog.listAggregations(),
             queries,
             readRecovery(root, source),
@@ -149,14 +149,6 @@ public final class JobPlanner {
 
   private static ErrorBudget readErrorBudget(YamlValue parent, ErrorBudget defaultBudget) {
     return parent.findChild("error_budget").map(Settings::readErrorBudget).orElse(defaultBudget);
-  }
-
-  /** Every window size is a multiple of its slide, so the slides decide. */
-  private static long computePaneMillis(List<QueryPlan> queries) {
-    return queries.stream()
-        .map(query -> BigInteger.valueOf(query.window().slideMillis()))
-        .reduce(BigInteger.ZERO, BigInteger::gcd)
-        .longValueExact();
   }
 
   private static PartitionLayout readLayout(YamlValue root, ClusterSize size) {

@@ -32,8 +32,17 @@ public final class Block implements InputRecord {
 
   private final PackedColumn[] columns;
 
+  /** A block lacks the columns that an update has added for later panes. */
+  private int columnCount;
+
   /** {@code reader} reads {@code bytes}, and is positioned at the label. */
-  Block(ByteReader reader, byte[] bytes, int byteCount, List<Column> schema, int eventTimeIndex) {
+  Block(
+      ByteReader reader,
+      byte[] bytes,
+      int byteCount,
+      List<Column> schema,
+      int minColumnCount,
+      int eventTimeIndex) {
     this.bytes = bytes;
     this.schema = schema;
     this.eventTimeIndex = eventTimeIndex;
@@ -46,8 +55,12 @@ public final class Block implements InputRecord {
     firstPartition = reader.readVarInt();
     firstRows = readFirstRows(reader);
     columns = new PackedColumn[schema.size()];
-    for (int column = 0; column < columns.length; column++) {
-      columns[column] = PackedColumn.readFrom(reader, bytes, isText(column), getRowCount());
+    while (columnCount < minColumnCount
+        || (columnCount < columns.length
+            && reader.getRemainingBytes() > PackedLongs.PADDING_BYTES)) {
+      columns[columnCount] =
+          PackedColumn.readFrom(reader, bytes, isText(columnCount), getRowCount());
+      columnCount++;
     }
     if (reader.getRemainingBytes() != PackedLongs.PADDING_BYTES) {
       throw new FormatException(
@@ -142,11 +155,14 @@ public final class Block implements InputRecord {
             .filter(row -> getLong(eventTimeIndex, row) > timeMillis)
             .toArray();
     List<ColumnVector> vectors =
-        IntStream.range(0, columns.length).mapToObj(this::copyColumn).toList();
+        IntStream.range(0, columnCount).mapToObj(this::copyColumn).toList();
     BlockWriter.Part part =
         new BlockWriter.Part(blockId, paneStartMillis, admittedUntilMillis, rows);
-    byte[] selection = new BlockWriter(vectors, partitions).writeBlocks(List.of(part)).getFirst();
-    return (Block) new InputRecordCodec(schema, eventTimeIndex).decodeRecord(selection);
+    byte[] selection =
+        new BlockWriter(vectors, partitions, 0).writeBlocks(List.of(part)).getFirst();
+    return (Block)
+        new InputRecordCodec(schema.subList(0, columnCount), eventTimeIndex)
+            .decodeRecord(selection);
   }
 
   PackedColumn getPackedColumn(int column) {

@@ -3,6 +3,7 @@ package dev.ridethrough.core.block;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.plan.InputEpoch;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PartitionLayout;
 import java.util.ArrayList;
@@ -31,16 +32,10 @@ public final class BlockEncoder {
 
   private final JobPlan plan;
   private final PartitionLayout layout;
-  private final int columnCount;
-  private final int maxPayloadBytes;
 
   public BlockEncoder(JobPlan plan) {
     this.plan = plan;
     layout = plan.layout();
-    columnCount = plan.listLogColumns().size();
-    maxPayloadBytes =
-        Log.MAX_RECORD_BYTES
-            - BlockWriter.computeMaxHeaderBytes(columnCount, layout.partitionCount());
   }
 
   /** Encodes every pane. */
@@ -57,19 +52,36 @@ public final class BlockEncoder {
    */
   public List<EncodedBlock> encodeBlocks(
       RowBatch batch, long batchId, long admittedUntilMillis, LongPredicate includesPane) {
+    int columnCount = plan.source().columns().size() + plan.derivedColumns().size();
     if (batch.getColumnCount() != columnCount) {
       throw new IllegalArgumentException(
           "batch has columnCount=%d, expected %d including derived columns"
               .formatted(batch.getColumnCount(), columnCount));
     }
-    return new Encoding(batch, batchId, admittedUntilMillis).encodePanes(includesPane);
+    ValueRange times = batch.computeEventTimeRange();
+    List<InputEpoch> epochs = plan.history().epochs();
+    List<EncodedBlock> blocks = new ArrayList<>();
+    for (int index = 0; index < epochs.size(); index++) {
+      InputEpoch epoch = epochs.get(index);
+      long endMillis =
+          index + 1 < epochs.size() ? epochs.get(index + 1).fromMillis() : Long.MAX_VALUE;
+      if (epoch.fromMillis() <= times.maximum() && times.minimum() < endMillis) {
+        ValueRange epochTimes = new ValueRange(epoch.fromMillis(), endMillis - 1);
+        blocks.addAll(
+            new Encoding(batch, batchId, admittedUntilMillis, epoch, epochTimes)
+                .encodePanes(includesPane.and(epochTimes::containsValue)));
+      }
+    }
+    return blocks;
   }
 
-  /** The state of one call. */
+  /** The state of one call, for the rows of one epoch. */
   private final class Encoding {
     private final RowBatch batch;
     private final long batchId;
     private final long admittedUntilMillis;
+    private final int columnCount;
+    private final int maxPayloadBytes;
     private final ColumnVector[] textColumns;
     private final long maxRowBytes;
     private final boolean admitsAllRows;
@@ -79,20 +91,32 @@ public final class BlockEncoder {
     private final List<EncodedBlock> blocks = new ArrayList<>();
     private int pendingRowCount;
 
-    Encoding(RowBatch batch, long batchId, long admittedUntilMillis) {
+    Encoding(
+        RowBatch batch,
+        long batchId,
+        long admittedUntilMillis,
+        InputEpoch epoch,
+        ValueRange times) {
+      columnCount = plan.getSubmittedColumnCount() + epoch.derivedColumnCount();
+      maxPayloadBytes =
+          Log.MAX_RECORD_BYTES
+              - BlockWriter.computeMaxHeaderBytes(columnCount, layout.partitionCount());
       this.batch = batch;
       this.batchId = batchId;
       this.admittedUntilMillis = admittedUntilMillis;
       List<ColumnVector> columns =
-          IntStream.range(0, columnCount).mapToObj(batch::getColumn).toList();
+          IntStream.range(0, columnCount)
+              .map(plan::getBatchColumnIndex)
+              .mapToObj(batch::getColumn)
+              .toList();
       textColumns = columns.stream().filter(ColumnVector::isText).toArray(ColumnVector[]::new);
       maxRowBytes =
           (long) columnCount * MAX_CELL_BYTES
               + Arrays.stream(textColumns).mapToLong(ColumnVector::getMaxTextLength).sum();
-      rejectOversizedRows();
+      rejectOversizedRows(times);
       admitsAllRows = batch.computeEventTimeRange().maximum() <= admittedUntilMillis;
       order = RowOrder.sortRows(plan, batch);
-      writer = new BlockWriter(columns, order.partitions());
+      writer = new BlockWriter(columns, order.partitions(), epoch.planVersion());
     }
 
     List<EncodedBlock> encodePanes(LongPredicate includesPane) {
@@ -178,12 +202,13 @@ public final class BlockEncoder {
       pendingRowCount = 0;
     }
 
-    private void rejectOversizedRows() {
+    private void rejectOversizedRows(ValueRange times) {
       if (maxRowBytes <= maxPayloadBytes) {
         return;
       }
       for (int row = 0; row < batch.getRowCount(); row++) {
-        if (computeMaxRowBytes(row) > maxPayloadBytes) {
+        if (computeMaxRowBytes(row) > maxPayloadBytes
+            && times.containsValue(batch.getEventTimeMillis(row))) {
           batch.rejectRow(row, "the record's values exceed %d bytes".formatted(maxPayloadBytes));
         }
       }

@@ -11,6 +11,10 @@ final class BlockWriter {
 
   private final List<ColumnVector> columns;
   private final int[] partitions;
+
+  /** Fills the padding at the end of a block. */
+  private final int planVersion;
+
   private final int estimatedRowBytes;
 
   // Both are reused by each call.
@@ -18,8 +22,9 @@ final class BlockWriter {
   private long[] scratch = new long[0];
 
   /** {@code partitions} holds the partition of each row of {@code columns}. */
-  BlockWriter(List<ColumnVector> columns, int[] partitions) {
+  BlockWriter(List<ColumnVector> columns, int[] partitions, int planVersion) {
     this.columns = columns;
+    this.planVersion = planVersion;
     this.partitions = partitions;
     estimatedRowBytes = columns.stream().mapToInt(BlockWriter::estimateValueBytes).sum();
   }
@@ -54,7 +59,7 @@ final class BlockWriter {
     }
     List<byte[]> blocks = new ArrayList<>(parts.size());
     for (int index = 0; index < parts.size(); index++) {
-      blocks.add(InputRecordCodec.finishRecord(writers.get(index).writeLong(0)));
+      blocks.add(InputRecordCodec.finishRecord(writers.get(index).writeLong(planVersion)));
     }
     return blocks;
   }

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of the records of one job's input topic: a version, a tag, a checksum, and the
- * content. A block's content starts with its <em>label</em>: the series and the sequence.
+ * content. A block's content starts with its <em>label</em>: the series and the sequence. It ends
+ * with the plan version of its {@link InputEpoch}, and has that epoch's columns.
  *
  * <p>A record's log timestamp is the last millisecond of the newest pane that it concerns.
  */
@@ -26,23 +27,42 @@ public final class InputRecordCodec {
   private static final int PREFIX_BYTES = CHECKSUM_INDEX + Integer.BYTES;
   private static final int LABEL_BYTES = 4 * Long.BYTES;
 
-  private final List<Column> schema;
   private final int eventTimeIndex;
+  private final int minColumnCount;
+  private List<Column> schema;
+  private int planVersion;
 
   public InputRecordCodec(JobPlan plan) {
-    this(plan.listLogColumns(), plan.source().eventTimeIndex());
+    schema = plan.listLogColumns();
+    eventTimeIndex = plan.source().eventTimeIndex();
+    minColumnCount =
+        plan.getSubmittedColumnCount() + plan.history().epochs().getFirst().derivedColumnCount();
+    planVersion = plan.getVersion();
   }
 
   InputRecordCodec(List<Column> schema, int eventTimeIndex) {
     this.schema = schema;
     this.eventTimeIndex = eventTimeIndex;
+    minColumnCount = schema.size();
+  }
+
+  /** Continues with a later version of the plan, which also decodes all earlier records. */
+  public void applyPlan(JobPlan plan) {
+    schema = plan.listLogColumns();
+    planVersion = plan.getVersion();
+  }
+
+  public int getPlanVersion() {
+    return planVersion;
   }
 
   public static byte[] encodeManifest(Manifest manifest) {
     ByteWriter writer = writePrefix(new ByteWriter(), MANIFEST_TAG);
     writer.writeVarLong(manifest.startMillis()).writeVarLong(manifest.getEndMillis());
     manifest.blocks().writeTo(writer.writeVarLong(manifest.seal().closedAtMillis()));
-    return finishRecord(writer.writeVarLong(manifest.startOffset()));
+    writer.writeVarLong(manifest.startOffset());
+    return finishRecord(
+        manifest.planVersion() == 0 ? writer : writer.writeVarLong(manifest.planVersion()));
   }
 
   public static byte[] encodeNotice(CommitNotice notice) {
@@ -83,7 +103,11 @@ public final class InputRecordCodec {
     return decodeRecord(bytes, 0, bytes.length);
   }
 
-  /** As {@link #decodeRecord(byte[])}, for {@code byteCount} bytes from {@code startIndex}. */
+  /**
+   * As {@link #decodeRecord(byte[])}, for {@code byteCount} bytes from {@code startIndex}.
+   *
+   * @throws NewerPlanException if the record needs a later version of the plan
+   */
   public InputRecord decodeRecord(byte[] bytes, int startIndex, int byteCount) {
     ByteReader reader = new ByteReader(bytes, startIndex, byteCount);
     reader.checkVersion("input record", VERSION);
@@ -95,16 +119,27 @@ public final class InputRecordCodec {
           "input record has checksum=%08x, expected %08x".formatted(checksum, storedChecksum));
     }
     return switch (tag) {
-      case BLOCK_TAG -> new Block(reader, bytes, byteCount, schema, eventTimeIndex);
+      case BLOCK_TAG -> {
+        checkPlanVersion(wrapBytes(bytes).getLong(startIndex + byteCount - Long.BYTES));
+        yield new Block(reader, bytes, byteCount, schema, minColumnCount, eventTimeIndex);
+      }
       case MANIFEST_TAG ->
           new Manifest(
               reader.readVarLong(),
               new Seal(reader.readVarLong(), reader.readVarLong()),
               BlockSet.readFrom(reader),
-              reader.readVarLong());
+              reader.readVarLong(),
+              checkPlanVersion(reader.getRemainingBytes() == 0 ? 0 : reader.readVarLong()));
       case NOTICE_TAG -> new CommitNotice(BlockSet.readFrom(reader));
       default -> throw new FormatException("input record has unknown tag=" + tag);
     };
+  }
+
+  private int checkPlanVersion(long requiredVersion) {
+    if (Long.compareUnsigned(requiredVersion, planVersion) > 0) {
+      throw new NewerPlanException(requiredVersion, planVersion);
+    }
+    return (int) requiredVersion;
   }
 
   /** Clears {@code writer}, and positions it after an empty label. */

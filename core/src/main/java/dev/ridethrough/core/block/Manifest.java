@@ -13,9 +13,19 @@ import java.util.stream.Stream;
  *
  * @param blocks the committed blocks of every series that overlaps these panes
  * @param startOffset a hint: no listed block was appended before it
+ * @param planVersion the version of the job's plan that a worker needs to apply it
  */
-public record Manifest(long startMillis, Seal seal, BlockSet blocks, long startOffset)
+public record Manifest(
+    long startMillis, Seal seal, BlockSet blocks, long startOffset, int planVersion)
     implements InputRecord {
+  public Manifest(long startMillis, Seal seal, BlockSet blocks, long startOffset) {
+    this(startMillis, seal, blocks, startOffset, 0);
+  }
+
+  public Manifest withPlanVersion(int version) {
+    return new Manifest(startMillis, seal, blocks, startOffset, version);
+  }
+
   public long getEndMillis() {
     return seal.timeMillis();
   }
@@ -47,6 +57,6 @@ public record Manifest(long startMillis, Seal seal, BlockSet blocks, long startO
             new TreeMap<>(blocks.sequencesBySeries().tailMap(Series.createBoundary(fromMillis))));
     selected.sequencesBySeries().keySet().removeIf(series -> series.startMillis() >= toMillis);
     return new Manifest(
-        fromMillis, new Seal(toMillis, seal.closedAtMillis()), selected, startOffset);
+        fromMillis, new Seal(toMillis, seal.closedAtMillis()), selected, startOffset, planVersion);
   }
 }

@@ -26,6 +26,7 @@ public final class RowBatch {
   private final BitSet rejectedRows = new BitSet();
   private final List<String> warnings = new ArrayList<>();
   private String[] messages = new String[0];
+  private long maxPlanRejectedTimeMillis;
 
   /**
    * Takes ownership of the source columns. The caller must call {@link #rejectUnroutableRows} after
@@ -118,6 +119,19 @@ public final class RowBatch {
       rejectedRows.set(row);
       messages[row] = message;
     }
+  }
+
+  /** Rejects a row as invalid that another version of the job's plan might accept. */
+  public void rejectRowByPlan(int row, String message) {
+    if (!isRejected(row)) {
+      maxPlanRejectedTimeMillis = Math.max(maxPlanRejectedTimeMillis, getEventTimeMillis(row));
+      rejectRow(row, message);
+    }
+  }
+
+  /** Returns the largest event time of the rows of {@link #rejectRowByPlan}, or 0. */
+  public long getMaxPlanRejectedTimeMillis() {
+    return maxPlanRejectedTimeMillis;
   }
 
   /** Rejects each row whose partition key is NULL, or whose event time is NULL or negative. */

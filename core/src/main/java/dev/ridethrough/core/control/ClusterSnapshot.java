@@ -24,6 +24,7 @@ record ClusterSnapshot(
   /** The stored form of {@link JobState}. Version 1 lacks the nullable fields. */
   record JobSnapshot(
       ControlRecord.JobSubmitted submission,
+      ControlRecord.@Nullable JobUpdated update,
       long submittedOffset,
       List<AssignmentSnapshot> partitions,
       List<AssignmentSnapshot> mergers,

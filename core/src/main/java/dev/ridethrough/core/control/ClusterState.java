@@ -152,6 +152,8 @@ public final class ClusterState {
     boolean changed = true;
     switch (record) {
       case JobSubmitted submission -> addJob(submission, offset, placement);
+      case ControlRecord.JobUpdated update ->
+          updateJob(update.jobId(), job -> job.applyUpdate(update));
       case JobDeleted deletion -> retireJob(deletion.jobId());
       case JobAbandoned(UUID jobId) -> {
         if (!jobs.containsKey(jobId)) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
   @JsonSubTypes.Type(value = ControlRecord.JobSubmitted.class, name = "job_submitted"),
+  @JsonSubTypes.Type(value = ControlRecord.JobUpdated.class, name = "job_updated"),
   @JsonSubTypes.Type(value = ControlRecord.JobDeleted.class, name = "job_deleted"),
   @JsonSubTypes.Type(value = ControlRecord.JobAbandoned.class, name = "job_abandoned"),
   @JsonSubTypes.Type(value = ControlRecord.JobClosed.class, name = "job_closed"),
@@ -48,6 +49,9 @@ public sealed interface ControlRecord {
 
   /** Creates a job, unless its name is taken. A refused or deleted ID is never accepted again. */
   record JobSubmitted(UUID jobId, String sourceText, JobPlan plan) implements ControlRecord {}
+
+  /** Publishes a version that the job's ledger has accepted. An older version is ignored. */
+  record JobUpdated(UUID jobId, String sourceText, JobPlan plan) implements ControlRecord {}
 
   /** Deletes a job. */
   record JobDeleted(UUID jobId) implements ControlRecord {}

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -44,6 +45,7 @@ public final class JobState {
   private final Phase[] phases;
   private final OffsetHints startOffsets = new OffsetHints();
   private final Map<Integer, TimeRanges> lostPanes = new TreeMap<>();
+  private volatile ControlRecord.@Nullable JobUpdated update;
   private List<TimeRanges> finishedEnds;
   private RecoveryHistory recoveryHistory = new RecoveryHistory(List.of());
   private long placementVersion = 1;
@@ -54,7 +56,7 @@ public final class JobState {
   JobState(JobSubmitted submission, long submittedOffset) {
     this.submission = submission;
     this.submittedOffset = submittedOffset;
-    JobLifetime lifetime = getPlan().lifetime();
+    JobLifetime lifetime = submission.plan().lifetime();
     timeToLiveMillis = lifetime == null ? null : lifetime.timeToLiveMillis();
     mergeTree = new MergeTree(getPlan().layout());
     assignments = new Assignment[getPlan().layout().partitionCount()];
@@ -70,12 +72,20 @@ public final class JobState {
     return submission.jobId();
   }
 
+  /** Returns the current version, which is the same object until an update. Thread-safe. */
   public JobPlan getPlan() {
+    ControlRecord.JobUpdated latest = update;
+    return latest == null ? submission.plan() : latest.plan();
+  }
+
+  /** Returns version 0, with which the state machines of the job's own topics start. */
+  public JobPlan getSubmittedPlan() {
     return submission.plan();
   }
 
   public String getSourceText() {
-    return submission.sourceText();
+    ControlRecord.JobUpdated latest = update;
+    return latest == null ? submission.sourceText() : latest.sourceText();
   }
 
   /** Returns the time until the job is deleted, or null if it has no time to live. */
@@ -105,24 +115,19 @@ public final class JobState {
     return phases[partition] == Phase.READY;
   }
 
-  /** Returns the window ends whose exact result is durable or that are empty. */
+  /** Returns the windows that have a durable exact result, are empty, or are not published. */
   public TimeRanges getFinishedEnds(int queryIndex) {
     return finishedEnds.get(queryIndex);
   }
 
   /** Returns the earliest start of any unfinished window. No result needs earlier input. */
   public long findInputFloorMillis() {
-    return Math.max(
-        0,
-        IntStream.range(0, finishedEnds.size())
-            .mapToLong(
-                index ->
-                    getWindow(index)
-                        .getStart(
-                            WindowEnds.findFirstAbsentEnd(
-                                getWindow(index), finishedEnds.get(index))))
-            .min()
-            .orElseThrow());
+    long floorMillis = getPlan().getVersion() == 0 ? Long.MAX_VALUE : findLastFinishedEnd();
+    for (int index = 0; index < finishedEnds.size(); index++) {
+      long endMillis = WindowEnds.findFirstAbsentEnd(getWindow(index), finishedEnds.get(index));
+      floorMillis = Math.min(floorMillis, getWindow(index).getFirstPaneStart(endMillis));
+    }
+    return floorMillis;
   }
 
   /** Returns the panes of the unfinished windows that end by {@code timeMillis}. */
@@ -238,17 +243,23 @@ public final class JobState {
     lostPanes.values().removeIf(panes -> !panes.hasAny());
   }
 
-  void applyProgress(ControlRecord.JobProgress progress) {
-    List<TimeRanges> union = new ArrayList<>();
-    for (int queryIndex = 0; queryIndex < finishedEnds.size(); queryIndex++) {
-      union.add(finishedEnds.get(queryIndex).addRanges(progress.finishedEnds().get(queryIndex)));
+  void applyUpdate(ControlRecord.JobUpdated next) {
+    JobPlan plan = next.plan();
+    if (plan.getVersion() > getPlan().getVersion()) {
+      update = next;
+      addFinishedEnds(
+          IntStream.range(0, plan.queries().size()).mapToObj(plan::getInactiveEnds).toList());
     }
-    finishedEnds = union;
+  }
+
+  void applyProgress(ControlRecord.JobProgress progress) {
+    addFinishedEnds(progress.finishedEnds());
   }
 
   JobSnapshot createSnapshot() {
     return new JobSnapshot(
         submission,
+        update,
         submittedOffset,
         Arrays.stream(assignments).map(AssignmentSnapshot::fromAssignment).toList(),
         Arrays.stream(mergerAssignments).map(AssignmentSnapshot::fromAssignment).toList(),
@@ -268,6 +279,7 @@ public final class JobState {
         mergerAssignments, index -> snapshot.mergers().get(index).toAssignment(membership));
     Arrays.setAll(phases, snapshot.phases()::get);
     placementVersion++;
+    Optional.ofNullable(snapshot.update()).ifPresent(this::applyUpdate);
     finishedEnds = snapshot.finishedEnds();
     recoveryHistory = new RecoveryHistory(snapshot.recoveries());
     closedTimeMillis = snapshot.closedTimeMillis();
@@ -277,6 +289,29 @@ public final class JobState {
         .forEach(startOffsets::addHint);
     lostPanes.clear();
     setLostPanes(Objects.requireNonNullElse(snapshot.lostPanes(), Map.of()));
+  }
+
+  /** A list lacks the queries that were added after it was written. */
+  private void addFinishedEnds(List<TimeRanges> addedEnds) {
+    List<TimeRanges> union = new ArrayList<>(finishedEnds);
+    union.addAll(Collections.nCopies(getPlan().queries().size() - union.size(), TimeRanges.EMPTY));
+    for (int index = 0; index < addedEnds.size(); index++) {
+      union.set(index, union.get(index).addRanges(addedEnds.get(index)));
+    }
+    finishedEnds = union;
+  }
+
+  /**
+   * Returns the latest end of a window that workers have finished. A query that this state does not
+   * have yet starts no earlier, even if all the others start later.
+   */
+  private long findLastFinishedEnd() {
+    return IntStream.range(0, finishedEnds.size())
+        .mapToObj(index -> finishedEnds.get(index).intersectRanges(getPlan().getActiveEnds(index)))
+        .flatMap(ends -> ends.ranges().stream())
+        .mapToLong(range -> range.endMillis() - 1)
+        .max()
+        .orElse(0);
   }
 
   private WindowSpec getWindow(int queryIndex) {

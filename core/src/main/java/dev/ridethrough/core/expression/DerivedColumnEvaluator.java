@@ -2,10 +2,13 @@ package dev.ridethrough.core.expression;
 
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.block.ValueRange;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.DerivedColumn;
 import dev.ridethrough.core.plan.Expression.ColumnReference;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +26,12 @@ public final class DerivedColumnEvaluator {
   private final List<DerivedColumn> derivedColumns;
   private final List<CompiledExpression<RowCursor>> expressions;
 
+  /** For each column, the event times for which a query reads it. It is NULL at other times. */
+  private final TimeRanges[] activeTimes;
+
   public DerivedColumnEvaluator(JobPlan plan) {
     this.derivedColumns = plan.derivedColumns();
+    this.activeTimes = findActiveTimes(plan);
     this.expressions =
         new ExpressionCompiler<RowCursor>(
                 column -> cursor -> readColumn(cursor, column),
@@ -37,20 +44,54 @@ public final class DerivedColumnEvaluator {
    * expression overflows or divides by zero is rejected.
    */
   public void addDerivedColumns(RowBatch batch) {
+    ValueRange batchTimes =
+        expressions.isEmpty() ? ValueRange.EMPTY : batch.computeEventTimeRange();
     for (int index = 0; index < expressions.size(); index++) {
       batch.addColumn(
-          computeColumn(batch, derivedColumns.get(index).column(), expressions.get(index)));
+          computeColumn(
+              batch,
+              derivedColumns.get(index).column(),
+              expressions.get(index),
+              activeTimes[index],
+              batchTimes));
     }
   }
 
+  private static TimeRanges[] findActiveTimes(JobPlan plan) {
+    TimeRanges[] times = new TimeRanges[plan.derivedColumns().size()];
+    if (plan.getVersion() == 0) {
+      Arrays.fill(times, TimeRanges.of(0, Long.MAX_VALUE));
+      return times;
+    }
+    Arrays.fill(times, TimeRanges.EMPTY);
+    for (int index = 0; index < plan.aggregations().size(); index++) {
+      for (int column : plan.aggregations().get(index).listColumnIndexes()) {
+        int derivedIndex = column - plan.getSubmittedColumnCount();
+        if (derivedIndex >= 0) {
+          times[derivedIndex] = times[derivedIndex].addRanges(plan.findAggregatedTimes(index));
+        }
+      }
+    }
+    return times;
+  }
+
   private static ColumnVector computeColumn(
-      RowBatch batch, Column column, CompiledExpression<RowCursor> expression) {
+      RowBatch batch,
+      Column column,
+      CompiledExpression<RowCursor> expression,
+      TimeRanges times,
+      ValueRange batchTimes) {
+    boolean isAlwaysActive = times.findFirstAbsent(batchTimes.minimum()) > batchTimes.maximum();
     ColumnVector vector = new ColumnVector(column.type(), batch.getRowCount());
     for (RowCursor cursor = new RowCursor(batch); cursor.row < batch.getRowCount(); cursor.row++) {
       try {
-        appendValue(vector, batch.isRejected(cursor.row) ? null : expression.evaluateRow(cursor));
+        boolean isRead =
+            !batch.isRejected(cursor.row)
+                && (isAlwaysActive || times.containsTime(batch.getEventTimeMillis(cursor.row)));
+        appendValue(vector, isRead ? expression.evaluateRow(cursor) : null);
       } catch (ArithmeticException error) {
-        batch.rejectRow(cursor.row, "cannot compute " + column.name() + ": " + error.getMessage());
+        batch.rejectRowByPlan(
+            cursor.row, "cannot compute " + column.name() + ": " + error.getMessage());
         vector.appendNull();
       }
     }

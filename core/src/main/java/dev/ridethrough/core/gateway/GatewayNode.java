@@ -15,6 +15,7 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.status.JobStatusClient;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.merge.MergeRelay;
@@ -31,6 +32,9 @@ import java.util.stream.IntStream;
  * the {@link ResultService}. Failures are {@link ServingException}s.
  */
 public final class GatewayNode implements Agent {
+  /** Leaves room in a log record for what the ledger adds to the plan's history. */
+  private static final int MAX_UPDATE_BYTES = Log.MAX_RECORD_BYTES / 8 * 5;
+
   private static final int MAX_PENDING_SUBMISSIONS = 64;
   private static final long OVERDUE_CHECK_INTERVAL_MILLIS = 250;
 
@@ -141,6 +145,24 @@ public final class GatewayNode implements Agent {
   }
 
   /**
+   * Applies an update, and reports the job once it runs the update's file and the results topic has
+   * its retention. A failure other than INVALID or CONFLICT leaves the outcome unknown.
+   */
+  public void updateJob(UUID jobId, JobUpdate update, Callback<JobState> callback) {
+    int byteCount = update.encodeUpdate().length;
+    if (byteCount > MAX_UPDATE_BYTES) {
+      String message =
+          ("the job file and its plan, with the queries that were removed, take %d bytes, and the"
+                  + " limit is %d; submit the file as a new job")
+              .formatted(byteCount, MAX_UPDATE_BYTES);
+      callback.handleFailure(new ServingException(ServingException.Kind.INVALID, message));
+    } else {
+      ingestService.updatePlan(
+          jobId, update, continueWith(callback, _ -> confirmUpdate(jobId, update, callback)));
+    }
+  }
+
+  /**
    * Deletes a job and reports its ID once its topics are gone, so that a gateway that has not heard
    * of the deletion cannot acknowledge records into it.
    */
@@ -160,6 +182,19 @@ public final class GatewayNode implements Agent {
     submissions.removeIf(JobSubmission::isDone);
     checkResults();
     return workCount + topicCleaner.doWork();
+  }
+
+  private void confirmUpdate(UUID jobId, JobUpdate update, Callback<JobState> callback) {
+    JobState job = controlClient.getState().findJob(jobId);
+    if (job == null) {
+      callback.handleFailure(ServingException.ofUnknownJob(update.plan().name()));
+    } else if (job.getSourceText().equals(update.sourceText())) {
+      openJobs();
+      resultService.awaitBarrier(jobId, continueWith(callback, _ -> callback.handleSuccess(job)));
+    } else {
+      callback.handleFailure(
+          ServingException.ofUpdateConflict(job.getPlan(), update.plan().getVersion()));
+    }
   }
 
   private void deleteJob(UUID jobId, Callback<UUID> callback) {
@@ -186,8 +221,9 @@ public final class GatewayNode implements Agent {
     }
     for (JobState job : state.listJobs()) {
       if (openJobIds.add(job.getId())) {
-        resultService.openJob(job.getId(), job.getPlan());
+        resultService.openJob(job.getId(), job.getSubmittedPlan());
       }
+      resultService.applyPlan(job.getId(), job.getPlan());
     }
   }
 
@@ -207,7 +243,9 @@ public final class GatewayNode implements Agent {
     for (JobState job : controlClient.getState().listJobs()) {
       ingestService.setResultRefusal(
           job.getId(), resultService.findBackfillRefusal(job.getId()).orElse(null));
-      if (job.isLive() || job.findLostPanes().hasAny()) {
+      // Under an old plan, the windows of a removed query would seem to be overdue.
+      if ((job.isLive() || job.findLostPanes().hasAny())
+          && ingestService.isPlanCurrent(job.getId())) {
         ingestService
             .findClosedInput(job.getId())
             .map(

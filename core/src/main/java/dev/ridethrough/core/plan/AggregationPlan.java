@@ -1,6 +1,8 @@
 package dev.ridethrough.core.plan;
 
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,4 +17,16 @@ public record AggregationPlan(
     @Nullable Integer filterColumnIndex,
     List<Integer> groupColumnIndexes,
     List<Integer> memberColumnIndexes,
-    List<Measure> measures) {}
+    List<Measure> measures) {
+
+  /** Returns every column that the aggregation reads. */
+  public List<Integer> listColumnIndexes() {
+    return Stream.of(
+            Stream.ofNullable(filterColumnIndex),
+            groupColumnIndexes.stream(),
+            memberColumnIndexes.stream(),
+            measures.stream().flatMap(measure -> Stream.ofNullable(measure.columnIndex())))
+        .flatMap(Function.identity())
+        .toList();
+  }
+}

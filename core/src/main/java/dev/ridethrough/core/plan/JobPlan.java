@@ -1,17 +1,21 @@
 package dev.ridethrough.core.plan;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import dev.ridethrough.core.time.TimeRanges;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A planned job. It is immutable, and is stored as JSON in the control topic.
+ * One version of a planned job. It is immutable, and is stored as JSON in the control topic.
  *
  * @param paneMillis the greatest common divisor of all slides. With window offsets or time zones it
  *     is only an estimate of a pane's length; see {@link PaneLayout}.
  * @param lifetime null for a job that runs until it is deleted
+ * @param queries includes those that updates have removed
  */
 public record JobPlan(
     String name,
@@ -24,7 +28,48 @@ public record JobPlan(
     RecoveryPlan recovery,
     long resultRetentionMillis,
     @Nullable KafkaEndpoint resultSink,
-    @Nullable JobLifetime lifetime) {
+    @Nullable JobLifetime lifetime,
+    PlanHistory history) {
+  /** A plan that was stored in format version 1 has no history. */
+  public JobPlan {
+    history =
+        Objects.requireNonNullElseGet(
+            history, () -> createHistory(source, derivedColumns, paneMillis, queries));
+  }
+
+  /** Creates the plan of a submission. */
+  public JobPlan(
+      String name,
+      SourcePlan source,
+      List<DerivedColumn> derivedColumns,
+      PartitionLayout layout,
+      long paneMillis,
+      List<AggregationPlan> aggregations,
+      List<QueryPlan> queries,
+      RecoveryPlan recovery,
+      long resultRetentionMillis,
+      @Nullable KafkaEndpoint resultSink,
+      @Nullable JobLifetime lifetime) {
+    this(
+        name,
+        source,
+        derivedColumns,
+        layout,
+        paneMillis,
+        aggregations,
+        queries,
+        recovery,
+        resultRetentionMillis,
+        resultSink,
+        lifetime,
+        createHistory(source, derivedColumns, paneMillis, queries));
+  }
+
+  /** Returns the number of updates since the submission. */
+  @JsonIgnore
+  public int getVersion() {
+    return history.updates().isEmpty() ? 0 : history.updates().getLast().version();
+  }
 
   @JsonIgnore
   public boolean isHidden() {
@@ -32,32 +77,54 @@ public record JobPlan(
   }
 
   public JobPlan withLayout(PartitionLayout newLayout) {
-    return new JobPlan(
-        name,
-        source,
-        derivedColumns,
-        newLayout,
-        paneMillis,
-        aggregations,
-        queries,
-        recovery,
-        resultRetentionMillis,
-        resultSink,
-        lifetime);
+    return copyPlan(source, newLayout, history);
   }
 
-  /** Returns the columns of a block: the source columns, then the derived columns. */
+  /** Returns a plan that serves only to parse the first {@code columnCount} source columns. */
+  public JobPlan selectSourceColumns(int columnCount) {
+    return copyPlan(source.selectColumns(columnCount), layout, history);
+  }
+
+  JobPlan withHistory(PlanHistory newHistory) {
+    return copyPlan(source, layout, newHistory);
+  }
+
+  /** Returns the number of source columns that the job was submitted with. */
+  @JsonIgnore
+  public int getSubmittedColumnCount() {
+    return history.epochs().getFirst().sourceColumnCount();
+  }
+
+  /**
+   * Returns the index of a log column in a parsed batch, which has all source columns and then the
+   * derived columns. Their expressions refer to these indexes.
+   */
+  public int getBatchColumnIndex(int logColumnIndex) {
+    int addedCount = source.columns().size() - getSubmittedColumnCount();
+    return logColumnIndex < getSubmittedColumnCount()
+        ? logColumnIndex
+        : logColumnIndex + addedCount;
+  }
+
+  /**
+   * Returns the columns of a block: the submitted source columns, then the derived columns. A query
+   * reads a column that an update has added through a derived column, so that no index changes.
+   */
   public List<Column> listLogColumns() {
     return Stream.concat(
-            source.columns().stream(), derivedColumns.stream().map(DerivedColumn::column))
+            source.columns().stream().limit(getSubmittedColumnCount()),
+            derivedColumns.stream().map(DerivedColumn::column))
         .toList();
   }
 
   /** Returns the latest end of any query's window at or before {@code timeMillis}, or 0. */
   public long getLastWindowEnd(long timeMillis) {
     long endMillis = 0;
-    for (QueryPlan query : queries) {
-      endMillis = Math.max(endMillis, query.window().getSliceStart(timeMillis));
+    for (int index = 0; index < queries.size(); index++) {
+      QueryLifetime query = history.lifetimes().get(index);
+      long lastMillis =
+          queries.get(index).window().getSliceStart(Math.min(timeMillis, query.lastEndMillis()));
+      endMillis = lastMillis > query.afterEndMillis() ? Math.max(endMillis, lastMillis) : endMillis;
     }
     return endMillis;
   }
@@ -68,14 +135,20 @@ public record JobPlan(
   }
 
   public WindowSpec findLongestWindow() {
-    return queries.stream()
-        .map(QueryPlan::window)
+    return listCurrentQueryIndexes().stream()
+        .map(index -> queries.get(index).window())
         .max(Comparator.comparingLong(WindowSpec::sizeMillis))
         .orElseGet(() -> new WindowSpec(paneMillis, paneMillis));
   }
 
   public PaneLayout createPaneLayout() {
-    return PaneLayout.fromQueries(paneMillis, queries);
+    PaneLayout panes = null;
+    for (InputEpoch epoch : history.epochs()) {
+      List<QueryPlan> epochQueries = epoch.queryIndexes().stream().map(queries::get).toList();
+      List<WindowSpec> windows = PaneLayout.fromQueries(epoch.paneMillis(), epochQueries).windows();
+      panes = new PaneLayout(windows, epoch.fromMillis(), panes);
+    }
+    return Objects.requireNonNull(panes);
   }
 
   /**
@@ -83,5 +156,77 @@ public record JobPlan(
    */
   public long getPaneStart(long timeMillis) {
     return createPaneLayout().getPaneStart(timeMillis);
+  }
+
+  /** Returns the queries that no update has removed. */
+  public List<Integer> listCurrentQueryIndexes() {
+    return IntStream.range(0, queries.size())
+        .filter(index -> !history.lifetimes().get(index).isRemoved())
+        .boxed()
+        .toList();
+  }
+
+  /** Returns the newest query of that name, which may have been removed, or -1. */
+  public int findQueryIndex(String queryName) {
+    return queries.stream().map(QueryPlan::name).toList().lastIndexOf(queryName);
+  }
+
+  /** Returns the windows that a query publishes, as a set of {@link WindowEnds}. */
+  public TimeRanges getActiveEnds(int queryIndex) {
+    QueryLifetime query = history.lifetimes().get(queryIndex);
+    return TimeRanges.of(query.afterEndMillis() + 1, query.lastEndMillis() + 1);
+  }
+
+  /** Returns the windows before a query was added and after it was removed. */
+  public TimeRanges getInactiveEnds(int queryIndex) {
+    return TimeRanges.of(1, QueryLifetime.UNBOUNDED_MILLIS + 1)
+        .subtractRanges(getActiveEnds(queryIndex));
+  }
+
+  /** Returns the event times of the rows that any window of any query needs in an aggregation. */
+  public TimeRanges findAggregatedTimes(int aggregationIndex) {
+    TimeRanges times = TimeRanges.EMPTY;
+    for (int index = 0; index < queries.size(); index++) {
+      QueryPlan query = queries.get(index);
+      if (query.readsAggregation(aggregationIndex)) {
+        times = times.addRanges(WindowEnds.getPanes(query.window(), getActiveEnds(index)));
+      }
+    }
+    return times;
+  }
+
+  /** Returns the budget of one window, which an update after its close has not changed. */
+  public ErrorBudget getErrorBudget(int queryIndex, long endMillis) {
+    return history.previousBudgets().stream()
+        .filter(previous -> previous.appliesTo(queryIndex, endMillis))
+        .map(PlanHistory.PreviousBudget::budget)
+        .findFirst()
+        .orElse(queries.get(queryIndex).errorBudget());
+  }
+
+  private JobPlan copyPlan(
+      SourcePlan newSource, PartitionLayout newLayout, PlanHistory newHistory) {
+    return new JobPlan(
+        name,
+        newSource,
+        derivedColumns,
+        newLayout,
+        paneMillis,
+        aggregations,
+        queries,
+        recovery,
+        resultRetentionMillis,
+        resultSink,
+        lifetime,
+        newHistory);
+  }
+
+  private static PlanHistory createHistory(
+      SourcePlan source,
+      List<DerivedColumn> derivedColumns,
+      long paneMillis,
+      List<QueryPlan> queries) {
+    return PlanHistory.createInitial(
+        source.columns().size(), derivedColumns.size(), paneMillis, queries.size());
   }
 }

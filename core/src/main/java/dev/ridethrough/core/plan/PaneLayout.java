@@ -1,6 +1,8 @@
 package dev.ridethrough.core.plan;
 
+import java.math.BigInteger;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides event time from 0 on into panes, none of which crosses a window boundary. If all
@@ -8,8 +10,21 @@ import java.util.List;
  * from one boundary of any query to the next, which keeps their number small under any offset.
  *
  * @param windows a pane ends wherever one of these ends
+ * @param earlier the layout of the times before {@code fromMillis}, which an update has replaced
  */
-public record PaneLayout(List<WindowSpec> windows) {
+public record PaneLayout(List<WindowSpec> windows, long fromMillis, @Nullable PaneLayout earlier) {
+  public PaneLayout(List<WindowSpec> windows) {
+    this(windows, 0, null);
+  }
+
+  /** Every window size is a multiple of its slide, so the slides decide. */
+  public static long computePaneMillis(List<QueryPlan> queries) {
+    return queries.stream()
+        .map(query -> BigInteger.valueOf(query.window().slideMillis()))
+        .reduce(BigInteger.ZERO, BigInteger::gcd)
+        .longValueExact();
+  }
+
   public static PaneLayout createUniform(long paneMillis) {
     return new PaneLayout(List.of(new WindowSpec(paneMillis, paneMillis)));
   }
@@ -26,7 +41,10 @@ public record PaneLayout(List<WindowSpec> windows) {
 
   /** Returns the start of the pane that contains {@code timeMillis}. */
   public long getPaneStart(long timeMillis) {
-    long startMillis = 0;
+    if (earlier != null && timeMillis < fromMillis) {
+      return earlier.getPaneStart(timeMillis);
+    }
+    long startMillis = fromMillis;
     for (WindowSpec window : windows) {
       startMillis = Math.max(startMillis, window.getSliceStart(timeMillis));
     }
@@ -35,6 +53,9 @@ public record PaneLayout(List<WindowSpec> windows) {
 
   /** Returns the end of the pane that contains {@code timeMillis}. */
   public long getPaneEnd(long timeMillis) {
+    if (earlier != null && timeMillis < fromMillis) {
+      return Math.min(fromMillis, earlier.getPaneEnd(timeMillis));
+    }
     long endMillis = Long.MAX_VALUE;
     for (WindowSpec window : windows) {
       endMillis = Math.min(endMillis, window.getFirstEnd(timeMillis));
@@ -47,8 +68,9 @@ public record PaneLayout(List<WindowSpec> windows) {
     return getPaneEnd(timeMillis) - getPaneStart(timeMillis);
   }
 
-  /** Returns true only if every window of {@code window} is a single pane. */
-  public boolean isOnePane(WindowSpec window) {
-    return window.getSliceCount() == 1 && windows.stream().allMatch(window::containsEndsOf);
+  /** Returns whether {@code timeMillis} is in one window only, and that is a single pane. */
+  public boolean isOnePane(WindowSpec window, long timeMillis) {
+    return window.getSliceCount() == 1
+        && getPaneEnd(window.getSliceStart(timeMillis)) == window.getFirstEnd(timeMillis);
   }
 }

@@ -8,4 +8,13 @@ public record QueryPlan(
     WindowSpec window,
     ErrorBudget errorBudget,
     List<Reduction> reductions,
-    OutputPlan output) {}
+    OutputPlan output) {
+
+  public QueryPlan withErrorBudget(ErrorBudget budget) {
+    return new QueryPlan(name, window, budget, reductions, output);
+  }
+
+  public boolean readsAggregation(int aggregationIndex) {
+    return reductions.stream().anyMatch(each -> each.aggregationIndex() == aggregationIndex);
+  }
+}

@@ -47,4 +47,20 @@ public record SourcePlan(
   public boolean allowsLateness() {
     return lateness != null;
   }
+
+  /** Returns this source with only its first {@code columnCount} columns. */
+  public SourcePlan selectColumns(int columnCount) {
+    List<Column> selected = columns.subList(0, columnCount);
+    return new SourcePlan(
+        name,
+        selected,
+        partitionKeyIndex,
+        eventTimeIndex,
+        watermarkDelayMillis,
+        producerTimeoutMillis,
+        maxLogBytes,
+        textFormat.selectColumns(selected),
+        kafka,
+        lateness);
+  }
 }

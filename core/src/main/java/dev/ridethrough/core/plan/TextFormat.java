@@ -34,4 +34,12 @@ public record TextFormat(
   public TextFormat(char separator, @Nullable String timestampFormat, @Nullable String timeZone) {
     this(separator, timestampFormat, timeZone, '.', List.of(), List.of());
   }
+
+  /** Returns this format without the settings of other columns than {@code columns}. */
+  TextFormat selectColumns(List<Column> columns) {
+    List<String> rounded =
+        columns.stream().map(Column::name).filter(roundedColumns::contains).toList();
+    return new TextFormat(
+        separator, timestampFormat, timeZone, decimalSeparator, eventTimeFields, rounded);
+  }
 }

@@ -3,6 +3,7 @@ package dev.ridethrough.core.result;
 import dev.ridethrough.core.expression.CompiledExpression;
 import dev.ridethrough.core.expression.ExpressionCompiler;
 import dev.ridethrough.core.expression.Uncertain;
+import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.OutputPlan;
 import dev.ridethrough.core.plan.OutputPlan.Ranking;
@@ -42,8 +43,12 @@ public final class ResultBuilder {
   private final RowProjector projector;
 
   public ResultBuilder(JobPlan plan, int queryIndex) {
+    this(plan.queries().get(queryIndex), queryIndex);
+  }
+
+  public ResultBuilder(QueryPlan query, int queryIndex) {
     this.queryIndex = queryIndex;
-    this.query = plan.queries().get(queryIndex);
+    this.query = query;
     OutputPlan output = query.output();
     var compiler =
         new ExpressionCompiler<InputRow>(
@@ -58,6 +63,10 @@ public final class ResultBuilder {
     this.having =
         output.having() == null ? row -> true : compiler.compileExpression(output.having());
     this.projector = new RowProjector(query, compiler);
+  }
+
+  public ErrorBudget getErrorBudget() {
+    return query.errorBudget();
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.ridethrough.core.block.CommitNotice;
 import dev.ridethrough.core.block.InputRecord;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.block.Manifest;
+import dev.ridethrough.core.block.NewerPlanException;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
@@ -62,6 +63,11 @@ final class CommitFilter {
   private long pendingBytes;
   private boolean hasLoggedDamage;
 
+  /** A record that needs {@code requiredPlanVersion}, which the control topic is about to bring. */
+  private @Nullable LogRecord deferredRecord;
+
+  private long requiredPlanVersion;
+
   CommitFilter(
       InputRecordCodec codec,
       LogPartition logPartition,
@@ -73,11 +79,18 @@ final class CommitFilter {
     this.isNeeded = isNeeded;
   }
 
-  /** Returns the decoded record, or null if it is unreadable, which is the same as missing. */
+  /**
+   * Returns the decoded record, or null if it is unreadable, which is the same as missing. Also
+   * returns null if it defers the record; none may be added until {@link #resumeRecord} has run.
+   */
   @Nullable InputRecord addRecord(LogRecord record) {
     InputRecord decoded;
     try {
       decoded = codec.decodeRecord(record.buffer(), record.startIndex(), record.byteCount());
+    } catch (NewerPlanException cause) {
+      deferredRecord = record;
+      requiredPlanVersion = cause.getRequiredVersion();
+      return null;
     } catch (FormatException cause) {
       if (!hasLoggedDamage) {
         hasLoggedDamage = true;
@@ -98,6 +111,21 @@ final class CommitFilter {
       }
     }
     return decoded;
+  }
+
+  boolean hasDeferredRecord() {
+    return deferredRecord != null;
+  }
+
+  /** Adds the deferred record if the codec has its plan by now, and returns whether it did. */
+  boolean resumeRecord() {
+    LogRecord record = deferredRecord;
+    if (record == null || codec.getPlanVersion() < requiredPlanVersion) {
+      return false;
+    }
+    deferredRecord = null;
+    addRecord(record);
+    return true;
   }
 
   long getPendingBytes() {

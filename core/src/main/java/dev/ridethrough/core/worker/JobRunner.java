@@ -8,6 +8,7 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.StepDeadline;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.status.PartitionStatus;
@@ -67,19 +68,23 @@ final class JobRunner {
   private final JobMemory memory;
   private final WorkerSpeed speed;
   private final WorkCounters counters;
-  private final List<OperatorPlan> operators;
+  private final InputRecordCodec codec;
   private final MergeService mergeService;
   private final StandbyStore standbyStore;
   private final BackupScheduler backups;
   private final LiveReader live;
   private final LossReporter lossReporter;
   private final ReplayScheduler replay;
-  private final ReplayPause replayPause;
+
   private final PartitionHost host;
   private final HedgePolicy hedges;
   private final TakeoverTimeline timeline;
   private final List<WorkScheduler.Task> tasks;
   private JobState job;
+  private JobPlan plan;
+  private List<OperatorPlan> operators;
+  private List<OperatorPlan> runningOperators = List.of();
+  private ReplayPause replayPause;
   private FinishedWindows finished;
   private long nextMaintenanceMillis = Long.MIN_VALUE;
   private long nextHedgeMillis = Long.MIN_VALUE;
@@ -103,9 +108,10 @@ final class JobRunner {
     this.speed = speed;
     this.counters = counters;
     this.job = job;
-    operators = OperatorPlan.listOperators(job.getPlan());
+    plan = job.getPlan();
+    operators = OperatorPlan.listOperators(plan);
     finished = FinishedWindows.fromJob(job, operators);
-    InputRecordCodec codec = new InputRecordCodec(job.getPlan());
+    codec = new InputRecordCodec(plan);
     mergeService =
         new MergeService(environment, controlClient, context.peerMonitor(), memory, job, operators);
     standbyStore = new StandbyStore(environment);
@@ -114,11 +120,7 @@ final class JobRunner {
     lossReporter = new LossReporter(environment.identity(), controlClient);
     live = new LiveReader(environment, job, codec);
     replay = new ReplayScheduler(environment, job, codec, speed);
-    replayPause =
-        new ReplayPause(
-            job.getPlan().paneMillis(),
-            job.getPlan().source().watermarkDelayMillis(),
-            operators.stream().map(OperatorPlan::window).toList());
+    replayPause = createReplayPause(plan, operators);
     host = new PartitionHost(environment, mergeService, standbyStore, backups, live, replay);
     replayIdleAtMillis = environment.clock().getMonotonicMillis();
     timeline = new TakeoverTimeline(environment.clock());
@@ -137,7 +139,19 @@ final class JobRunner {
 
   void handleJobChange(JobState changedJob) {
     job = changedJob;
+    boolean isUpdated = isUpdatePending();
+    if (isUpdated) {
+      plan = job.getPlan();
+      operators = OperatorPlan.listOperators(plan);
+      codec.applyPlan(plan);
+      host.applyPlan(plan, operators);
+    }
     finished = FinishedWindows.fromJob(job, operators);
+    if (isUpdated || finished.listRunningOperators().size() != runningOperators.size()) {
+      runningOperators = finished.listRunningOperators();
+      replayPause = createReplayPause(plan, runningOperators);
+      backups.applyPlan(job, runningOperators);
+    }
     firstUnfinishedEndMillis = finished.findFirstUnfinishedEndMillis();
     mergeService.handleJobChange(job, finished);
     standbyStore.handleJobChange(job, finished.endsByOperator());
@@ -150,13 +164,19 @@ final class JobRunner {
   }
 
   void handleBackupMessage(String senderAddress, BackupMessage message) {
-    if (!message.fromStandby()) {
+    // The next message makes the primary start again, by when this worker has the update.
+    if (!message.fromStandby()
+        && !message.exceedsPlan(plan.aggregations().size(), operators.size())) {
       standbyStore.handleEntries(senderAddress, message);
     }
     backups.handleMessage(job, senderAddress, message);
   }
 
   void runTimers() {
+    // A worker defers other changes of the cluster, but its parts read the plan from the job.
+    if (isUpdatePending()) {
+      handleJobChange(job);
+    }
     long nowMillis = environment.clock().getMonotonicMillis();
     if (nowMillis >= nextHedgeMillis) {
       nextHedgeMillis =
@@ -227,6 +247,17 @@ final class JobRunner {
     return standbyStore.getRetainedBytes();
   }
 
+  private boolean isUpdatePending() {
+    return plan.getVersion() != job.getPlan().getVersion();
+  }
+
+  private static ReplayPause createReplayPause(JobPlan plan, List<OperatorPlan> operators) {
+    return new ReplayPause(
+        plan.paneMillis(),
+        plan.source().watermarkDelayMillis(),
+        operators.stream().map(OperatorPlan::window).toList());
+  }
+
   private void updateHedges(long nowMillis) {
     boolean isOverdue = job.isLive() && host.isAnyPrimaryUnsealed(job);
     onTimeAtMillis = isOverdue ? onTimeAtMillis : nowMillis;
@@ -251,7 +282,7 @@ final class JobRunner {
   /** Returns whether a window of several panes ends, or has ended, within a few seconds. */
   private boolean isLongWindowDue() {
     long nowMillis = environment.clock().getEpochMillis();
-    return operators.stream()
+    return runningOperators.stream()
         .map(OperatorPlan::window)
         .filter(window -> window.sizeMillis() > job.getPlan().paneMillis())
         .anyMatch(

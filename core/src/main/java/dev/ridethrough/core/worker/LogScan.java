@@ -173,7 +173,7 @@ final class LogScan {
         break;
       }
     }
-    if (stepCount > 0 && !isSealCheckDue && !isIncomplete) {
+    if (stepCount > 0 && !isSealCheckDue && !isIncomplete && !filter.hasDeferredRecord()) {
       long resumeOffset = filter.findResumeOffset(nextOffset);
       assemblers.forEach(assembler -> assembler.setResumeOffset(resumeOffset));
     }
@@ -267,6 +267,11 @@ final class LogScan {
   }
 
   private boolean readRecord() {
+    if (filter.hasDeferredRecord()) {
+      boolean hasResumed = filter.resumeRecord();
+      isSealCheckDue |= hasResumed;
+      return hasResumed;
+    }
     if (repair != null) {
       boolean wasExhausted = repair.isExhausted();
       if (repair.readRecord(filter) || repair.isExhausted() != wasExhausted) {

@@ -16,6 +16,7 @@ import dev.ridethrough.core.worker.backup.StandbyCopy;
 import dev.ridethrough.core.worker.backup.StandbyStore;
 import dev.ridethrough.core.worker.merge.FinishedWindows;
 import dev.ridethrough.core.worker.merge.MergeService;
+import dev.ridethrough.core.worker.merge.OperatorPlan;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -133,6 +134,11 @@ final class PartitionHost {
     return partitions.values().stream()
         .map(PartitionState::findMissingPanes)
         .reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
+  }
+
+  void applyPlan(JobPlan plan, List<OperatorPlan> operators) {
+    partitions.values().forEach(state -> state.applyPlan(plan, operators));
+    restores.values().forEach(restore -> restore.state().applyPlan(plan, operators));
   }
 
   void handleJobChange(JobState job, FinishedWindows finished) {

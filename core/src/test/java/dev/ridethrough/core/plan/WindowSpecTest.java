@@ -114,10 +114,10 @@ class WindowSpecTest {
             List.of(createQuery(localDay), createQuery(new WindowSpec(DAY_MILLIS, DAY_MILLIS))));
 
     assertThat(alone.getPaneMillis(timeMillis)).isEqualTo(DAY_MILLIS);
-    assertThat(alone.isOnePane(localDay)).isTrue();
+    assertThat(alone.isOnePane(localDay, 1_800_000_000_000L)).isTrue();
     assertThat(Duration.ofMillis(besideUtcDay.getPaneMillis(timeMillis)))
         .isEqualTo(Duration.parse("PT18H15M1S"));
-    assertThat(besideUtcDay.isOnePane(localDay)).isFalse();
+    assertThat(besideUtcDay.isOnePane(localDay, 1_800_000_000_000L)).isFalse();
   }
 
   private static QueryPlan createQuery(WindowSpec window) {

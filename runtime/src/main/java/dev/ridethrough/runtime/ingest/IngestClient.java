@@ -9,6 +9,7 @@ import dev.ridethrough.core.gateway.ingest.IngestReply;
 import dev.ridethrough.core.gateway.ingest.IngestService;
 import dev.ridethrough.core.gateway.ingest.PreparedBatch;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import io.helidon.http.Status;
@@ -89,8 +90,9 @@ final class IngestClient {
     return callService((service, callback) -> service.resolveJob(name, callback));
   }
 
-  Admission admitBatch(UUID jobId, BatchRequest request, BatchExtent extent) {
-    return callService((service, callback) -> service.admitBatch(jobId, request, extent, callback));
+  Admission admitBatch(UUID jobId, JobPlan plan, BatchRequest request, BatchExtent extent) {
+    return callService(
+        (service, callback) -> service.admitBatch(jobId, plan, request, extent, callback));
   }
 
   IngestReply commitBatch(PreparedBatch batch) {
@@ -103,7 +105,7 @@ final class IngestClient {
       return new ProblemException(
           switch (refusal.getReason()) {
             case JOB_NOT_FOUND -> Status.NOT_FOUND_404;
-            case OVERLOADED -> Status.TOO_MANY_REQUESTS_429;
+            case OVERLOADED, JOB_UPDATED -> Status.TOO_MANY_REQUESTS_429;
           },
           String.valueOf(refusal.getMessage()));
     }

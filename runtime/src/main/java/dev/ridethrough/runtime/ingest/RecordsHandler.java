@@ -133,7 +133,7 @@ final class RecordsHandler implements Handler {
     RowBatch rows = parseBody(getContentType(request), body, target.plan, rowMemory);
     BatchExtent extent = BatchExtent.fromRows(rows);
     turn.awaitStart();
-    Admission admission = client.admitBatch(target.jobId, batch, extent);
+    Admission admission = client.admitBatch(target.jobId, target.plan, batch, extent);
     turn.endTurn();
     return new PreparedRequest(
         PreparedBatch.encodeBatch(admission, rows, null), rows.listWarnings());

@@ -213,7 +213,7 @@ final class SourceReader {
   private void ingestBatch(long batchId, SourceBatch batch, RowBatch rows) {
     List<Message> messages = batch.listMessages();
     BatchRequest request = new BatchRequest(null, batchId, batchId);
-    Admission admission = client.admitBatch(jobId, request, BatchExtent.fromRows(rows));
+    Admission admission = client.admitBatch(jobId, plan, request, BatchExtent.fromRows(rows));
     IngestReply reply =
         client.commitBatch(
             PreparedBatch.encodeBatch(admission, rows, row -> formatOrigin(messages.get(row))));

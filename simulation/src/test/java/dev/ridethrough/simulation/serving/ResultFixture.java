@@ -15,6 +15,8 @@ import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.OutputPlan;
 import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.core.plan.TextFormat;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
@@ -51,7 +53,7 @@ final class ResultFixture {
     JobPlan plan =
         new JobPlan(
             "job",
-            null,
+            new SourcePlan("events", List.of(), 0, 0, 0, 0, 0, TextFormat.DEFAULT, null),
             List.of(),
             null,
             WINDOW_MILLIS,

@@ -7,6 +7,7 @@ import java.util.UUID;
  * The permission to store one attempt at a batch. Until the attempt is committed or expires, the
  * gateway does not confirm a close of the admitted rows' panes. Immutable.
  *
+ * @param plan the version with which the batch was parsed
  * @param attemptId identifies the attempt within the job and gateway
  * @param isRepeat whether the ledger has the batch already, so that nothing is stored again
  */
@@ -18,4 +19,12 @@ public record Admission(
     long batchId,
     BatchExtent extent,
     AcceptedRange range,
-    boolean isRepeat) {}
+    boolean isRepeat) {
+
+  /** Returns a time after the rows that are neither future nor invalid under every plan. */
+  long computeRowsEndMillis() {
+    boolean hasRows =
+        extent.minTimeMillis() <= extent.maxTimeMillis() || extent.maxTimeMillis() > 0;
+    return hasRows ? Math.min(extent.maxTimeMillis(), range.untilMillis()) + 1 : 0;
+  }
+}

@@ -3,6 +3,7 @@ package dev.ridethrough.core.gateway.ingest;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.plan.JobPlan;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -51,7 +52,8 @@ final class AdmissionTable {
     this.conditions = conditions;
   }
 
-  void admitBatch(BatchRequest request, BatchExtent extent, Callback<Admission> callback) {
+  void admitBatch(
+      JobPlan plan, BatchRequest request, BatchExtent extent, Callback<Admission> callback) {
     if (waitingCount + attempts.size() >= MAX_ATTEMPT_COUNT) {
       callback.handleFailure(
           new IngestRefusedException(
@@ -75,7 +77,7 @@ final class AdmissionTable {
                     || writer.getAppliedSequence() >= barrierSequence),
         () -> {
           waitingCount--;
-          callback.handleSuccess(createAdmission(request, extent));
+          callback.handleSuccess(createAdmission(plan, request, extent));
         },
         cause -> {
           waitingCount--;
@@ -115,7 +117,7 @@ final class AdmissionTable {
     for (Attempt attempt : attempts.values()) {
       drainedMillis = Math.min(drainedMillis, attempt.holdMillis);
     }
-    return job.getPlan().getLastWindowEnd(drainedMillis);
+    return reader.getState().getPlan().getLastWindowEnd(drainedMillis);
   }
 
   void checkSlowAttempts() {
@@ -141,7 +143,7 @@ final class AdmissionTable {
         && reader.getState().getWriters().isAdmitting(writer.getWriterId());
   }
 
-  private Admission createAdmission(BatchRequest request, BatchExtent extent) {
+  private Admission createAdmission(JobPlan plan, BatchRequest request, BatchExtent extent) {
     LedgerState state = reader.getState();
     Long batchId = request.batchId();
     AcceptedRange answer = batchId == null ? null : state.getBatches().findAnswer(batchId);
@@ -161,7 +163,7 @@ final class AdmissionTable {
     attempts.put(attemptId, new Attempt(request.producer(), holdMillis, nowMillis));
     return new Admission(
         job.getId(),
-        job.getPlan(),
+        plan,
         attemptId,
         request,
         batchId != null ? batchId : environment.random().nextLong(),

@@ -27,7 +27,9 @@ final class BatchAnswerer {
         batch.summary(),
         request.producer(),
         reusesSequence(request),
-        blocks);
+        blocks,
+        batch.admission().plan().getVersion(),
+        batch.admission().computeRowsEndMillis());
   }
 
   /**

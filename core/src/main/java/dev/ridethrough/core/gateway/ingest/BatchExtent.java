@@ -3,11 +3,16 @@ package dev.ridethrough.core.gateway.ingest;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.block.ValueRange;
 
-/** The smallest and largest event time of a batch's valid rows. Without any, the bounds cross. */
+/**
+ * The smallest and largest event time of a batch's valid rows. Without any, the bounds cross. The
+ * largest also covers the rows that would be valid after an update, so that no update applies to
+ * them and a repeat of the batch rejects them again.
+ */
 public record BatchExtent(long minTimeMillis, long maxTimeMillis) {
   public static BatchExtent fromRows(RowBatch rows) {
     ValueRange range = rows.computeEventTimeRange();
-    return new BatchExtent(range.minimum(), Math.max(0, range.maximum()));
+    return new BatchExtent(
+        range.minimum(), Math.max(rows.getMaxPlanRejectedTimeMillis(), range.maximum()));
   }
 
   boolean isWithin(AcceptedRange range) {

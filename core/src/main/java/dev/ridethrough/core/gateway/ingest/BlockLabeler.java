@@ -47,14 +47,11 @@ final class BlockLabeler {
   }
 
   private final long writerId;
-  private final long paneMillis;
-  private final PaneLayout panes;
+
   private final NavigableMap<Series, Map<Integer, Long>> blockCounts = new TreeMap<>();
 
-  BlockLabeler(long writerId, JobPlan plan) {
+  BlockLabeler(long writerId) {
     this.writerId = writerId;
-    paneMillis = plan.paneMillis();
-    panes = plan.createPaneLayout();
   }
 
   /**
@@ -63,11 +60,13 @@ final class BlockLabeler {
    *
    * @param closedMillis never less than in an earlier call
    */
-  List<LabeledBlock> labelBlocks(List<EncodedBlock> blocks, long closedMillis) {
+  List<LabeledBlock> labelBlocks(JobPlan plan, List<EncodedBlock> blocks, long closedMillis) {
     blockCounts.headMap(Series.createBoundary(closedMillis)).clear();
     if (blocks.isEmpty() || blocks.getFirst().paneStartMillis() < closedMillis) {
       return List.of();
     }
+    long paneMillis = plan.paneMillis();
+    PaneLayout panes = plan.createPaneLayout();
     long firstStartMillis = blocks.getFirst().paneStartMillis();
     long firstPane = firstStartMillis / paneMillis;
     long endPane = blocks.getLast().paneStartMillis() / paneMillis + 1;

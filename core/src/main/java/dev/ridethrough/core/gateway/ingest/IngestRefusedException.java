@@ -7,7 +7,9 @@ public final class IngestRefusedException extends RuntimeException {
   /** Whether a retry can succeed. */
   public enum Reason {
     JOB_NOT_FOUND,
-    OVERLOADED
+    OVERLOADED,
+    /** The batch must be parsed again, with the new plan. */
+    JOB_UPDATED
   }
 
   private final Reason reason;

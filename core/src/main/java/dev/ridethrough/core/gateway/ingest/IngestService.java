@@ -9,6 +9,8 @@ import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayDeque;
@@ -122,14 +124,26 @@ public final class IngestService implements Agent {
     ProducerHeaders headers = new ProducerHeaders(producerId, sequence, null);
     LedgerCommand command =
         new LedgerCommand.Commit(
-            null, AcceptedRange.ALL, TimeRanges.EMPTY, null, headers, false, new BlockRanges());
+            null,
+            AcceptedRange.ALL,
+            TimeRanges.EMPTY,
+            null,
+            headers,
+            false,
+            new BlockRanges(),
+            0,
+            0);
     findJob(jobId).ifPresent(job -> job.applyCommand(command, Callback.ignoreOutcome()));
   }
 
-  /** Fixes which rows of this attempt are late or future. */
+  /** Fixes which rows of this attempt, which was parsed with {@code plan}, are late or future. */
   public void admitBatch(
-      UUID jobId, BatchRequest request, BatchExtent extent, Callback<Admission> callback) {
-    callJob(jobId, callback, job -> job.admitBatch(request, extent, callback));
+      UUID jobId,
+      JobPlan plan,
+      BatchRequest request,
+      BatchExtent extent,
+      Callback<Admission> callback) {
+    callJob(jobId, callback, job -> job.admitBatch(plan, request, extent, callback));
   }
 
   /** Stores the batch, and reports the acknowledged rows once its commit is in the ledger. */
@@ -137,7 +151,10 @@ public final class IngestService implements Agent {
     callJob(batch.admission().jobId(), callback, job -> job.commitBatch(batch, callback));
   }
 
-  /** Checks the capacity and runs all steps on this thread. {@code rows} has all log columns. */
+  /**
+   * Checks the capacity and runs all steps on this thread. {@code rows} has the current plan's
+   * columns.
+   */
   public void ingestBatch(
       UUID jobId, BatchRequest request, RowBatch rows, Callback<IngestReply> callback) {
     Optional<String> refusal = registerRequest(jobId, request.producer(), rows.getRowCount() > 0);
@@ -156,7 +173,17 @@ public final class IngestService implements Agent {
                   callback::handleFailure));
         };
     BatchExtent extent = BatchExtent.fromRows(rows);
-    admitBatch(jobId, request, extent, Callback.of(admissionHandler, callback::handleFailure));
+    Callback<Admission> admissionCallback = Callback.of(admissionHandler, callback::handleFailure);
+    callJob(
+        jobId, callback, job -> job.admitBatch(getPlan(jobId), request, extent, admissionCallback));
+  }
+
+  /**
+   * Proposes {@code update}, and reports the job's version once that has changed. The new version
+   * may be another update's. After a failure the update may still take effect.
+   */
+  public void updatePlan(UUID jobId, JobUpdate update, Callback<Integer> callback) {
+    callJob(jobId, callback, job -> job.updatePlan(jobId, update, callback));
   }
 
   /** Closes the windows that end by {@code timeMillis} and by the clock, whoever holds them. */
@@ -215,6 +242,17 @@ public final class IngestService implements Agent {
 
   public Optional<ClosedInput> findClosedInput(UUID jobId) {
     return findJob(jobId).map(job -> job.getState().getClosedInput());
+  }
+
+  /** Returns whether the control topic has every update that this gateway's ledger state has. */
+  public boolean isPlanCurrent(UUID jobId) {
+    return findJob(jobId)
+        .filter(job -> job.getState().getPlan().getVersion() <= getPlan(jobId).getVersion())
+        .isPresent();
+  }
+
+  private JobPlan getPlan(UUID jobId) {
+    return Objects.requireNonNull(controlClient.getState().findJob(jobId)).getPlan();
   }
 
   private Optional<JobIngest> findJob(UUID jobId) {

@@ -68,7 +68,7 @@ final class InputUpgrade {
     this.job = job;
     long paneMillis = job.getPlan().paneMillis();
     codec = new InputRecordCodec(job.getPlan());
-    labeler = new BlockLabeler(environment.random().nextLong(), job.getPlan());
+    labeler = new BlockLabeler(environment.random().nextLong());
     long floorMillis = job.findInputFloorMillis();
     seriesBoundaries.add(floorMillis);
     if (populatedTimes.hasAny()) {

@@ -9,12 +9,15 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +48,7 @@ final class JobIngest implements LedgerReader.Listener {
   private final AppendGroup appendGroup;
   private final EntrySchedule schedule;
   private final Sealer sealer;
+  private final UpdatePublisher updatePublisher;
   private final SilentGateways silentGateways;
   private final BlockLabeler labeler;
   private final NoticeWriter notices;
@@ -68,16 +72,17 @@ final class JobIngest implements LedgerReader.Listener {
       NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers, JobState job) {
     this.environment = environment;
     jobName = job.getPlan().name();
-    reader = new LedgerReader(environment, job.getId(), job.getPlan(), this);
+    reader = new LedgerReader(environment, job.getId(), job.getSubmittedPlan(), this);
     writer = new LedgerWriter(environment, job.getId());
     conditions = new ConditionQueue(environment.clock());
     admissions = new AdmissionTable(environment, job, reader, writer, conditions);
     limiter = new AppendLimiter(conditions, job.getPlan().layout().logPartitionCount());
     appendGroup = new AppendGroup(environment.clock());
     schedule = new EntrySchedule(environment, writer, admissions);
+    updatePublisher = new UpdatePublisher(environment.clock(), controlClient, job, conditions);
     sealer = new Sealer(environment, controlClient, job, writer);
     silentGateways = new SilentGateways(environment.clock(), peers, job);
-    labeler = new BlockLabeler(writer.getWriterId(), job.getPlan());
+    labeler = new BlockLabeler(writer.getWriterId());
     notices = new NoticeWriter(environment, job.getId());
     maintenance = new InputMaintenance(environment, job, this::submitCommand);
     answerer = new BatchAnswerer(reader, conditions);
@@ -106,6 +111,7 @@ final class JobIngest implements LedgerReader.Listener {
     }
     if (isCaughtUp()) {
       bypassSilentGateways(gateways);
+      updatePublisher.publishIfDue(getState());
       sealer.sealIfDue(getState());
       notices.appendIfDue(getState(), false);
       workCount += maintenance.maintainInput(getState());
@@ -121,7 +127,7 @@ final class JobIngest implements LedgerReader.Listener {
   @Override
   public void handleEntry(
       LedgerRecord.Entry entry, long appendTimeMillis, long previousClosedMillis) {
-    writer.handleEntry(entry, appendTimeMillis, previousClosedMillis, getState().getManifests());
+    writer.handleEntry(entry, appendTimeMillis, previousClosedMillis, getState());
     schedule.handleEntry(entry);
     conditions.markChanged();
     silentGateways.recordEntry(entry.writerId());
@@ -191,8 +197,9 @@ final class JobIngest implements LedgerReader.Listener {
     writer.renewProducer(producerId);
   }
 
-  void admitBatch(BatchRequest request, BatchExtent extent, Callback<Admission> callback) {
-    admissions.admitBatch(request, extent, renewOnFailure(request, callback));
+  void admitBatch(
+      JobPlan plan, BatchRequest request, BatchExtent extent, Callback<Admission> callback) {
+    admissions.admitBatch(plan, request, extent, renewOnFailure(request, callback));
   }
 
   void commitBatch(PreparedBatch batch, Callback<AcceptedRange> requestCallback) {
@@ -247,7 +254,12 @@ final class JobIngest implements LedgerReader.Listener {
           submitCommand(
               commit,
               submission -> {
-                if (!submission.isTrimmed()) {
+                if (submission.isOutdated()) {
+                  callback.handleFailure(
+                      new IngestRefusedException(
+                          IngestRefusedException.Reason.JOB_UPDATED,
+                          "the job was updated while the request was in flight; send it again"));
+                } else if (!submission.isTrimmed()) {
                   notices.addCommit(blocks);
                   answerer.answerCommit(admission, commit, submission.getClosedMillis(), callback);
                 } else if (storeCount < MAX_STORE_COUNT) {
@@ -280,7 +292,7 @@ final class JobIngest implements LedgerReader.Listener {
       Consumer<Exception> failureHandler) {
     notices.appendIfDue(getState(), true);
     List<BlockLabeler.LabeledBlock> labeledBlocks =
-        labeler.labelBlocks(batch.blocks(), getState().getClosedMillis());
+        labeler.labelBlocks(batch.admission().plan(), batch.blocks(), getState().getClosedMillis());
     new BatchAppender(environment.log(), batch, labeledBlocks, mode, successHandler, failureHandler)
         .continueAppends();
   }
@@ -297,6 +309,14 @@ final class JobIngest implements LedgerReader.Listener {
               () -> callback.handleSuccess(getStatus()),
               callback::handleFailure);
         },
+        callback::handleFailure);
+  }
+
+  /** Proposes {@code update}, and completes once this gateway's job has a later version. */
+  void updatePlan(UUID jobId, JobUpdate update, Callback<Integer> callback) {
+    submitCommand(
+        new LedgerCommand.UpdatePlan(jobId, update),
+        _ -> updatePublisher.awaitVersion(getState().getPlan().getVersion(), callback),
         callback::handleFailure);
   }
 

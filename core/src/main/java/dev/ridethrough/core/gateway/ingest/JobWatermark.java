@@ -2,7 +2,6 @@ package dev.ridethrough.core.gateway.ingest;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
-import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +11,7 @@ final class JobWatermark {
   /** How close to the clock the watermark of a job with a long delay must come, beyond it. */
   private static final long LIVE_MARGIN_MILLIS = 30_000;
 
-  private final JobPlan plan;
+  private final PlanState planState;
   private final LedgerTime time;
   private final ProducerTable producers;
   private final long delayMillis;
@@ -22,12 +21,12 @@ final class JobWatermark {
   private long forcedMillis;
   private boolean isLive;
 
-  JobWatermark(JobPlan plan, LedgerTime time, ProducerTable producers) {
-    this.plan = plan;
+  JobWatermark(PlanState planState, LedgerTime time, ProducerTable producers) {
+    this.planState = planState;
     this.time = time;
     this.producers = producers;
     this.progress = new EventTimeProgress(time);
-    this.delayMillis = plan.source().watermarkDelayMillis();
+    this.delayMillis = planState.getPlan().source().watermarkDelayMillis();
   }
 
   void readFrom(ByteReader reader, int formatVersion) {
@@ -64,7 +63,8 @@ final class JobWatermark {
   /** Applies the transitions that the passage of time causes in a backfill. */
   void updateMode(long clockMillis) {
     if (isAwaitingCorroboration()
-        && time.getActiveMillis() - recordActiveMillis >= plan.source().producerTimeoutMillis()) {
+        && time.getActiveMillis() - recordActiveMillis
+            >= planState.getPlan().source().producerTimeoutMillis()) {
       progress.getTracker().acceptLeadingTime();
     }
     progress.updateConfirmedTime();
@@ -97,9 +97,10 @@ final class JobWatermark {
     long leadingMillis = progress.getTracker().getLeadingMillis();
     return !isLive
         && leadingMillis - reachedMillis
-            <= plan.getLongestWindowMillis() + EventTimeSummary.CLOCK_TOLERANCE_MILLIS
-        && plan.getLastWindowEnd(leadingMillis - delayMillis)
-            > plan.getLastWindowEnd(reachedMillis - delayMillis);
+            <= planState.getPlan().getLongestWindowMillis()
+                + EventTimeSummary.CLOCK_TOLERANCE_MILLIS
+        && planState.getPlan().getLastWindowEnd(leadingMillis - delayMillis)
+            > planState.getPlan().getLastWindowEnd(reachedMillis - delayMillis);
   }
 
   long computeWatermark(long clockMillis) {
@@ -116,12 +117,12 @@ final class JobWatermark {
     ProducerState holder = producers.getHolder();
     return holder != null && holder.getWatermarkMillis() == holdMillis
         ? holder.getId()
-        : Objects.requireNonNull(plan.source().kafka()).formatProducerId();
+        : Objects.requireNonNull(planState.getPlan().source().kafka()).formatProducerId();
   }
 
   /** Returns null for a job without a Kafka source. */
   @Nullable SourceStatus findSourceStatus(long clockMillis) {
-    KafkaEndpoint endpoint = plan.source().kafka();
+    KafkaEndpoint endpoint = planState.getPlan().source().kafka();
     return endpoint == null
         ? null
         : source.createStatus(
@@ -131,7 +132,9 @@ final class JobWatermark {
   /** The Kafka source never times out, because its messages remain readable. */
   private long getHoldMillis() {
     long sourceMillis =
-        plan.source().kafka() == null ? Long.MAX_VALUE : source.getCheckpoint().watermarkMillis();
+        planState.getPlan().source().kafka() == null
+            ? Long.MAX_VALUE
+            : source.getCheckpoint().watermarkMillis();
     ProducerState holder = producers.getHolder();
     return holder == null ? sourceMillis : Math.min(sourceMillis, holder.getWatermarkMillis());
   }
@@ -155,7 +158,7 @@ final class JobWatermark {
     long arrivalMillis = tracker.getLeadingArrivalMillis();
     long waitMillis =
         isLeadingWindowDue(arrivalMillis)
-            ? plan.source().producerTimeoutMillis()
+            ? planState.getPlan().source().producerTimeoutMillis()
             : EventTimeProgress.CONFIRMATION_DELAY_MILLIS;
     return tracker.getReachedMillis() == 0
         && tracker.arrivedWithin(EventTimeSummary.CLOCK_TOLERANCE_MILLIS)
@@ -164,7 +167,7 @@ final class JobWatermark {
   }
 
   private boolean isLeadingWindowDue(long clockMillis) {
-    return plan.getLastWindowEnd(clockMillis - delayMillis)
+    return planState.getPlan().getLastWindowEnd(clockMillis - delayMillis)
         > progress.getTracker().getLeadingMillis();
   }
 }

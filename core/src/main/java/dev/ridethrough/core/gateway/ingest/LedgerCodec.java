@@ -16,7 +16,9 @@ import dev.ridethrough.core.gateway.ingest.LedgerCommand.SetEndpointError;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.UpdateSource;
 import dev.ridethrough.core.gateway.ingest.LedgerRecord.Entry;
 import dev.ridethrough.core.gateway.ingest.LedgerRecord.Snapshot;
+import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.time.TimeRanges;
+import java.util.UUID;
 
 /** The stored form of a ledger record: a version, a tag, then the fields in declaration order. */
 final class LedgerCodec {
@@ -36,6 +38,11 @@ final class LedgerCodec {
   private static final int RELEASE_PANES_TAG = 16;
   private static final int ADOPT_BLOCKS_TAG = 17;
   private static final int REPORT_OFFSETS_TAG = 18;
+
+  private static final int UPDATE_PLAN_TAG = 40;
+
+  /** Precedes the plan version and the end of the rows, and then the fields of COMMIT_TAG. */
+  private static final int VERSIONED_COMMIT_TAG = 41;
 
   private LedgerCodec() {}
 
@@ -102,8 +109,16 @@ final class LedgerCodec {
 
   private static void writeCommand(ByteWriter writer, LedgerCommand command) {
     switch (command) {
+      case LedgerCommand.UpdatePlan(UUID jobId, JobUpdate update) ->
+          writer.writeByte(UPDATE_PLAN_TAG).writeUuid(jobId).writeBytes(update.encodeUpdate());
       case Commit commit -> {
-        writer.writeByte(COMMIT_TAG).writeOptional(commit.batchId(), writer::writeLong);
+        if (commit.planVersion() == 0 && commit.rowsEndMillis() == 0) {
+          writer.writeByte(COMMIT_TAG);
+        } else {
+          writer.writeByte(VERSIONED_COMMIT_TAG).writeVarLong(commit.planVersion());
+          writer.writeVarLong(commit.rowsEndMillis());
+        }
+        writer.writeOptional(commit.batchId(), writer::writeLong);
         commit.range().writeTo(writer);
         commit.storedPanes().writeTo(writer);
         writer.writeOptional(commit.summary(), summary -> summary.writeTo(writer));
@@ -149,15 +164,12 @@ final class LedgerCodec {
   private static LedgerCommand readCommand(ByteReader reader, int version) {
     int tag = reader.readByte();
     return switch (tag) {
-      case COMMIT_TAG ->
-          new Commit(
-              reader.readOptional(reader::readLong),
-              AcceptedRange.readFrom(reader),
-              TimeRanges.readFrom(reader),
-              reader.readOptional(() -> EventTimeSummary.readFrom(reader)),
-              reader.readOptional(() -> ProducerHeaders.readFrom(reader)),
-              reader.readBoolean(),
-              version == 1 ? new BlockRanges() : BlockRanges.readFrom(reader));
+      case COMMIT_TAG -> readCommit(reader, version, 0, 0);
+      case VERSIONED_COMMIT_TAG ->
+          readCommit(reader, version, reader.readVarInt(), reader.readVarLong());
+      case UPDATE_PLAN_TAG ->
+          new LedgerCommand.UpdatePlan(
+              reader.readUuid(), JobUpdate.decodeUpdate(reader.readBytes()));
       case REPORT_OFFSETS_TAG ->
           new LedgerCommand.ReportOffsets(
               reader.readVarLong(), reader.readVarLong(), reader.readList(reader::readVarLong));
@@ -178,5 +190,19 @@ final class LedgerCodec {
       case UPDATE_SOURCE_TAG -> new UpdateSource(SourceCheckpoint.readFrom(reader, version));
       default -> throw new FormatException("ledger command has unknown tag=" + tag);
     };
+  }
+
+  private static Commit readCommit(
+      ByteReader reader, int version, int planVersion, long rowsEndMillis) {
+    return new Commit(
+        reader.readOptional(reader::readLong),
+        AcceptedRange.readFrom(reader),
+        TimeRanges.readFrom(reader),
+        reader.readOptional(() -> EventTimeSummary.readFrom(reader)),
+        reader.readOptional(() -> ProducerHeaders.readFrom(reader)),
+        reader.readBoolean(),
+        version == 1 ? new BlockRanges() : BlockRanges.readFrom(reader),
+        planVersion,
+        rowsEndMillis);
   }
 }

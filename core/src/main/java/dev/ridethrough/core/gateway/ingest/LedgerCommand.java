@@ -1,7 +1,9 @@
 package dev.ridethrough.core.gateway.ingest;
 
+import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** One change that a {@link LedgerRecord.Entry} proposes. */
@@ -14,6 +16,8 @@ sealed interface LedgerCommand {
    * @param storedPanes a superset of the panes that this attempt stored, with the same start
    * @param reusesSequence whether the producer had used the sequence for another batch
    * @param blocks the blocks that this attempt stored
+   * @param planVersion the version with which this attempt was parsed and encoded
+   * @param rowsEndMillis follows the rows whose validity or blocks depend on that version
    */
   record Commit(
       @Nullable Long batchId,
@@ -22,8 +26,11 @@ sealed interface LedgerCommand {
       @Nullable EventTimeSummary summary,
       @Nullable ProducerHeaders producer,
       boolean reusesSequence,
-      BlockRanges blocks)
+      BlockRanges blocks,
+      int planVersion,
+      long rowsEndMillis)
       implements LedgerCommand {
+
     /** Returns the rows that are acknowledged if panes before {@code closedMillis} have closed. */
     AcceptedRange computeAcceptedRange(long closedMillis) {
       return storedBefore(closedMillis)
@@ -73,4 +80,7 @@ sealed interface LedgerCommand {
   record SetEndpointError(EndpointRole role, @Nullable String message) implements LedgerCommand {}
 
   record UpdateSource(SourceCheckpoint checkpoint) implements LedgerCommand {}
+
+  /** Replaces the job's plan, unless another update of the same version came first. */
+  record UpdatePlan(UUID jobId, JobUpdate update) implements LedgerCommand {}
 }

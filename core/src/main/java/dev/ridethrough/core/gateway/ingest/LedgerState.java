@@ -29,7 +29,7 @@ final class LedgerState {
   /** After a longer interval without entries, producers need time to find a gateway again. */
   private static final long OUTAGE_MILLIS = 5_000;
 
-  private final JobPlan plan;
+  private final PlanState planState;
   private final LedgerTime time = new LedgerTime();
   private final BatchTable batches = new BatchTable();
   private final WriterTable writers = new WriterTable(time);
@@ -44,9 +44,9 @@ final class LedgerState {
   private final @Nullable String[] endpointErrors = new String[EndpointRole.values().length];
 
   LedgerState(JobPlan plan) {
-    this.plan = plan;
+    planState = new PlanState(plan);
     producers = new ProducerTable(plan.source(), time);
-    watermark = new JobWatermark(plan, time, producers);
+    watermark = new JobWatermark(planState, time, producers);
     manifests = new ManifestTable(plan.layout().logPartitionCount());
   }
 
@@ -69,6 +69,9 @@ final class LedgerState {
     }
     Arrays.setAll(state.endpointErrors, _ -> reader.readOptional(reader::readString));
     state.closingMillis = reader.readVarLong();
+    if (reader.getRemainingBytes() > 0) {
+      state.planState.readFrom(reader);
+    }
     state.producers.updateHolder(state.closingMillis);
     return state;
   }
@@ -85,7 +88,8 @@ final class LedgerState {
     for (String error : endpointErrors) {
       writer.writeOptional(error, writer::writeString);
     }
-    return writer.writeVarLong(closingMillis).toByteArray();
+    planState.writeTo(writer.writeVarLong(closingMillis));
+    return writer.toByteArray();
   }
 
   /**
@@ -114,7 +118,7 @@ final class LedgerState {
     closingMillis = computeClosingMillis(clockMillis);
 
     long drainedMillis = writers.applyEntry(entry, previousClosingMillis, closingMillis);
-    long closableMillis = plan.getLastWindowEnd(drainedMillis);
+    long closableMillis = getPlan().getLastWindowEnd(drainedMillis);
     if (closableMillis > getClosedMillis()) {
       manifests.addClose(getClosedMillis(), closableMillis);
       closedInput = closedInput.addClose(new Seal(closableMillis, appendTimeMillis));
@@ -124,7 +128,8 @@ final class LedgerState {
 
   /** Returns the closing time that an empty entry would set at {@code clockMillis}. */
   long computeClosingMillis(long clockMillis) {
-    return Math.max(closingMillis, plan.getLastWindowEnd(watermark.computeWatermark(clockMillis)));
+    return Math.max(
+        closingMillis, getPlan().getLastWindowEnd(watermark.computeWatermark(clockMillis)));
   }
 
   /** Returns whether a timeout is running, so that the active time must keep advancing. */
@@ -139,6 +144,15 @@ final class LedgerState {
 
   boolean isLiveModeDue(long clockMillis) {
     return watermark.isLiveModeDue(clockMillis);
+  }
+
+  /** Returns the version in force, which the control topic may not have yet. */
+  JobPlan getPlan() {
+    return planState.getPlan();
+  }
+
+  PlanState getPlanState() {
+    return planState;
   }
 
   long getClosingMillis() {
@@ -195,6 +209,7 @@ final class LedgerState {
   private void applyCommand(LedgerCommand command, long clockMillis) {
     switch (command) {
       case Commit commit -> applyCommit(commit);
+      case LedgerCommand.UpdatePlan update -> planState.applyUpdate(update, this, clockMillis);
       case LedgerCommand.ReportOffsets report ->
           manifests.setReachedOffsets(report, getClosedMillis());
       case LedgerCommand.ReleasePanes(long timeMillis) ->
@@ -223,7 +238,7 @@ final class LedgerState {
       case ForceClose(long timeMillis) -> {
         long forcedMillis = Math.clamp(timeMillis, 0, Math.max(0, clockMillis));
         watermark.forceWatermark(forcedMillis);
-        closingMillis = Math.max(closingMillis, plan.getLastWindowEnd(forcedMillis));
+        closingMillis = Math.max(closingMillis, getPlan().getLastWindowEnd(forcedMillis));
       }
       case RemoveWriter(long writerId) -> {
         // The producers that were using the gateway need time to find another.
@@ -238,16 +253,18 @@ final class LedgerState {
   }
 
   /**
-   * A commit that lost the race with a close or a trim has no effect, except in format version 1.
+   * A commit that lost the race with a close, a trim or an update has no effect, except in format
+   * version 1.
    */
   private void applyCommit(Commit commit) {
     if (formatVersion > 1
         && (commit.storedBefore(getClosedMillis()) || manifests.isTrimmed(commit.blocks()))) {
       return;
     }
-    if (!watermark.getSource().acceptCommit(commit.batchId())) {
+    if (planState.isOutdated(commit) || !watermark.getSource().acceptCommit(commit.batchId())) {
       return;
     }
+    planState.addCommit(commit);
     manifests.addBlocks(commit.blocks());
     if (commit.batchId() != null) {
       AcceptedRange range = commit.computeAcceptedRange(getClosedMillis());
@@ -261,7 +278,7 @@ final class LedgerState {
     if (headers != null) {
       ProducerState producer = producers.registerProducer(headers.id(), closingMillis);
       if (producer != null) {
-        producer.applyCommit(headers, commit, plan.source(), time);
+        producer.applyCommit(headers, commit, getPlan().source(), time);
       }
     }
   }

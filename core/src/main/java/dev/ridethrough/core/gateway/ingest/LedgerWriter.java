@@ -37,6 +37,7 @@ final class LedgerWriter {
     private boolean isApplied;
     private long closedMillis;
     private boolean isTrimmed;
+    private boolean isOutdated;
 
     private Submission(LedgerCommand command) {
       this.command = command;
@@ -49,6 +50,11 @@ final class LedgerWriter {
     /** Returns whether the command is a commit that had no effect because of a trim. */
     boolean isTrimmed() {
       return isTrimmed;
+    }
+
+    /** Returns whether the command is a commit that had no effect because of an update. */
+    boolean isOutdated() {
+      return isOutdated;
     }
 
     /** Returns the closed time at the point where the state machine applied the command. */
@@ -179,7 +185,7 @@ final class LedgerWriter {
       LedgerRecord.Entry entry,
       long appendTimeMillis,
       long previousClosedMillis,
-      ManifestTable manifests) {
+      LedgerState state) {
     SentEntry sent = unappliedEntry;
     if (sent == null || entry.writerId() != getWriterId() || entry.sequence() != sent.sequence) {
       return;
@@ -193,7 +199,10 @@ final class LedgerWriter {
       submission.closedMillis = previousClosedMillis;
       submission.isTrimmed =
           submission.command instanceof LedgerCommand.Commit commit
-              && manifests.isTrimmed(commit.blocks());
+              && state.getManifests().isTrimmed(commit.blocks());
+      submission.isOutdated =
+          submission.command instanceof LedgerCommand.Commit commit
+              && state.getPlanState().isOutdated(commit);
     }
   }
 

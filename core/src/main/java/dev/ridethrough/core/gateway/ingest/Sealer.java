@@ -139,6 +139,7 @@ final class Sealer {
     hasFailedAppend = false;
     unfinishedAppendCount =
         appendManifests(
+            state,
             manifests,
             index ->
                 Callback.of(
@@ -180,17 +181,20 @@ final class Sealer {
       Seal seal =
           new Seal(range.endMillis(), state.getClosedInput().getClosedAtMillis(range.endMillis()));
       appendManifests(
+          state,
           state.getManifests().createManifests(range.startMillis(), seal),
           _ -> Callback.ignoreOutcome());
     }
   }
 
   /** Returns the number of appends. {@code manifests} is indexed by log partition. */
-  private int appendManifests(List<Manifest> manifests, IntFunction<Callback<Long>> callbacks) {
+  private int appendManifests(
+      LedgerState state, List<Manifest> manifests, IntFunction<Callback<Long>> callbacks) {
     int appendCount = 0;
     for (int index = 0; index < manifests.size(); index++) {
 
-      for (Manifest part : manifests.get(index).splitBySize()) {
+      Manifest manifest = manifests.get(index).withPlanVersion(state.getPlan().getVersion());
+      for (Manifest part : manifest.splitBySize()) {
         appendCount++;
         environment
             .log()

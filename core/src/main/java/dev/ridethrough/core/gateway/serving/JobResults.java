@@ -33,9 +33,6 @@ final class JobResults {
 
   private static final long STREAM_BARRIER_INTERVAL_MILLIS = 1_000;
 
-  /** How often reads expire old results within one retention period. */
-  private static final int EXPIRIES_PER_RETENTION = 100;
-
   /** A version, its offsets and its entries in two trees. */
   private static final long WINDOW_INDEX_BYTES = 256;
 
@@ -45,7 +42,7 @@ final class JobResults {
       Subscription subscription, long deadlineMillis, Callback<Subscription.Batch> callback) {}
 
   private final NodeEnvironment environment;
-  private final JobPlan plan;
+
   private final LogPartition partition;
   private final FragmentStore fragmentStore;
   private final ResultReader reader;
@@ -56,6 +53,7 @@ final class JobResults {
   /** Polls for which the index had nothing at {@code polledNextOffset}, by deadline. */
   private final Queue<Poll> waitingPolls = new ArrayDeque<>();
 
+  private JobPlan plan;
   private long polledNextOffset;
   private long streamedUntilMillis = Long.MIN_VALUE;
 
@@ -65,14 +63,7 @@ final class JobResults {
     this.partition = Topics.getResults(jobId);
     this.fragmentStore = fragmentStore;
     this.reader = new ResultReader(environment, partition, plan, fragmentStore);
-    this.barrier =
-        new ReadBarrier(
-            environment,
-            partition,
-            new ResultRecordCodec(plan),
-            Math.min(
-                IDLE_BARRIER_INTERVAL_MILLIS,
-                plan.resultRetentionMillis() / EXPIRIES_PER_RETENTION));
+    this.barrier = new ReadBarrier(environment, partition, plan);
     this.indexMemory =
         environment
             .memory()
@@ -93,6 +84,12 @@ final class JobResults {
 
   JobPlan getPlan() {
     return plan;
+  }
+
+  void applyPlan(JobPlan updatedPlan) {
+    plan = updatedPlan;
+    barrier.applyPlan(plan);
+    reader.setRetentionMillis(plan.resultRetentionMillis());
   }
 
   ReadBarrier getBarrier() {

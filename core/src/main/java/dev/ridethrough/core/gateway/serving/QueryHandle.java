@@ -7,16 +7,23 @@ import java.util.UUID;
 
 /** One query of one submission of a job. A later job of the same name has another ID. */
 public record QueryHandle(UUID jobId, JobPlan plan, int queryIndex) {
-  /** Throws a {@link ServingException} if the job has no query named {@code queryName}. */
+  /**
+   * Throws a {@link ServingException} if the job has no query named {@code queryName}. A removed
+   * query is found until its name is used again.
+   */
   public static QueryHandle findQuery(UUID jobId, JobPlan plan, String queryName) {
-    List<String> queryNames = plan.queries().stream().map(QueryPlan::name).toList();
-    if (!queryNames.contains(queryName)) {
+    int queryIndex = plan.findQueryIndex(queryName);
+    if (queryIndex < 0) {
+      List<String> queryNames =
+          plan.listCurrentQueryIndexes().stream()
+              .map(index -> plan.queries().get(index).name())
+              .toList();
       throw new ServingException(
           ServingException.Kind.NOT_FOUND,
           "job=%s has no query=%s; its queries are %s"
               .formatted(plan.name(), queryName, queryNames));
     }
-    return new QueryHandle(jobId, plan, queryNames.indexOf(queryName));
+    return new QueryHandle(jobId, plan, queryIndex);
   }
 
   public QueryPlan getQuery() {

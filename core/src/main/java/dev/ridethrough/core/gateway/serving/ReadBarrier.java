@@ -4,6 +4,7 @@ import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.plan.JobPlan;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SortedMap;
@@ -21,6 +22,11 @@ final class ReadBarrier {
 
   private static final long FAILURE_BACKOFF_MILLIS = 100;
 
+  /** How often reads expire old results within one retention period. */
+  private static final int EXPIRIES_PER_RETENTION = 100;
+
+  private static final long MAX_MARKER_INTERVAL_MILLIS = 60_000;
+
   /** Served by attempt number {@code firstAttempt} or a later one. */
   private record Waiter(long firstAttempt, long deadlineMillis, Callback<Long> callback) {}
 
@@ -28,10 +34,11 @@ final class ReadBarrier {
 
   private final NodeEnvironment environment;
   private final LogPartition partition;
-  private final ResultRecordCodec codec;
+
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private final SortedMap<Long, DurableAttempt> attemptsByOffset = new TreeMap<>();
-  private final long markerIntervalMillis;
+  private JobPlan plan;
+  private int markedPlanVersion;
   private long nextMarkerMillis = Long.MIN_VALUE;
   private long nextAttempt;
   private long nextSendMillis = Long.MIN_VALUE;
@@ -39,17 +46,17 @@ final class ReadBarrier {
   private long provenAtMillis;
 
   /** Only a barrier record expires results, so one attempt in each interval appends one. */
-  ReadBarrier(
-      NodeEnvironment environment,
-      LogPartition partition,
-      ResultRecordCodec codec,
-      long markerIntervalMillis) {
-    this.markerIntervalMillis = markerIntervalMillis;
+  ReadBarrier(NodeEnvironment environment, LogPartition partition, JobPlan plan) {
     this.environment = environment;
     this.partition = partition;
-    this.codec = codec;
+    this.plan = plan;
     this.lastSendMillis = environment.clock().getMonotonicMillis();
     this.provenAtMillis = lastSendMillis;
+  }
+
+  /** Makes the next attempt append a barrier record, which carries the plan's retention. */
+  void applyPlan(JobPlan updatedPlan) {
+    plan = updatedPlan;
   }
 
   /** Reports the index's last offset once the index is current. */
@@ -101,7 +108,10 @@ final class ReadBarrier {
   }
 
   private void startAttempt(long nowMillis) {
-    boolean isMarkerDue = nowMillis >= nextMarkerMillis;
+    int planVersion = plan.getVersion();
+    boolean isMarkerDue = nowMillis >= nextMarkerMillis || markedPlanVersion < planVersion;
+    long markerIntervalMillis =
+        Math.min(MAX_MARKER_INTERVAL_MILLIS, plan.resultRetentionMillis() / EXPIRIES_PER_RETENTION);
     long attempt = nextAttempt++;
     lastSendMillis = nowMillis;
     nextSendMillis = nowMillis + RESEND_MILLIS;
@@ -111,11 +121,12 @@ final class ReadBarrier {
             offset -> {
               attemptsByOffset.put(offset, new DurableAttempt(attempt, nowMillis));
               nextMarkerMillis = isMarkerDue ? nowMillis + markerIntervalMillis : nextMarkerMillis;
+              markedPlanVersion = Math.max(markedPlanVersion, planVersion);
               nextSendMillis = Long.MIN_VALUE;
             },
             _ ->
                 nextSendMillis = Math.min(nextSendMillis, lastSendMillis + FAILURE_BACKOFF_MILLIS));
-    byte[] marker = codec.encodeBarrier(epochMillis);
+    byte[] marker = new ResultRecordCodec(plan).encodeBarrier(epochMillis);
     if (isMarkerDue) {
       environment
           .log()

@@ -3,12 +3,14 @@ package dev.ridethrough.core.gateway.serving;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.JobPlan;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a job's results topic after a prefix of its records. It is a function of that prefix
@@ -23,20 +25,21 @@ final class ResultIndex {
 
   private static final int SNAPSHOT_VERSION = 1;
 
-  private final long retentionMillis;
   private final List<QueryIndex> queries;
+  private ResultRecord.Retention retention;
   private long nextOffset;
 
   /** Never decreases, so that a broker whose clock is behind cannot shorten the retention. */
   private long maxAppendTimeMillis;
 
+  /** {@code plan} is the submitted version. Only the records tell the index of updates. */
   ResultIndex(JobPlan plan) {
     this(plan, Stream.generate(QueryIndex::new).limit(plan.queries().size()).toList());
   }
 
   private ResultIndex(JobPlan plan, List<QueryIndex> queries) {
-    this.retentionMillis = plan.resultRetentionMillis();
-    this.queries = queries;
+    this.retention = ResultRecord.Retention.fromPlan(plan);
+    this.queries = new ArrayList<>(queries);
   }
 
   static ResultIndex decodeSnapshot(JobPlan plan, byte[] snapshot) {
@@ -46,6 +49,7 @@ final class ResultIndex {
         new ResultIndex(plan, reader.readList(() -> QueryIndex.readFrom(reader)));
     resultIndex.nextOffset = reader.readVarLong();
     resultIndex.maxAppendTimeMillis = reader.readVarLong();
+    resultIndex.applyRetention(ResultRecord.Retention.readFrom(reader));
     return resultIndex;
   }
 
@@ -55,10 +59,12 @@ final class ResultIndex {
         queries.stream().map(QueryIndex::captureState).toList();
     long capturedOffset = nextOffset;
     long capturedTimeMillis = maxAppendTimeMillis;
+    ResultRecord.Retention capturedRetention = retention;
     return () -> {
       ByteWriter writer = new ByteWriter().writeByte(SNAPSHOT_VERSION);
       writer.writeList(queryWriters, queryWriter -> queryWriter.accept(writer));
-      return writer.writeVarLong(capturedOffset).writeVarLong(capturedTimeMillis).toByteArray();
+      writer.writeVarLong(capturedOffset).writeVarLong(capturedTimeMillis);
+      return capturedRetention.writeTo(writer).toByteArray();
     };
   }
 
@@ -70,8 +76,9 @@ final class ResultIndex {
     return nextOffset;
   }
 
+  /** Returns a temporary empty index for an added query that no record has named yet. */
   QueryIndex getQuery(int queryIndex) {
-    return queries.get(queryIndex);
+    return queryIndex < queries.size() ? queries.get(queryIndex) : new QueryIndex();
   }
 
   /** Returns the offset before which a reader that has this state's snapshot needs no record. */
@@ -88,7 +95,7 @@ final class ResultIndex {
     maxAppendTimeMillis = Math.max(maxAppendTimeMillis, appendTimeMillis);
     switch (record) {
       case ResultRecord.Candidate candidate -> {
-        getQuery(candidate.queryIndex()).applyCandidate(offset, maxAppendTimeMillis, candidate);
+        openQuery(candidate.queryIndex()).applyCandidate(offset, maxAppendTimeMillis, candidate);
         int excessCount = countWindows() - MAX_WINDOW_COUNT;
         if (excessCount > 0) {
           Collections.max(queries, Comparator.comparingInt(QueryIndex::getWindowCount))
@@ -96,16 +103,30 @@ final class ResultIndex {
         }
       }
       case ResultRecord.Progress(var finishedEnds) -> {
-        for (int queryIndex = 0; queryIndex < queries.size(); queryIndex++) {
-          getQuery(queryIndex)
+        for (int queryIndex = 0; queryIndex < finishedEnds.size(); queryIndex++) {
+          openQuery(queryIndex)
               .applyProgress(offset, maxAppendTimeMillis, finishedEnds.get(queryIndex));
         }
       }
-      case ResultRecord.Barrier(long writerTimeMillis) -> {
-        long cutoffMillis = Math.min(appendTimeMillis, writerTimeMillis) - retentionMillis;
+      case ResultRecord.Barrier(long writerTimeMillis, var writerRetention) -> {
+        applyRetention(writerRetention);
+        long cutoffMillis = Math.min(appendTimeMillis, writerTimeMillis) - retention.millis();
         queries.forEach(query -> query.expireVersions(cutoffMillis, MAX_EXPIRED_COUNT_PER_BARRIER));
       }
       case ResultRecord.Snapshot _ -> {}
+    }
+  }
+
+  private QueryIndex openQuery(int queryIndex) {
+    while (queries.size() <= queryIndex) {
+      queries.add(new QueryIndex());
+    }
+    return queries.get(queryIndex);
+  }
+
+  private void applyRetention(ResultRecord.@Nullable Retention other) {
+    if (other != null && other.planVersion() > retention.planVersion()) {
+      retention = other;
     }
   }
 }

@@ -42,6 +42,10 @@ final class ResultReader implements StateMachine<ResultIndex> {
     return resultIndex;
   }
 
+  void setRetentionMillis(long retentionMillis) {
+    snapshotSchedule.setRetentionMillis(retentionMillis);
+  }
+
   int doWork() {
     return follower.applyRecords(MAX_RECORDS_PER_CYCLE);
   }

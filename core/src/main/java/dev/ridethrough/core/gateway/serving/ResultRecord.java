@@ -1,8 +1,12 @@
 package dev.ridethrough.core.gateway.serving;
 
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A decoded record of a job's results topic. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -36,5 +40,24 @@ sealed interface ResultRecord {
    * Its offset tells the writer how far it must read to be current. It also expires the results
    * that are past their retention by both the writer's clock and the broker's.
    */
-  record Barrier(long writerTimeMillis) implements ResultRecord {}
+  record Barrier(long writerTimeMillis, @Nullable Retention retention) implements ResultRecord {}
+
+  /** The retention of an updated job. That of the highest version in the topic applies. */
+  record Retention(int planVersion, long millis) {
+    /** Reads the optional last field of a record. */
+    static @Nullable Retention readFrom(ByteReader reader) {
+      return reader.getRemainingBytes() == 0
+          ? null
+          : new Retention(reader.readVarInt(), reader.readVarLong());
+    }
+
+    static Retention fromPlan(JobPlan plan) {
+      return new Retention(plan.getVersion(), plan.resultRetentionMillis());
+    }
+
+    /** Writes nothing for the submitted version. */
+    ByteWriter writeTo(ByteWriter writer) {
+      return planVersion == 0 ? writer : writer.writeVarLong(planVersion).writeVarLong(millis);
+    }
+  }
 }

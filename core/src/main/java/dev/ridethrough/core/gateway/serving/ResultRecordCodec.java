@@ -23,10 +23,15 @@ public final class ResultRecordCodec {
   private static final int BARRIER = 3;
   private static final int MAX_FRAGMENT_BYTES = Log.MAX_RECORD_BYTES / 2;
 
+  /** More than the size limit of a plan allows. A reader may not know an added query yet. */
+  private static final int MAX_QUERY_COUNT = 4_096;
+
   private final int queryCount;
+  private final ResultRecord.Retention retention;
 
   public ResultRecordCodec(JobPlan plan) {
     this.queryCount = plan.queries().size();
+    this.retention = ResultRecord.Retention.fromPlan(plan);
   }
 
   /**
@@ -83,7 +88,9 @@ public final class ResultRecordCodec {
   }
 
   byte[] encodeBarrier(long writerTimeMillis) {
-    return startRecord(BARRIER).writeSignedVarLong(writerTimeMillis).toByteArray();
+    return retention
+        .writeTo(startRecord(BARRIER).writeSignedVarLong(writerTimeMillis))
+        .toByteArray();
   }
 
   ResultRecord decodeRecord(byte[] bytes) {
@@ -94,16 +101,19 @@ public final class ResultRecordCodec {
       case CANDIDATE -> readCandidate(reader);
       case PROGRESS -> readProgress(reader);
       case SNAPSHOT -> new ResultRecord.Snapshot(reader.readVarLong(), readFragment(reader));
-      case BARRIER -> new ResultRecord.Barrier(reader.readSignedVarLong());
+      case BARRIER ->
+          new ResultRecord.Barrier(
+              reader.readSignedVarLong(), ResultRecord.Retention.readFrom(reader));
       default -> throw new FormatException("result record has unknown kind=" + kind);
     };
   }
 
   private ResultRecord readCandidate(ByteReader reader) {
     int queryIndex = reader.readVarInt();
-    if (queryIndex >= queryCount) {
+    if (queryIndex >= MAX_QUERY_COUNT) {
       throw new FormatException(
-          "candidate has queryIndex=%d, but queryCount=%d".formatted(queryIndex, queryCount));
+          "candidate has queryIndex=%d, expected less than %d"
+              .formatted(queryIndex, MAX_QUERY_COUNT));
     }
     return new ResultRecord.Candidate(
         queryIndex,
@@ -117,7 +127,7 @@ public final class ResultRecordCodec {
 
   private ResultRecord readProgress(ByteReader reader) {
     List<TimeRanges> finishedEnds = new ArrayList<>();
-    for (int queryIndex = 0; queryIndex < queryCount; queryIndex++) {
+    while (reader.getRemainingBytes() > 0) {
       finishedEnds.add(TimeRanges.readFrom(reader));
     }
     return new ResultRecord.Progress(finishedEnds);

@@ -8,6 +8,7 @@ import dev.ridethrough.core.plan.JobPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -51,11 +52,16 @@ public final class ResultService implements Agent {
     this.fragmentStore = new FragmentStore(environment);
   }
 
-  /** Starts to apply the job's results topic. */
+  /** Starts to apply the job's results topic. {@code plan} is the submitted version. */
   public void openJob(UUID jobId, JobPlan plan) {
     JobResults job = new JobResults(environment, jobId, plan, fragmentStore);
     jobs.put(jobId, job);
     publishers.put(jobId, new UnavailablePublisher(environment, jobId, job));
+  }
+
+  /** Gives an open job its current plan. */
+  public void applyPlan(UUID jobId, JobPlan plan) {
+    Objects.requireNonNull(jobs.get(jobId)).applyPlan(plan);
   }
 
   /** Fails the job's pending reads, and ends its streams. */

@@ -1,5 +1,7 @@
 package dev.ridethrough.core.gateway.serving;
 
+import dev.ridethrough.core.plan.JobPlan;
+
 /** Why a gateway refuses a request. The message is written for the client. */
 public final class ServingException extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -10,7 +12,7 @@ public final class ServingException extends RuntimeException {
     INVALID,
     /** The job or query does not exist. */
     NOT_FOUND,
-    /** The job's name is taken. */
+    /** The job's name is taken, or another update came first. */
     CONFLICT,
     /** The gateway cannot answer now. Another gateway, or a later attempt, may succeed. */
     UNAVAILABLE
@@ -25,6 +27,14 @@ public final class ServingException extends RuntimeException {
 
   public static ServingException ofUnknownJob(String jobName) {
     return new ServingException(Kind.NOT_FOUND, "job=%s does not exist".formatted(jobName));
+  }
+
+  public static ServingException ofUpdateConflict(JobPlan current, int expectedVersion) {
+    return new ServingException(
+        Kind.CONFLICT,
+        ("job=%s has version=%d, not %d, because another update came first; compare the file with"
+                + " the job's definition, and send it again")
+            .formatted(current.name(), current.getVersion(), expectedVersion));
   }
 
   /** Returns {@code cause} if it is a ServingException, and otherwise reports it as UNAVAILABLE. */

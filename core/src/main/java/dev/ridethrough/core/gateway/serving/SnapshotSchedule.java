@@ -20,7 +20,7 @@ final class SnapshotSchedule {
 
   private final Clock clock;
   private final double thresholdFactor;
-  private final long intervalMillis;
+  private long retentionMillis;
   private long bytesSinceSnapshot;
   private long snapshotBytes;
   private long snapshotTimeMillis;
@@ -28,8 +28,12 @@ final class SnapshotSchedule {
   SnapshotSchedule(NodeEnvironment environment, long retentionMillis) {
     clock = environment.clock();
     thresholdFactor = environment.random().nextDouble(1, 1.5);
-    intervalMillis = Math.min(retentionMillis, MAX_INTERVAL_MILLIS);
+    this.retentionMillis = retentionMillis;
     snapshotTimeMillis = clock.getMonotonicMillis();
+  }
+
+  void setRetentionMillis(long millis) {
+    retentionMillis = millis;
   }
 
   void observeRecord(ResultRecord record, int byteCount) {
@@ -42,6 +46,7 @@ final class SnapshotSchedule {
   }
 
   boolean isDue() {
+    long intervalMillis = Math.min(retentionMillis, MAX_INTERVAL_MILLIS);
     long thresholdBytes = Math.max(MIN_INTERVAL_BYTES, MIN_INTERVAL_RATIO * snapshotBytes);
     long elapsedMillis = clock.getMonotonicMillis() - snapshotTimeMillis;
     return bytesSinceSnapshot >= thresholdFactor * thresholdBytes

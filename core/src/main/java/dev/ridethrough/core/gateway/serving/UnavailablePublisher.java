@@ -93,7 +93,8 @@ final class UnavailablePublisher {
           WindowEnds.findOverlappingEnds(window, closedWindows.populatedTimes())
               .addRanges(lostEnds)
               .subtractRanges(TimeRanges.of(closedWindows.closedTimeMillis() + 1, Long.MAX_VALUE))
-              .subtractRanges(query.getFinishedEnds());
+              .subtractRanges(query.getFinishedEnds())
+              .intersectRanges(job.getPlan().getActiveEnds(queryIndex));
       for (TimeRange range : unfinishedEnds.ranges().reversed()) {
         for (long endMillis = window.getSliceStart(range.endMillis() - 1);
             endMillis >= range.startMillis() && results.size() < maxSize;

@@ -1,7 +1,10 @@
 package dev.ridethrough.core.state.partition;
 
 import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.operator.Segment;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The rows of one pane in one partition, as a segment for each aggregation. */
@@ -30,7 +33,7 @@ public final class Pane {
       boolean omitsLightKeys) {
     this.omitsLightKeys = omitsLightKeys;
     this.startMillis = startMillis;
-    this.segments = segments;
+    this.segments = new ArrayList<>(segments);
     this.rowCount = rowCount;
     this.lossCount = lossCount;
   }
@@ -59,12 +62,22 @@ public final class Pane {
     return deduplicator;
   }
 
-  void addBlock(Block block, int partition) {
+  /** Adds an empty segment for each aggregation that an update has added. */
+  void addSegments(List<AggregationState> aggregations) {
+    while (segments.size() < aggregations.size()) {
+      segments.add(aggregations.get(segments.size()).createSegment());
+    }
+  }
+
+  /** {@code aggregatedTimes} has, for each aggregation, the panes that it takes. */
+  void addBlock(Block block, int partition, List<TimeRanges> aggregatedTimes) {
     Block admitted = deduplicator.admitBlock(block);
     if (admitted != null) {
       rowCount += admitted.getRowCount(partition);
       for (int index = 0; index < segments.size(); index++) {
-        segments.get(index).addRows(admitted);
+        if (aggregatedTimes.get(index).containsTime(startMillis)) {
+          segments.get(index).addRows(admitted);
+        }
       }
     }
   }

@@ -44,7 +44,10 @@ public final class PaneAssembler {
   public void restoreCheckpoint(BlockSet blocks, long offset, List<Pane> panes) {
     appliedBlocks.addAll(blocks);
     setResumeOffset(offset);
-    panes.forEach(pane -> openPanes.put(pane.getStartMillis(), pane));
+    for (Pane pane : panes) {
+      pane.addSegments(owner.listAggregations());
+      openPanes.put(pane.getStartMillis(), pane);
+    }
   }
 
   public long getSealedTimeMillis() {
@@ -128,7 +131,7 @@ public final class PaneAssembler {
     if (pane == null) {
       return 0;
     }
-    pane.addBlock(block, owner.getPartition());
+    pane.addBlock(block, owner.getPartition(), owner.listAggregatedTimes());
     rowsSinceMemoryCheck += rowCount;
     if (rowsSinceMemoryCheck >= MEMORY_CHECK_INTERVAL_ROWS) {
       rowsSinceMemoryCheck = 0;

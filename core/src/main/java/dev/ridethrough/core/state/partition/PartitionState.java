@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionState {
   private static final long MIN_COMPACTION_PERIOD_MILLIS = 60_000;
 
-  private final JobPlan plan;
-  private final PaneLayout paneLayout;
   private final int partition;
   private final Consumer<PartialBatch> output;
   private final List<AggregationState> aggregations;
@@ -37,9 +35,13 @@ public final class PartitionState {
   private final List<PaneAssembler> assemblers = new ArrayList<>();
   private final NavigableMap<Long, Long> closedAtBySealTime = new TreeMap<>();
   private final InputRate inputRate = new InputRate();
-  private final WindowSpec longestWindow;
-  private final long compactionSliceCount;
-  private final boolean keepsLastPane;
+  private JobPlan plan;
+  private PaneLayout paneLayout;
+
+  /** For each aggregation, the panes that any of its queries needs. */
+  private List<TimeRanges> aggregatedTimes;
+
+  private boolean keepsLastPane;
   private PaneAssembler live;
   private TimeRanges lostPanes = TimeRanges.EMPTY;
   private @Nullable Pane lastSealedPane;
@@ -77,30 +79,40 @@ public final class PartitionState {
       long liveStartMillis,
       Consumer<PartialBatch> output,
       List<AggregationState> aggregations) {
-    this.plan = plan;
-    paneLayout = plan.createPaneLayout();
     this.partition = partition;
     this.output = output;
-    this.aggregations = aggregations;
-    for (OperatorPlan operator : operatorPlans) {
-      AggregationState aggregation = aggregations.get(operator.aggregationIndex());
-      operators.add(new WindowOperator(operator, aggregation, partition, paneLayout));
-    }
-    longestWindow = plan.findLongestWindow();
-    compactionSliceCount =
-        Math.ceilDiv(MIN_COMPACTION_PERIOD_MILLIS, longestWindow.sizeMillis())
-            * longestWindow.getSliceCount();
-    keepsLastPane =
-        operatorPlans.stream().anyMatch(operator -> !operator.errorBudget().allowsError());
+    this.aggregations = new ArrayList<>(aggregations);
+    loadPlan(plan, operatorPlans);
     compactedTimeMillis = liveStartMillis;
     this.liveStartMillis = liveStartMillis;
     live = openAssembler(TimeRanges.of(liveStartMillis, Long.MAX_VALUE));
   }
 
   public static List<AggregationState> createAggregations(JobPlan plan, int partition) {
-    return IntStream.range(0, plan.aggregations().size())
-        .mapToObj(index -> new AggregationState(plan, index, partition))
-        .toList();
+    List<AggregationState> aggregations = new ArrayList<>();
+    addAggregations(aggregations, plan, partition);
+    return aggregations;
+  }
+
+  /** Appends to {@code aggregations} the states of those that an update has added. */
+  public static void addAggregations(
+      List<AggregationState> aggregations, JobPlan plan, int partition) {
+    while (aggregations.size() < plan.aggregations().size()) {
+      aggregations.add(new AggregationState(plan, aggregations.size(), partition));
+    }
+  }
+
+  /**
+   * Continues with a later version of the plan. No row that an added query needs has been read,
+   * because the input's codec refuses such a block until it has that version too.
+   */
+  public void applyPlan(JobPlan updatedPlan, List<OperatorPlan> operatorPlans) {
+    loadPlan(updatedPlan, operatorPlans);
+    streamPanes().forEach(pane -> pane.addSegments(aggregations));
+  }
+
+  public PaneLayout getPaneLayout() {
+    return paneLayout;
   }
 
   public int getPartition() {
@@ -218,6 +230,10 @@ public final class PartitionState {
         false);
   }
 
+  List<TimeRanges> listAggregatedTimes() {
+    return aggregatedTimes;
+  }
+
   void addLostPanes(TimeRanges panes) {
     lostPanes = lostPanes.addRanges(panes);
   }
@@ -242,7 +258,8 @@ public final class PartitionState {
     }
     for (WindowOperator operator : operators) {
       // The partial of a longer window takes another pass over the keys, and so a step of its own.
-      if (source == live && !paneLayout.isOnePane(operator.getPlan().window())) {
+      if (source == live
+          && !paneLayout.isOnePane(operator.getPlan().window(), seal.timeMillis() - 1)) {
         continue;
       }
       emitWindows(operator, true, Long.MAX_VALUE);
@@ -290,6 +307,10 @@ public final class PartitionState {
 
   /** Runs when the longest window is full and not yet released, so that its keys count as alive. */
   private void compactKeys(long sealedTimeMillis, List<Pane> sealedPanes) {
+    WindowSpec longestWindow = plan.findLongestWindow();
+    long compactionSliceCount =
+        Math.ceilDiv(MIN_COMPACTION_PERIOD_MILLIS, longestWindow.sizeMillis())
+            * longestWindow.getSliceCount();
     if (longestWindow.getSliceIndex(sealedTimeMillis) / compactionSliceCount
         == longestWindow.getSliceIndex(compactedTimeMillis) / compactionSliceCount) {
       return;
@@ -306,13 +327,33 @@ public final class PartitionState {
     }
   }
 
-  private Stream<Segment> streamSegments(int aggregationIndex) {
-    Stream<Pane> panes =
-        Stream.concat(
-            assemblers.stream().flatMap(assembler -> assembler.listOpenPanes().stream()),
-            Stream.ofNullable(lastSealedPane));
+  private void loadPlan(JobPlan loadedPlan, List<OperatorPlan> operatorPlans) {
+    plan = loadedPlan;
+    paneLayout = plan.createPaneLayout();
+    addAggregations(aggregations, plan, partition);
+    aggregatedTimes =
+        IntStream.range(0, aggregations.size()).mapToObj(plan::findAggregatedTimes).toList();
+    for (OperatorPlan operator : operatorPlans) {
+      if (operator.index() < operators.size()) {
+        operators.get(operator.index()).applyPlan(operator, paneLayout);
+      } else {
+        AggregationState aggregation = aggregations.get(operator.aggregationIndex());
+        operators.add(new WindowOperator(operator, aggregation, partition, paneLayout));
+      }
+    }
+    keepsLastPane =
+        operatorPlans.stream().anyMatch(operator -> !operator.errorBudget().allowsError());
+  }
+
+  private Stream<Pane> streamPanes() {
     return Stream.concat(
-        panes.map(pane -> pane.getSegment(aggregationIndex)),
+        assemblers.stream().flatMap(assembler -> assembler.listOpenPanes().stream()),
+        Stream.ofNullable(lastSealedPane));
+  }
+
+  private Stream<Segment> streamSegments(int aggregationIndex) {
+    return Stream.concat(
+        streamPanes().map(pane -> pane.getSegment(aggregationIndex)),
         operators.stream()
             .filter(operator -> operator.getPlan().aggregationIndex() == aggregationIndex)
             .flatMap(WindowOperator::streamSegments));

@@ -26,16 +26,18 @@ import java.util.stream.Stream;
  * restored. A pane that is neither is unknown, never zero.
  */
 public final class WindowOperator {
-  private final OperatorPlan plan;
+
   private final WindowSpec window;
   private final AggregationState aggregation;
   private final int partition;
-  private final PaneLayout paneLayout;
-  private final boolean isOnePane;
+
   private final SliceTree tree;
 
   /** Partials of exact one-pane windows, which need no slice, until their emission. */
   private final NavigableMap<Long, List<byte[]>> readyPartials = new TreeMap<>();
+
+  private OperatorPlan plan;
+  private PaneLayout paneLayout;
 
   /** The panes that were read, or restored from an exact backup. */
   private TimeRanges exactPanes = TimeRanges.EMPTY;
@@ -55,12 +57,18 @@ public final class WindowOperator {
     this.partition = partition;
     this.paneLayout = paneLayout;
     window = plan.window();
-    isOnePane = paneLayout.isOnePane(window);
+
     tree = new SliceTree(plan, aggregation);
   }
 
   public OperatorPlan getPlan() {
     return plan;
+  }
+
+  /** An update changes only the budget, and the panes that no row has reached yet. */
+  void applyPlan(OperatorPlan updatedPlan, PaneLayout updatedLayout) {
+    plan = updatedPlan;
+    paneLayout = updatedLayout;
   }
 
   /**
@@ -139,7 +147,7 @@ public final class WindowOperator {
       TimeRanges lossyPane = TimeRanges.of(startMillis, paneLayout.getPaneEnd(startMillis));
       newPanes = newPanes.subtractRanges(lossyPane);
       // A longer window may rank the omitted keys, so it leaves the pane missing until replay.
-      if (!pane.omitsLightKeys() || isOnePane) {
+      if (!pane.omitsLightKeys() || paneLayout.isOnePane(window, startMillis)) {
         Segment copy = aggregation.createSegment();
         copy.addSegment(segment);
         restoreSlice(window.getLastEnd(startMillis), lossyPane, copy, pane.getLossCount());
@@ -217,7 +225,7 @@ public final class WindowOperator {
     if (segment.isEmpty() || !isNeeded(startMillis)) {
       return;
     }
-    if (isOnePane && !tree.getSlices().containsKey(startMillis)) {
+    if (paneLayout.isOnePane(window, startMillis) && !tree.getSlices().containsKey(startMillis)) {
       readyPartials.put(
           paneLayout.getPaneEnd(startMillis),
           aggregation.encodePartials(plan.reductions(), List.of(segment)));

@@ -30,6 +30,21 @@ public record BackupMessage(
         reader.readList(() -> BackupEntry.readFrom(reader)));
   }
 
+  /** Returns whether it concerns an aggregation or an operator that a later update has added. */
+  public boolean exceedsPlan(int aggregationCount, int operatorCount) {
+    return entries.stream()
+        .anyMatch(
+            entry ->
+                switch (entry) {
+                  case BackupEntry.Keys keys -> keys.aggregationIndex() >= aggregationCount;
+                  case BackupEntry.Window window -> window.operatorIndex() >= operatorCount;
+                  case BackupEntry.Checkpoint checkpoint ->
+                      checkpoint.panes().stream()
+                          .anyMatch(pane -> pane.segments().size() > aggregationCount);
+                  default -> false;
+                });
+  }
+
   byte[] encodeMessage() {
     ByteWriter writer =
         new ByteWriter(entries.stream().mapToInt(BackupEntry::estimateBytes).sum())

@@ -12,6 +12,7 @@ import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.status.OperatorStatus;
 import dev.ridethrough.core.worker.merge.FinishedWindows;
 import dev.ridethrough.core.worker.merge.MergeService;
+import dev.ridethrough.core.worker.merge.OperatorPlan;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -52,6 +53,7 @@ public final class BackupScheduler {
   private long nextPlanningMillis = Long.MIN_VALUE;
   private long deferralEndMillis = Long.MIN_VALUE;
   private @Nullable BackupTask preparedTask;
+  private List<OperatorPlan> runningOperators = List.of();
   private boolean positionsPending;
   private long sentBytes;
 
@@ -82,6 +84,7 @@ public final class BackupScheduler {
         new PartitionBackups(
             environment,
             job.getPlan(),
+            runningOperators,
             state,
             mergeService,
             index -> gainsByOperator.computeIfAbsent(index, _ -> new GainHistory()),
@@ -97,6 +100,15 @@ public final class BackupScheduler {
   public void removePartition(int partition) {
     partitions.remove(partition);
     tasks.clear();
+  }
+
+  /** Follows an update, or the last window of a removed query. The partitions have the plan. */
+  public void applyPlan(JobState job, List<OperatorPlan> operators) {
+    runningOperators = operators;
+    tasks.clear();
+    partitions.forEach(
+        (index, partition) ->
+            partition.applyPlan(job.getPlan(), operators, estimateConditions(job, index)));
   }
 
   public void handleJobChange(JobState job, FinishedWindows finished) {

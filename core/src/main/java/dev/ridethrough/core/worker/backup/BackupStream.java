@@ -5,7 +5,6 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport;
-import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.state.operator.BackupHeader;
@@ -19,9 +18,11 @@ import dev.ridethrough.core.state.partition.SliceContent;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiFunction;
 
@@ -36,15 +37,16 @@ final class BackupStream {
 
   private final NodeEnvironment environment;
   private final UUID jobId;
-  private final PaneLayout paneLayout;
+
   private final PartitionState state;
   private final NodeIdentity standby;
   private final BackupSession session;
   private final int dictionaryVersion;
-  private final int[] heldKeyCounts;
+
   private final Map<SliceKey, HeldSlice> heldSlices = new HashMap<>();
   private final Map<Integer, TimeRanges> heldPanesByOperator = new HashMap<>();
   private final List<BackupEntry> pendingEntries = new ArrayList<>();
+  private int[] heldKeyCounts;
   private Map<Pane, HeldPane> heldPanes = Map.of();
   private long checkpointSealedTimeMillis;
 
@@ -61,13 +63,24 @@ final class BackupStream {
     this.standby = standby;
     this.session = session;
     jobId = job.getId();
-    paneLayout = job.getPlan().createPaneLayout();
+
     dictionaryVersion = state.getDictionaryVersion();
     heldKeyCounts = new int[state.listAggregations().size()];
   }
 
   BackupSession getSession() {
     return session;
+  }
+
+  /**
+   * Continues after an update. The next checkpoint is a whole one, and the slices of {@code
+   * changedOperators} count as missing, so that backups soon meet the new budgets.
+   */
+  void applyPlan(Set<Integer> changedOperators) {
+    heldKeyCounts = Arrays.copyOf(heldKeyCounts, state.listAggregations().size());
+    heldPanes = Map.of();
+    heldSlices.keySet().removeIf(key -> changedOperators.contains(key.operatorIndex()));
+    heldPanesByOperator.keySet().removeAll(changedOperators);
   }
 
   /** Returns whether the stream can go on under {@code assignment}. */
@@ -136,7 +149,8 @@ final class BackupStream {
         && held.incrementCount() < MAX_INCREMENT_COUNT
         && pane != null) {
       TimeRanges lastPane =
-          TimeRanges.of(pane.getStartMillis(), paneLayout.getPaneEnd(pane.getStartMillis()));
+          TimeRanges.of(
+              pane.getStartMillis(), state.getPaneLayout().getPaneEnd(pane.getStartMillis()));
       if (completeness.equals(Completeness.EXACT)
           && lastPane.equals(panes.subtractRanges(held.panes()))) {
         panes = lastPane;

@@ -93,7 +93,7 @@ final class CheckpointCopy {
   private Pane decodePane(List<AggregationState> aggregations, BackupEntry.OpenPane entry) {
     PaneCopy copy = getPaneCopy(entry);
     List<Segment> segments = new ArrayList<>();
-    for (int index = 0; index < aggregations.size(); index++) {
+    for (int index = 0; index < copy.backups().size(); index++) {
       segments.add(aggregations.get(index).decodeBackups(copy.backups().get(index)));
     }
     Pane pane =

@@ -40,6 +40,11 @@ final class OpenPaneEncoder {
     for (AggregationState aggregation : state.listAggregations()) {
       int index = backups.size();
       List<OperatorBackups> readers = listReaders(index);
+      if (readers.isEmpty()) {
+        // Its queries were removed, so the segment is empty.
+        backups.add(aggregation.encodeBackup(List.of(pane.getSegment(index)), Completeness.EXACT));
+        continue;
+      }
       List<Segment> earlierParts = new ArrayList<>();
       boolean omits = allowsOmission && isOnePane(readers.getFirst());
       for (OperatorBackups reader : readers) {
@@ -105,6 +110,8 @@ final class OpenPaneEncoder {
   }
 
   private boolean isOnePane(OperatorBackups operator) {
-    return plan.createPaneLayout().isOnePane(operator.getPlan().window());
+    return state
+        .getPaneLayout()
+        .isOnePane(operator.getPlan().window(), state.getLiveAssembler().getSealedTimeMillis());
   }
 }

@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 final class OperatorBackups {
   private final Clock clock;
   private final WindowOperator operator;
+
+  /** The plan that {@link #controller} follows, also after an update of the operator. */
+  private final OperatorPlan operatorPlan;
+
   private final PartitionState state;
   private final BackupController controller;
   private final MergeService mergeService;
@@ -47,6 +51,7 @@ final class OperatorBackups {
       RecoveryConditions conditions) {
     this.clock = clock;
     this.operator = operator;
+    operatorPlan = operator.getPlan();
     this.state = state;
     this.controller = controller;
     this.mergeService = mergeService;
@@ -55,7 +60,7 @@ final class OperatorBackups {
   }
 
   OperatorPlan getPlan() {
-    return operator.getPlan();
+    return operatorPlan;
   }
 
   /** Takes new measurements. {@code openRowsPerMilli} is the rate so far in the open pane. */

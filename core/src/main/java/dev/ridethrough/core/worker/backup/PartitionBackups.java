@@ -13,14 +13,15 @@ import dev.ridethrough.core.state.partition.Pane;
 import dev.ridethrough.core.state.partition.PaneAssembler;
 import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.state.partition.SliceContent;
-import dev.ridethrough.core.state.partition.WindowOperator;
 import dev.ridethrough.core.status.OperatorStatus;
 import dev.ridethrough.core.worker.merge.MergeService;
+import dev.ridethrough.core.worker.merge.OperatorPlan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the backup mode and the controllers' decisions for one partition into backup tasks. */
@@ -41,12 +42,15 @@ final class PartitionBackups {
   private static final long CHECKPOINT_GRACE_MILLIS = 1_000;
 
   private final NodeEnvironment environment;
-  private final JobPlan plan;
+
   private final BackupMode mode;
   private final PartitionState state;
   private final List<OperatorBackups> operators = new ArrayList<>();
-  private final OpenPaneEncoder paneEncoder;
+  private final MergeService mergeService;
+  private final IntFunction<GainHistory> gainsByOperator;
   private final IntSupplier sessionNumbers;
+  private JobPlan plan;
+  private OpenPaneEncoder paneEncoder;
   private @Nullable BackupStream stream;
   private long sealedTimeMillis;
   private long sealedAtMillis;
@@ -61,6 +65,7 @@ final class PartitionBackups {
   PartitionBackups(
       NodeEnvironment environment,
       JobPlan plan,
+      List<OperatorPlan> runningOperators,
       PartitionState state,
       MergeService mergeService,
       IntFunction<GainHistory> gainsByOperator,
@@ -68,32 +73,30 @@ final class PartitionBackups {
       IntSupplier sessionNumbers) {
     this.environment = environment;
     this.sessionNumbers = sessionNumbers;
-    this.plan = plan;
+    this.mergeService = mergeService;
+    this.gainsByOperator = gainsByOperator;
     this.state = state;
     mode = plan.recovery().backupMode();
 
-    for (WindowOperator operator : state.listOperators()) {
-      BackupController controller =
-          new BackupController(
-              operator.getPlan(),
-              plan.recovery(),
-              plan.paneMillis(),
-              plan.source().watermarkDelayMillis());
-      operators.add(
-          new OperatorBackups(
-              environment.clock(),
-              operator,
-              state,
-              controller,
-              mergeService,
-              gainsByOperator.apply(operator.getPlan().index()),
-              conditions));
-    }
-    paneEncoder = new OpenPaneEncoder(plan, state, operators);
+    loadPlan(plan, runningOperators, conditions);
     backedTimeMillis = state.getLiveAssembler().getSealedTimeMillis();
     sealedAtMillis = environment.clock().getMonotonicMillis();
     nextFixedBackupMillis =
         sealedAtMillis + environment.random().nextLong(plan.recovery().backupIntervalMillis() + 1);
+  }
+
+  /** Replaces the controllers, and keeps the session, so that the standby keeps its copy. */
+  void applyPlan(
+      JobPlan updatedPlan, List<OperatorPlan> runningOperators, RecoveryConditions conditions) {
+    if (stream != null) {
+      stream.applyPlan(
+          operators.stream()
+              .map(OperatorBackups::getPlan)
+              .filter(operator -> !runningOperators.contains(operator))
+              .map(OperatorPlan::index)
+              .collect(Collectors.toSet()));
+    }
+    loadPlan(updatedPlan, runningOperators, conditions);
   }
 
   void handleResetRequest(BackupSession session) {
@@ -158,6 +161,27 @@ final class PartitionBackups {
     return operators.stream()
         .map(operator -> operator.describeStatus(plan, stream, eventTimeMillis))
         .toList();
+  }
+
+  private void loadPlan(
+      JobPlan loadedPlan, List<OperatorPlan> runningOperators, RecoveryConditions conditions) {
+    plan = loadedPlan;
+    operators.clear();
+    for (OperatorPlan operator : runningOperators) {
+      BackupController controller =
+          new BackupController(
+              operator, plan.recovery(), plan.paneMillis(), plan.source().watermarkDelayMillis());
+      operators.add(
+          new OperatorBackups(
+              environment.clock(),
+              state.listOperators().get(operator.index()),
+              state,
+              controller,
+              mergeService,
+              gainsByOperator.apply(operator.index()),
+              conditions));
+    }
+    paneEncoder = new OpenPaneEncoder(plan, state, operators);
   }
 
   private void updateLoads(JobState job, RecoveryConditions conditions) {

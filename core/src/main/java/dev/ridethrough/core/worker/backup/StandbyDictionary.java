@@ -56,13 +56,13 @@ final class StandbyDictionary {
   }
 
   void continueDecoding(JobPlan plan, int partition) {
-    decoder = decoder == null ? new Decoder(plan, partition, entries) : decoder;
+    decoder = openDecoder(plan, partition);
     decoder.runStep();
   }
 
   /** Returns a decoder of the keys received so far, which the caller owns and must complete. */
   Decoder takeDecoder(JobPlan plan, int partition) {
-    Decoder taken = decoder == null ? new Decoder(plan, partition, entries) : decoder;
+    Decoder taken = openDecoder(plan, partition);
     taken.entries = List.copyOf(entries);
     decoder = null;
     return taken;
@@ -80,5 +80,11 @@ final class StandbyDictionary {
         + (decoder == null
             ? 0
             : decoder.aggregations.stream().mapToLong(AggregationState::getRetainedBytes).sum());
+  }
+
+  private Decoder openDecoder(JobPlan plan, int partition) {
+    Decoder opened = decoder == null ? new Decoder(plan, partition, entries) : decoder;
+    PartitionState.addAggregations(opened.aggregations, plan, partition);
+    return opened;
   }
 }

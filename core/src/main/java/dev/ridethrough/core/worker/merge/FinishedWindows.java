@@ -1,6 +1,7 @@
 package dev.ridethrough.core.worker.merge;
 
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.plan.QueryLifetime;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
@@ -34,6 +35,13 @@ public record FinishedWindows(
         operators,
         operators.stream().map(operator -> operator.getFinishedEnds(job)).toList(),
         job.findLostPanes());
+  }
+
+  /** Omits the operators of removed queries whose last windows are finished. */
+  public List<OperatorPlan> listRunningOperators() {
+    return operators.stream()
+        .filter(each -> getEnds(each.index()).findFirstAbsent(1) < QueryLifetime.UNBOUNDED_MILLIS)
+        .toList();
   }
 
   public TimeRanges getEnds(int operatorIndex) {

@@ -10,7 +10,6 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.state.operator.PartialMerger;
 import dev.ridethrough.core.state.operator.ScaleHints;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,11 +23,13 @@ final class HintChannel {
   private static final long INTERVAL_MILLIS = 9_000;
 
   private final NodeEnvironment environment;
-  private final JobPlan plan;
+
   private final MergeTree tree;
-  private final List<OperatorPlan> operators;
+
   private final Map<Integer, ScaleHints> receivedHints = new HashMap<>();
-  private final long[] nextSendMillis;
+  private final Map<Integer, Long> nextSendMillis = new HashMap<>();
+  private JobPlan plan;
+  private List<OperatorPlan> operators;
   private long sentBytes;
 
   HintChannel(
@@ -37,8 +38,11 @@ final class HintChannel {
     this.plan = plan;
     this.tree = tree;
     this.operators = operators;
-    nextSendMillis = new long[operators.size()];
-    Arrays.fill(nextSendMillis, Long.MIN_VALUE);
+  }
+
+  void applyPlan(JobPlan updatedPlan, List<OperatorPlan> updatedOperators) {
+    plan = updatedPlan;
+    operators = updatedOperators;
   }
 
   @Nullable ScaleHints findHints(OperatorPlan operator) {
@@ -57,11 +61,11 @@ final class HintChannel {
     long nowMillis = environment.clock().getMonotonicMillis();
     if (!batch.exact()
         || batch.windows().isEmpty()
-        || nowMillis < nextSendMillis[operator.index()]
+        || nowMillis < nextSendMillis.getOrDefault(operator.index(), Long.MIN_VALUE)
         || !hasConsumer(operator)) {
       return;
     }
-    nextSendMillis[operator.index()] = nowMillis + INTERVAL_MILLIS;
+    nextSendMillis.put(operator.index(), nowMillis + INTERVAL_MILLIS);
     List<PartialMerger> reductions = batch.windows().lastEntry().getValue().reductions();
     ScaleHints hints =
         ScaleHints.fromMergers(
@@ -72,6 +76,9 @@ final class HintChannel {
   }
 
   void handleHints(JobState job, MergeMessage.Hints message) {
+    if (message.operatorIndex() >= operators.size()) {
+      return;
+    }
     MergerId merger = message.target();
     if (merger == null) {
       int aggregationIndex = operators.get(message.operatorIndex()).aggregationIndex();
@@ -109,7 +116,13 @@ final class HintChannel {
   private OperatorPlan findSource(OperatorPlan operator) {
     return operators.stream()
         .filter(other -> other.reductions().containsAll(operator.reductions()))
+        .filter(other -> other.index() == operator.index() || hasCurrentQuery(other))
         .min(Comparator.comparingLong(other -> other.window().sizeMillis()))
         .orElseThrow();
+  }
+
+  private boolean hasCurrentQuery(OperatorPlan operator) {
+    return operator.queryIndexes().stream()
+        .anyMatch(index -> !plan.history().lifetimes().get(index).isRemoved());
   }
 }

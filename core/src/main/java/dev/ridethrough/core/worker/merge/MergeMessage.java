@@ -17,8 +17,10 @@ public sealed interface MergeMessage {
    * Carries a batch to a merger.
    *
    * @param epoch the merger's assignment epoch as the sender knows it
+   * @param planVersion the version of the sender's plan, which the receiver waits for
    */
-  record Delivery(UUID jobId, long sequence, long epoch, MergerId target, PartialBatch batch)
+  record Delivery(
+      UUID jobId, long sequence, long epoch, int planVersion, MergerId target, PartialBatch batch)
       implements MergeMessage {}
 
   /**
@@ -64,6 +66,7 @@ public sealed interface MergeMessage {
               jobId,
               reader.readLong(),
               reader.readSignedVarLong(),
+              reader.readVarInt(),
               readMergerId(reader),
               PartialBatch.readFrom(reader));
       case 1 ->
@@ -95,7 +98,7 @@ public sealed interface MergeMessage {
     switch (this) {
       case Delivery delivery -> {
         writer.writeByte(0).writeLong(delivery.sequence()).writeSignedVarLong(delivery.epoch());
-        writeMergerId(writer, delivery.target());
+        writeMergerId(writer.writeVarLong(delivery.planVersion()), delivery.target());
         delivery.batch().writeTo(writer);
       }
       case Acknowledgement acknowledgement ->

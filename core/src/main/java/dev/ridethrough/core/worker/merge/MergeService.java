@@ -8,6 +8,7 @@ import dev.ridethrough.core.control.MergerId;
 import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.StepDeadline;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.state.operator.ScaleHints;
 import dev.ridethrough.core.worker.memory.BufferLimit;
 import dev.ridethrough.core.worker.memory.JobMemory;
@@ -34,17 +35,26 @@ public final class MergeService {
     final @Nullable ResultPublisher publisher;
     long highestEpoch = Long.MIN_VALUE;
 
+    final MergerId id;
+
     Merger(MergerId id) {
-      for (OperatorPlan operator : operators) {
-        operatorMergers.add(
-            new OperatorMerger(
-                job.getPlan(), operator, tree.getFirstInput(id), tree.getInputCount(id)));
-      }
+      this.id = id;
       publisher =
           id.equals(tree.getRoot())
-              ? new ResultPublisher(environment, controlClient, memory, job, operators)
+              ? new ResultPublisher(environment, controlClient, memory, job.getId(), plan)
               : null;
+      applyPlan();
       dropFinishedWindows();
+    }
+
+    void applyPlan() {
+      for (OperatorPlan operator : operators.subList(operatorMergers.size(), operators.size())) {
+        operatorMergers.add(
+            new OperatorMerger(plan, operator, tree.getFirstInput(id), tree.getInputCount(id)));
+      }
+      if (publisher != null) {
+        publisher.applyPlan(plan, operators);
+      }
     }
 
     long getRetainedBytes() {
@@ -71,7 +81,7 @@ public final class MergeService {
   private final JobMemory memory;
   private final long incarnation;
   private final MergeTree tree;
-  private final List<OperatorPlan> operators;
+
   private final PartialOutbox outbox;
   private final HintChannel hintChannel;
 
@@ -79,6 +89,8 @@ public final class MergeService {
   private final Deque<QueuedDelivery> deliveries = new ArrayDeque<>();
   private long queuedBytes;
   private JobState job;
+  private JobPlan plan;
+  private List<OperatorPlan> operators;
   private FinishedWindows finished;
 
   public MergeService(
@@ -94,6 +106,7 @@ public final class MergeService {
     this.job = job;
     incarnation = environment.random().nextLong();
     tree = job.getMergeTree();
+    plan = job.getPlan();
     this.operators = operators;
     finished = FinishedWindows.fromJob(job, operators);
     outbox = new PartialOutbox(environment, controlClient, peers, memory);
@@ -131,6 +144,12 @@ public final class MergeService {
 
   public void handleJobChange(JobState changedJob, FinishedWindows finishedWindows) {
     job = changedJob;
+    if (plan.getVersion() != job.getPlan().getVersion()) {
+      plan = job.getPlan();
+      operators = finishedWindows.operators();
+      hintChannel.applyPlan(plan, operators);
+      mergers.values().forEach(Merger::applyPlan);
+    }
     outbox.handleJobChange(job, finishedWindows, !finishedWindows.equals(finished));
     finished = finishedWindows;
     // Senders repeat their batches for each new epoch, so state of older epochs is not needed.
@@ -188,14 +207,16 @@ public final class MergeService {
     }
   }
 
-  /** Returns false if no delivery is queued. */
+  /** Returns false if no delivery is queued, or the next needs an update that is on its way. */
   private boolean mergeNextDelivery() {
-    QueuedDelivery queued = deliveries.pollFirst();
-    if (queued != null) {
-      queuedBytes -= queued.delivery().batch().countBytes();
-      mergeDelivery(queued);
+    QueuedDelivery queued = deliveries.peekFirst();
+    if (queued == null || queued.delivery().planVersion() > plan.getVersion()) {
+      return false;
     }
-    return queued != null;
+    deliveries.removeFirst();
+    queuedBytes -= queued.delivery().batch().countBytes();
+    mergeDelivery(queued);
+    return true;
   }
 
   private void mergeDelivery(QueuedDelivery queued) {

@@ -27,14 +27,16 @@ public record OperatorPlan(
     List<Reduction> reductions,
     List<Integer> queryIndexes,
     ErrorBudget errorBudget) {
-  private record Key(int aggregationIndex, WindowSpec window) {}
+  /** An added query has operators of its own, so the existing ones keep their partials. */
+  private record Key(int aggregationIndex, WindowSpec window, int planVersion) {}
 
   public static List<OperatorPlan> listOperators(JobPlan plan) {
     Map<Key, Set<Integer>> queriesByKey = new LinkedHashMap<>();
     for (int queryIndex = 0; queryIndex < plan.queries().size(); queryIndex++) {
       QueryPlan query = plan.queries().get(queryIndex);
       for (Reduction reduction : query.reductions()) {
-        Key key = new Key(reduction.aggregationIndex(), query.window());
+        int planVersion = plan.history().lifetimes().get(queryIndex).planVersion();
+        Key key = new Key(reduction.aggregationIndex(), query.window(), planVersion);
         queriesByKey.computeIfAbsent(key, _ -> new TreeSet<>()).add(queryIndex);
       }
     }
@@ -54,8 +56,14 @@ public record OperatorPlan(
             .filter(reduction -> reduction.aggregationIndex() == key.aggregationIndex())
             .distinct()
             .toList();
+    List<QueryPlan> currentQueries =
+        plan.listCurrentQueryIndexes().stream()
+            .filter(queryIndexes::contains)
+            .map(plan.queries()::get)
+            .toList();
+    List<QueryPlan> readers = currentQueries.isEmpty() ? queries : currentQueries;
     ErrorBudget budget =
-        queries.stream()
+        readers.stream()
             .map(QueryPlan::errorBudget)
             .filter(ErrorBudget::allowsError)
             .reduce(
@@ -64,7 +72,7 @@ public record OperatorPlan(
                         left.relative().min(right.relative()),
                         left.absolute().min(right.absolute())))
             .orElse(ErrorBudget.ZERO);
-    boolean allAllowError = queries.stream().allMatch(query -> query.errorBudget().allowsError());
+    boolean allAllowError = readers.stream().allMatch(query -> query.errorBudget().allowsError());
     return new OperatorPlan(
         index,
         key.aggregationIndex(),

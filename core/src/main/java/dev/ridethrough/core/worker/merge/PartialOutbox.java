@@ -311,7 +311,13 @@ final class PartialOutbox {
     MergeRelay.sendMessage(
         environment,
         chooseRoute(Objects.requireNonNull(assignment.primary()), entry.unansweredCount - 1),
-        new MergeMessage.Delivery(job.getId(), sequence, assignment.epoch(), entry.target, batch));
+        new MergeMessage.Delivery(
+            job.getId(),
+            sequence,
+            assignment.epoch(),
+            job.getPlan().getVersion(),
+            entry.target,
+            batch));
   }
 
   private Entry getEntry(long sequence) {
@@ -348,6 +354,7 @@ final class PartialOutbox {
                 job.getId(),
                 toggleHedgeSequence(item.getKey()),
                 assignment.epoch(),
+                job.getPlan().getVersion(),
                 entry.target,
                 batch));
         sentCount++;

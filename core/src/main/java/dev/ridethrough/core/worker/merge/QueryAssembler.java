@@ -1,6 +1,7 @@
 package dev.ridethrough.core.worker.merge;
 
 import dev.ridethrough.core.node.TaskRunner;
+import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
@@ -60,13 +61,17 @@ final class QueryAssembler {
   private final int queryIndex;
   private final TaskRunner tasks;
   private final JobMemory memory;
-  private final QueryPlan query;
-  private final ResultBuilder builder;
+
   private final Map<Integer, Input> inputsByAggregation = new TreeMap<>();
   private final Set<Long> changedApproximateEnds = new TreeSet<>();
   private final Set<Long> usableEnds = new TreeSet<>();
   private TimeRanges assembledEnds = TimeRanges.EMPTY;
   private boolean hasNewExactInput;
+  private JobPlan plan;
+  private QueryPlan query;
+
+  /** Has the budget of the latest candidate. */
+  private ResultBuilder builder;
 
   /**
    * A window's result before it is built.
@@ -79,7 +84,10 @@ final class QueryAssembler {
 
   /** The mergers of a window's reductions; null stands for one without rows. */
   private record WindowInput(
-      long endMillis, long closedAtMillis, List<@Nullable PartialMerger> mergers) {
+      ResultBuilder builder,
+      long endMillis,
+      long closedAtMillis,
+      List<@Nullable PartialMerger> mergers) {
     int countRows() {
       return mergers.stream()
           .mapToInt(merger -> merger == null ? 0 : merger.countTableRows())
@@ -98,12 +106,18 @@ final class QueryAssembler {
     this.queryIndex = queryIndex;
     this.tasks = tasks;
     query = plan.queries().get(queryIndex);
+    this.plan = plan;
     builder = new ResultBuilder(plan, queryIndex);
     for (OperatorPlan operator : operators) {
       if (operator.queryIndexes().contains(queryIndex)) {
         inputsByAggregation.put(operator.aggregationIndex(), new Input(operator));
       }
     }
+  }
+
+  void applyPlan(JobPlan updatedPlan) {
+    plan = updatedPlan;
+    query = plan.queries().get(queryIndex);
   }
 
   void addBatch(OperatorPlan operator, MergedBatch batch) {
@@ -115,7 +129,7 @@ final class QueryAssembler {
       hasNewExactInput = true;
     }
     WindowEnds.selectWindows(batch.windows(), newEnds).forEach(input::putWindow);
-    if (query.errorBudget().allowsError()) {
+    if (query.errorBudget().allowsError() || !plan.history().previousBudgets().isEmpty()) {
       for (Input other : inputsByAggregation.values()) {
         TimeRanges inexactEnds = newEnds.subtractRanges(other.exactEnds);
         changedApproximateEnds.addAll(
@@ -210,7 +224,9 @@ final class QueryAssembler {
         inputsByAggregation.values().stream()
             .allMatch(
                 in -> in.exactEnds.containsTime(endMillis) || in.windows.containsKey(endMillis));
-    if (!answered || usableEnds.contains(endMillis)) {
+    if (!answered
+        || usableEnds.contains(endMillis)
+        || !plan.getErrorBudget(queryIndex, endMillis).allowsError()) {
       return null;
     }
     WindowInput window = collectWindow(endMillis);
@@ -235,7 +251,11 @@ final class QueryAssembler {
         mergers.add(window.reductions().get(input.operator.reductions().indexOf(reduction)));
       }
     }
-    return new WindowInput(endMillis, closedAtMillis, mergers);
+    ErrorBudget budget = plan.getErrorBudget(queryIndex, endMillis);
+    if (!budget.equals(builder.getErrorBudget())) {
+      builder = new ResultBuilder(query.withErrorBudget(budget), queryIndex);
+    }
+    return new WindowInput(builder, endMillis, closedAtMillis, mergers);
   }
 
   /** Returns null if the result has no groups, or an approximation serves none. */
@@ -246,7 +266,7 @@ final class QueryAssembler {
             .toList();
     boolean exact = expectedStatus == ResultStatus.EXACT;
     WindowResult result =
-        builder.buildResult(window.endMillis, window.closedAtMillis, exact, tables);
+        window.builder.buildResult(window.endMillis, window.closedAtMillis, exact, tables);
     return result.groups().isEmpty() || (!exact && result.status() != expectedStatus)
         ? null
         : result;

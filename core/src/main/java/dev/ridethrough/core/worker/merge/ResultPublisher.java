@@ -7,6 +7,7 @@ import dev.ridethrough.core.gateway.serving.ResultRecordCodec;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.time.TimeRanges;
@@ -40,10 +41,11 @@ final class ResultPublisher {
   private final ControlClient controlClient;
   private final JobMemory memory;
   private final UUID jobId;
-  private final ResultRecordCodec codec;
+
   private final List<QueryAssembler> assemblers = new ArrayList<>();
   private final List<TimeRanges> durableEnds = new ArrayList<>();
   private final ResultAppender appender;
+  private volatile ResultRecordCodec codec;
   private int nextQueryIndex;
   private boolean progressChanged;
   private boolean progressInFlight;
@@ -53,17 +55,22 @@ final class ResultPublisher {
       NodeEnvironment environment,
       ControlClient controlClient,
       JobMemory memory,
-      JobState job,
-      List<OperatorPlan> operators) {
+      UUID jobId,
+      JobPlan plan) {
     this.environment = environment;
     this.controlClient = controlClient;
     this.memory = memory;
-    jobId = job.getId();
+    this.jobId = jobId;
     appender = new ResultAppender(environment, controlClient, jobId);
-    codec = new ResultRecordCodec(job.getPlan());
-    for (int queryIndex = 0; queryIndex < job.getPlan().queries().size(); queryIndex++) {
-      assemblers.add(
-          new QueryAssembler(job.getPlan(), queryIndex, operators, environment.tasks(), memory));
+    codec = new ResultRecordCodec(plan);
+  }
+
+  /** Adds the queries that this publisher lacks, and replaces the budgets of the others. */
+  void applyPlan(JobPlan plan, List<OperatorPlan> operators) {
+    codec = new ResultRecordCodec(plan);
+    assemblers.forEach(assembler -> assembler.applyPlan(plan));
+    for (int queryIndex = assemblers.size(); queryIndex < plan.queries().size(); queryIndex++) {
+      assemblers.add(new QueryAssembler(plan, queryIndex, operators, environment.tasks(), memory));
       durableEnds.add(TimeRanges.EMPTY);
     }
   }

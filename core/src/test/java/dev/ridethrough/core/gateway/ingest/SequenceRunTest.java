@@ -29,7 +29,9 @@ class SequenceRunTest {
               summary,
               null,
               false,
-              new BlockRanges()),
+              new BlockRanges(),
+              0,
+              0),
           true,
           1_700_000_000_000L);
       answered.set(sequence);

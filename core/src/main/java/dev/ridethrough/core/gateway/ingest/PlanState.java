@@ -1,0 +1,81 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.control.ControlRecord;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.core.time.TimeRange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The job's plan in the ledger. The ledger orders updates among each other and among commits, so it
+ * can start each update after every row that an earlier version has stored.
+ */
+final class PlanState {
+  /** In a live job, the batches in flight during an update normally end within this margin. */
+  private static final long LIVE_MARGIN_MILLIS = 1_000;
+
+  private JobPlan plan;
+  private ControlRecord.@Nullable JobUpdated latestUpdate;
+  private long rowsEndMillis;
+
+  PlanState(JobPlan submittedPlan) {
+    plan = submittedPlan;
+  }
+
+  void readFrom(ByteReader reader) {
+    rowsEndMillis = reader.readVarLong();
+    latestUpdate =
+        reader.readOptional(
+            () -> (ControlRecord.JobUpdated) ControlRecord.decodeRecord(reader.readBytes()));
+    plan = latestUpdate == null ? plan : latestUpdate.plan();
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer
+        .writeVarLong(rowsEndMillis)
+        .writeOptional(latestUpdate, update -> writer.writeBytes(update.encodeRecord()));
+  }
+
+  JobPlan getPlan() {
+    return plan;
+  }
+
+  /** Returns the record that publishes the current version, or null for the submitted one. */
+  ControlRecord.@Nullable JobUpdated findLatestUpdate() {
+    return latestUpdate;
+  }
+
+  /** Returns whether the commit has a row to which an update applies that its gateway lacked. */
+  boolean isOutdated(LedgerCommand.Commit commit) {
+    return plan.history().hasNewerEpoch(commit.planVersion(), commit.rowsEndMillis() - 1);
+  }
+
+  void addCommit(LedgerCommand.Commit commit) {
+    rowsEndMillis = Math.max(rowsEndMillis, commit.rowsEndMillis());
+  }
+
+  /** Of several updates of one version, only the first applies. */
+  void applyUpdate(LedgerCommand.UpdatePlan command, LedgerState ledger, long clockMillis) {
+    JobUpdate update = command.update();
+    if (update.plan().getVersion() != plan.getVersion()) {
+      return;
+    }
+    long reachedMillis = Math.max(ledger.getClosingMillis(), rowsEndMillis);
+    for (TimeRange panes : ledger.getClosedInput().populatedTimes().ranges()) {
+      reachedMillis = Math.max(reachedMillis, panes.endMillis());
+    }
+    if (ledger.getWatermark().isLive()) {
+      reachedMillis = Math.max(reachedMillis, clockMillis + LIVE_MARGIN_MILLIS);
+    }
+    JobUpdate.Position position =
+        new JobUpdate.Position(
+            reachedMillis == 0 ? 0 : plan.createPaneLayout().getPaneEnd(reachedMillis - 1),
+            ledger.getClosingMillis(),
+            ledger.getManifests().getReleasedMillis(),
+            ledger.getTime().getAppendTimeMillis());
+    plan = update.createPlan(plan, position);
+    latestUpdate = new ControlRecord.JobUpdated(command.jobId(), update.sourceText(), plan);
+  }
+}

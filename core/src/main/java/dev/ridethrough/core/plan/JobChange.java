@@ -1,0 +1,38 @@
+package dev.ridethrough.core.plan;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One difference between two versions of a job, as users see it.
+ *
+ * @param subject the query or column; null for a setting of the job
+ * @param previousValue as a job file writes it; null for an addition or a removal
+ * @param value the new setting, or the type of an added column
+ * @param effectiveMillis see {@link Kind}; 0 until the ledger has applied the update
+ */
+public record JobChange(
+    Kind kind,
+    @Nullable String subject,
+    @Nullable String previousValue,
+    @Nullable String value,
+    long effectiveMillis) {
+  /** What changed, and what {@code effectiveMillis} means. */
+  public enum Kind {
+    /** The event time from which the column is read. */
+    COLUMN_ADDED,
+    /** The start of the query's first window. */
+    QUERY_ADDED,
+    /** The end of the query's last window. */
+    QUERY_REMOVED,
+    /** The new budget applies to the windows that end later. */
+    ERROR_BUDGET,
+    /** The time of the update. */
+    DELAY_TARGET,
+    /** The time of the update. It also concerns the results that exist then. */
+    RETENTION
+  }
+
+  JobChange withEffectiveMillis(long timeMillis) {
+    return new JobChange(kind, subject, previousValue, value, timeMillis);
+  }
+}

@@ -1,0 +1,142 @@
+package dev.ridethrough.core.plan;
+
+import dev.ridethrough.core.codec.JsonCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A proposed version of a job. The job's ledger accepts it if {@code plan} has the current version,
+ * and chooses when it takes effect. See {@code journal/job-update.md}.
+ *
+ * @param plan the current plan with its history, new settings, and the additions appended
+ */
+public record JobUpdate(
+    String sourceText, JobPlan plan, List<Integer> removedQueryIndexes, List<JobChange> changes) {
+  private static final int FORMAT_VERSION = 2;
+  private static final int MAX_LISTED_UPDATE_COUNT = 10;
+
+  /**
+   * The state of the ledger when it applies an update.
+   *
+   * @param boundaryMillis a pane boundary after every closing pane and every committed row
+   * @param closingMillis the windows that end later have no manifest yet
+   * @param releasedMillis the windows that end by then have their exact results
+   */
+  public record Position(
+      long boundaryMillis, long closingMillis, long releasedMillis, long appendTimeMillis) {}
+
+  public static JobUpdate decodeUpdate(byte[] bytes) {
+    return JsonCodec.decodeValue(FORMAT_VERSION, bytes, JobUpdate.class);
+  }
+
+  public byte[] encodeUpdate() {
+    return JsonCodec.encodeValue(FORMAT_VERSION, this);
+  }
+
+  /** Returns the version that follows {@code current}. */
+  public JobPlan createPlan(JobPlan current, Position position) {
+    int version = current.getVersion() + 1;
+    List<QueryLifetime> lifetimes = listLifetimes(version, position.boundaryMillis);
+    List<PlanHistory.AppliedUpdate> updates = new ArrayList<>(current.history().updates());
+    updates.add(
+        new PlanHistory.AppliedUpdate(
+            version,
+            position.appendTimeMillis,
+            changes.stream()
+                .map(
+                    each ->
+                        each.withEffectiveMillis(findEffectiveMillis(each, lifetimes, position)))
+                .toList()));
+    if (updates.size() > MAX_LISTED_UPDATE_COUNT) {
+      updates.removeFirst();
+    }
+    boolean changesInput =
+        !lifetimes.equals(current.history().lifetimes())
+            || plan.source().columns().size() > current.source().columns().size();
+    return plan.withHistory(
+        new PlanHistory(
+            lifetimes,
+            changesInput
+                ? listEpochs(version, lifetimes, position.boundaryMillis)
+                : current.history().epochs(),
+            listPreviousBudgets(current, position),
+            List.copyOf(updates)));
+  }
+
+  private List<QueryLifetime> listLifetimes(int version, long boundaryMillis) {
+    List<QueryLifetime> lifetimes = new ArrayList<>(plan.history().lifetimes());
+    for (int index : removedQueryIndexes) {
+      lifetimes.set(index, lifetimes.get(index).endAt(getWindow(index), boundaryMillis));
+    }
+    while (lifetimes.size() < plan.queries().size()) {
+      lifetimes.add(QueryLifetime.startAt(version, getWindow(lifetimes.size()), boundaryMillis));
+    }
+    return List.copyOf(lifetimes);
+  }
+
+  /** Panes respect the removed queries until their last windows end, and are then larger again. */
+  private List<InputEpoch> listEpochs(
+      int version, List<QueryLifetime> lifetimes, long boundaryMillis) {
+    List<InputEpoch> epochs = new ArrayList<>(plan.history().epochs());
+    while (epochs.size() > 1 && epochs.getLast().fromMillis() >= boundaryMillis) {
+      epochs.removeLast();
+    }
+    epochs.add(createEpoch(version, lifetimes, boundaryMillis));
+    lifetimes.stream()
+        .filter(lifetime -> lifetime.isRemoved() && lifetime.lastEndMillis() > boundaryMillis)
+        .mapToLong(QueryLifetime::lastEndMillis)
+        .max()
+        .ifPresent(endMillis -> epochs.add(createEpoch(version, lifetimes, endMillis)));
+    return List.copyOf(epochs);
+  }
+
+  private InputEpoch createEpoch(int version, List<QueryLifetime> lifetimes, long fromMillis) {
+    List<Integer> queryIndexes =
+        IntStream.range(0, lifetimes.size())
+            .filter(index -> lifetimes.get(index).lastEndMillis() > fromMillis)
+            .boxed()
+            .toList();
+    return new InputEpoch(
+        version,
+        fromMillis,
+        PaneLayout.computePaneMillis(queryIndexes.stream().map(plan.queries()::get).toList()),
+        queryIndexes,
+        plan.source().columns().size(),
+        plan.derivedColumns().size());
+  }
+
+  private List<PlanHistory.PreviousBudget> listPreviousBudgets(JobPlan current, Position position) {
+    List<PlanHistory.PreviousBudget> budgets = new ArrayList<>(current.history().previousBudgets());
+    for (int index = 0; index < current.queries().size(); index++) {
+      ErrorBudget budget = current.queries().get(index).errorBudget();
+      int queryIndex = index;
+      if (!budget.equals(plan.queries().get(index).errorBudget())
+          && budgets.stream()
+              .noneMatch(each -> each.appliesTo(queryIndex, position.closingMillis))) {
+        budgets.add(new PlanHistory.PreviousBudget(index, position.closingMillis, budget));
+      }
+    }
+    budgets.removeIf(previous -> previous.lastEndMillis() <= position.releasedMillis);
+    return List.copyOf(budgets);
+  }
+
+  private long findEffectiveMillis(
+      JobChange change, List<QueryLifetime> lifetimes, Position position) {
+    int index = plan.queries().stream().map(QueryPlan::name).toList().lastIndexOf(change.subject());
+    return switch (change.kind()) {
+      case COLUMN_ADDED -> position.boundaryMillis;
+      case QUERY_ADDED ->
+          getWindow(index)
+              .getFirstPaneStart(
+                  getWindow(index).getFirstEnd(lifetimes.get(index).afterEndMillis()));
+      case QUERY_REMOVED -> lifetimes.get(index).lastEndMillis();
+      case ERROR_BUDGET -> position.closingMillis;
+      case DELAY_TARGET, RETENTION -> position.appendTimeMillis;
+    };
+  }
+
+  private WindowSpec getWindow(int queryIndex) {
+    return plan.queries().get(queryIndex).window();
+  }
+}

@@ -1,0 +1,52 @@
+package dev.ridethrough.core.plan;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What updates have done to a plan. An update only appends columns, aggregations and queries, and a
+ * removed query stays in the plan, so an index means the same in every version.
+ *
+ * @param lifetimes by query index
+ * @param epochs in order of event time; the first is the submission's, and may be empty
+ * @param previousBudgets oldest first; only those that a window may still need
+ * @param updates the latest ones, oldest first
+ */
+public record PlanHistory(
+    List<QueryLifetime> lifetimes,
+    List<InputEpoch> epochs,
+    List<PreviousBudget> previousBudgets,
+    List<AppliedUpdate> updates) {
+  /** The budget of a query's windows that end by {@code lastEndMillis}. */
+  public record PreviousBudget(int queryIndex, long lastEndMillis, ErrorBudget budget) {
+    boolean appliesTo(int index, long endMillis) {
+      return queryIndex == index && endMillis <= lastEndMillis;
+    }
+  }
+
+  /** An update, with the ledger's append time. */
+  public record AppliedUpdate(int version, long appliedAtMillis, List<JobChange> changes) {}
+
+  static PlanHistory createInitial(
+      int sourceColumnCount, int derivedColumnCount, long paneMillis, int queryCount) {
+    List<Integer> queryIndexes = IntStream.range(0, queryCount).boxed().toList();
+    return new PlanHistory(
+        Collections.nCopies(queryCount, QueryLifetime.SUBMITTED),
+        List.of(
+            new InputEpoch(0, 0, paneMillis, queryIndexes, sourceColumnCount, derivedColumnCount)),
+        List.of(),
+        List.of());
+  }
+
+  /**
+   * Returns whether a version after {@code planVersion} has changed how rows up to {@code
+   * timeMillis} are parsed or stored.
+   */
+  public boolean hasNewerEpoch(int planVersion, long timeMillis) {
+    return epochs.getLast().planVersion() > planVersion
+        && epochs.stream()
+            .anyMatch(
+                epoch -> epoch.planVersion() > planVersion && epoch.fromMillis() <= timeMillis);
+  }
+}
