@@ -62,8 +62,8 @@ public sealed interface ControlRecord {
   /**
    * States that every log partition has durable manifests up to {@code closedTimeMillis}.
    *
-   * @param startOffsets for each log partition, a hint where the later panes start; null in version
-   *     1
+   * @param startOffsets where the later panes start, as in an {@code OffsetHints.Hint}; null in
+   *     version 1
    */
   record JobClosed(
       UUID jobId, long closedTimeMillis, boolean live, @Nullable List<Long> startOffsets)

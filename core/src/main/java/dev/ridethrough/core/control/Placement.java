@@ -30,11 +30,6 @@ record Placement(
           .thenComparingInt(worker -> worker.partitions.size())
           .thenComparingInt(WorkerLoad::getTotalPartitionCount);
 
-  private static final Comparator<WorkerLoad> MERGER_PREFERENCE =
-      Comparator.<WorkerLoad, Boolean>comparing(worker -> worker.atRisk)
-          .thenComparingInt(worker -> worker.mergerCount)
-          .thenComparingInt(WorkerLoad::getTotalPartitionCount);
-
   /** Places what has no worker, and starts the next moves towards an even load. */
   void rebalanceJob(JobState job) {
     LoadTable table = createTable(job);
@@ -171,7 +166,8 @@ record Placement(
   /** Places the root first, so that it gets the least loaded worker. */
   private void placeMergers(LoadTable table, boolean balances) {
     JobState job = table.getJob();
-    for (MergerId merger : job.getMergeTree().listMergers().reversed()) {
+ MergerCandidates candidates = new MergerCandidates(table.listEligibleWorkers());
+ for (MergerId merger : job.getMergeTree().listMergers().reversed()) {
       NodeIdentity primary = job.getMergerAssignment(merger).primary();
       WorkerLoad current = table.findWorker(primary);
       if (table.listEligibleWorkers().isEmpty()) {
@@ -179,12 +175,12 @@ record Placement(
           job.setMergerAssignment(merger, new Assignment(null, null, null, offset));
         }
       } else if (current == null || current.draining || (balances && current.mergerCount > 1)) {
-        WorkerLoad best = Collections.min(table.listEligibleWorkers(), MERGER_PREFERENCE);
+        WorkerLoad best = candidates.getBestWorker();
         if (current == null || current.draining || best.mergerCount + 1 < current.mergerCount) {
           job.setMergerAssignment(merger, new Assignment(best.identity, null, null, offset));
-          best.mergerCount++;
+          candidates.addMergerCount(best, 1);
           if (current != null) {
-            current.mergerCount--;
+            candidates.addMergerCount(current, -1);
           }
         }
       }

@@ -20,6 +20,7 @@ final class StandbySelector {
   private final JobState job;
   private final int[] rackWorkerCounts;
   private final int[] rackPartitionCounts;
+  private final List<WorkerLoad> loadedWorkers;
   private final Map<Integer, TakeoverQuota> quotasByRack = new HashMap<>();
 
   StandbySelector(LoadTable table) {
@@ -27,12 +28,13 @@ final class StandbySelector {
     this.job = table.getJob();
     rackWorkerCounts = new int[table.getRackCount()];
     rackPartitionCounts = new int[table.getRackCount()];
+ loadedWorkers = table.listEligibleWorkers().stream().filter(worker -> worker.partitionLoadPpm != 0).toList();
     table.listEligibleWorkers().forEach(worker -> rackWorkerCounts[worker.rackIndex]++);
     for (WorkerLoad worker : table.listWorkers()) {
       rackPartitionCounts[worker.rackIndex] += worker.partitions.size();
-      worker.takeoverCounts = new int[table.getRackCount()];
+      worker.takeoverCounts.clear();
       for (int partition : worker.standbyPartitions) {
-        worker.takeoverCounts[getPrimary(partition).rackIndex]++;
+        worker.takeoverCounts.addTo(getPrimary(partition).rackIndex, 1);
       }
     }
   }
@@ -67,7 +69,7 @@ final class StandbySelector {
       WorkerLoad best = findBestStandby(partition);
       if (best != null
           && justifiesMove(standby, best, primary)
-          && best.takeoverCounts[primary.rackIndex] < getTakeoverQuota(primary).getQuota(best)
+          && best.takeoverCounts.get(primary.rackIndex) < getTakeoverQuota(primary).getQuota(best)
           && changeCounts.merge(primary.identity.id(), 1, Integer::sum)
               <= Math.ceilDiv(primary.partitions.size(), 8)) {
         setStandby(partition, best);
@@ -86,12 +88,12 @@ final class StandbySelector {
 
   private boolean isOverloaded(WorkerLoad standby, WorkerLoad primary) {
     int quota = getTakeoverQuota(primary).getQuota(standby);
-    return standby.takeoverCounts[primary.rackIndex] > quota + quota / 8;
+    return standby.takeoverCounts.get(primary.rackIndex) > quota + quota / 8;
   }
 
   /** Equal workers can report loads a third apart, and a move discards the backups. */
   private static boolean justifiesMove(WorkerLoad standby, WorkerLoad target, WorkerLoad primary) {
-    return standby.takeoverCounts[primary.rackIndex] > target.takeoverCounts[primary.rackIndex] + 1
+    return standby.takeoverCounts.get(primary.rackIndex) > target.takeoverCounts.get(primary.rackIndex) + 1
         || 2L * standby.partitionLoadPpm * standby.getTotalPartitionCount()
             > 3L * target.partitionLoadPpm * target.getTotalPartitionCount();
   }
@@ -103,9 +105,8 @@ final class StandbySelector {
         rackIndex ->
             TakeoverQuota.dividePartitions(
                 rackPartitionCounts[rackIndex],
-                table.listEligibleWorkers().stream()
-                    .filter(worker -> hasOneRack || worker.rackIndex != rackIndex)
-                    .toList()));
+                hasOneRack ? table.listEligibleWorkers().size() : countWorkersOutsideRack(primary),
+ loadedWorkers.stream().filter(worker -> hasOneRack || worker.rackIndex != rackIndex).toList()));
   }
 
   private int countWorkersOutsideRack(WorkerLoad worker) {
@@ -141,12 +142,12 @@ final class StandbySelector {
   private boolean isSuitable(WorkerLoad candidate, WorkerLoad primary, int quota) {
     return (candidate.rackIndex != primary.rackIndex || countWorkersOutsideRack(primary) == 0)
         && !candidate.atRisk
-        && candidate.takeoverCounts[primary.rackIndex] < quota;
+        && candidate.takeoverCounts.get(primary.rackIndex) < quota;
   }
 
   /** Packs the criteria into one number, the most important in the highest bit. */
   private long computeCost(WorkerLoad candidate, WorkerLoad primary, int partition, int quota) {
-    int takeoverCount = candidate.takeoverCounts[primary.rackIndex];
+    int takeoverCount = candidate.takeoverCounts.get(primary.rackIndex);
     int standbyQuota = Math.ceilDiv(job.getPartitionCount(), table.listEligibleWorkers().size());
     boolean belowQuota = takeoverCount < quota;
     // With one rack, scattering each worker's partitions matters more than sharing a fetch.
@@ -169,10 +170,10 @@ final class StandbySelector {
     int rackIndex = getPrimary(partition).rackIndex;
     WorkerLoad previous = table.findWorker(assignment.standby());
     if (previous != null) {
-      previous.takeoverCounts[rackIndex]--;
+      previous.takeoverCounts.addTo(rackIndex, -1);
     }
     if (standby != null) {
-      standby.takeoverCounts[rackIndex]++;
+      standby.takeoverCounts.addTo(rackIndex, 1);
     }
     table.setAssignment(
         partition, assignment.withStandby(standby == null ? null : standby.identity));

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.control;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import dev.ridethrough.core.node.NodeIdentity;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -8,6 +9,7 @@ import java.util.Objects;
 /** What one worker holds while one job is being placed. */
 final class WorkerLoad {
   final NodeIdentity identity;
+  final int ringIndex;
   final int rackIndex;
   final boolean draining;
   final int partitionLoadPpm;
@@ -22,12 +24,13 @@ final class WorkerLoad {
   int otherJobPartitionCount;
 
   /** By rack index, the number of partitions that the worker takes over if that rack fails. */
-  int[] takeoverCounts = {};
+  final Int2IntOpenHashMap takeoverCounts = new Int2IntOpenHashMap(1);
 
   /** The mergers of all jobs. */
   int mergerCount;
 
-  WorkerLoad(NodeState node, int rackIndex, boolean rackFailing) {
+  WorkerLoad(NodeState node, int ringIndex, int rackIndex, boolean rackFailing) {
+ this.ringIndex = ringIndex;
     this.identity = node.identity();
     this.rackIndex = rackIndex;
     this.partitionLoadPpm = Objects.requireNonNullElse(node.partitionLoadPpm(), 0);

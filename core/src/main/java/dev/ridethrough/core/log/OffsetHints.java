@@ -15,10 +15,29 @@ public final class OffsetHints {
   /** Takeovers start at recent times, so their hints are never dropped. */
   private static final int RECENT_HINT_COUNT = 16;
 
-  /** The offsets, by log partition, for the panes from {@code timeMillis} on. */
-  public record Hint(long timeMillis, List<Long> offsets) {}
+  /**
+   * The offsets, by log partition, for the panes from {@code timeMillis} on. The last element also
+   * applies to all further log partitions.
+   */
+  public record Hint(long timeMillis, List<Long> offsets) {
+    long getOffset(int logPartition) {
+      return offsets.get(Math.min(logPartition, offsets.size() - 1));
+    }
+  }
 
   private final NavigableMap<Long, Hint> hints = new TreeMap<>();
+
+  /**
+   * Returns the shortest equivalent offsets for a {@link Hint}. The block store's offsets are all
+   * equal, so its hints have a constant size.
+   */
+  public static List<Long> compactOffsets(List<Long> offsets) {
+    int size = offsets.size();
+    while (size > 1 && offsets.get(size - 2).equals(offsets.getLast())) {
+      size--;
+    }
+    return List.copyOf(offsets.subList(0, size));
+  }
 
   /** Adds or replaces a hint. Beyond the limit, the hint with the closest neighbors is dropped. */
   public void addHint(Hint hint) {
@@ -35,7 +54,7 @@ public final class OffsetHints {
   /** Returns the offset of the latest hint at or before {@code timeMillis}, or 0. */
   public long findOffset(int logPartition, long timeMillis) {
     Map.Entry<Long, Hint> entry = hints.floorEntry(timeMillis);
-    return entry == null ? 0 : entry.getValue().offsets().get(logPartition);
+    return entry == null ? 0 : entry.getValue().getOffset(logPartition);
   }
 
   /** Removes the hints that no time from {@code timeMillis} on uses. */

@@ -14,4 +14,15 @@ public record NodeIdentity(
     WORKER,
     GATEWAY
   }
+
+  /** Compares the incarnations first, because every node scans all assignments for its own. */
+  @Override
+  public boolean equals(Object object) {
+    return object == this || (object instanceof NodeIdentity other && incarnation == other.incarnation && id.equals(other.id) && role == other.role && rack.equals(other.rack) && address.equals(other.address) && url.equals(other.url));
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * id.hashCode() + Long.hashCode(incarnation);
+  }
 }

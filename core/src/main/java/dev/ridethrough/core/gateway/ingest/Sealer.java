@@ -1,5 +1,6 @@
 package dev.ridethrough.core.gateway.ingest;
 
+import dev.ridethrough.core.log.OffsetHints;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.block.Seal;
@@ -120,7 +121,7 @@ final class Sealer {
               job.getId(),
               sealedMillis,
               state.getWatermark().isLive(),
-              state.getManifests().computeStartOffsets(sealedMillis)),
+              OffsetHints.compactOffsets(state.getManifests().computeStartOffsets(sealedMillis))),
           Callback.of(_ -> isReportInFlight = false, _ -> isReportInFlight = false));
     }
   }
