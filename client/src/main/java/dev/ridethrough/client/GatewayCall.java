@@ -119,6 +119,12 @@ final class GatewayCall {
       }
       if (!response.isRetriable()) {
         pool.clearSuspicion(attempt.getGatewayIndex());
+        if (request.hedged() && request.body().length > 0) {
+          pool.recordLatency(attempt);
+          openAttempts.stream()
+              .filter(other -> other.getStartNanos() - attempt.getStartNanos() < 0)
+              .forEach(pool::recordLatency);
+        }
         boolean followsUnknownAttempt = hasUnknownAttempt || !openAttempts.isEmpty();
         return Optional.of(
             new Response(

@@ -11,8 +11,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ final class GatewayPool {
   private final @Nullable String token;
   private final RetryPolicy policy;
   private final HedgePolicy hedgePolicy;
+  private final SlowGateways slowGateways;
   private final HttpClient httpClient;
   private final Map<Integer, Suspicion> suspicionsByIndex = new HashMap<>();
 
@@ -41,6 +44,7 @@ final class GatewayPool {
     token = options.token;
     policy = new RetryPolicy(options.requestTimeout, options.retryTimeout, options.maxRetryAfter);
     hedgePolicy = new HedgePolicy(options.hedgeDelay, urls.size());
+    slowGateways = new SlowGateways(options.hedgeDelay);
     httpClient = HttpClients.createBuilder(options.caFile).build();
   }
 
@@ -69,8 +73,21 @@ final class GatewayPool {
     }
     // Clients that prefer one gateway fail over to different ones, so none gets twice the load.
     Collections.rotate(indexes.subList(1, indexes.size()), preferredIndex / urls.size());
-    indexes.sort(Comparator.comparing(suspicionsByIndex::containsKey));
+    long nowNanos = System.nanoTime();
+    Set<Integer> slowIndexes =
+        indexes.stream()
+            .filter(index -> slowGateways.isSlow(index, nowNanos))
+            .collect(Collectors.toSet());
+    indexes.sort(
+        Comparator.<Integer, Boolean>comparing(suspicionsByIndex::containsKey)
+            .thenComparing(slowIndexes::contains));
     return indexes;
+  }
+
+  /** Takes an attempt at a hedged request that has been answered, or has lost to a later one. */
+  void recordLatency(Attempt<?> attempt) {
+    slowGateways.recordLatency(
+        attempt.getGatewayIndex(), attempt.getElapsedMillis(), System.nanoTime());
   }
 
   synchronized void suspectGateway(int gatewayIndex) {

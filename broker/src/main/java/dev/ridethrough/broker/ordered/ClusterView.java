@@ -3,6 +3,7 @@ package dev.ridethrough.broker.ordered;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
 import dev.ridethrough.broker.raft.Members;
 import dev.ridethrough.core.node.Clock;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -12,8 +13,12 @@ import org.jspecify.annotations.Nullable;
 /** A client's cached knowledge of the voters and the metadata, which it polls and is pushed. */
 final class ClusterView {
   private static final long POLL_INTERVAL_MILLIS = 500;
+  private static final long TOLERANT_POLL_INTERVAL_MILLIS = 1_500;
   private static final long MIN_POLL_INTERVAL_MILLIS = 100;
   private static final long SILENCE_TIMEOUT_MILLIS = 1_800;
+
+  /** After this many, the voters may have changed, so other brokers are asked too. */
+  private static final int MAX_UNANSWERED_POLL_COUNT = 3;
 
   private final List<String> bootstrapAddresses;
   private final Clock clock;
@@ -27,9 +32,11 @@ final class ClusterView {
   private List<String> reportedLiveBrokerIds = List.of();
   private long reportMillis = Long.MIN_VALUE;
   private int pollCount;
+  private int unansweredPollCount;
   private boolean isRefreshRequested;
 
-  ClusterView(List<String> bootstrapAddresses, Clock clock, MessageLink link) {
+  ClusterView(List<String> bootstrapAddresses, Clock clock, MessageLink link, long clientId) {
+    pollCount = (int) clientId;
     if (bootstrapAddresses.isEmpty()) {
       throw new IllegalArgumentException("bootstrapAddresses is empty");
     }
@@ -93,23 +100,38 @@ final class ClusterView {
     }
   }
 
-  void pollStatus(long nowMillis) {
+  /** {@code isDelayTolerant} tells that no reader of this client is in a hurry. */
+  void pollStatus(long nowMillis, boolean isDelayTolerant) {
     boolean isUrgent = isRefreshRequested || status == null || metadata.version() == 0;
-    if (nowMillis < pollMillis + (isUrgent ? MIN_POLL_INTERVAL_MILLIS : POLL_INTERVAL_MILLIS)) {
+    boolean isAnswered = statusMillis >= pollMillis;
+    long intervalMillis =
+        isDelayTolerant && isAnswered ? TOLERANT_POLL_INTERVAL_MILLIS : POLL_INTERVAL_MILLIS;
+    if (nowMillis < pollMillis + (isUrgent ? MIN_POLL_INTERVAL_MILLIS : intervalMillis)) {
       return;
     }
     pollMillis = nowMillis;
     isRefreshRequested = false;
+    unansweredPollCount = isAnswered ? 0 : unansweredPollCount + 1;
     List<String> voters = listVoters();
-    Set<String> addresses = new LinkedHashSet<>(voters);
-    if (!isStatusRecent()) {
-      addresses.addAll(bootstrapAddresses);
-      metadata.brokers().stream()
-          .filter(broker -> broker.state() != BrokerState.REMOVED)
-          .forEach(broker -> addresses.add(broker.address()));
-    } else if (!isUrgent) {
-      addresses.retainAll(List.of(voters.get(Math.floorMod(pollCount++, voters.size()))));
+    List<String> addresses = new ArrayList<>(voters);
+    if (unansweredPollCount >= MAX_UNANSWERED_POLL_COUNT) {
+      // One at a time, since each needs a new connection, and all clients do this together.
+      List<String> others = listOtherBrokers();
+      if (!others.isEmpty()) {
+        addresses.add(others.get(Math.floorMod(pollCount++, others.size())));
+      }
+    } else if (!isUrgent && isAnswered) {
+      addresses = List.of(voters.get(Math.floorMod(pollCount++, voters.size())));
     }
     link.sendMessage(addresses, new Message.StatusRequest(metadata.version()));
+  }
+
+  private List<String> listOtherBrokers() {
+    Set<String> addresses = new LinkedHashSet<>(bootstrapAddresses);
+    metadata.brokers().stream()
+        .filter(broker -> broker.state() != BrokerState.REMOVED)
+        .forEach(broker -> addresses.add(broker.address()));
+    listVoters().forEach(addresses::remove);
+    return List.copyOf(addresses);
   }
 }

@@ -20,6 +20,14 @@ final class FetchService {
   /** A topic's readers are served at most this often, so that its records share replies. */
   private static final int REPLIES_PER_MILLI = 10;
 
+  /**
+   * From this many readers on, replies stay off the bulk channel, on which each reader would need a
+   * new connection.
+   */
+  private static final int MIN_BROADCAST_READER_COUNT = 32;
+
+  private static final int MAX_BROADCAST_BYTES = MessageLink.MIN_BULK_BYTES / 2;
+
   private record WaitingFetch(String address, Message.Fetch fetch, long expiryMillis) {}
 
   private static final class TopicReaders {
@@ -129,9 +137,13 @@ final class FetchService {
     if (stored.isEmpty()) {
       return null;
     }
-    List<StoredRecord> records =
-        resolvePayloads(stored, Math.min(fetch.maxBytes(), MAX_BYTES_PER_STEP));
     StoredRecord first = stored.getFirst();
+    long limitBytes =
+        readerCount < MIN_BROADCAST_READER_COUNT
+            ? MAX_BYTES_PER_STEP
+            : Math.max(MAX_BROADCAST_BYTES, first.measureTotalBytes());
+    List<StoredRecord> records =
+        resolvePayloads(stored, (int) Math.min(fetch.maxBytes(), limitBytes));
     boolean isOffer =
         first.measureTotalBytes() > fetch.maxBytes()
             && first.payload().map(this::ensureLocal).orElse(true);

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 final class MessageLink {
   private static final Logger LOGGER = LoggerFactory.getLogger(MessageLink.class);
   private static final int VERSION = 1;
-  private static final int MIN_BULK_BYTES = 128 << 10;
+  static final int MIN_BULK_BYTES = 128 << 10;
 
   private record Envelope(int version, Message message) {}
 

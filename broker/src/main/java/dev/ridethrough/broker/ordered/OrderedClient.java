@@ -11,6 +11,8 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.Transport;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,7 @@ public final class OrderedClient implements Agent {
   private final PayloadUploader uploader;
   private final AppendWindow window;
   private final Map<Long, OrderedCursor> cursors = new LinkedHashMap<>();
+  private final Map<Command, List<Callback<Long>>> trimCallbacks = new HashMap<>();
 
   public OrderedClient(
       List<String> bootstrapAddresses, Clock clock, RandomGenerator random, Transport transport) {
@@ -40,7 +43,7 @@ public final class OrderedClient implements Agent {
     this.random = random;
     long clientId = random.nextLong(1, Long.MAX_VALUE);
     link = new MessageLink(transport);
-    view = new ClusterView(bootstrapAddresses, clock, link);
+    view = new ClusterView(bootstrapAddresses, clock, link, clientId);
     sender = new RequestSender(clientId, clock, link, view);
     uploader = new PayloadUploader(clientId, clock, link, view);
     window = new AppendWindow(clock, view);
@@ -51,13 +54,22 @@ public final class OrderedClient implements Agent {
   @Override
   public int doWork() {
     long nowMillis = clock.getMonotonicMillis();
-    view.pollStatus(nowMillis);
+    view.pollStatus(nowMillis, isDelayTolerant());
     sender.retryRequests(nowMillis);
     uploader.retryUploads(nowMillis);
     window.advanceQueues(nowMillis);
     cursors.values().removeIf(OrderedCursor::isClosed);
     cursors.values().forEach(cursor -> cursor.retryFetch(nowMillis));
     return 0;
+  }
+
+  private boolean isDelayTolerant() {
+    for (OrderedCursor cursor : cursors.values()) {
+      if (!cursor.isDelayTolerant()) {
+        return false;
+      }
+    }
+    return !cursors.isEmpty();
   }
 
   private void handleMessage(String address, Message message) {
@@ -204,9 +216,28 @@ public final class OrderedClient implements Agent {
         callback);
   }
 
-  /** Raises the trim time of an input topic, and reports the resulting one. */
+  /**
+   * Raises the trim time of an input topic, and reports the resulting one. Equal calls, as for each
+   * of a topic's partitions, share one command.
+   */
   public void trimInput(String topic, long timeMillis, Callback<Long> callback) {
-    submitCommand(new Command.TrimInput(topic, timeMillis), List::getFirst, callback);
+    Command.TrimInput command = new Command.TrimInput(topic, timeMillis);
+    List<Callback<Long>> callbacks = trimCallbacks.computeIfAbsent(command, _ -> new ArrayList<>());
+    callbacks.add(callback);
+    if (callbacks.size() == 1) {
+      submitCommand(
+          command,
+          List::getFirst,
+          Callback.of(
+              trimTimeMillis -> {
+                trimCallbacks.remove(command);
+                callbacks.forEach(waiter -> waiter.handleSuccess(trimTimeMillis));
+              },
+              cause -> {
+                trimCallbacks.remove(command);
+                callbacks.forEach(waiter -> waiter.handleFailure(cause));
+              }));
+    }
   }
 
   /** Clears a partition's earlier stores. Fails unless it still has {@code expectedStores}. */

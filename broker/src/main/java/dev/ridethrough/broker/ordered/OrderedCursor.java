@@ -23,6 +23,11 @@ final class OrderedCursor implements LogCursor {
   /** Further readers of a topic delay the hedge, which bounds the voters' load. */
   private static final int READERS_PER_HEDGE_MILLI = 5;
 
+  /**
+   * Exceeds the control topic's tick interval, so that a tolerant reader normally has one source.
+   */
+  private static final long TOLERANT_DELAY_MILLIS = 1_400;
+
   private static final long MIN_RETRY_DELAY_MILLIS = 400;
   private static final long MAX_RETRY_DELAY_MILLIS = 1_600;
   private static final long MIN_OFFER_DELAY_MILLIS = 80;
@@ -44,6 +49,8 @@ final class OrderedCursor implements LogCursor {
   private long hedgeMillis;
   private long retryMillis;
   private long switchMillis;
+  private long fetchStartMillis;
+  private boolean isDelayTolerant;
   private boolean isFetching;
   private boolean isClosed;
 
@@ -74,6 +81,15 @@ final class OrderedCursor implements LogCursor {
     records.clear();
   }
 
+  @Override
+  public void setDelayTolerant(boolean isTolerant) {
+    isDelayTolerant = isTolerant;
+  }
+
+  boolean isDelayTolerant() {
+    return isDelayTolerant;
+  }
+
   boolean isClosed() {
     return isClosed;
   }
@@ -82,6 +98,7 @@ final class OrderedCursor implements LogCursor {
     if (!isFetching && bufferedBytes < FETCH_BYTES) {
       long nowMillis = clock.getMonotonicMillis();
       isFetching = true;
+      fetchStartMillis = nowMillis;
       hedgeMillis = nowMillis + hedgeDelayMillis;
       retryDelayMillis = Math.max(MIN_RETRY_DELAY_MILLIS, 2 * offerDelayMillis);
       fetchFromSource(nowMillis);
@@ -98,7 +115,7 @@ final class OrderedCursor implements LogCursor {
   }
 
   void retryFetch(long nowMillis) {
-    if (!isFetching) {
+    if (!isFetching || (isDelayTolerant && nowMillis < fetchStartMillis + TOLERANT_DELAY_MILLIS)) {
       return;
     }
     if (!offerAddresses.isEmpty() && nowMillis >= switchMillis) {

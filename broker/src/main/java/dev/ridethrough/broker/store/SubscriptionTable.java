@@ -27,6 +27,9 @@ final class SubscriptionTable implements EntryIndex.Listener {
   /** The interval of pushes to a lingering subscription. It gets offers half as often. */
   static final long LINGER_MILLIS = 250;
 
+  /** Shorter than the transport's idle timeout, so that a change of source needs no handshake. */
+  private static final long KEEP_ALIVE_INTERVAL_MILLIS = 20_000;
+
   private static final int PUSH_BYTES = 256 << 10;
   private static final int MAX_PENDING_READ_COUNT = 4;
 
@@ -44,6 +47,7 @@ final class SubscriptionTable implements EntryIndex.Listener {
     long heldBytes;
     long pushMillis;
     long offerMillis;
+    long keepAliveMillis = Long.MIN_VALUE;
     boolean lingers;
     long sentBytes;
     long limitBytes;
@@ -116,6 +120,13 @@ final class SubscriptionTable implements EntryIndex.Listener {
       flushPush(subscription);
     }
     changedSubscriptions.add(subscription);
+    if (request.limitBytes() == 0
+        && !request.isReplay()
+        && nowMillis >= subscription.keepAliveMillis) {
+      subscription.keepAliveMillis = nowMillis + KEEP_ALIVE_INTERVAL_MILLIS;
+      outbox.addMessage(
+          address, Channel.STORE_LIVE, new Push(request.cursorId(), request.epoch(), 0, List.of()));
+    }
   }
 
   void removeSubscription(long cursorId) {

@@ -1,13 +1,19 @@
 package dev.ridethrough.core.control;
 
+import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.log.OffsetHints;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.time.TimeRanges;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The stored form of {@link ClusterState}. */
@@ -20,6 +26,9 @@ record ClusterSnapshot(
     List<UUID> retiredJobIds,
     RebalanceSchedule.Snapshot schedule) {
   private static final int FORMAT_VERSION = 2;
+
+  /** The first byte of a zlib stream. Version 1 is not compressed. */
+  private static final byte ZLIB_HEADER = 0x78;
 
   /** The stored form of {@link JobState}. Version 1 lacks the nullable fields. */
   record JobSnapshot(
@@ -65,11 +74,25 @@ record ClusterSnapshot(
     }
   }
 
+  /** Compresses to about a tenth, because every node reads every snapshot. */
   byte[] encodeSnapshot() {
-    return JsonCodec.encodeValue(FORMAT_VERSION, this);
+    byte[] json = JsonCodec.encodeValue(FORMAT_VERSION, this);
+    return readStream(new DeflaterInputStream(new ByteArrayInputStream(json)));
   }
 
-  static ClusterSnapshot decodeSnapshot(byte[] bytes) {
+  private static byte[] readStream(InputStream stream) {
+    try (stream) {
+      return stream.readAllBytes();
+    } catch (IOException cause) {
+      throw new FormatException("ClusterSnapshot is malformed: " + cause.getMessage());
+    }
+  }
+
+  static ClusterSnapshot decodeSnapshot(byte[] storedBytes) {
+    byte[] bytes =
+        storedBytes.length > 0 && storedBytes[0] == ZLIB_HEADER
+            ? readStream(new InflaterInputStream(new ByteArrayInputStream(storedBytes)))
+            : storedBytes;
     return JsonCodec.decodeValue(FORMAT_VERSION, bytes, ClusterSnapshot.class);
   }
 }

@@ -84,6 +84,11 @@ public final class ControlClient implements Agent {
     return workCount;
   }
 
+  /** Tells that no result is due, so that a failover of the reader may take over a second. */
+  public void setDelayTolerant(boolean isTolerant) {
+    reader.setDelayTolerant(isTolerant && waiters.isEmpty());
+  }
+
   long getNextOffset() {
     return reader.getNextOffset();
   }

@@ -15,7 +15,15 @@ import org.jspecify.annotations.Nullable;
 /** Applies the control topic to a {@link ClusterState}, and decides when to snapshot it. */
 final class ControlReader implements StateMachine<ClusterSnapshot> {
   private static final int MAX_RECORDS_PER_STEP = 256;
-  private static final int SNAPSHOT_INTERVAL_RECORD_COUNT = 2_048;
+  private static final int MIN_SNAPSHOT_INTERVAL_RECORD_COUNT = 2_048;
+
+  /**
+   * A snapshot's size follows the fleet's, so this keeps its share of each node's traffic constant.
+   */
+  private static final int SNAPSHOT_INTERVAL_RECORDS_PER_WORKER = 8;
+
+  /** A fragment travels like any small record: inline, and on the connections that are open. */
+  private static final int MAX_FRAGMENT_BYTES = 8 << 10;
 
   private final ClusterState state = new ClusterState();
   private final NodeIdentity identity;
@@ -38,6 +46,10 @@ final class ControlReader implements StateMachine<ClusterSnapshot> {
     return follower.getNextOffset();
   }
 
+  void setDelayTolerant(boolean isTolerant) {
+    follower.setDelayTolerant(isTolerant);
+  }
+
   int applyRecords() {
     return follower.applyRecords(MAX_RECORDS_PER_STEP);
   }
@@ -45,11 +57,15 @@ final class ControlReader implements StateMachine<ClusterSnapshot> {
   /** A node later in the ring waits longer, so it writes only if those before it have not. */
   void writeSnapshotIfDue() {
     long recordCount = getNextOffset() - lastSnapshotOffset;
-    if (recordCount < SNAPSHOT_INTERVAL_RECORD_COUNT || follower.isWritingSnapshot()) {
+    long intervalRecordCount =
+        Math.max(
+            MIN_SNAPSHOT_INTERVAL_RECORD_COUNT,
+            SNAPSHOT_INTERVAL_RECORDS_PER_WORKER * state.getWorkerCount());
+    if (recordCount < intervalRecordCount || follower.isWritingSnapshot()) {
       return;
     }
     int position = state.getMembership().getRing().findPosition(identity);
-    if (recordCount >= SNAPSHOT_INTERVAL_RECORD_COUNT * (position + 1L)) {
+    if (recordCount >= intervalRecordCount * (position + 1L)) {
       lastSnapshotOffset = getNextOffset();
       follower.writeSnapshot(getNextOffset());
     }
@@ -97,5 +113,10 @@ final class ControlReader implements StateMachine<ClusterSnapshot> {
         ? new SnapshotFragment(
             chunk.baseOffset(), chunk.snapshotId(), chunk.index(), chunk.count(), chunk.content())
         : null;
+  }
+
+  @Override
+  public int getMaxFragmentBytes() {
+    return MAX_FRAGMENT_BYTES;
   }
 }

@@ -15,6 +15,12 @@ import java.util.Objects;
 final class FailureDetector implements Agent, Transport.Handler {
   static final long HEARTBEAT_INTERVAL_MILLIS = 400;
 
+  /**
+   * From this size on, probes and the heartbeats of unsuspected workers are half as frequent. They
+   * would otherwise cost a worker several times as much CPU as its share of the input.
+   */
+  private static final int LARGE_FLEET_WORKER_COUNT = 200;
+
   private static final long REPORT_RETRY_MILLIS = 100;
 
   /** Standbys hedge for a silent worker, so its eviction can wait until a pause is unlikely. */
@@ -48,6 +54,7 @@ final class FailureDetector implements Agent, Transport.Handler {
   private long overdueMillis;
   private long idleIntervalMillis = IDLE_INTERVAL_MILLIS;
   private boolean member;
+  private boolean skipsHeartbeats;
   private long membershipVersion;
   private long lastStepMillis;
   private long runningMillis;
@@ -119,7 +126,15 @@ final class FailureDetector implements Agent, Transport.Handler {
     if (runningMillis >= nextHeartbeatMillis) {
       nextHeartbeatMillis = runningMillis + HEARTBEAT_INTERVAL_MILLIS;
       byte[] request = encodeHeartbeat(false);
-      entries.forEach(entry -> sendHeartbeat(getAddress(entry), request));
+      skipsHeartbeats = isLargeFleet() && !skipsHeartbeats;
+      for (Entry entry : entries) {
+        NodeState target = entry.watch().getTarget();
+        if (!skipsHeartbeats
+            || target.identity().role() != NodeIdentity.Role.WORKER
+            || !target.reporters().isEmpty()) {
+          sendHeartbeat(getAddress(entry), request);
+        }
+      }
     }
     peerMonitor.sendProbes(runningMillis);
     return member ? appendReports() : 0;
@@ -167,7 +182,13 @@ final class FailureDetector implements Agent, Transport.Handler {
     }
   }
 
+  private boolean isLargeFleet() {
+    return client.getState().getWorkerCount() >= LARGE_FLEET_WORKER_COUNT;
+  }
+
   private void updateWatches() {
+    peerMonitor.setIntervalFactor(
+        isLargeFleet() && environment.identity().role() == NodeIdentity.Role.WORKER ? 2 : 1);
     ClusterState state = client.getState();
     NodeIdentity identity = environment.identity();
     WatchRing ring = state.getMembership().getRing();

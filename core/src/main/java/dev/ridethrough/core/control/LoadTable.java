@@ -25,7 +25,8 @@ final class LoadTable {
     for (NodeState node : nodes.listWorkers()) {
       String rack = node.identity().rack();
       int rackIndex = rackIndexes.computeIfAbsent(rack, _ -> rackIndexes.size());
-      WorkerLoad worker = new WorkerLoad(node, workers.size(), rackIndex, schedule.isRackFailing(rack));
+      WorkerLoad worker =
+          new WorkerLoad(node, workers.size(), rackIndex, schedule.isRackFailing(rack));
       workers.put(node.identity().id(), worker);
       if (!worker.draining) {
         eligibleWorkers.add(worker);

@@ -47,6 +47,7 @@ public final class PeerMonitor {
   private final Consumer<String> probeSender;
   private final Map<NodeIdentity, Peer> peers = new LinkedHashMap<>();
   private long nowMillis;
+  private int intervalFactor = 1;
 
   /** {@code probeSender} sends a heartbeat request to an address. */
   PeerMonitor(NodeIdentity identity, Consumer<String> probeSender) {
@@ -65,7 +66,7 @@ public final class PeerMonitor {
     }
     Peer peer = requestProbes(node, rate);
     return computeSilenceMillis(peer)
-        >= (peer.hasResponded ? SILENCE_MILLIS : FIRST_SILENCE_MILLIS);
+        >= (peer.hasResponded ? getSilenceLimitMillis() : FIRST_SILENCE_MILLIS);
   }
 
   /**
@@ -82,9 +83,19 @@ public final class PeerMonitor {
     return peer == null ? 0 : peer.overdueMillis;
   }
 
+  /** Stretches the probe intervals, and the silence with them. */
+  void setIntervalFactor(int factor) {
+    intervalFactor = factor;
+  }
+
+  private long getSilenceLimitMillis() {
+    return SILENCE_MILLIS + (intervalFactor - 1) * ProbeRate.FAST.intervalMillis;
+  }
+
   boolean isAnyPeerSilent() {
     for (Peer peer : peers.values()) {
-      if (nowMillis < peer.demandEndMillis && computeSilenceMillis(peer) >= SILENCE_MILLIS) {
+      if (nowMillis < peer.demandEndMillis
+          && computeSilenceMillis(peer) >= getSilenceLimitMillis()) {
         return true;
       }
     }
@@ -137,7 +148,7 @@ public final class PeerMonitor {
             ? ProbeRate.FAST
             : ProbeRate.SLOW;
     if (nowMillis < peer.demandEndMillis
-        && nowMillis - peer.lastProbeMillis >= rate.intervalMillis) {
+        && nowMillis - peer.lastProbeMillis >= intervalFactor * rate.intervalMillis) {
       peer.lastProbeMillis = nowMillis;
       peer.unansweredSinceMillis = Math.min(peer.unansweredSinceMillis, nowMillis);
       probeSender.accept(node.address());

@@ -166,8 +166,8 @@ record Placement(
   /** Places the root first, so that it gets the least loaded worker. */
   private void placeMergers(LoadTable table, boolean balances) {
     JobState job = table.getJob();
- MergerCandidates candidates = new MergerCandidates(table.listEligibleWorkers());
- for (MergerId merger : job.getMergeTree().listMergers().reversed()) {
+    MergerCandidates candidates = new MergerCandidates(table.listEligibleWorkers());
+    for (MergerId merger : job.getMergeTree().listMergers().reversed()) {
       NodeIdentity primary = job.getMergerAssignment(merger).primary();
       WorkerLoad current = table.findWorker(primary);
       if (table.listEligibleWorkers().isEmpty()) {

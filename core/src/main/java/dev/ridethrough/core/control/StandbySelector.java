@@ -28,7 +28,10 @@ final class StandbySelector {
     this.job = table.getJob();
     rackWorkerCounts = new int[table.getRackCount()];
     rackPartitionCounts = new int[table.getRackCount()];
- loadedWorkers = table.listEligibleWorkers().stream().filter(worker -> worker.partitionLoadPpm != 0).toList();
+    loadedWorkers =
+        table.listEligibleWorkers().stream()
+            .filter(worker -> worker.partitionLoadPpm != 0)
+            .toList();
     table.listEligibleWorkers().forEach(worker -> rackWorkerCounts[worker.rackIndex]++);
     for (WorkerLoad worker : table.listWorkers()) {
       rackPartitionCounts[worker.rackIndex] += worker.partitions.size();
@@ -93,7 +96,8 @@ final class StandbySelector {
 
   /** Equal workers can report loads a third apart, and a move discards the backups. */
   private static boolean justifiesMove(WorkerLoad standby, WorkerLoad target, WorkerLoad primary) {
-    return standby.takeoverCounts.get(primary.rackIndex) > target.takeoverCounts.get(primary.rackIndex) + 1
+    return standby.takeoverCounts.get(primary.rackIndex)
+            > target.takeoverCounts.get(primary.rackIndex) + 1
         || 2L * standby.partitionLoadPpm * standby.getTotalPartitionCount()
             > 3L * target.partitionLoadPpm * target.getTotalPartitionCount();
   }
@@ -106,7 +110,9 @@ final class StandbySelector {
             TakeoverQuota.dividePartitions(
                 rackPartitionCounts[rackIndex],
                 hasOneRack ? table.listEligibleWorkers().size() : countWorkersOutsideRack(primary),
- loadedWorkers.stream().filter(worker -> hasOneRack || worker.rackIndex != rackIndex).toList()));
+                loadedWorkers.stream()
+                    .filter(worker -> hasOneRack || worker.rackIndex != rackIndex)
+                    .toList()));
   }
 
   private int countWorkersOutsideRack(WorkerLoad worker) {

@@ -12,15 +12,19 @@ record TakeoverQuota(int maxPartitionCount, long maxLoadPpm) {
   private static final long TARGET_LOAD_PPM = 800_000;
 
   /** {@code loadedSurvivors} are those of the {@code survivorCount} that have reported a load. */
- static TakeoverQuota dividePartitions(int partitionCount, int survivorCount, List<WorkerLoad> loadedSurvivors) { if (survivorCount == 0) {
+  static TakeoverQuota dividePartitions(
+      int partitionCount, int survivorCount, List<WorkerLoad> loadedSurvivors) {
+    if (survivorCount == 0) {
       return new TakeoverQuota(partitionCount, Long.MAX_VALUE);
     }
     long loadPpm = TARGET_LOAD_PPM;
-    while (new TakeoverQuota(partitionCount, loadPpm).sumQuotas(survivorCount, loadedSurvivors) < partitionCount) {
+    while (new TakeoverQuota(partitionCount, loadPpm).sumQuotas(survivorCount, loadedSurvivors)
+        < partitionCount) {
       loadPpm += loadPpm / 2;
     }
     int maxCount = Math.ceilDiv(partitionCount, survivorCount);
-    while (new TakeoverQuota(maxCount, loadPpm).sumQuotas(survivorCount, loadedSurvivors) < partitionCount) {
+    while (new TakeoverQuota(maxCount, loadPpm).sumQuotas(survivorCount, loadedSurvivors)
+        < partitionCount) {
       maxCount++;
     }
     return new TakeoverQuota(maxCount, loadPpm);
@@ -35,6 +39,8 @@ record TakeoverQuota(int maxPartitionCount, long maxLoadPpm) {
             maxPartitionCount);
   }
 
-  private int sumQuotas(int workerCount, List<WorkerLoad> loadedWorkers) { return (workerCount - loadedWorkers.size()) * maxPartitionCount + loadedWorkers.stream().mapToInt(this::getQuota).sum();
+  private int sumQuotas(int workerCount, List<WorkerLoad> loadedWorkers) {
+    return (workerCount - loadedWorkers.size()) * maxPartitionCount
+        + loadedWorkers.stream().mapToInt(this::getQuota).sum();
   }
 }

@@ -1,7 +1,7 @@
 package dev.ridethrough.core.control;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import dev.ridethrough.core.node.NodeIdentity;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Objects;
@@ -30,7 +30,7 @@ final class WorkerLoad {
   int mergerCount;
 
   WorkerLoad(NodeState node, int ringIndex, int rackIndex, boolean rackFailing) {
- this.ringIndex = ringIndex;
+    this.ringIndex = ringIndex;
     this.identity = node.identity();
     this.rackIndex = rackIndex;
     this.partitionLoadPpm = Objects.requireNonNullElse(node.partitionLoadPpm(), 0);

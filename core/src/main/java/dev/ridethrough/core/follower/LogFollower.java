@@ -77,6 +77,13 @@ public final class LogFollower<S> {
     };
   }
 
+  /** See {@link LogCursor#setDelayTolerant}. */
+  public void setDelayTolerant(boolean isTolerant) {
+    if (cursor != null) {
+      cursor.setDelayTolerant(isTolerant);
+    }
+  }
+
   public boolean isWritingSnapshot() {
     return snapshotWriter.isWriting();
   }

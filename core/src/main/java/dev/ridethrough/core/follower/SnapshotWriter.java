@@ -12,9 +12,6 @@ import java.util.function.Supplier;
 
 /** Appends a snapshot of any size in fragments, and trims the log once all are durable. */
 final class SnapshotWriter {
-  /** Leaves room for a header, and for Base64 in a JSON record. */
-  private static final int MAX_FRAGMENT_BYTES = Log.MAX_RECORD_BYTES / 2;
-
   private final NodeEnvironment environment;
   private final LogPartition partition;
   private final StateMachine<?> machine;
@@ -41,10 +38,9 @@ final class SnapshotWriter {
             fragments -> appendFragments(fragments.iterator(), trimOffset));
   }
 
-  private static List<SnapshotFragment> splitSnapshot(
-      long baseOffset, long snapshotId, byte[] bytes) {
+  private List<SnapshotFragment> splitSnapshot(long baseOffset, long snapshotId, byte[] bytes) {
     long length = bytes.length;
-    int count = Math.max(1, Math.ceilDiv(bytes.length, MAX_FRAGMENT_BYTES));
+    int count = Math.max(1, Math.ceilDiv(bytes.length, machine.getMaxFragmentBytes()));
     List<SnapshotFragment> fragments = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       byte[] part =

@@ -1,6 +1,7 @@
 package dev.ridethrough.core.follower;
 
 import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.node.Log;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,11 @@ public interface StateMachine<S> {
 
   /** Replaces the state with a later one. The records in between are never applied. */
   void restoreSnapshot(S snapshot);
+
+  /** The default leaves room for a header. */
+  default int getMaxFragmentBytes() {
+    return Log.MAX_RECORD_BYTES / 2;
+  }
 
   byte[] encodeFragment(SnapshotFragment fragment);
 

@@ -18,7 +18,14 @@ public record NodeIdentity(
   /** Compares the incarnations first, because every node scans all assignments for its own. */
   @Override
   public boolean equals(Object object) {
-    return object == this || (object instanceof NodeIdentity other && incarnation == other.incarnation && id.equals(other.id) && role == other.role && rack.equals(other.rack) && address.equals(other.address) && url.equals(other.url));
+    return object == this
+        || (object instanceof NodeIdentity other
+            && incarnation == other.incarnation
+            && id.equals(other.id)
+            && role == other.role
+            && rack.equals(other.rack)
+            && address.equals(other.address)
+            && url.equals(other.url));
   }
 
   @Override

@@ -96,6 +96,7 @@ public final class WorkerNode implements Agent {
     loadReporter.reportChange();
     idleIntervalMillis =
         member.limitIdleInterval(isQuiet ? QUIET_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS);
+    controlClient.setDelayTolerant(isQuiet);
     member.setOverdueMillis(overdueMillis);
     member.setInputStalled(isInputStalled);
     long stepNanos = environment.clock().getNanos() - startNanos;

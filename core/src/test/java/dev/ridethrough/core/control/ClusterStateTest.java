@@ -64,6 +64,15 @@ class ClusterStateTest {
                 startMillis, startMillis + 1_000, List.of("worker-0", "worker-3"), List.of()));
   }
 
+  @Test
+  void compressesSnapshotOf600WorkersToAFewFragments() {
+    ControlTopic topic = new ControlTopic();
+    topic.joinWorkers(600, 30);
+    topic.submitJob("job", 600, 120);
+
+    assertThat(topic.state.createSnapshot().encodeSnapshot().length).isLessThan(32 << 10);
+  }
+
   @Property(tries = 100, seed = "1")
   void reachesSameValidStateFromSnapshotAsFromWholeTopic(@ForAll long seed) {
     Random random = new Random(seed);

@@ -12,6 +12,7 @@ import dev.ridethrough.core.gateway.ingest.IngestStatus;
 import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.simulation.environment.SimulatedBroker;
 import dev.ridethrough.simulation.environment.StoredPartition;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -182,6 +183,22 @@ class LiveClosingTest {
     assertThat(
             fixture.postBatch(1, fixture.createBatch(null, WINDOW_END_MILLIS - 1)).acceptedCount())
         .isEqualTo(1);
+  }
+
+  @Test
+  void closesWithoutASlowAttemptWhoseHedgeHasBeenCommitted() {
+    startAdmitting(fixture, 2);
+    runUntilAndGetSealed(WINDOW_END_MILLIS);
+    fixture.getGateway(1).getLog().setBlockedRequestPartitions(SimulatedBroker::isInputPartition);
+    IngestFixture.Batch batch =
+        fixture.createBatch(
+            new ProducerHeaders("hedging", 0L, WINDOW_END_MILLIS), WINDOW_END_MILLIS - 1);
+    var _ = fixture.sendBatch(1, batch);
+    fixture.scheduler.runFor(200);
+    assertThat(fixture.postBatch(0, batch).acceptedCount()).isEqualTo(1);
+
+    assertThat(runUntilAndGetSealed(WINDOW_END_MILLIS + 1_000)).isEqualTo(WINDOW_END_MILLIS);
+    assertThat(fixture.listCountedKeys()).containsOnlyOnce(batch.firstKey());
   }
 
   @Test

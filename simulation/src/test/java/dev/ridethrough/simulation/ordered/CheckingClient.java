@@ -16,7 +16,7 @@ final class CheckingClient implements Agent {
   final OrderedClient client;
   private final Scheduler scheduler;
   private final TopicHistory history;
-  private final LogCursor cursor;
+  final LogCursor cursor;
   private final Map<Long, Long> unreadStartMillis = new HashMap<>();
   private long appendIntervalMillis;
   private long appendMillis = Long.MAX_VALUE;

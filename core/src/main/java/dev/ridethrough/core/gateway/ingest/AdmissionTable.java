@@ -26,7 +26,7 @@ final class AdmissionTable {
   private static final int MAX_ATTEMPT_COUNT = 8_192;
 
   /** {@code holdMillis} is at or before the first pane that the attempt stores. */
-  private record Attempt(@Nullable ProducerHeaders producer, long holdMillis, long startMillis) {}
+  private record Attempt(BatchRequest request, long holdMillis, long startMillis) {}
 
   private final NodeEnvironment environment;
   private final JobState job;
@@ -111,11 +111,17 @@ final class AdmissionTable {
         || environment.clock().getMonotonicMillis() < idleTimeMillis;
   }
 
-  /** Returns the window end before which no attempt, present or future, stores a row. */
+  /**
+   * Returns the window end before which no attempt, present or future, stores a row of an
+   * unanswered batch. So a slow gateway holds no close with attempts that have lost to their
+   * hedges.
+   */
   long computeDrainedMillis() {
     long drainedMillis = reader.getState().getClosingMillis();
     for (Attempt attempt : attempts.values()) {
-      drainedMillis = Math.min(drainedMillis, attempt.holdMillis);
+      if (attempt.holdMillis < drainedMillis && findAnswer(attempt.request) == null) {
+        drainedMillis = attempt.holdMillis;
+      }
     }
     return reader.getState().getPlan().getLastWindowEnd(drainedMillis);
   }
@@ -129,13 +135,19 @@ final class AdmissionTable {
       if (ageMillis < SLOW_ATTEMPT_MILLIS) {
         return;
       }
-      if (attempt.producer != null) {
-        writer.renewProducer(attempt.producer.id());
+      ProducerHeaders producer = attempt.request.producer();
+      if (producer != null) {
+        writer.renewProducer(producer.id());
       }
       if (ageMillis >= ATTEMPT_TIMEOUT_MILLIS) {
         oldestFirst.remove();
       }
     }
+  }
+
+  @Nullable AcceptedRange findAnswer(BatchRequest request) {
+    Long batchId = request.batchId();
+    return batchId == null ? null : reader.getState().getBatches().findAnswer(batchId);
   }
 
   private boolean isRegistered() {
@@ -146,7 +158,7 @@ final class AdmissionTable {
   private Admission createAdmission(JobPlan plan, BatchRequest request, BatchExtent extent) {
     LedgerState state = reader.getState();
     Long batchId = request.batchId();
-    AcceptedRange answer = batchId == null ? null : state.getBatches().findAnswer(batchId);
+    AcceptedRange answer = findAnswer(request);
     long futureLimitMillis = state.getTime().getFutureLimitMillis();
     AcceptedRange range =
         answer != null
@@ -160,7 +172,7 @@ final class AdmissionTable {
             : Math.max(range.fromMillis(), extent.minTimeMillis());
     long attemptId = nextAttemptId++;
     long nowMillis = environment.clock().getMonotonicMillis();
-    attempts.put(attemptId, new Attempt(request.producer(), holdMillis, nowMillis));
+    attempts.put(attemptId, new Attempt(request, holdMillis, nowMillis));
     return new Admission(
         job.getId(),
         plan,

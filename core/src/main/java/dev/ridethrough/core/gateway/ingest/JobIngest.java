@@ -213,7 +213,9 @@ final class JobIngest implements LedgerReader.Listener {
     conditions.awaitCondition(
         "the appends of earlier batches, or the close of the late records' windows",
         () -> isStorable(batch),
-        () -> storeBatch(batch.omitStoredRecords(findAnswer(admission)), 1, callback),
+        () ->
+            storeBatch(
+                batch.omitStoredRecords(admissions.findAnswer(admission.request())), 1, callback),
         cause -> {
           admissions.removeAttempt(admission.attemptId());
           callback.handleFailure(cause);
@@ -229,12 +231,7 @@ final class JobIngest implements LedgerReader.Listener {
       return false;
     }
     return limiter.isBelowLimit()
-        || batch.omitStoredRecords(findAnswer(admission)).blocks().isEmpty();
-  }
-
-  private @Nullable AcceptedRange findAnswer(Admission admission) {
-    Long batchId = admission.request().batchId();
-    return batchId == null ? null : getState().getBatches().findAnswer(batchId);
+        || batch.omitStoredRecords(admissions.findAnswer(admission.request())).blocks().isEmpty();
   }
 
   private void storeBatch(PreparedBatch batch, int storeCount, Callback<AcceptedRange> callback) {

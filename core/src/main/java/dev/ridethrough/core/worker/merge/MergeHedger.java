@@ -7,9 +7,11 @@ import dev.ridethrough.core.control.MergeTree;
 import dev.ridethrough.core.control.MergerAlternates;
 import dev.ridethrough.core.control.MergerId;
 import dev.ridethrough.core.control.PeerMonitor;
+import dev.ridethrough.core.control.PeerMonitor.ProbeRate;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,9 @@ final class MergeHedger {
   /** Shorter than the transport's idle timeout, so that a hedge waits for no handshake. */
   private static final long KEEP_ALIVE_INTERVAL_MILLIS = 20_000;
 
+  /** With shorter panes, a close may always be in progress. */
+  private static final long MIN_DEFERRING_PANE_MILLIS = 3_000;
+
   private final NodeEnvironment environment;
   private final PeerMonitor peers;
   private final MergerAlternates alternates;
@@ -42,9 +47,14 @@ final class MergeHedger {
   /** Separate, so that a job whose windows are always slow still hedges a paused merger. */
   private final HedgeBudget latenessBudget = new HedgeBudget(3);
 
-  /** The primaries of the mergers to which this worker sends, or would send after a failure. */
-  private final Set<NodeIdentity> downstreamWorkers = new LinkedHashSet<>();
+  /**
+   * The primaries of the mergers to which this worker sends, which are probed fast, and of those to
+   * which it would send after a failure.
+   */
+  private final Map<NodeIdentity, ProbeRate> downstreamWorkers = new LinkedHashMap<>();
 
+  private final Map<MergerId, ProbeRate> leafMergers = new LinkedHashMap<>();
+  private long placementVersion;
   private long nextCloseEpochMillis = Long.MAX_VALUE;
   private long nextKeepAliveMillis = Long.MIN_VALUE;
 
@@ -60,28 +70,28 @@ final class MergeHedger {
             ? finished.findFirstUnfinishedEndMillis()
                 + job.getPlan().source().watermarkDelayMillis()
             : Long.MAX_VALUE;
-    downstreamWorkers.clear();
-    for (MergerId merger : listDownstreamMergers(job)) {
-      NodeIdentity primary = job.getMergerAssignment(merger).primary();
-      if (primary != null) {
-        downstreamWorkers.add(primary);
-      }
+    Set<NodeIdentity> previousWorkers = Set.copyOf(downstreamWorkers.keySet());
+    updateDownstreamWorkers(job);
+    if (!previousWorkers.containsAll(downstreamWorkers.keySet())) {
+      nextKeepAliveMillis = Long.MIN_VALUE;
     }
   }
 
-  /** While a close is imminent or unfinished, keeps the mergers probed and connections open. */
+  /** Keeps the mergers probed while a close is imminent or unfinished, and connections open. */
   void prepareForClose(JobState job, long nowMillis) {
-    if (environment.clock().getEpochMillis() < nextCloseEpochMillis - PROBE_LEAD_MILLIS) {
-      return;
+    long untilCloseMillis = nextCloseEpochMillis - environment.clock().getEpochMillis();
+    if (untilCloseMillis <= PROBE_LEAD_MILLIS) {
+      downstreamWorkers.forEach(peers::isSilent);
     }
-    downstreamWorkers.forEach(peers::isSilent);
-    if (nowMillis < nextKeepAliveMillis) {
-      return;
-    }
-    nextKeepAliveMillis = nowMillis + KEEP_ALIVE_INTERVAL_MILLIS;
-    for (NodeIdentity primary : downstreamWorkers) {
-      sendKeepAlive(job, primary);
-      alternates.listAlternates(primary).stream().limit(1).forEach(w -> sendKeepAlive(job, w));
+    // Handshakes compete with a close, so they wait for its result.
+    if (nowMillis >= nextKeepAliveMillis
+        && (untilCloseMillis > PROBE_LEAD_MILLIS
+            || job.getPlan().paneMillis() < MIN_DEFERRING_PANE_MILLIS)) {
+      nextKeepAliveMillis = nowMillis + KEEP_ALIVE_INTERVAL_MILLIS;
+      for (NodeIdentity primary : downstreamWorkers.keySet()) {
+        openConnections(job, primary);
+        alternates.listAlternates(primary).stream().limit(1).forEach(w -> openConnections(job, w));
+      }
     }
   }
 
@@ -113,32 +123,50 @@ final class MergeHedger {
         .orElse(null);
   }
 
-  private void sendKeepAlive(JobState job, NodeIdentity worker) {
+  private void openConnections(JobState job, NodeIdentity worker) {
+    peers.isSilent(worker, ProbeRate.SLOW);
     MergeRelay.sendMessage(
         environment,
         new MergeRelay.Route(worker.address(), null),
         new MergeMessage.KeepAlive(job.getId()));
   }
 
-  private Set<MergerId> listDownstreamMergers(JobState job) {
+  private void updateDownstreamWorkers(JobState job) {
+    if (placementVersion != job.getPlacementVersion()) {
+      placementVersion = job.getPlacementVersion();
+      updateLeafMergers(job);
+    }
+    downstreamWorkers.clear();
+    leafMergers.forEach((merger, rate) -> addDownstreamWorker(job, merger, rate));
     NodeIdentity self = environment.identity();
     MergeTree tree = job.getMergeTree();
-    Set<MergerId> mergers = new LinkedHashSet<>();
-    for (int partition = 0; partition < job.getPlan().layout().partitionCount(); partition++) {
-      Assignment assignment = job.getAssignment(partition);
-      if (self.equals(assignment.primary()) || self.equals(assignment.standby())) {
-        mergers.add(tree.getLeafMerger(partition));
-      }
-    }
     for (MergerId merger : tree.listMergers()) {
       NodeIdentity primary = job.getMergerAssignment(merger).primary();
       MergerId parent = tree.getParent(merger);
       if (parent != null
           && primary != null
           && (self.equals(primary) || alternates.listAlternates(primary).indexOf(self) == 0)) {
-        mergers.add(parent);
+        addDownstreamWorker(job, parent, self.equals(primary) ? ProbeRate.FAST : ProbeRate.SLOW);
       }
     }
-    return mergers;
+  }
+
+  private void updateLeafMergers(JobState job) {
+    leafMergers.clear();
+    for (int partition = 0; partition < job.getPlan().layout().partitionCount(); partition++) {
+      Assignment assignment = job.getAssignment(partition);
+      if (environment.identity().equals(assignment.primary())) {
+        leafMergers.put(job.getMergeTree().getLeafMerger(partition), ProbeRate.FAST);
+      } else if (environment.identity().equals(assignment.standby())) {
+        leafMergers.putIfAbsent(job.getMergeTree().getLeafMerger(partition), ProbeRate.SLOW);
+      }
+    }
+  }
+
+  private void addDownstreamWorker(JobState job, MergerId merger, ProbeRate rate) {
+    NodeIdentity primary = job.getMergerAssignment(merger).primary();
+    if (primary != null && downstreamWorkers.get(primary) != ProbeRate.FAST) {
+      downstreamWorkers.put(primary, rate);
+    }
   }
 }
