@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
       NewJobScenario.class,
       RackLossScenario.class,
       AllRolesRackLossScenario.class,
+      SecondRackScenario.class,
       StragglersScenario.class,
       GrayFailuresScenario.class,
       SurgeScenario.class,
