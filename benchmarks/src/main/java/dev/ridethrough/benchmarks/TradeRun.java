@@ -17,6 +17,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +55,12 @@ record TradeRun(Testbed testbed, TestbedOptions options, int coreCount) {
     JobShape shape = options.job.createShape();
     WindowPlan window = WindowPlan.chooseSecondWindow(shape);
     try (UsageMonitor monitor = new UsageMonitor(testbed.getCluster());
+        ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor();
         CheckedRun run =
             window.startRun(testbed, jobName, RateProfile.ofConstantRate(options.workload.rate))) {
+      // The dashboard does the same.
+      ScheduledFuture<?> polling =
+          poller.scheduleWithFixedDelay(() -> testbed.fetchStatus(jobName), 2, 2, TimeUnit.SECONDS);
       Waits.sleepUntil(window.endMillis() - shape.longWindowMillis() + SAMPLE_OFFSET_MILLIS);
       Sample first = monitor.takeSample();
       long firstCount = run.getIngestHistory().getAcceptedCount();
@@ -65,6 +73,7 @@ record TradeRun(Testbed testbed, TestbedOptions options, int coreCount) {
         losses.add(loseRack(run, index, earliestMillis));
         earliestMillis = System.currentTimeMillis() + lossPause.toMillis();
       }
+      polling.cancel(false);
       RunReport checked = run.finishRun(Testbed.RECOVERY_TIMEOUT, true);
       Map<String, @Nullable Object> report = checked.listFields();
       TradeScenario.addCosts(report, first, last, readingCount);

@@ -83,8 +83,10 @@ final class HedgePolicy {
    * Returns the partitions to hedge now.
    *
    * @param isOverdue whether this worker itself owes the partial of a closed pane
+   * @param sealMillis for how long it owed the latest one
    */
-  Set<Integer> selectPartitions(JobState job, boolean isNearClose, boolean isOverdue) {
+  Set<Integer> selectPartitions(
+      JobState job, boolean isNearClose, boolean isOverdue, long sealMillis) {
     long nowMillis = environment.clock().getMonotonicMillis();
     boolean duplicatesAlways = job.getPlan().recovery().backupMode() == BackupMode.DUPLICATE;
     if (!job.isLive() || nowMillis < backoffEndMillis) {
@@ -105,18 +107,23 @@ final class HedgePolicy {
                         environment.identity().equals(job.getAssignment(partition).standby()))
                 .forEach(selected::add);
           }
-          // A primary that is still recovering is expected to be late.
-          boolean hedgesDelay = !isOverdue && partitions.stream().allMatch(job::isPartitionReady);
+          // A primary that is recovering, or hedging beside this worker, is expected to be late.
+          boolean hedgesDelay =
+              !isOverdue
+                  && hedgeEndMillis.isEmpty()
+                  && partitions.stream().allMatch(job::isPartitionReady);
+          // A hedge takes this worker about twice as long as its own seal.
+          long minOverdueMillis = hedgesDelay ? OVERDUE_MILLIS + 2 * sealMillis : Long.MAX_VALUE;
           if (hedgeEndMillis.containsKey(target)
               ? continueHedge(target, nowMillis)
-              : startHedge(target, rate, hedgesDelay, nowMillis)) {
+              : startHedge(target, rate, minOverdueMillis, nowMillis)) {
             selected.addAll(partitions);
           }
         });
     return selected;
   }
 
-  private boolean startHedge(Target target, ProbeRate rate, boolean hedgesDelay, long nowMillis) {
+  private boolean startHedge(Target target, ProbeRate rate, long minOverdueMillis, long nowMillis) {
     boolean hasBudget = budget.exceedsFraction(0);
     boolean isEager = rate == ProbeRate.FAST && hasBudget;
     long minSilenceMillis = hasBudget ? LONG_SILENCE_MILLIS : UNBUDGETED_SILENCE_MILLIS;
@@ -130,9 +137,8 @@ final class HedgePolicy {
     } else {
       starts =
           isEager
-              && hedgesDelay
               && target.otherStandby == null
-              && peers.getOverdueMillis(target.primary) >= OVERDUE_MILLIS
+              && peers.getOverdueMillis(target.primary) >= minOverdueMillis
               && speed.getBusyFraction() < MAX_BUSY_FRACTION_FOR_SLOW_PRIMARY;
     }
     if (starts) {

@@ -92,6 +92,7 @@ final class JobRunner {
   private long hedgeFreeAtMillis;
   private long onTimeAtMillis;
   private long overdueMillis;
+  private long sealMillis;
   private long unmeasuredNanos;
   private long closedTimeMillis;
   private long closePriorityEndMillis = Long.MIN_VALUE;
@@ -262,9 +263,11 @@ final class JobRunner {
     boolean isOverdue = job.isLive() && host.isAnyPrimaryUnsealed(job);
     onTimeAtMillis = isOverdue ? onTimeAtMillis : nowMillis;
     overdueMillis = nowMillis - onTimeAtMillis;
+    sealMillis = isOverdue ? overdueMillis : isNearClose() ? sealMillis : 0;
     hedgeFreeAtMillis = host.hasHedges() ? hedgeFreeAtMillis : nowMillis;
     counters.addHedges(
-        host.setHedgedPartitions(job, hedges.selectPartitions(job, isNearClose(), isOverdue)));
+        host.setHedgedPartitions(
+            job, hedges.selectPartitions(job, isNearClose(), isOverdue, sealMillis)));
   }
 
   private boolean isNearClose() {
@@ -296,6 +299,7 @@ final class JobRunner {
     }
     hedges.handleMemoryShortage();
     host.stopHedges();
+    standbyStore.dropDecodedKeys();
     return true;
   }
 

@@ -396,6 +396,7 @@ final class PartitionHost {
       live.stopPartition(state);
       replay.stopPartition(state);
       backups.removePartition(partition);
+      standbyStore.reclaimKeys(state);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.ridethrough.core.plan.Reduction;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +77,13 @@ public final class AggregationState {
           "key range has fromId=%d, expected keyCount=%d".formatted(fromId, getKeyCount()));
     }
     dictionary.appendKeys(reader);
+  }
+
+  /** Removes the keys from {@code keyCount} on. No existing segment may be used afterwards. */
+  public void truncateKeys(int keyCount) {
+    buffer.discardRows();
+    spareSlots = null;
+    dictionary.truncateKeys(keyCount);
   }
 
   /** Indexes at most {@code maxKeyCount} appended keys, and returns whether all are indexed. */
@@ -160,19 +168,14 @@ public final class AggregationState {
   /** Encodes several reductions, and adds the parts only once. */
   public List<byte[]> encodePartials(List<Reduction> reductions, List<Segment> parts) {
     Optional<Summary> summary = Snapshot.summarizeSegments(this, parts);
-    List<Partial> partials =
-        summary.stream()
-            .flatMap(sum -> reductions.stream().map(new SummaryReducer(this, sum)::buildPartial))
-            .flatMap(Optional::stream)
-            .toList();
-    if (partials.size() < reductions.size()) {
+    Function<Reduction, Partial> reducer;
+    if (summary.isPresent()) {
+      reducer = new SummaryReducer(this, summary.get())::buildPartial;
+    } else {
       Snapshot snapshot = Snapshot.fromSegments(this, parts);
-      partials =
-          reductions.stream()
-              .map(reduction -> PartialBuilder.buildPartial(snapshot, reduction))
-              .toList();
+      reducer = reduction -> PartialBuilder.buildPartial(snapshot, reduction);
     }
-    return partials.stream().map(Partial::encodePartial).toList();
+    return reductions.stream().map(reducer).map(Partial::encodePartial).toList();
   }
 
   /** Returns the size of the dictionary and the buffers, without the segments. */

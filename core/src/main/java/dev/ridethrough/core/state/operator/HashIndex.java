@@ -95,6 +95,15 @@ final class HashIndex {
     }
   }
 
+  /** Removes the entry that was added last, which no other entry's probe sequence passes. */
+  void removeLastEntry(int hash, int id) {
+    int position = getHomePosition(hash);
+    while (matchEntry(position, hash) != id) {
+      position = getNextPosition(position);
+    }
+    buckets[position >>> 1] &= ~(0xFFFF_FFFFL << (position << 5));
+  }
+
   void prefetchBuckets(Prefetcher prefetcher) {
     prefetcher.loadArray(buckets, buckets.length);
   }

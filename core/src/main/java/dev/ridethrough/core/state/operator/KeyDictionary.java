@@ -26,6 +26,8 @@ final class KeyDictionary {
 
   private int countedMemberCount;
 
+  private GroupMask groupMask = new GroupMask();
+
   KeyDictionary(AggregationSchema schema) {
     this.schema = schema;
     groups = new KeyTable(schema.createGroupRows());
@@ -38,6 +40,10 @@ final class KeyDictionary {
 
   RowSet getMemberKeys() {
     return members.getKeys();
+  }
+
+  GroupMask getGroupMask() {
+    return groupMask;
   }
 
   int getGroupCount() {
@@ -82,6 +88,22 @@ final class KeyDictionary {
   void appendKeys(ByteReader reader) {
     getKeyTable().getKeys().appendRows(readKeyRows(reader));
     orderNewGroups();
+  }
+
+  /**
+   * Removes the keys from {@code keyCount} on. Groups that only those had remain, without members.
+   */
+  void truncateKeys(int keyCount) {
+    for (; countedMemberCount > keyCount; countedMemberCount--) {
+      groupSizes[getMemberKeys().getGroupIds()[countedMemberCount - 1]]--;
+    }
+    if (orderedMemberCount > keyCount) {
+      orderedGroups.forEach(isGroupOrdered::clearBit);
+      orderedGroups.clear();
+      orderedMemberCount = 0;
+    }
+    groupMask = new GroupMask();
+    getKeyTable().truncateKeys(keyCount);
   }
 
   /** Returns the groups in the order of their first members, which every replica shares. */

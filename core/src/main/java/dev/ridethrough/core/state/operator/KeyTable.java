@@ -1,6 +1,7 @@
 package dev.ridethrough.core.state.operator;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 
 /**
  * An append-only map from keys to dense IDs in insertion order. Keys are stored by ID in a {@link
@@ -123,6 +124,18 @@ final class KeyTable {
         keys.prefetchColumns(prefetcher);
       }
     }
+  }
+
+  /** Removes the keys from {@code keyCount} on. */
+  void truncateKeys(int keyCount) {
+    int[] hash = new int[1];
+    for (; indexedCount > keyCount; indexedCount--) {
+      keys.computeHashes(indexedCount - 1, 1, hash);
+      index.removeLastEntry(hash[0], indexedCount - 1);
+    }
+    Arrays.setAll(directIds, value -> directIds[value] > keyCount ? 0 : directIds[value]);
+    groupIdKeyCount = Math.min(groupIdKeyCount, keyCount);
+    keys.truncateRows(keyCount);
   }
 
   long getRetainedBytes() {

@@ -30,6 +30,9 @@ final class OmissionPolicy {
   /** A group omits nothing if the limit exceeds this share of its own cut-off. */
   private static final double MAX_LIGHT_SHARE = 0.4;
 
+  /** Fewer groups are unlikely to have most of the members, so they omit nothing. */
+  private static final double MIN_OMITTING_SHARE = 0.25;
+
   /** A final cut-off must exceed the limit by this multiple of the highest score in the history. */
   private static final double GAIN_MARGIN = 1.3;
 
@@ -138,16 +141,22 @@ final class OmissionPolicy {
     double minCutOff =
         (limit + GAIN_MARGIN * gains.estimateMaxScore(key) * estimate.scale())
             / estimate.remainingGrowth();
-    byte[] omittingGroups = new byte[cutOffs.length];
+    byte[] keptGroups = new byte[cutOffs.length];
+    int omittingCount = 0;
     for (int group = 0; group < cutOffs.length; group++) {
       double cutOff =
           firstScores[group] > Math.max(limit, MIN_FIRST_SHARE * medianCutOff) ? cutOffs[group] : 0;
       boolean omits = cutOff > minCutOff && limit < MAX_LIGHT_SHARE * cutOff;
-      omittingGroups[group] = (byte) (omits ? 1 : 0);
+      keptGroups[group] = (byte) (omits ? 0 : 1);
+      omittingCount += omits ? 1 : 0;
       cutOffs[group] = RankingForecast.HINT_SHARE * cutOff;
     }
-    return new RankingForecast(
-        ranking, cutOffs, SlotFilters.selectGroups(lightSlots, table, omittingGroups), limit);
+    BitVector omittableSlots =
+        omittingCount < MIN_OMITTING_SHARE * cutOffs.length
+            ? new BitVector()
+            : lightSlots.subtractBits(
+                snapshot.dictionary().getGroupMask().findMembers(table, keptGroups));
+    return new RankingForecast(ranking, cutOffs, omittableSlots, limit);
   }
 
   /** Returns a magnitude that about {@link #HEAVY_SHARE} of the present members exceed. */

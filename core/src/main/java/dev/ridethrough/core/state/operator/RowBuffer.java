@@ -95,6 +95,11 @@ final class RowBuffer {
     }
   }
 
+  void discardRows() {
+    batches.clear();
+    clearQueues();
+  }
+
   long getRetainedBytes() {
     return Arrays.stream(queues).mapToLong(ColumnQueue::getRetainedBytes).sum()
         + aggregator.getRetainedBytes();

@@ -73,6 +73,14 @@ final class RowSet {
     appendRows(source, IntMapping.createIdentity(source.rowCount));
   }
 
+  /** Removes the rows from {@code count} on. */
+  void truncateRows(int count) {
+    for (ValueVector column : columns) {
+      column.clearNulls(count, rowCount);
+    }
+    rowCount = count;
+  }
+
   /** Returns a copy of the given rows. */
   RowSet selectRows(int[] rows) {
     RowSet selection = new RowSet(types, grouped);

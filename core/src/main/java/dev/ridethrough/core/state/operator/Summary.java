@@ -30,10 +30,16 @@ record Summary(
 
   /** Returns the sum of at least one summary and {@code rows}, all over disjoint rows. */
   static Summary addParts(List<Summary> summaries, KeySlots rows) {
-    Summary sum = summaries.size() == 1 ? summaries.getFirst() : addSummaries(summaries);
+    Summary sum =
+        summaries.size() == 1 ? summaries.getFirst() : addSummaries(summaries, new BitVector());
     return rows.getPresentSlots().countBits() == 0
         ? sum
-        : addSummaries(List.of(sum, sum.summarizeRows(rows)));
+        : addSummaries(List.of(sum, sum.summarizeRows(rows)), new BitVector());
+  }
+
+  /** Returns an equivalent summary that also keeps {@code omittedSubset}. */
+  Summary keepKeys(BitVector omittedSubset) {
+    return addSummaries(List.of(this), omittedSubset);
   }
 
   /** Adds an interval for every present key to {@code slots}. */
@@ -70,11 +76,12 @@ record Summary(
         MeasureColumn.selectSlots(rows.getMeasures(), rows.findSlots(ids)));
   }
 
-  /** The sum keeps every key that some part keeps. */
-  private static Summary addSummaries(List<Summary> parts) {
+  /** The sum keeps {@code furtherKeys}, and every key that some part keeps. */
+  private static Summary addSummaries(List<Summary> parts, BitVector furtherKeys) {
     List<Measure.Kind> kinds = parts.getFirst().kinds;
     BitVector keys = new BitVector();
     BitVector keptKeys = new BitVector();
+    keptKeys.addAll(furtherKeys);
     long[] limits = new long[kinds.size()];
     Arrays.fill(limits, -1);
     double limitSum = 0;

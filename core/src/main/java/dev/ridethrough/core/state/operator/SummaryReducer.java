@@ -1,47 +1,55 @@
 package dev.ridethrough.core.state.operator;
 
 import dev.ridethrough.core.plan.Reduction;
-import java.util.Optional;
 
 /** Reduces a {@link Summary} to a {@link Partial}, without an interval for each omitted key. */
 record SummaryReducer(AggregationState state, Summary summary) {
-  /** Returns nothing if a ranking's group has only omitted members, and so none to list. */
-  Optional<Partial> buildPartial(Reduction reduction) {
-    return reduction instanceof Reduction.TopMembers ranking
-        ? rankMembers(ranking)
-        : Optional.of(
-            PartialBuilder.buildPartial(createSnapshot(createKeyTable(summary.keys())), reduction));
+  Partial buildPartial(Reduction reduction) {
+    MemberTable table =
+        reduction instanceof Reduction.TopMembers ranking
+            ? createRankingTable(ranking.limit())
+            : createKeyTable(summary.keys());
+    SlotGroups groups =
+        new SlotGroups(table.groupOfSlot(), IntMapping.createIdentity(table.groupCount()), null);
+    return PartialBuilder.buildPartial(
+        new Snapshot(
+            state.getSchema(), state.getDictionary(), table, groups, new BackupTracker(), false),
+        reduction);
   }
 
-  private Optional<Partial> rankMembers(Reduction.TopMembers ranking) {
+  /**
+   * Omitted members all have the same interval, so {@code limit + 1} of each group stand for all.
+   * One of those is then unlisted, and so bounds the rest.
+   */
+  private MemberTable createRankingTable(int limit) {
     KeyDictionary dictionary = state.getDictionary();
-    int[] keptIds = summary.keptIds();
-    MemberTable keptTable =
-        new MemberTable(
-            BitVector.createFull(keptIds.length),
-            keptIds.length,
-            dictionary.listGroupIds(keptIds),
-            dictionary.getGroupCount(),
-            summary.keptValues(),
-            dictionary.getMemberKeys(),
-            keptIds);
-    Partial partial = PartialBuilder.buildPartial(createSnapshot(keptTable), ranking);
+    Summary ranked = summary.keepKeys(selectOmittedKeys(limit + 1L));
+    int[] keyIds = ranked.keptIds();
+    return new MemberTable(
+        BitVector.createFull(keyIds.length),
+        keyIds.length,
+        dictionary.listGroupIds(keyIds),
+        dictionary.getGroupCount(),
+        ranked.keptValues(),
+        dictionary.getMemberKeys(),
+        keyIds);
+  }
 
-    int[] omittedCounts = createKeyTable(summary.omittedKeys()).countSlots(summary.omittedKeys());
-    int[] groupIds = new int[partial.groups().getRowCount()];
-    dictionary.resolveGroups(partial.groups(), groupIds);
-    long limit = summary.limits()[ranking.measureIndex()];
-    Accumulator bounds = partial.groupValues()[Partial.UNLISTED_BOUND].getLower();
-    int boundedCount = 0;
-    for (int row = 0; row < groupIds.length; row++) {
-      if (omittedCounts[groupIds[row]] > 0) {
-        bounds.addValue(row, ranking.descending() ? limit : ~limit);
-        boundedCount += omittedCounts[groupIds[row]];
+  private BitVector selectOmittedKeys(long countPerGroup) {
+    int[] groupIds = state.getDictionary().getMemberKeys().getGroupIds();
+    int[] counts = new int[state.getDictionary().getGroupCount()];
+    BitVector keys = new BitVector();
+    long[] words = summary.omittedKeys().getWords(0);
+    for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+      for (long word = words[wordIndex]; word != 0; word &= word - 1) {
+        int keyId = wordIndex << 6 | Long.numberOfTrailingZeros(word);
+        if (counts[groupIds[keyId]] < countPerGroup) {
+          counts[groupIds[keyId]]++;
+          keys.setBit(keyId);
+        }
       }
     }
-    return boundedCount == summary.omittedKeys().countBits()
-        ? Optional.of(partial)
-        : Optional.empty();
+    return keys;
   }
 
   /** Returns a table of {@code keys} without their measures. */
@@ -55,12 +63,5 @@ record SummaryReducer(AggregationState state, Summary summary) {
         new MeasureColumn[0],
         dictionary.getMemberKeys(),
         null);
-  }
-
-  private Snapshot createSnapshot(MemberTable table) {
-    SlotGroups groups =
-        new SlotGroups(table.groupOfSlot(), IntMapping.createIdentity(table.groupCount()), null);
-    return new Snapshot(
-        state.getSchema(), state.getDictionary(), table, groups, new BackupTracker(), false);
   }
 }

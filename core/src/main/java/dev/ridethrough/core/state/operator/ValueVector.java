@@ -65,6 +65,12 @@ abstract sealed class ValueVector permits LongVector, TextVector {
     nulls = null;
   }
 
+  final void clearNulls(int fromRow, int toRow) {
+    for (int row = fromRow; nulls != null && row < toRow; row++) {
+      nulls.clearBit(row);
+    }
+  }
+
   /** Replaces the NULL flags with those of a batch. */
   final void loadNulls(ColumnQueue queue, QueuedBatch batch) {
     clearNulls();

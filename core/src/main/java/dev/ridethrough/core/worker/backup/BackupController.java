@@ -26,7 +26,7 @@ final class BackupController {
   private static final long MERGE_LEVEL_MILLIS = 50;
 
   /** Multiplies the unbacked rows, for the CPU that fetching and compiling take during recovery. */
-  private static final double SAFETY_FACTOR = 1.5;
+  private static final double SAFETY_FACTOR = 1.25;
 
   /** No backup is sent to save less time than this, even if the target is out of reach. */
   private static final long MIN_SAVED_MILLIS = 50;

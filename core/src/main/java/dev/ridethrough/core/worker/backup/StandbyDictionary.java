@@ -9,18 +9,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of a standby copy. It keeps them encoded and, while memory allows, also decoded and
- * indexed. A hedge adds keys of its own to the decoded form, which is therefore rebuilt afterwards.
+ * indexed. A hedge borrows the decoded form, and the keys that it adds are removed afterwards.
  */
 final class StandbyDictionary {
   /** Decodes and indexes {@code entries} in short steps. The list may grow between steps. */
   static final class Decoder {
     final List<AggregationState> aggregations;
+
+    /** By aggregation, the keys that came from entries. */
+    private final int[] keyCounts;
+
     private List<BackupEntry.Keys> entries;
     private int decodedCount;
     private boolean isIndexed = true;
 
     private Decoder(JobPlan plan, int partition, List<BackupEntry.Keys> entries) {
       aggregations = PartitionState.createAggregations(plan, partition);
+      keyCounts = new int[aggregations.size()];
       this.entries = entries;
     }
 
@@ -32,7 +37,9 @@ final class StandbyDictionary {
     boolean runStep() {
       if (decodedCount < entries.size()) {
         BackupEntry.Keys entry = entries.get(decodedCount++);
-        aggregations.get(entry.aggregationIndex()).appendKeys(entry.keys());
+        AggregationState aggregation = aggregations.get(entry.aggregationIndex());
+        aggregation.appendKeys(entry.keys());
+        keyCounts[entry.aggregationIndex()] = aggregation.getAggregatedKeyCount();
         isIndexed = false;
       } else {
         isIndexed =
@@ -44,6 +51,7 @@ final class StandbyDictionary {
 
   private final List<BackupEntry.Keys> entries = new ArrayList<>();
   private @Nullable Decoder decoder;
+  private @Nullable Decoder lentDecoder;
   private long encodedBytes;
 
   void addKeys(BackupEntry.Keys entry) {
@@ -65,7 +73,27 @@ final class StandbyDictionary {
     Decoder taken = openDecoder(plan, partition);
     taken.entries = List.copyOf(entries);
     decoder = null;
+    lentDecoder = taken;
     return taken;
+  }
+
+  /**
+   * Takes the decoded keys back from {@code state}, which has stopped, unless it has renumbered
+   * them.
+   */
+  void reclaimKeys(PartitionState state) {
+    Decoder lent = lentDecoder;
+    lentDecoder = null;
+    if (lent == null
+        || !lent.aggregations.equals(state.listAggregations())
+        || state.getDictionaryVersion() != 0) {
+      return;
+    }
+    for (int index = 0; index < lent.keyCounts.length; index++) {
+      lent.aggregations.get(index).truncateKeys(lent.keyCounts[index]);
+    }
+    lent.entries = entries;
+    decoder = lent;
   }
 
   /** Returns false if there was no decoded form to drop. */

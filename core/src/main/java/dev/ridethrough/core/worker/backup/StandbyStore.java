@@ -6,6 +6,7 @@ import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +78,16 @@ public final class StandbyStore {
       }
     }
     return false;
+  }
+
+  /**
+   * Must be called when {@code state} stops, because it may have borrowed a copy's decoded keys.
+   */
+  public void reclaimKeys(PartitionState state) {
+    StandbyCopy copy = copies.get(state.getPartition());
+    if (copy != null) {
+      copy.getDictionary().reclaimKeys(state);
+    }
   }
 
   /** Frees the decoded dictionaries, and returns false if there was none. */

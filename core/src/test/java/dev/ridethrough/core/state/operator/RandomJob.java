@@ -121,6 +121,9 @@ final class RandomJob {
     List<Segment> segments = parts.get(partition);
     AggregationState replica =
         OperatorFixtures.createReplica(plan, partition, state, state.getKeyCount());
+    if (random.nextBoolean()) {
+      runCancelledHedge(replica);
+    }
     int splitIndex = random.nextInt(segments.size() + 1);
     List<Segment> restored = new ArrayList<>();
     for (List<Segment> subset :
@@ -136,6 +139,17 @@ final class RandomJob {
     }
     states[partition] = replica;
     parts.set(partition, restored);
+  }
+
+  /** Adds rows, some of which stay buffered, and removes their new keys again. */
+  private void runCancelledHedge(AggregationState replica) {
+    int heldKeyCount = replica.getKeyCount();
+    List<Block> blocks = OperatorFixtures.encodeBlocks(plan, createRows(chooseValue(20, 1500)));
+    Segment segment = OperatorFixtures.createSegment(replica, blocks);
+    reductions.forEach(reduction -> replica.encodePartial(reduction, List.of(segment)));
+    OperatorFixtures.encodeBlocks(plan, createRows(20)).forEach(segment::addRows);
+    replica.truncateKeys(heldKeyCount);
+    assertThat(replica.getKeyCount()).isEqualTo(heldKeyCount);
   }
 
   /** Moves one partition to a replica, from checkpoints of a segment that rows keep changing. */
