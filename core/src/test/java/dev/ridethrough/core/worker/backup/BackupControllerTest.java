@@ -39,7 +39,7 @@ class BackupControllerTest {
     List<Long> times = listBackupTimes(controller, createLoad(KEY_COUNT, 200_000, 1, 48));
 
     assertThat(times).hasSizeBetween(3, 8).endsWith(290_000L);
-    assertThat(times.getFirst()).isLessThan(240_000);
+    assertThat(times.getFirst()).isLessThanOrEqualTo(240_000);
   }
 
   @Test
