@@ -12,7 +12,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Sends one request, on the calling thread, until a gateway answers it definitively. */
 final class GatewayCall {
-  private static final long HEDGE_CHECK_INTERVAL_MILLIS = 20;
+  private static final long MIN_HEDGE_CHECK_INTERVAL_MILLIS = 20;
+ private static final long MAX_HEDGE_CHECK_INTERVAL_MILLIS = 50;
 
   /** When all gateways stall, each further copy of a request adds to their backlog. */
   private static final int LATER_HEDGE_FACTOR = 7;
@@ -80,7 +81,7 @@ final class GatewayCall {
     }
     long remainingMillis = hedges.getDelayMillis() - hedges.getSilenceMillis(getNewestAttempt());
     nextAttemptDelayMillis =
-        request.hedged() ? Math.max(HEDGE_CHECK_INTERVAL_MILLIS, remainingMillis) : Long.MAX_VALUE;
+        request.hedged() ? Math.clamp(remainingMillis, MIN_HEDGE_CHECK_INTERVAL_MILLIS, MAX_HEDGE_CHECK_INTERVAL_MILLIS) : Long.MAX_VALUE;
   }
 
   private boolean requestHedge() {
@@ -88,9 +89,17 @@ final class GatewayCall {
     if (hedges.isSilent(attempt)) {
       pool.suspectGateway(attempt.getGatewayIndex());
     }
+    // A failover of the log makes all gateways suspects, so attempts also go to the failed one.
+    if (pool.isSuspected(attempt.getGatewayIndex()) && hedges.isOvertaken(attempt) && pool.hasUnsuspectedGateway(listOpenIndexes())) {
+      return true;
+    }
     return (openAttempts.size() == 1
             || attempt.getElapsedMillis() / LATER_HEDGE_FACTOR >= hedges.getDelayMillis())
         && hedges.requestHedge(attempt);
+  }
+
+  private List<Integer> listOpenIndexes() {
+    return openAttempts.stream().map(Attempt::getGatewayIndex).toList();
   }
 
   private Attempt<Response> getNewestAttempt() {
@@ -101,7 +110,7 @@ final class GatewayCall {
     CompletableFuture<Response> result = new CompletableFuture<>();
     return schedule.startAttempt(
         request,
-        openAttempts.stream().map(Attempt::getGatewayIndex).toList(),
+        listOpenIndexes(),
         info ->
             BodySubscribers.mapping(
                 BodySubscribers.ofString(UTF_8),

@@ -1,5 +1,6 @@
 package dev.ridethrough.client;
 
+import java.util.stream.IntStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -94,6 +95,14 @@ final class GatewayPool {
     if (urls.size() > 1) {
       suspicionsByIndex.putIfAbsent(gatewayIndex, new Suspicion());
     }
+  }
+
+  synchronized boolean isSuspected(int gatewayIndex) {
+    return suspicionsByIndex.containsKey(gatewayIndex);
+  }
+
+  synchronized boolean hasUnsuspectedGateway(List<Integer> excludedIndexes) {
+    return IntStream.range(0, urls.size()).anyMatch(index -> !excludedIndexes.contains(index) && !isSuspected(index));
   }
 
   synchronized void clearSuspicion(int gatewayIndex) {

@@ -27,7 +27,8 @@ final class HedgePolicy {
   private final long[] responseTimesNanos;
   private double meanLatencyMillis;
   private long newestAnsweredStartNanos = System.nanoTime();
-  private long abandonedUntilNanos = System.nanoTime();
+  private long newestAnswerNanos = System.nanoTime();
+ private long abandonedUntilNanos = System.nanoTime();
   private int budget = 2 * HEDGE_COST;
 
   HedgePolicy(Duration minDelay, int gatewayCount) {
@@ -51,6 +52,12 @@ final class HedgePolicy {
     return getSilenceMillis(attempt) >= getDelayMillis();
   }
 
+  /** Returns whether only other gateways have answered since {@code attempt} started. */
+  synchronized boolean isOvertaken(Attempt<?> attempt) {
+    return responseTimesNanos[attempt.getGatewayIndex()] - attempt.getStartNanos() < 0
+        && newestAnswerNanos - attempt.getStartNanos() > 0;
+  }
+
   /** Returns whether {@code attempt} gets a hedge now, and charges the budget for it. */
   synchronized boolean requestHedge(Attempt<?> attempt) {
     boolean isSilent = isSilent(attempt);
@@ -72,7 +79,8 @@ final class HedgePolicy {
     if (response.isRetriable()) {
       return;
     }
-    budget = Math.min(MAX_BUDGET, budget + 1);
+    newestAnswerNanos = System.nanoTime();
+ budget = Math.min(MAX_BUDGET, budget + 1);
     meanLatencyMillis += LATENCY_GAIN * (attempt.getElapsedMillis() - meanLatencyMillis);
     if (attempt.getStartNanos() - newestAnsweredStartNanos > 0) {
       newestAnsweredStartNanos = attempt.getStartNanos();

@@ -1,5 +1,7 @@
 package dev.ridethrough.client;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,6 +74,27 @@ class GatewayCallTest {
       assertThat(Stream.concat(first.requests.stream(), second.requests.stream()))
           .filteredOn(request -> request.method().equals("POST"))
           .hasSizeBetween(20, 24);
+    }
+  }
+
+  @Test
+  void hedgesRequestToSuspectedGatewayOnceAnotherHasAnswered() throws Exception {
+    CountDownLatch arrived = new CountDownLatch(1);
+    try (FakeGateway first = new FakeGateway((request, exchange) -> {
+              arrived.countDown();
+              FakeGateway.freezeThread();
+            });
+        FakeGateway second = new FakeGateway(FakeGateway::acceptRecords)) {
+      GatewayPool pool = new GatewayPool(
+          new ClientOptions(List.of(first.getUrl(), second.getUrl())).setRequestTimeout(Duration.ofHours(2)).setHedgeDelay(Duration.ofHours(1)));
+      ApiRequest request = new ApiRequest("POST", "/v1/jobs/job/records", Map::of, BODY, true);
+      Future<Response> reply = CompletableFuture.supplyAsync(() -> new GatewayCall(pool, 0, request).sendUntilAnswered());
+      arrived.await();
+
+      pool.suspectGateway(0);
+      new GatewayCall(pool, 1, request).sendUntilAnswered();
+
+      assertThat(reply.get().statusCode()).isEqualTo(200);
     }
   }
 

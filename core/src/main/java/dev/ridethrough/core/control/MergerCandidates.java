@@ -1,40 +1,56 @@
 package dev.ridethrough.core.control;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
-/** The eligible workers, ordered by their preference for the next merger. */
+/**
+ * The eligible workers, ordered by their preference for the next merger. Among equal workers it
+ * prefers the rack with the fewest mergers, because all mergers work at the same moment.
+ */
 final class MergerCandidates {
-  private static final Comparator<WorkerLoad> PREFERENCE =
+  private static final Comparator<WorkerLoad> LOAD_ORDER =
       Comparator.<WorkerLoad, Boolean>comparing(worker -> worker.atRisk)
           .thenComparingInt(worker -> worker.mergerCount)
-          .thenComparingInt(WorkerLoad::getTotalPartitionCount)
-          .thenComparingInt(worker -> worker.ringIndex);
+          .thenComparingInt(WorkerLoad::getTotalPartitionCount);
 
-  private final List<WorkerLoad> workers;
+  private final LoadTable table;
+  private final int[] mergerCountsByRack;
 
   /** Is filled at its first use, because most placement steps move no merger. */
-  private final NavigableSet<WorkerLoad> sortedWorkers = new TreeSet<>(PREFERENCE);
+  private final List<NavigableSet<WorkerLoad>> workersByRack = new ArrayList<>();
 
-  MergerCandidates(List<WorkerLoad> workers) {
-    this.workers = workers;
+  MergerCandidates(LoadTable table) {
+    this.table = table;
+    mergerCountsByRack = new int[table.getRackCount()];
+    table.listWorkers().forEach(worker -> mergerCountsByRack[worker.rackIndex] += worker.mergerCount);
   }
 
-  /** Requires at least one worker. */
+  /** Requires at least one eligible worker. */
   WorkerLoad getBestWorker() {
-    if (sortedWorkers.isEmpty()) {
-      sortedWorkers.addAll(workers);
+    if (workersByRack.isEmpty()) {
+      for (int rackIndex = 0; rackIndex < mergerCountsByRack.length; rackIndex++) {
+        workersByRack.add(new TreeSet<>(LOAD_ORDER.thenComparingInt(worker -> worker.ringIndex)));
+      }
+      table.listEligibleWorkers().forEach(worker -> workersByRack.get(worker.rackIndex).add(worker));
     }
-    return sortedWorkers.first();
+    return workersByRack.stream()
+        .filter(workers -> !workers.isEmpty())
+        .map(NavigableSet::first)
+        .min(LOAD_ORDER.thenComparingInt(worker -> mergerCountsByRack[worker.rackIndex]).thenComparingInt(worker -> worker.ringIndex))
+        .orElseThrow();
   }
 
+  /** Requires an earlier call of {@link #getBestWorker}. */
   void addMergerCount(WorkerLoad worker, int change) {
-    boolean isCandidate = sortedWorkers.remove(worker);
+    NavigableSet<WorkerLoad> workers = workersByRack.get(worker.rackIndex);
+    boolean isCandidate = workers.remove(worker);
     worker.mergerCount += change;
+    mergerCountsByRack[worker.rackIndex] += change;
     if (isCandidate) {
-      sortedWorkers.add(worker);
+      workers.add(worker);
     }
   }
 }

@@ -166,7 +166,7 @@ record Placement(
   /** Places the root first, so that it gets the least loaded worker. */
   private void placeMergers(LoadTable table, boolean balances) {
     JobState job = table.getJob();
-    MergerCandidates candidates = new MergerCandidates(table.listEligibleWorkers());
+    MergerCandidates candidates = new MergerCandidates(table);
     for (MergerId merger : job.getMergeTree().listMergers().reversed()) {
       NodeIdentity primary = job.getMergerAssignment(merger).primary();
       WorkerLoad current = table.findWorker(primary);

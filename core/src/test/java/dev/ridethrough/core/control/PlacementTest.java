@@ -57,6 +57,16 @@ class PlacementTest {
     }
   }
 
+  @Test
+  void placesEachMergerInItsOwnRack() {
+    topic.joinWorkers(600, 30);
+    JobState job = topic.submitJob("job", 600, 120);
+
+    List<MergerId> mergers = job.getMergeTree().listMergers();
+    assertThat(mergers.stream().map(merger -> job.getMergerAssignment(merger).primary().rack()).distinct())
+        .hasSize(Math.min(30, mergers.size()));
+  }
+
   @ParameterizedTest
   @CsvSource({"40000,40000,4,4", "75000,30000,2,5", "99000,0,0,6", "110000,110000,4,4"})
   void spreadsLostRackBySpareCpu(

@@ -18,6 +18,12 @@ final class BackupCap {
   /** Lets a new standby receive a dictionary of 64-bit keys in 45 s, however low the input is. */
   private static final double MIN_BYTES_PER_KEY_SECOND = 0.2;
 
+  /**
+   * A backup is sent whole, and the next one waits until the cap has paid for it. With a smaller
+   * share, as of 600 workers, one checkpoint delays a window's only backup beyond its end.
+   */
+  private static final double MIN_WORKER_BYTES_PER_SECOND = 32e3;
+
   private static final double BYTE_BURST_SECONDS = 2;
 
   /** The share of its time that a saturated worker may spend. */
@@ -121,7 +127,7 @@ final class BackupCap {
       sampleStartMillis += elapsedMillis;
       sampleStartBytes = inputBytes;
     }
-    bytes.setRate(getJobBytesPerSecond() * jobShare);
+    bytes.setRate(Math.max(MIN_WORKER_BYTES_PER_SECOND, getJobBytesPerSecond() * jobShare));
   }
 
   boolean admitsTask(BackupTask task) {

@@ -56,6 +56,19 @@ class BackupCapTest {
   }
 
   @Test
+  void admitsNextBackupSoonAfterCheckpointOfSmallWorker() {
+    cap.updateCap(0, 15_000, 1.0 / 600, 0);
+    nowMillis += 10_000;
+    assertThat(cap.admitsTask(DUE_TASK)).isTrue();
+    cap.recordCost(100_000, 0, true);
+    assertThat(cap.admitsTask(DUE_TASK)).isFalse();
+
+    nowMillis += 2_000;
+
+    assertThat(cap.admitsTask(DUE_TASK)).isTrue();
+  }
+
+  @Test
   void reservesBurstForDueBackups() {
     cap.updateCap(0, 0, 1, 1);
     cap.recordCost(2_000_000, 0, true);
