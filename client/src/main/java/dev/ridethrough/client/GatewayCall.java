@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 /** Sends one request, on the calling thread, until a gateway answers it definitively. */
 final class GatewayCall {
   private static final long MIN_HEDGE_CHECK_INTERVAL_MILLIS = 20;
- private static final long MAX_HEDGE_CHECK_INTERVAL_MILLIS = 50;
+  private static final long MAX_HEDGE_CHECK_INTERVAL_MILLIS = 50;
 
   /** When all gateways stall, each further copy of a request adds to their backlog. */
   private static final int LATER_HEDGE_FACTOR = 7;
@@ -81,7 +81,10 @@ final class GatewayCall {
     }
     long remainingMillis = hedges.getDelayMillis() - hedges.getSilenceMillis(getNewestAttempt());
     nextAttemptDelayMillis =
-        request.hedged() ? Math.clamp(remainingMillis, MIN_HEDGE_CHECK_INTERVAL_MILLIS, MAX_HEDGE_CHECK_INTERVAL_MILLIS) : Long.MAX_VALUE;
+        request.hedged()
+            ? Math.clamp(
+                remainingMillis, MIN_HEDGE_CHECK_INTERVAL_MILLIS, MAX_HEDGE_CHECK_INTERVAL_MILLIS)
+            : Long.MAX_VALUE;
   }
 
   private boolean requestHedge() {
@@ -90,7 +93,9 @@ final class GatewayCall {
       pool.suspectGateway(attempt.getGatewayIndex());
     }
     // A failover of the log makes all gateways suspects, so attempts also go to the failed one.
-    if (pool.isSuspected(attempt.getGatewayIndex()) && hedges.isOvertaken(attempt) && pool.hasUnsuspectedGateway(listOpenIndexes())) {
+    if (pool.isSuspected(attempt.getGatewayIndex())
+        && hedges.isOvertaken(attempt)
+        && pool.hasUnsuspectedGateway(listOpenIndexes())) {
       return true;
     }
     return (openAttempts.size() == 1

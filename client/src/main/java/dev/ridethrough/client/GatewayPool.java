@@ -1,6 +1,5 @@
 package dev.ridethrough.client;
 
-import java.util.stream.IntStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,7 +102,8 @@ final class GatewayPool {
   }
 
   synchronized boolean hasUnsuspectedGateway(List<Integer> excludedIndexes) {
-    return IntStream.range(0, urls.size()).anyMatch(index -> !excludedIndexes.contains(index) && !isSuspected(index));
+    return IntStream.range(0, urls.size())
+        .anyMatch(index -> !excludedIndexes.contains(index) && !isSuspected(index));
   }
 
   synchronized void clearSuspicion(int gatewayIndex) {

@@ -28,7 +28,7 @@ final class HedgePolicy {
   private double meanLatencyMillis;
   private long newestAnsweredStartNanos = System.nanoTime();
   private long newestAnswerNanos = System.nanoTime();
- private long abandonedUntilNanos = System.nanoTime();
+  private long abandonedUntilNanos = System.nanoTime();
   private int budget = 2 * HEDGE_COST;
 
   HedgePolicy(Duration minDelay, int gatewayCount) {
@@ -80,7 +80,7 @@ final class HedgePolicy {
       return;
     }
     newestAnswerNanos = System.nanoTime();
- budget = Math.min(MAX_BUDGET, budget + 1);
+    budget = Math.min(MAX_BUDGET, budget + 1);
     meanLatencyMillis += LATENCY_GAIN * (attempt.getElapsedMillis() - meanLatencyMillis);
     if (attempt.getStartNanos() - newestAnsweredStartNanos > 0) {
       newestAnsweredStartNanos = attempt.getStartNanos();

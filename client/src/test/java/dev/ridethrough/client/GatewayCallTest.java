@@ -1,7 +1,5 @@
 package dev.ridethrough.client;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +7,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -80,15 +80,22 @@ class GatewayCallTest {
   @Test
   void hedgesRequestToSuspectedGatewayOnceAnotherHasAnswered() throws Exception {
     CountDownLatch arrived = new CountDownLatch(1);
-    try (FakeGateway first = new FakeGateway((request, exchange) -> {
-              arrived.countDown();
-              FakeGateway.freezeThread();
-            });
+    try (FakeGateway first =
+            new FakeGateway(
+                (request, exchange) -> {
+                  arrived.countDown();
+                  FakeGateway.freezeThread();
+                });
         FakeGateway second = new FakeGateway(FakeGateway::acceptRecords)) {
-      GatewayPool pool = new GatewayPool(
-          new ClientOptions(List.of(first.getUrl(), second.getUrl())).setRequestTimeout(Duration.ofHours(2)).setHedgeDelay(Duration.ofHours(1)));
+      GatewayPool pool =
+          new GatewayPool(
+              new ClientOptions(List.of(first.getUrl(), second.getUrl()))
+                  .setRequestTimeout(Duration.ofHours(2))
+                  .setHedgeDelay(Duration.ofHours(1)));
       ApiRequest request = new ApiRequest("POST", "/v1/jobs/job/records", Map::of, BODY, true);
-      Future<Response> reply = CompletableFuture.supplyAsync(() -> new GatewayCall(pool, 0, request).sendUntilAnswered());
+      Future<Response> reply =
+          CompletableFuture.supplyAsync(
+              () -> new GatewayCall(pool, 0, request).sendUntilAnswered());
       arrived.await();
 
       pool.suspectGateway(0);

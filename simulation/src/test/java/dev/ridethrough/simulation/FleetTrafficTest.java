@@ -51,8 +51,9 @@ class FleetTrafficTest {
   private static final class LoadedFleet {
     final SimulatedCluster cluster = new SimulatedCluster(1);
     final Scheduler scheduler = cluster.getScheduler();
-    final GatewayNode gateway =
-        cluster.startProcess("gateway", Role.GATEWAY, "gateway-rack", GatewayNode::new).getAgent();
+    final SimulatedProcess<GatewayNode> gatewayProcess =
+        cluster.startProcess("gateway", Role.GATEWAY, "gateway-rack", GatewayNode::new);
+    final GatewayNode gateway = gatewayProcess.getAgent();
     final List<SimulatedProcess<WorkerNode>> workers = new ArrayList<>();
     final int partitionCount;
     final JobState job;
@@ -91,9 +92,13 @@ class FleetTrafficTest {
       }
     }
 
-    /** Returns, for each kind of traffic, the bytes per second of the busiest worker. */
+    /**
+     * Returns, for each kind of traffic, the bytes per second of the busiest worker. It adds those
+     * of the gateway, which takes all input, for 100 partitions.
+     */
     Map<String, Long> measureTraffic() {
       workers.forEach(SimulatedProcess::takeByteCounts);
+      gatewayProcess.takeByteCounts();
       runJob(MEASURED_SECONDS);
       Map<String, Long> maxRates = new TreeMap<>();
       for (SimulatedProcess<WorkerNode> worker : workers) {
@@ -102,6 +107,9 @@ class FleetTrafficTest {
             .forEach(
                 (kind, byteCount) -> maxRates.merge(kind, byteCount / MEASURED_SECONDS, Math::max));
       }
+      long gatewayBytes =
+          gatewayProcess.takeByteCounts().values().stream().mapToLong(Long::longValue).sum();
+      maxRates.put("GATEWAY", 100 * gatewayBytes / MEASURED_SECONDS / partitionCount);
       assertThat(job.getFinishedEnds(0).findFirstAbsent(1))
           .isGreaterThan(scheduler.getEpochMillis() - 7_000);
       return maxRates;

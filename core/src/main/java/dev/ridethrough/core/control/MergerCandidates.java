@@ -25,7 +25,9 @@ final class MergerCandidates {
   MergerCandidates(LoadTable table) {
     this.table = table;
     mergerCountsByRack = new int[table.getRackCount()];
-    table.listWorkers().forEach(worker -> mergerCountsByRack[worker.rackIndex] += worker.mergerCount);
+    table
+        .listWorkers()
+        .forEach(worker -> mergerCountsByRack[worker.rackIndex] += worker.mergerCount);
   }
 
   /** Requires at least one eligible worker. */
@@ -34,12 +36,17 @@ final class MergerCandidates {
       for (int rackIndex = 0; rackIndex < mergerCountsByRack.length; rackIndex++) {
         workersByRack.add(new TreeSet<>(LOAD_ORDER.thenComparingInt(worker -> worker.ringIndex)));
       }
-      table.listEligibleWorkers().forEach(worker -> workersByRack.get(worker.rackIndex).add(worker));
+      table
+          .listEligibleWorkers()
+          .forEach(worker -> workersByRack.get(worker.rackIndex).add(worker));
     }
     return workersByRack.stream()
         .filter(workers -> !workers.isEmpty())
         .map(NavigableSet::first)
-        .min(LOAD_ORDER.thenComparingInt(worker -> mergerCountsByRack[worker.rackIndex]).thenComparingInt(worker -> worker.ringIndex))
+        .min(
+            LOAD_ORDER
+                .thenComparingInt(worker -> mergerCountsByRack[worker.rackIndex])
+                .thenComparingInt(worker -> worker.ringIndex))
         .orElseThrow();
   }
 

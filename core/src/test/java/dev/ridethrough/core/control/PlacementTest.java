@@ -63,7 +63,10 @@ class PlacementTest {
     JobState job = topic.submitJob("job", 600, 120);
 
     List<MergerId> mergers = job.getMergeTree().listMergers();
-    assertThat(mergers.stream().map(merger -> job.getMergerAssignment(merger).primary().rack()).distinct())
+    assertThat(
+            mergers.stream()
+                .map(merger -> job.getMergerAssignment(merger).primary().rack())
+                .distinct())
         .hasSize(Math.min(30, mergers.size()));
   }
 
