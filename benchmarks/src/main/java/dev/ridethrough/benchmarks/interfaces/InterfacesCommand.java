@@ -30,6 +30,8 @@ public final class InterfacesCommand implements Callable<Integer> {
     /** Starts a second cluster, whose gateway has a small heap. */
     STALLED_SUBSCRIBERS,
     SCALING,
+    /** Inputs and queries of other shapes than the Gridwell job. */
+    SHAPES,
     /** The benchmarks {@code formats} and {@code operators speed}, which need no cluster. */
     ONE_CORE
   }
@@ -64,6 +66,7 @@ public final class InterfacesCommand implements Callable<Integer> {
                       new ClusterOptions(3, 3, 1, 3, null, parentDirectory, List.of()), report)
                   .measureStalledSubscribers();
           case SCALING -> new ScalingCases(cluster, report).measureScaling();
+          case SHAPES -> new ShapeCases(cluster, report).measureShapes();
           case ONE_CORE -> measureOneCore(report);
         }
       }
