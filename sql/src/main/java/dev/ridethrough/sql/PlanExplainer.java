@@ -120,6 +120,9 @@ public final class PlanExplainer {
       case Reduction.TopMembers top ->
           "each partition's first %d members by %s"
               .formatted(top.limit(), formatValue(top, top.measureIndex()));
+      case Reduction.MergedTopMembers top ->
+          "the members of all partitions, for the first %d by %s"
+              .formatted(top.limit(), formatValue(top, top.measureIndex()));
     };
   }
 

@@ -24,7 +24,7 @@ final class QueryPlanner {
   private final AggregationCatalog catalog;
   private final @Nullable Integer filterIndex;
   private final List<SortKey> sortKeys;
-  private final boolean ranksInPartitions;
+  private final boolean ranksMembers;
 
   /** The key of the aggregation that has the query's measures. */
   private final AggregationKey aggregationKey;
@@ -37,10 +37,10 @@ final class QueryPlanner {
     this.catalog = catalog;
     this.filterIndex = query.filter() == null ? null : catalog.internColumn(query.filter(), null);
     this.sortKeys = completeSortKeys(query);
-    this.ranksInPartitions = canRankInPartitions();
+    this.ranksMembers = canRankMembers();
     // Group columns are sorted, so that GROUP BY a, b and GROUP BY b, a share an aggregation.
     this.aggregationKey =
-        ranksInPartitions
+        ranksMembers
             ? new AggregationKey(
                 filterIndex,
                 listExpressions(query.keyColumns()).map(this::internKey).sorted().toList(),
@@ -90,17 +90,16 @@ final class QueryPlanner {
   }
 
   /**
-   * A partition may send only its first N members if it has each member's whole value, no later
-   * filter can remove one of them, and the order is the one that TopMembers implements.
+   * A reduction may keep only the first N members if no later filter can remove one of them, and
+   * the order is the one that TopMembers implements.
    */
-  private boolean canRankInPartitions() {
+  private boolean canRankMembers() {
     return sortKeys.size() > 1
         && query.having() == null
         && findVariable(sortKeys.getFirst().expression()) instanceof Variable.Aggregate
         && !sortKeys.getFirst().nullsFirst()
         && sortKeys.stream().skip(1).allMatch(this::isDefaultMemberOrder)
-        && query.variables().stream().noneMatch(Variable.DistinctCount.class::isInstance)
-        && query.groupKeys().stream().anyMatch(this::isPartitionKey);
+        && query.variables().stream().noneMatch(Variable.DistinctCount.class::isInstance);
   }
 
   private boolean isDefaultMemberOrder(SortKey sortKey) {
@@ -117,14 +116,16 @@ final class QueryPlanner {
 
   private Ranking planRanking(int limit) {
     SortKey firstKey = sortKeys.getFirst();
-    if (ranksInPartitions
+    if (ranksMembers
         && findVariable(firstKey.expression()) instanceof Variable.Aggregate aggregate) {
+      int aggregationIndex = catalog.internAggregation(aggregationKey);
+      int measureIndex = internMeasure(aggregate);
+      boolean descending = firstKey.descending();
+      // Only with the partition key does a partition have each member's whole value.
       reductions.add(
-          new Reduction.TopMembers(
-              catalog.internAggregation(aggregationKey),
-              internMeasure(aggregate),
-              firstKey.descending(),
-              limit));
+          query.groupKeys().stream().anyMatch(this::isPartitionKey)
+              ? new Reduction.TopMembers(aggregationIndex, measureIndex, descending, limit)
+              : new Reduction.MergedTopMembers(aggregationIndex, measureIndex, descending, limit));
     }
     return new Ranking(
         sortKeys.stream()
@@ -173,7 +174,7 @@ final class QueryPlanner {
       }
       case Variable.Aggregate aggregate -> {
         Reduction reduction =
-            ranksInPartitions
+            ranksMembers
                 ? reductions.getFirst()
                 : new Reduction.AllKeys(catalog.internAggregation(aggregationKey));
         yield createValueInput(reduction, internMeasure(aggregate));

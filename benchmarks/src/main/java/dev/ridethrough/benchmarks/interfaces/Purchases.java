@@ -66,7 +66,9 @@ record Purchases(boolean hasTextIds, double hotShare) {
     Map<Long, List<Integer>> customersByRegion = new TreeMap<>();
     for (int customer = 0; customer < sums.length; customer++) {
       if (isPresent[customer]) {
-        customersByRegion.computeIfAbsent(findRegion(customer), _ -> new ArrayList<>()).add(customer);
+        customersByRegion
+            .computeIfAbsent(findRegion(customer), _ -> new ArrayList<>())
+            .add(customer);
       }
     }
     Map<Long, RegionResult> results = new TreeMap<>();
@@ -75,7 +77,10 @@ record Purchases(boolean hasTextIds, double hotShare) {
           long[] amounts = customers.stream().mapToLong(id -> sums[id]).sorted().toArray();
           long cutOff = amounts[Math.max(0, amounts.length - RANKING_LIMIT)];
           List<String> firstCustomers =
-              customers.stream().filter(customer -> sums[customer] >= cutOff).sorted(order).limit(RANKING_LIMIT)
+              customers.stream()
+                  .filter(customer -> sums[customer] >= cutOff)
+                  .sorted(order)
+                  .limit(RANKING_LIMIT)
                   .map(customer -> formatId(customer) + "=" + sums[customer])
                   .toList();
           results.put(region, new RegionResult(customers.size(), firstCustomers));
@@ -86,7 +91,8 @@ record Purchases(boolean hasTextIds, double hotShare) {
   private void generateRows(int batchIndex, RowConsumer consumer) {
     SplittableRandom random = new SplittableRandom(batchIndex);
     long paneStartMillis = START_MILLIS + batchIndex / BATCHES_PER_PANE * PANE_MILLIS;
-    long timeMillis = paneStartMillis + batchIndex % BATCHES_PER_PANE * PANE_MILLIS / BATCHES_PER_PANE;
+    long timeMillis =
+        paneStartMillis + batchIndex % BATCHES_PER_PANE * PANE_MILLIS / BATCHES_PER_PANE;
     for (int row = 0; row < ROWS_PER_BATCH; row++) {
       double quantile = random.nextDouble();
       int customer =

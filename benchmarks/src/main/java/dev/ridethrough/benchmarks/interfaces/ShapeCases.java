@@ -115,7 +115,9 @@ record ShapeCases(LocalCluster cluster, CaseReport report) {
           group.at("/key/region_id").asLong(),
           new RegionResult(
               counts.path(index).at("/rows/0/customer_count").asLong(-1),
-              group.required("rows").valueStream()
+              group
+                  .required("rows")
+                  .valueStream()
                   .map(row -> row.required("customer_id").asString() + "=" + row.required("amount"))
                   .toList()));
     }

@@ -29,6 +29,9 @@ final class PaneOracle {
     }
     Map<Long, List<Long>> expected = new HashMap<>();
     switch (reduction) {
+      case Reduction.MergedTopMembers _ ->
+          throw new IllegalArgumentException(
+              "reduction=" + reduction + " is not in the Gridwell job");
       case Reduction.AllKeys _ ->
           feederSums.forEach((feeder, sum) -> expected.put(feeder, List.of(sum)));
       case Reduction.DistinctCount _ ->

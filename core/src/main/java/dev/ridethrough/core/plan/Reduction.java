@@ -8,7 +8,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 @JsonSubTypes({
   @JsonSubTypes.Type(value = Reduction.AllKeys.class, name = "all_keys"),
   @JsonSubTypes.Type(value = Reduction.DistinctCount.class, name = "distinct_count"),
-  @JsonSubTypes.Type(value = Reduction.TopMembers.class, name = "top_members")
+  @JsonSubTypes.Type(value = Reduction.TopMembers.class, name = "top_members"),
+  @JsonSubTypes.Type(value = Reduction.MergedTopMembers.class, name = "merged_top_members")
 })
 public sealed interface Reduction {
   int aggregationIndex();
@@ -31,4 +32,16 @@ public sealed interface Reduction {
    */
   record TopMembers(int aggregationIndex, int measureIndex, boolean descending, int limit)
       implements Reduction {}
+
+  /**
+   * As {@link TopMembers}, for a key without the partition key. Partials carry every member, a
+   * merge adds their measures, and only the root selects the first.
+   */
+  record MergedTopMembers(int aggregationIndex, int measureIndex, boolean descending, int limit)
+      implements Reduction {
+    /** Returns the selection from the merged members. */
+    public TopMembers createRanking() {
+      return new TopMembers(aggregationIndex, measureIndex, descending, limit);
+    }
+  }
 }

@@ -58,6 +58,8 @@ final class OmissionPolicy {
         completeness.allowsError()
             && snapshot.schema().hasMembers()
             && table.keyIds() == null
+            && completeness.reductions().stream()
+                .noneMatch(Reduction.MergedTopMembers.class::isInstance)
             && hasOnlyPlainSums();
   }
 

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  *       the count is partition-local.
  *   <li>TopMembers: the group value is {@link #UNLISTED_BOUND}. The members are each group's first,
  *       with their measures.
+ *   <li>MergedTopMembers: as TopMembers, with every member.
  * </ul>
  *
  * @param scales by measure, the sum of the partitions' statistics of scale; see {@link ScaleHints}
@@ -47,11 +48,17 @@ record Partial(
       case Reduction.DistinctCount _ -> List.of(Measure.Kind.SUM);
       case Reduction.TopMembers ranking ->
           List.of(ranking.descending() ? Measure.Kind.MAX : Measure.Kind.MIN);
+      case Reduction.MergedTopMembers merged -> listGroupKinds(schema, merged.createRanking());
     };
   }
 
   static List<Measure.Kind> listMemberKinds(AggregationSchema schema, Reduction reduction) {
-    return reduction instanceof Reduction.TopMembers ? schema.measureKinds() : List.of();
+    return isRanking(reduction) ? schema.measureKinds() : List.of();
+  }
+
+  static boolean isRanking(Reduction reduction) {
+    return reduction instanceof Reduction.TopMembers
+        || reduction instanceof Reduction.MergedTopMembers;
   }
 
   static Partial decodePartial(AggregationSchema schema, Reduction reduction, byte[] bytes) {

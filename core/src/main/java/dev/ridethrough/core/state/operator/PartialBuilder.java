@@ -30,6 +30,7 @@ final class PartialBuilder {
       case Reduction.AllKeys _ -> builder.reduceAllKeys();
       case Reduction.DistinctCount count -> builder.reduceDistinctCount(count);
       case Reduction.TopMembers ranking -> builder.reduceTopMembers(ranking);
+      case Reduction.MergedTopMembers _ -> builder.listAllMembers();
     };
   }
 
@@ -87,12 +88,10 @@ final class PartialBuilder {
       int unlistedCount = reduction.partitionLocal() ? counts[group] : 0;
       groupValues[Partial.UNLISTED_COUNT].getLower().addValue(group, unlistedCount);
     }
-    int[] slots =
-        reduction.partitionLocal()
-            ? new int[0]
-            : Arrays.stream(table.presentSlots().listIndexes())
-                .filter(slot -> !table.isNullMember(slot))
-                .toArray();
+    int[] slots = reduction.partitionLocal() ? new int[0] : table.presentSlots().listIndexes();
+    if (table.memberKeys().getColumn(0).hasNulls()) {
+      slots = Arrays.stream(slots).filter(slot -> !table.isNullMember(slot)).toArray();
+    }
     return assemblePartial(groups, slots, new MeasureColumn[0]);
   }
 
@@ -105,6 +104,15 @@ final class PartialBuilder {
     addUnlistedBounds(table, ranking, slots, bounds);
     snapshot.tracker().concludeTrials(ranking, table, slots);
     return assemblePartial(groups, slots, MeasureColumn.selectSlots(table.measures(), slots));
+  }
+
+  private Partial listAllMembers() {
+    int[] slotCounts = snapshot.countSlots();
+    int[] slots = table.presentSlots().listIndexes();
+    return assemblePartial(
+        listGroups(group -> slotCounts[group] > 0),
+        slots,
+        MeasureColumn.selectSlots(table.measures(), slots));
   }
 
   private int[] listGroups(IntPredicate isPresent) {

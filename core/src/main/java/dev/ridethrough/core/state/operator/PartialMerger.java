@@ -48,13 +48,15 @@ public final class PartialMerger {
       int[] rows = IntMapping.createRange(firstRow, memberKeys.getRowCount());
       addValues(memberValues, memberKeys.getRowCount(), rows, partial.memberValues());
     } else {
-      members.resolveKeys(partial.members());
+      int[] rows = members.resolveKeys(partial.members());
+      addValues(memberValues, memberKeys.getRowCount(), rows, partial.memberValues());
     }
   }
 
   /** Returns the merged partial, for the next merger. */
   public byte[] encodePartial() {
-    return getMergedPartial().encodePartial();
+    return (reduction instanceof Reduction.MergedTopMembers ? listAllRows() : getMergedPartial())
+        .encodePartial();
   }
 
   /** Returns the merged table. The rows of a ranking are in order of group, then rank. */
@@ -68,8 +70,7 @@ public final class PartialMerger {
    */
   public int countTableRows() {
     Partial partial = getMergedPartial();
-    return (reduction instanceof Reduction.TopMembers ? partial.members() : partial.groups())
-        .getRowCount();
+    return (Partial.isRanking(reduction) ? partial.members() : partial.groups()).getRowCount();
   }
 
   /** Returns the memory of the partials added so far. */
@@ -87,14 +88,26 @@ public final class PartialMerger {
   Partial getMergedPartial() {
     if (merged == null) {
       merged =
-          reduction instanceof Reduction.TopMembers ranking
-              ? selectTopMembers(ranking)
-              : new Partial(scales, groups.getKeys(), groupValues, members.getKeys(), memberValues);
+          switch (reduction) {
+            // A member that is unlisted now stays unlisted after more partials, so its bound is
+            // kept.
+            case Reduction.TopMembers ranking -> selectTopMembers(ranking, groupValues);
+            case Reduction.MergedTopMembers ranking ->
+                selectTopMembers(
+                    ranking.createRanking(),
+                    MeasureColumn.createColumns(
+                        Partial.listGroupKinds(schema, reduction), groups.getKeys().getRowCount()));
+            default -> listAllRows();
+          };
     }
     return merged;
   }
 
-  private Partial selectTopMembers(Reduction.TopMembers ranking) {
+  private Partial listAllRows() {
+    return new Partial(scales, groups.getKeys(), groupValues, members.getKeys(), memberValues);
+  }
+
+  private Partial selectTopMembers(Reduction.TopMembers ranking, MeasureColumn[] bounds) {
     RowSet memberKeys = members.getKeys();
     int memberCount = memberKeys.getRowCount();
     int groupCount = groups.getKeys().getRowCount();
@@ -108,13 +121,12 @@ public final class PartialMerger {
             memberKeys,
             null);
     int[] slots = new TopSelection(table, ranking).sortSlots();
-    // A member that is unlisted now stays unlisted after more partials, so its bound may be kept.
     PartialBuilder.addUnlistedBounds(
-        table, ranking, slots, groupValues[Partial.UNLISTED_BOUND].getLower());
+        table, ranking, slots, bounds[Partial.UNLISTED_BOUND].getLower());
     return new Partial(
         scales,
         groups.getKeys(),
-        groupValues,
+        bounds,
         memberKeys.selectRows(slots),
         MeasureColumn.selectSlots(memberValues, slots));
   }

@@ -6,9 +6,11 @@ import dev.ridethrough.core.plan.Reduction;
 record SummaryReducer(AggregationState state, Summary summary) {
   Partial buildPartial(Reduction reduction) {
     MemberTable table =
-        reduction instanceof Reduction.TopMembers ranking
-            ? createRankingTable(ranking.limit())
-            : createKeyTable(summary.keys());
+        switch (reduction) {
+          case Reduction.TopMembers ranking -> createRankingTable(ranking.limit());
+          case Reduction.MergedTopMembers _ -> createRankingTable(Integer.MAX_VALUE);
+          default -> createKeyTable(summary.keys());
+        };
     SlotGroups groups =
         new SlotGroups(table.groupOfSlot(), IntMapping.createIdentity(table.groupCount()), null);
     return PartialBuilder.buildPartial(

@@ -26,7 +26,7 @@ final class TableBuilder {
     switch (reduction) {
       case Reduction.AllKeys _ -> builder.addGroupRows(schema.getMeasureCount());
       case Reduction.DistinctCount _ -> builder.addCountRows();
-      case Reduction.TopMembers _ -> builder.addMemberRows();
+      case Reduction.TopMembers _, Reduction.MergedTopMembers _ -> builder.addMemberRows();
     }
     return new ReducedTable(builder.rows, builder.unlistedBounds);
   }

@@ -198,7 +198,11 @@ final class RandomJob {
   /** Soundness must not depend on the completeness, so it may even lack a reduction. */
   Completeness createCompleteness(ScaleHints hints) {
     return new Completeness(
-        reductions.stream().filter(_ -> random.nextInt(5) > 0).toList(),
+        reductions.stream()
+            // A merged ranking would prevent every omission.
+            .filter(reduction -> !(reduction instanceof Reduction.MergedTopMembers))
+            .filter(_ -> random.nextInt(5) > 0)
+            .toList(),
         chooseValue(0.0, 0.005, 0.1, 0.9),
         chooseValue(0.0, 0.0, 3.0, 1e4, 1e30),
         chooseValue(1, 4),
@@ -255,6 +259,8 @@ final class RandomJob {
             new Reduction.TopMembers(
                 0, random.nextInt(measures.size()), random.nextInt(3) > 0, chooseValue(1, 3, 20)));
       }
+    } else if (!memberColumns.isEmpty() && !measures.isEmpty()) {
+      reductions.add(new Reduction.MergedTopMembers(0, 0, groupCount % 2 == 0, 1 + valueMode));
     }
     return new AggregationPlan(
         chooseValue(null, null, FLAG), groupColumns, memberColumns, measures);

@@ -68,6 +68,10 @@ public final class ReferenceModel {
   }
 
   public void checkTable(Reduction reduction, ReducedTable table, boolean exact) {
+    if (reduction instanceof Reduction.MergedTopMembers merged) {
+      checkTable(merged.createRanking(), table, exact);
+      return;
+    }
     int groupColumnCount = aggregation.groupColumnIndexes().size();
     Map<List<Object>, List<ReducedTable.Row>> rowsByGroup =
         table.rows().stream()
