@@ -22,10 +22,16 @@ final class CompilerPriority {
   private static final Logger LOGGER = LoggerFactory.getLogger(CompilerPriority.class);
   private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
   private static final int PRIO_PROCESS = 0;
+  private static final int MAX_NICE = 19;
+
+  /** Each step of the nice value divides a thread's weight by this. */
+  private static final double NICE_STEP_WEIGHT = 1.25;
 
   private CompilerPriority() {}
 
-  /** Does nothing if {@code niceValue} is 0. Affects only existing threads. */
+  /**
+   * Gives the existing threads together the weight of one with {@code niceValue}, unless that is 0.
+   */
   @SuppressWarnings("restricted") // The launcher enables native access.
   static void lowerPriority(int niceValue) {
     if (niceValue == 0 || !Files.isDirectory(THREAD_DIRECTORY)) {
@@ -37,9 +43,11 @@ final class CompilerPriority {
           linker.downcallHandle(
               linker.defaultLookup().findOrThrow("setpriority"),
               FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
-      for (int threadId : listCompilerThreadIds()) {
+      List<Integer> threadIds = listCompilerThreadIds();
+      int stepCount = (int) (Math.log(Math.max(1, threadIds.size())) / Math.log(NICE_STEP_WEIGHT));
+      for (int threadId : threadIds) {
         // The call fails only if the thread has exited or already has a lower priority.
-        setPriority.invokeExact(PRIO_PROCESS, threadId, niceValue);
+        setPriority.invokeExact(PRIO_PROCESS, threadId, Math.min(MAX_NICE, niceValue + stepCount));
       }
     } catch (Throwable e) {
       LOGGER.warn("Cannot set nice={} for the compiler threads: {}", niceValue, e.toString());

@@ -65,7 +65,7 @@ record Placement(
         && sizeMillis > job.getPlan().paneMillis()
         && (timeMillis - startMillis < resultMillis
             || window.getFirstEndStartingFrom(startMillis) - timeMillis
-                < Math.min(STANDBY_FREEZE_MILLIS, sizeMillis * 3 / 4));
+                < Math.min(STANDBY_FREEZE_MILLIS, sizeMillis / 4));
   }
 
   /** Removes {@code node} if it is a member, and gives its partitions to their standbys. */

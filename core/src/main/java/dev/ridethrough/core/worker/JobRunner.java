@@ -16,6 +16,7 @@ import dev.ridethrough.core.worker.WorkScheduler.Priority;
 import dev.ridethrough.core.worker.backup.BackupMessage;
 import dev.ridethrough.core.worker.backup.BackupScheduler;
 import dev.ridethrough.core.worker.backup.StandbyStore;
+import dev.ridethrough.core.worker.backup.TakeoverRehearsal;
 import dev.ridethrough.core.worker.backup.WorkerSpeed;
 import dev.ridethrough.core.worker.memory.BufferLimit;
 import dev.ridethrough.core.worker.memory.JobMemory;
@@ -71,6 +72,7 @@ final class JobRunner {
   private final InputRecordCodec codec;
   private final MergeService mergeService;
   private final StandbyStore standbyStore;
+  private final TakeoverRehearsal rehearsal;
   private final BackupScheduler backups;
   private final LiveReader live;
   private final LossReporter lossReporter;
@@ -116,6 +118,7 @@ final class JobRunner {
     mergeService =
         new MergeService(environment, controlClient, context.peerMonitor(), memory, job, operators);
     standbyStore = new StandbyStore(environment);
+    rehearsal = new TakeoverRehearsal(environment.clock(), standbyStore);
     backups =
         new BackupScheduler(environment, job, mergeService, speed, context.backupSessionNumbers());
     lossReporter = new LossReporter(environment.identity(), controlClient);
@@ -314,7 +317,8 @@ final class JobRunner {
       return 0;
     }
     long startNanos = environment.clock().getNanos();
-    if (!standbyStore.decodeKeys(job.getPlan(), host::isRunning)) {
+    if (!standbyStore.decodeKeys(job.getPlan(), host::isRunning)
+        && !(isQuiet() && rehearsal.rehearseTakeover(job.getPlan(), operators))) {
       return 0;
     }
     counters.addBackupCost(0, environment.clock().getNanos() - startNanos);

@@ -81,31 +81,12 @@ public final class WarmUp {
     Segment restored = standby.decodeBackup(primary.encodeBackup(List.of(window), completeness));
 
     blocks.forEach(restored::addRows);
-    if (relativeError > 0 && !(reduction instanceof Reduction.AllKeys)) {
-      reduceSummary(reduction, primary, window, standby);
-    }
-
     PartialMerger leaf = new PartialMerger(plan, reduction);
     leaf.addPartial(primary.encodePartial(reduction, List.of(pane)));
     leaf.addPartial(standby.encodePartial(reduction, List.of(restored)));
     PartialMerger root = new PartialMerger(plan, reduction);
     root.addPartial(leaf.encodePartial());
     return root.buildTable();
-  }
-
-  /** Restores a backup that omits all values, as one for a distinct count does. */
-  private void reduceSummary(
-      Reduction reduction, AggregationState primary, Segment window, AggregationState standby) {
-    List<Reduction> count =
-        List.of(new Reduction.DistinctCount(reduction.aggregationIndex(), true));
-    byte[] backup =
-        primary.encodeBackup(
-            List.of(window), new Completeness(count, 1, 0, 1, 99, 100, null, null));
-    Segment pane = standby.decodeBackup(backup);
-    blocks.forEach(pane::addRows);
-    Segment copy = standby.createSegment();
-    copy.addSegment(pane);
-    standby.encodePartial(reduction, List.of(standby.decodeBackup(backup), copy));
   }
 
   private RowBatch createRows() {

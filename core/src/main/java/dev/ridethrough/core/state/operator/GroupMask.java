@@ -22,10 +22,15 @@ final class GroupMask {
     byte[] flags = Arrays.copyOf(flagsByGroup, neededFlags.length);
     int missingCount = 0;
     int excessCount = 0;
+    int neededCount = 0;
     for (int group = 0; group < flags.length; group++) {
       missingCount += neededFlags[group] & ~flags[group];
       excessCount += flags[group] & ~neededFlags[group];
       flags[group] |= neededFlags[group];
+      neededCount += neededFlags[group];
+    }
+    if (neededCount == 0) {
+      return new BitVector();
     }
     boolean isExcessive = excessCount > MAX_EXCESS_SHARE * flags.length;
     flagsByGroup = isExcessive ? neededFlags : flags;

@@ -15,7 +15,7 @@ public final class Segment {
   private @Nullable BackupTracker tracker;
   private boolean empty = true;
   private boolean exact = true;
-  private boolean released;
+  private int referenceCount = 1;
 
   /** Reset when the first of these rows is aggregated. */
   private int bufferedRowCount;
@@ -71,7 +71,7 @@ public final class Segment {
    * arrays.
    */
   public void moveSegment(Segment other) {
-    if (empty && tracker == null && other.summary == null) {
+    if (empty && tracker == null && other.summary == null && other.referenceCount == 1) {
       checkOwner(state);
       other.checkOwner(state);
       slots = other.getSlots();
@@ -114,21 +114,31 @@ public final class Segment {
         + (tracker == null ? 0 : tracker.getRetainedBytes());
   }
 
-  /** Frees the segment's memory. Later use of the segment throws IllegalStateException. */
+  /** Adds an owner, which must release it too. No owner may add rows afterwards. */
+  public Segment retain() {
+    checkOwner(state);
+    referenceCount++;
+    return this;
+  }
+
+  /**
+   * Frees the memory with the last owner. Later use of the segment throws IllegalStateException.
+   */
   public void release() {
-    if (!released) {
+    if (referenceCount > 0 && --referenceCount == 0) {
+
       state.releaseSlots(slots);
       slots = createSlots();
       summary = null;
       tracker = null;
-      released = true;
     }
   }
 
   void checkOwner(AggregationState expectedState) {
-    if (released || state != expectedState) {
+    if (referenceCount == 0 || state != expectedState) {
       throw new IllegalStateException(
-          "segment has released=%s and sameState=%s".formatted(released, state == expectedState));
+          "segment has referenceCount=%d and sameState=%s"
+              .formatted(referenceCount, state == expectedState));
     }
   }
 
@@ -166,7 +176,7 @@ public final class Segment {
 
   /** Adds buffered rows, and overwrites their {@code keyIds}. */
   void aggregateRows(int[] keyIds, LongVector[] inputs, int rowCount, Prefetcher prefetcher) {
-    if (released) {
+    if (referenceCount == 0) {
       return;
     }
     int keyCount = state.getDictionary().getKeyCount();

@@ -1,21 +1,15 @@
 package dev.ridethrough.core.state.operator;
 
 import dev.ridethrough.core.plan.Reduction;
+import java.util.Arrays;
 
 /** Reduces a {@link Summary} to a {@link Partial}, without an interval for each omitted key. */
 record SummaryReducer(AggregationState state, Summary summary) {
   Partial buildPartial(Reduction reduction) {
-    MemberTable table =
-        switch (reduction) {
-          case Reduction.TopMembers ranking -> createRankingTable(ranking.limit());
-          case Reduction.MergedTopMembers _ -> createRankingTable(Integer.MAX_VALUE);
-          default -> createKeyTable(summary.keys());
-        };
-    SlotGroups groups =
-        new SlotGroups(table.groupOfSlot(), IntMapping.createIdentity(table.groupCount()), null);
     return PartialBuilder.buildPartial(
-        new Snapshot(
-            state.getSchema(), state.getDictionary(), table, groups, new BackupTracker(), false),
+        reduction instanceof Reduction.TopMembers ranking
+            ? createRankingSnapshot(ranking.limit())
+            : createKeySnapshot(summary.keys()),
         reduction);
   }
 
@@ -23,30 +17,33 @@ record SummaryReducer(AggregationState state, Summary summary) {
    * Omitted members all have the same interval, so {@code limit + 1} of each group stand for all.
    * One of those is then unlisted, and so bounds the rest.
    */
-  private MemberTable createRankingTable(int limit) {
+  private Snapshot createRankingSnapshot(int limit) {
     KeyDictionary dictionary = state.getDictionary();
-    Summary ranked = summary.keepKeys(selectOmittedKeys(limit + 1L));
+    Summary ranked = summary.keepKeys(selectOmittedKeys(limit));
     int[] keyIds = ranked.keptIds();
-    return new MemberTable(
-        BitVector.createFull(keyIds.length),
-        keyIds.length,
-        dictionary.listGroupIds(keyIds),
-        dictionary.getGroupCount(),
-        ranked.keptValues(),
-        dictionary.getMemberKeys(),
-        keyIds);
+    return createSnapshot(
+        new MemberTable(
+            BitVector.createFull(keyIds.length),
+            keyIds.length,
+            dictionary.listGroupIds(keyIds),
+            dictionary.getGroupCount(),
+            ranked.keptValues(),
+            dictionary.getMemberKeys(),
+            keyIds));
   }
 
-  private BitVector selectOmittedKeys(long countPerGroup) {
+  private BitVector selectOmittedKeys(int limit) {
     int[] groupIds = state.getDictionary().getMemberKeys().getGroupIds();
-    int[] counts = new int[state.getDictionary().getGroupCount()];
+    int[] missingCounts = createKeySnapshot(summary.omittedKeys()).countSlots();
+    Arrays.setAll(missingCounts, group -> Math.min(missingCounts[group] - 1, limit) + 1);
+    int missingCount = Arrays.stream(missingCounts).sum();
     BitVector keys = new BitVector();
     long[] words = summary.omittedKeys().getWords(0);
-    for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+    for (int wordIndex = 0; missingCount > 0; wordIndex++) {
       for (long word = words[wordIndex]; word != 0; word &= word - 1) {
         int keyId = wordIndex << 6 | Long.numberOfTrailingZeros(word);
-        if (counts[groupIds[keyId]] < countPerGroup) {
-          counts[groupIds[keyId]]++;
+        if (missingCounts[groupIds[keyId]]-- > 0) {
+          missingCount--;
           keys.setBit(keyId);
         }
       }
@@ -54,16 +51,25 @@ record SummaryReducer(AggregationState state, Summary summary) {
     return keys;
   }
 
-  /** Returns a table of {@code keys} without their measures. */
-  private MemberTable createKeyTable(BitVector keys) {
+  /** Returns {@code keys} without their measures. */
+  private Snapshot createKeySnapshot(BitVector keys) {
     KeyDictionary dictionary = state.getDictionary();
-    return new MemberTable(
-        keys,
-        dictionary.getKeyCount(),
-        dictionary.getMemberKeys().getGroupIds(),
-        dictionary.getGroupCount(),
-        new MeasureColumn[0],
-        dictionary.getMemberKeys(),
-        null);
+    return createSnapshot(
+        new MemberTable(
+            keys,
+            dictionary.getKeyCount(),
+            dictionary.getMemberKeys().getGroupIds(),
+            dictionary.getGroupCount(),
+            new MeasureColumn[0],
+            dictionary.getMemberKeys(),
+            null));
+  }
+
+  private Snapshot createSnapshot(MemberTable table) {
+    KeyDictionary dictionary = state.getDictionary();
+    SlotGroups groups =
+        new SlotGroups(
+            table.groupOfSlot(), IntMapping.createIdentity(table.groupCount()), dictionary);
+    return new Snapshot(state.getSchema(), dictionary, table, groups, new BackupTracker(), false);
   }
 }

@@ -81,6 +81,7 @@ public final class WindowOperator {
     if (!isNeeded(startMillis)
         || (tree.getSlices().containsKey(startMillis)
             && knownPanes.intersectRanges(slicePanes).hasAny())) {
+      segment.release();
       return;
     }
 
@@ -148,9 +149,8 @@ public final class WindowOperator {
       newPanes = newPanes.subtractRanges(lossyPane);
       // A longer window may rank the omitted keys, so it leaves the pane missing until replay.
       if (!pane.omitsLightKeys() || paneLayout.isOnePane(window, startMillis)) {
-        Segment copy = aggregation.createSegment();
-        copy.addSegment(segment);
-        restoreSlice(window.getLastEnd(startMillis), lossyPane, copy, pane.getLossCount());
+        restoreSlice(
+            window.getLastEnd(startMillis), lossyPane, segment.retain(), pane.getLossCount());
       }
     }
     exactPanes = exactPanes.addRanges(newPanes);
@@ -216,7 +216,7 @@ public final class WindowOperator {
     return WindowEnds.findFirstAbsentEnd(window, doneEnds);
   }
 
-  Stream<Segment> streamSegments() {
+  public Stream<Segment> streamSegments() {
     return tree.streamSegments();
   }
 

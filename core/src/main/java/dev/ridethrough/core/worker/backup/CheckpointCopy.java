@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A standby's copy of one partition's open panes. It stays encoded until a takeover. */
@@ -65,6 +66,16 @@ final class CheckpointCopy {
             checkpoint.panes().stream()
                 .map(pane -> snapshot.decodePane(state.listAggregations(), pane))
                 .toList());
+  }
+
+  long getSealedTimeMillis() {
+    return latest == null ? 0 : latest.sealedTimeMillis();
+  }
+
+  Stream<byte[]> streamBackups() {
+    return panesByStart.values().stream()
+        .flatMap(pane -> pane.backups().stream())
+        .flatMap(List::stream);
   }
 
   long getRetainedBytes() {

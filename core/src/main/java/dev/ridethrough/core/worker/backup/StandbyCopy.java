@@ -2,6 +2,7 @@ package dev.ridethrough.core.worker.backup;
 
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.state.operator.AggregationState;
+import dev.ridethrough.core.state.operator.BackupHeader;
 import dev.ridethrough.core.state.operator.Segment;
 import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.state.partition.WindowOperator;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A standby's copy of one partition. Its values stay encoded until a restore. */
@@ -52,6 +54,19 @@ public final class StandbyCopy {
     return new PartitionRestore(state, true, steps);
   }
 
+  boolean holdsValues() {
+    return streamBackups().findAny().isPresent();
+  }
+
+  boolean omitsValues() {
+    return streamBackups().map(BackupHeader::fromBackup).anyMatch(BackupHeader::omitsValues);
+  }
+
+  /** Returns the start of the panes of the latest checkpoint, or 0. */
+  long getCheckpointTimeMillis() {
+    return checkpoint.getSealedTimeMillis();
+  }
+
   StandbyDictionary getDictionary() {
     return dictionary;
   }
@@ -88,6 +103,11 @@ public final class StandbyCopy {
     return checkpoint.getRetainedBytes()
         + dictionary.getRetainedBytes()
         + windows.stream().mapToLong(entry -> entry.segment().length).sum();
+  }
+
+  private Stream<byte[]> streamBackups() {
+    return Stream.concat(
+        windows.stream().map(BackupEntry.Window::segment), checkpoint.streamBackups());
   }
 
   private static BooleanSupplier runOnce(Runnable action) {

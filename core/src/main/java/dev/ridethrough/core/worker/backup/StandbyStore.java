@@ -10,6 +10,7 @@ import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +111,10 @@ public final class StandbyStore {
     copies.clear();
     refusalEndMillis = environment.clock().getMonotonicMillis() + REFUSAL_MILLIS;
     return true;
+  }
+
+  Set<Integer> listPartitions() {
+    return copies.keySet();
   }
 
   public boolean holdsCopy(int partition) {

@@ -1,0 +1,86 @@
+package dev.ridethrough.core.worker.backup;
+
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.state.operator.Segment;
+import dev.ridethrough.core.state.partition.PartitionState;
+import dev.ridethrough.core.state.partition.WindowOperator;
+import dev.ridethrough.core.worker.merge.OperatorPlan;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Restores and reduces a few standby copies, and discards the result. A takeover otherwise runs
+ * code that has not been compiled for the job's keys and backups, at a third of the speed. See
+ * journal/summaries.md.
+ */
+public final class TakeoverRehearsal {
+  /** The number for copies that omit values, and again for the others. */
+  private static final int REHEARSAL_COUNT = 6;
+
+  /** A smaller copy is restored quickly even by the interpreter. */
+  private static final long MIN_COPY_BYTES = 1 << 20;
+
+  private static final long INTERVAL_MILLIS = 250;
+
+  private final Clock clock;
+  private final StandbyStore store;
+  private final Map<Boolean, Integer> countsByOmission = new HashMap<>();
+  private long nextRehearsalMillis = Long.MIN_VALUE;
+
+  public TakeoverRehearsal(Clock clock, StandbyStore store) {
+    this.clock = clock;
+    this.store = store;
+  }
+
+  /** Rehearses one partition whose keys are decoded and not in use, or returns false. */
+  public boolean rehearseTakeover(JobPlan plan, List<OperatorPlan> operators) {
+    if (clock.getMonotonicMillis() < nextRehearsalMillis) {
+      return false;
+    }
+    nextRehearsalMillis = clock.getMonotonicMillis() + INTERVAL_MILLIS;
+    for (int partition : store.listPartitions()) {
+      StandbyCopy copy = Objects.requireNonNull(store.findCopy(partition));
+      if (copy.holdsValues()
+          && countsByOmission.getOrDefault(copy.omitsValues(), 0) < REHEARSAL_COUNT
+          && copy.getDictionary().isDecoded()
+          && copy.getRetainedBytes() >= MIN_COPY_BYTES) {
+        countsByOmission.merge(copy.omitsValues(), 1, Integer::sum);
+        reduceCopy(copy, plan, operators, partition);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void reduceCopy(
+      StandbyCopy copy, JobPlan plan, List<OperatorPlan> operators, int partition) {
+    PartitionRestore restore =
+        copy.beginRestore(
+            plan,
+            partition,
+            aggregations ->
+                new PartitionState(
+                    plan,
+                    operators,
+                    partition,
+                    copy.getCheckpointTimeMillis(),
+                    _ -> {},
+                    aggregations));
+    while (!restore.runStep()) {}
+    PartitionState state = restore.state();
+    for (WindowOperator operator : state.listOperators()) {
+      int index = operator.getPlan().aggregationIndex();
+      Stream<Segment> panes =
+          state.getLiveAssembler().listOpenPanes().stream()
+              .limit(1)
+              .map(pane -> pane.getSegment(index));
+      List<Segment> parts = Stream.concat(operator.streamSegments().limit(2), panes).toList();
+      state.listAggregations().get(index).encodePartials(operator.getPlan().reductions(), parts);
+    }
+    store.reclaimKeys(state);
+  }
+}
