@@ -107,25 +107,28 @@ final class HedgePolicy {
                         environment.identity().equals(job.getAssignment(partition).standby()))
                 .forEach(selected::add);
           }
-          // A primary that is recovering, or hedging beside this worker, is expected to be late.
-          boolean hedgesDelay =
-              !isOverdue
-                  && hedgeEndMillis.isEmpty()
-                  && partitions.stream().allMatch(job::isPartitionReady);
+          // A primary that takes over partitions, as this worker may be doing, is expected to be
+          // slow.
+          boolean isBusy =
+              !partitions.stream().allMatch(job::isPartitionReady)
+                  || hedgeEndMillis.keySet().stream()
+                      .anyMatch(other -> !sharesRack(other.primary, target.primary));
+
           // A hedge takes this worker about twice as long as its own seal.
-          long minOverdueMillis = hedgesDelay ? OVERDUE_MILLIS + 2 * sealMillis : Long.MAX_VALUE;
+          long minOverdueMillis = isOverdue ? Long.MAX_VALUE : OVERDUE_MILLIS + 2 * sealMillis;
           if (hedgeEndMillis.containsKey(target)
               ? continueHedge(target, nowMillis)
-              : startHedge(target, rate, minOverdueMillis, nowMillis)) {
+              : startHedge(target, rate, isBusy, minOverdueMillis, nowMillis)) {
             selected.addAll(partitions);
           }
         });
     return selected;
   }
 
-  private boolean startHedge(Target target, ProbeRate rate, long minOverdueMillis, long nowMillis) {
+  private boolean startHedge(
+      Target target, ProbeRate rate, boolean isBusy, long minOverdueMillis, long nowMillis) {
     boolean hasBudget = budget.exceedsFraction(0);
-    boolean isEager = rate == ProbeRate.FAST && hasBudget;
+    boolean isEager = rate == ProbeRate.FAST && hasBudget && !isBusy;
     long minSilenceMillis = hasBudget ? LONG_SILENCE_MILLIS : UNBUDGETED_SILENCE_MILLIS;
     boolean starts;
     if (peers.isSilent(target.primary, target.otherStandby == null ? rate : ProbeRate.SLOW)) {

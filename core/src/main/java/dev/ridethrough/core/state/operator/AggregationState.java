@@ -167,7 +167,10 @@ public final class AggregationState {
 
   /** Encodes several reductions, and adds the parts only once. */
   public List<byte[]> encodePartials(List<Reduction> reductions, List<Segment> parts) {
-    Optional<Summary> summary = Snapshot.summarizeSegments(this, parts);
+    Optional<Summary> summary =
+        reductions.stream().allMatch(SummaryReducer::supportsReduction)
+            ? Snapshot.summarizeSegments(this, parts)
+            : Optional.empty();
     Function<Reduction, Partial> reducer;
     if (summary.isPresent()) {
       reducer = new SummaryReducer(this, summary.get())::buildPartial;

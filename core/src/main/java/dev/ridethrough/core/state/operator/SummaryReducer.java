@@ -5,6 +5,11 @@ import java.util.Arrays;
 
 /** Reduces a {@link Summary} to a {@link Partial}, without an interval for each omitted key. */
 record SummaryReducer(AggregationState state, Summary summary) {
+  static boolean supportsReduction(Reduction reduction) {
+    return reduction instanceof Reduction.TopMembers
+        || reduction instanceof Reduction.DistinctCount;
+  }
+
   Partial buildPartial(Reduction reduction) {
     return PartialBuilder.buildPartial(
         reduction instanceof Reduction.TopMembers ranking
