@@ -82,8 +82,9 @@ final class GatewayCall {
     long remainingMillis = hedges.getDelayMillis() - hedges.getSilenceMillis(getNewestAttempt());
     nextAttemptDelayMillis =
         request.hedged()
-            ? Math.clamp(
-                remainingMillis, MIN_HEDGE_CHECK_INTERVAL_MILLIS, MAX_HEDGE_CHECK_INTERVAL_MILLIS)
+            ? Math.max(
+                MIN_HEDGE_CHECK_INTERVAL_MILLIS,
+                Math.min(remainingMillis, MAX_HEDGE_CHECK_INTERVAL_MILLIS))
             : Long.MAX_VALUE;
   }
 
