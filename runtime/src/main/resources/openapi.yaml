@@ -372,13 +372,15 @@ components:
       items: {type: object, properties: {name: {type: string}, type: {type: string}}}
     Result:
       type: object
-      required: [query, window_start, window_end, version, status, closed_at, groups]
+      required: [query, window_start, window_end, version, status, revision, final, closed_at, groups]
       properties:
         query: {type: string}
         window_start: {$ref: "#/components/schemas/Time"}
         window_end: {$ref: "#/components/schemas/Time"}
         version: {type: integer, format: int64}
         status: {$ref: "#/components/schemas/Status"}
+        revision: {type: integer, format: int64, description: "0 at the window's close, and 1 more for each revision with late records."}
+        final: {type: boolean, description: Whether no version follows.}
         closed_at: {$ref: "#/components/schemas/Time"}
         reason: {type: string, description: Why the window is unavailable.}
         groups:
@@ -426,6 +428,8 @@ components:
         mode: {type: [string, "null"], enum: [backfill, live, null]}
         watermark: {$ref: "#/components/schemas/OptionalTime"}
         closed_until: {$ref: "#/components/schemas/OptionalTime"}
+        late_until: {$ref: "#/components/schemas/OptionalTime"}
+        final_until: {$ref: "#/components/schemas/OptionalTime"}
         holding_producer: {type: [string, "null"]}
         source_error: {type: [string, "null"]}
         sink_error: {type: [string, "null"]}
@@ -507,6 +511,8 @@ components:
             partition_key: {type: string}
             event_time: {type: string}
             watermark_delay_millis: {type: integer, format: int64}
+            allowed_lateness_millis: {type: integer, format: int64}
+            revision_interval_millis: {type: [integer, "null"], format: int64}
         queries: {type: array, items: {$ref: "#/components/schemas/Query"}}
         partitions:
           type: array
@@ -534,6 +540,7 @@ components:
         ranking_limit: {type: [integer, "null"]}
         window_count: {type: integer}
         inexact_window_count: {type: integer}
+        outdated_window_count: {type: integer, format: int64}
         oldest_inexact_windows:
           type: array
           maxItems: 5

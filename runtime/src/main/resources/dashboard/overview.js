@@ -25,8 +25,15 @@ export function listJobAlerts(job, nowMillis) {
   const alerts = [...listResultAlerts(job, nowMillis), ...listInputAlerts(job, nowMillis)];
   if (alerts.length > 0) return alerts;
   return job.queries.some((query) => query.latest)
-    ? [["exact", "Exact", "Every published result is exact and final."]]
+    ? [["exact", "Exact", describeExactResults(job)]]
     : [["neutral", "Waiting", "No window with records has closed yet."]];
+}
+
+function describeExactResults(job) {
+  if (job.source.allowed_lateness_millis === 0) return "Every published result is exact and final.";
+  const outdatedCount = job.queries.reduce((sum, query) => sum + query.outdated_window_count, 0);
+  return `Every published result is exact. Late records can revise it for ${formatDuration(job.source.allowed_lateness_millis)}` +
+    (outdatedCount > 0 ? `, and are being added to ${formatCount(outdatedCount, "result")}.` : ".");
 }
 
 function listResultAlerts(job, nowMillis) {

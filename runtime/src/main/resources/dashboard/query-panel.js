@@ -18,6 +18,7 @@ export class QueryPanel {
   #client;
   #requestRender;
   #feedId = null;
+  #allowsLateness = false;
   #columnName;
   #selectedGroup;
   #scrolledGroupId = null;
@@ -73,6 +74,7 @@ export class QueryPanel {
 
   /** Follows `query`, or nothing if it is undefined. A resubmitted job has a new ID. */
   selectQuery(job, query) {
+    this.#allowsLateness = job?.source.allowed_lateness_millis > 0;
     const feedId = query ? `${job.id}/${query.name}` : null;
     if (feedId !== this.#feedId) {
       this.#feedId = feedId;
@@ -142,6 +144,8 @@ export class QueryPanel {
     const statuses = displayed ? [displayed.status, ...(stale ? ["stale"] : [])] : [];
     const lateRecordCount = this.feed.lateRecordCounts.get(Date.parse(displayed?.window_start));
     const labels = statuses.map((status) => [status]);
+    if (displayed && Number(displayed.revision) > 0) labels.push(["neutral", `revision ${displayed.revision}`]);
+    if (displayed && this.#allowsLateness) labels.push(["neutral", displayed.final ? "final" : "not final"]);
     if (lateRecordCount) labels.push(["late", `omits ${formatCount(lateRecordCount, "late record")}`]);
     renderChildren("window-status", labels, () => labels.map((label) => createLabel(...label)));
     getElement("groups-card").className = `card ${statuses.at(-1) ?? ""}`;

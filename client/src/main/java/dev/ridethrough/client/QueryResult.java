@@ -27,6 +27,20 @@ public record QueryResult(
   /** {@code key} and each row are objects by column name; an approximate row has "bounds". */
   public record Group(JsonNode key, Status status, List<JsonNode> rows) {}
 
+  /**
+   * Returns 0 for the result at the window's close, and 1 more for each revision with late records.
+   */
+  public long getRevision() {
+    return json.path("revision").asLong(0);
+  }
+
+  /**
+   * Returns whether no version follows. A gateway of release 0.1.0 serves only final exact ones.
+   */
+  public boolean isFinal() {
+    return json.path("final").asBoolean(status == Status.EXACT);
+  }
+
   /** Returns {@link #json} as one line of text, with numbers in plain notation. */
   public String formatJson() {
     return Json.MAPPER.writeValueAsString(json);

@@ -7,6 +7,7 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Log.OffsetRange;
+import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.simulation.client.JobDriver;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.StoredPartition;
@@ -125,7 +126,12 @@ record ProgressChecker(
             .mapToLong(query -> query.window().sizeMillis())
             .max()
             .orElseThrow();
-    long floorMillis = job.getClosedTimeMillis() - 2 * longestWindowMillis - 5_000;
+    LatenessPlan lateness = job.getPlan().source().lateness();
+    long floorMillis =
+        job.getClosedTimeMillis()
+            - 2 * longestWindowMillis
+            - 5_000
+            - (lateness == null ? 0 : lateness.allowedMillis());
     for (int index = 0;
         exists(job) && index < job.getPlan().layout().logPartitionCount();
         index++) {

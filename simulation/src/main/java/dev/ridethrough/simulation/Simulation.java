@@ -48,12 +48,14 @@ public final class Simulation {
   private final RandomGenerator random;
   private final RunReport report;
   private final int workerCount;
+  private final boolean allowsLateness;
   private final BrokerFleet brokers;
   private final Fleet fleet;
   private final List<JobDriver> jobs = new ArrayList<>();
 
   private Simulation(long seed, @Nullable Integer fixedWorkerCount, @Nullable PrintWriter trace) {
     cluster = new SimulatedCluster(seed);
+    allowsLateness = allowsLateness(seed);
     scheduler = cluster.getScheduler();
     random = scheduler.getRandom().split();
     report = new RunReport(scheduler, trace);
@@ -73,6 +75,11 @@ public final class Simulation {
    */
   public static boolean usesBrokers(long seed) {
     return Math.floorMod(seed, 4) == 2;
+  }
+
+  /** Returns whether the jobs of {@code seed} have an allowed lateness. */
+  public static boolean allowsLateness(long seed) {
+    return Math.floorMod(seed, 3) == 1;
   }
 
   /** Runs {@code seed}, with a random number of workers unless {@code workerCount} is given. */
@@ -131,7 +138,8 @@ public final class Simulation {
   }
 
   private JobDriver startJob(String name, FaultProfile profile) {
-    JobSpec spec = JobSpec.drawJob(name, workerCount, profile.holdsReplay(), random);
+    JobSpec spec =
+        JobSpec.drawJob(name, workerCount, profile.holdsReplay(), allowsLateness, random);
     report.traceEvent(spec::yaml);
     jobs.add(
         new JobDriver(

@@ -6,6 +6,7 @@ import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobLifetime;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.plan.QueryPlan;
@@ -73,6 +74,7 @@ public final class JobPlanner {
             findSetting(results, "kafka").map(value -> readSink(value, source)).orElse(null),
             readLifetime(root).orElse(null));
     checkLogSize(root.getChild("source"), plan);
+    checkLateness(root.getChild("source"), plan);
     int planByteCount = JsonCodec.encodeValue(0, plan).length;
     if (planByteCount > Limits.MAX_PLAN_BYTES) {
       throw root.getChild("queries")
@@ -81,6 +83,21 @@ public final class JobPlanner {
                   .formatted(planByteCount, Limits.MAX_PLAN_BYTES));
     }
     return plan;
+  }
+
+  private static void checkLateness(YamlValue source, JobPlan plan) {
+    LatenessPlan lateness = plan.source().lateness();
+    long maxMillis = Limits.MAX_LATE_PANE_COUNT * plan.paneMillis();
+    if (lateness != null && lateness.allowedMillis() > maxMillis) {
+      throw source
+          .getChild("allowed_lateness")
+          .createError(
+              "the limit is %s, which is %d panes of %s; use longer windows or slides"
+                  .formatted(
+                      Settings.formatMillis(maxMillis),
+                      Limits.MAX_LATE_PANE_COUNT,
+                      Settings.formatMillis(plan.paneMillis())));
+    }
   }
 
   /** Below this size, the segments that trimming cannot free could refuse all input for good. */

@@ -22,6 +22,10 @@ final class Limits {
   static final long MIN_WINDOW_MILLIS = 1000;
   static final long MAX_WINDOW_MILLIS = Duration.ofDays(31).toMillis();
   static final int MAX_SLIDES_PER_WINDOW = 3600;
+
+  /** The ledger keeps the manifests of every pane within the allowed lateness. */
+  static final int MAX_LATE_PANE_COUNT = 10_000;
+
   static final int MAX_RANKING_LIMIT = 10_000;
   static final int MAX_NESTING_DEPTH = 64;
   static final int MAX_EXPRESSION_NODE_COUNT = 4000;

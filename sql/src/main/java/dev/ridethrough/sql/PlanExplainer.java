@@ -5,6 +5,7 @@ import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.Measure;
 import dev.ridethrough.core.plan.OutputPlan;
 import dev.ridethrough.core.plan.OutputPlan.SortKey;
@@ -61,6 +62,15 @@ public final class PlanExplainer {
             .formatted(
                 getColumnName(source.eventTimeIndex()),
                 Settings.formatMillis(source.watermarkDelayMillis())));
+    LatenessPlan lateness = source.lateness();
+    if (lateness != null) {
+      addProperty(
+          "lateness",
+          "%s, revisions every %s"
+              .formatted(
+                  Settings.formatMillis(lateness.allowedMillis()),
+                  Settings.formatMillis(lateness.revisionIntervalMillis())));
+    }
     plan.derivedColumns().forEach(derived -> addProperty("compute", derived.column().name()));
     addProperty(
         "partition",

@@ -3,6 +3,7 @@ package dev.ridethrough.sql;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.ColumnType.Kind;
+import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.SourcePlan;
 import dev.ridethrough.core.plan.TextFormat;
 import java.time.Duration;
@@ -12,17 +13,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the {@code source} section of the job file. */
 final class SourceSection {
   private static final long DEFAULT_WATERMARK_DELAY_MILLIS = 500;
   private static final long DEFAULT_PRODUCER_TIMEOUT_MILLIS = 10_000;
   private static final long DEFAULT_MAX_LOG_BYTES = 64L << 30;
+  private static final int DEFAULT_REVISION_COUNT = 4;
+  private static final long MIN_REVISION_INTERVAL_MILLIS = 1_000;
+  private static final long MAX_DEFAULT_REVISION_INTERVAL_MILLIS = 60_000;
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
   private static final Pattern DECIMAL_TYPE =
       Pattern.compile("DECIMAL *\\( *(\\d{1,3}) *(?:, *(\\d{1,3}) *)?\\)");
@@ -36,6 +42,8 @@ final class SourceSection {
         "partition_key",
         "event_time",
         "watermark_delay",
+        "allowed_lateness",
+        "revision_interval",
         "producer_timeout",
         "partitions",
         "log_partitions",
@@ -72,7 +80,32 @@ final class SourceSection {
             .map(value -> Settings.readBytes(value, 1 << 20, 1L << 50))
             .orElse(DEFAULT_MAX_LOG_BYTES),
         readTextFormat(source, columns),
-        source.findChild("kafka").map(Settings::readKafkaSource).orElse(null));
+        source.findChild("kafka").map(Settings::readKafkaSource).orElse(null),
+        readLateness(source));
+  }
+
+  private static @Nullable LatenessPlan readLateness(YamlValue source) {
+    long allowedMillis =
+        source
+            .findChild("allowed_lateness")
+            .map(value -> Settings.readMillis(value, 0, Limits.MAX_WINDOW_MILLIS))
+            .orElse(0L);
+    Optional<YamlValue> interval = source.findChild("revision_interval");
+    if (allowedMillis == 0) {
+      if (interval.isPresent()) {
+        throw interval.get().createError("it needs an allowed_lateness above 0");
+      }
+      return null;
+    }
+    return new LatenessPlan(
+        allowedMillis,
+        interval
+            .map(value -> Settings.readMillis(value, MIN_REVISION_INTERVAL_MILLIS, DAY_MILLIS))
+            .orElse(
+                Math.clamp(
+                    allowedMillis / DEFAULT_REVISION_COUNT,
+                    MIN_REVISION_INTERVAL_MILLIS,
+                    MAX_DEFAULT_REVISION_INTERVAL_MILLIS)));
   }
 
   private static TextFormat readTextFormat(YamlValue source, List<Column> columns) {

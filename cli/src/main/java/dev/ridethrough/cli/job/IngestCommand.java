@@ -7,6 +7,7 @@ import dev.ridethrough.cli.load.RejectionSummary;
 import dev.ridethrough.client.JobFile;
 import dev.ridethrough.client.RidethroughClient;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.formats.InputFormat;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.io.IOException;
@@ -58,7 +59,8 @@ public final class IngestCommand implements Callable<Integer> {
       names = "--close-windows",
       description =
           "Afterwards, close every window that holds a loaded record and wait for its result."
-              + " Records sent later for those windows are late.")
+              + " Records sent later for those windows are late, unless the job has an"
+              + " allowed_lateness.")
   private boolean closeWindows;
 
   @Option(names = "--dry-run", description = "Report the invalid records, and send nothing.")
@@ -201,6 +203,13 @@ public final class IngestCommand implements Callable<Integer> {
       Thread.sleep(POLL_INTERVAL);
     }
     output.printf("Every window up to %s is closed and exact.%n", end);
+    LatenessPlan lateness = plan.source().lateness();
+    if (lateness != null) {
+      output.printf(
+          "Late records are added by revisions, and all of those windows are final once the"
+              + " watermark has reached %s.%n",
+          end.plusMillis(lateness.allowedMillis()));
+    }
   }
 
   private Instant getExactUntil(RidethroughClient client) {

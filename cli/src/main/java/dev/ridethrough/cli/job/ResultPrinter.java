@@ -24,11 +24,12 @@ interface ResultPrinter {
     flushOutput();
   }
 
-  /** {@code query} is the query's entry in the job's status. */
-  static ResultPrinter createPrinter(Format format, PrintWriter output, JsonNode query) {
+  /** {@code query} is the query's entry in the status of a job, which may have revisions. */
+  static ResultPrinter createPrinter(
+      Format format, PrintWriter output, JsonNode query, boolean hasRevisions) {
     return switch (format) {
       case JSON, NDJSON -> new JsonResultPrinter(output, format == Format.JSON);
-      case TABLE, CSV -> new RowResultPrinter(output, query, format == Format.CSV);
+      case TABLE, CSV -> new RowResultPrinter(output, query, format == Format.CSV, hasRevisions);
     };
   }
 }

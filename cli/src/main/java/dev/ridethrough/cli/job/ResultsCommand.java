@@ -81,7 +81,8 @@ public final class ResultsCommand implements Runnable {
         ResultPrinter.createPrinter(
             follow && format == ResultPrinter.Format.JSON ? ResultPrinter.Format.NDJSON : format,
             output,
-            findQuery(status));
+            findQuery(status),
+            status.at("/source/allowed_lateness_millis").asLong(0) > 0);
     ResultSelection selection = new ResultSelection(job, query, from, keys);
     if (latest) {
       selection =

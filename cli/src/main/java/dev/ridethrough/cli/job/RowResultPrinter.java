@@ -12,7 +12,8 @@ import tools.jackson.databind.node.MissingNode;
 
 /**
  * Prints one line for each row of a result, as a table or as CSV. An unavailable group or window
- * takes one line without values, so that it cannot be mistaken for one without records.
+ * takes one line without values, so that it cannot be mistaken for one without records. So does a
+ * revision without groups, which replaces earlier lines.
  */
 final class RowResultPrinter implements ResultPrinter {
   private static final JsonNode ABSENT = MissingNode.getInstance();
@@ -21,11 +22,13 @@ final class RowResultPrinter implements ResultPrinter {
   private final List<String> keyColumns;
   private final List<String> rowColumns;
   private final List<String> valueColumns;
+  private final boolean hasRevisions;
 
   /** Null for CSV. */
   private final @Nullable TextTable table;
 
-  RowResultPrinter(PrintWriter output, JsonNode query, boolean asCsv) {
+  RowResultPrinter(PrintWriter output, JsonNode query, boolean asCsv, boolean hasRevisions) {
+    this.hasRevisions = hasRevisions;
     this.output = output;
     keyColumns = query.path("key_columns").findValuesAsString("name");
     rowColumns = query.path("row_columns").findValuesAsString("name");
@@ -34,6 +37,9 @@ final class RowResultPrinter implements ResultPrinter {
     header.addAll(keyColumns);
     header.addAll(rowColumns);
     header.add("status");
+    if (hasRevisions) {
+      header.addAll(List.of("revision", "final"));
+    }
     if (asCsv) {
       header.add("version");
       valueColumns.forEach(name -> header.addAll(List.of(name + "_lower", name + "_upper")));
@@ -46,7 +52,8 @@ final class RowResultPrinter implements ResultPrinter {
 
   @Override
   public void printResult(QueryResult result) {
-    if (result.status() == QueryResult.Status.UNAVAILABLE) {
+    if (result.status() == QueryResult.Status.UNAVAILABLE
+        || (result.getRevision() > 0 && result.groups().isEmpty())) {
       printRow(result, result.status(), ABSENT, ABSENT);
     }
     for (QueryResult.Group group : result.groups()) {
@@ -72,6 +79,10 @@ final class RowResultPrinter implements ResultPrinter {
     keyColumns.forEach(column -> cells.add(formatValue(key.path(column))));
     rowColumns.forEach(column -> cells.add(formatValue(row.path(column))));
     cells.add(status.name().toLowerCase(Locale.ROOT));
+    if (hasRevisions) {
+      cells.add(Long.toString(result.getRevision()));
+      cells.add(Boolean.toString(result.isFinal()));
+    }
     JsonNode bounds = row.path("bounds");
     if (table != null) {
       cells.add(

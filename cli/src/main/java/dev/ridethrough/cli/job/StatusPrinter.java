@@ -26,6 +26,17 @@ record StatusPrinter(PrintWriter output, JsonNode status) {
     printField("Held by", describeHolder());
     printField("Closed until", formatText(status, "closed_until"));
     printField("Exact until", formatText(status, "exact_until"));
+    if (status.at("/source/allowed_lateness_millis").asLong(0) > 0) {
+      printField("Final until", formatText(status, "final_until"));
+      printField(
+          "To revise",
+          status
+                  .path("queries")
+                  .valueStream()
+                  .mapToLong(query -> query.path("outdated_window_count").asLong())
+                  .sum()
+              + " windows");
+    }
     printField("Lag", describeLag());
     printRejections();
     printField("To replay", formatMillis(status.path("replay_backlog_millis")));

@@ -50,7 +50,8 @@ class RowResultPrinterTest {
 
   private static List<String> printResults(ResultPrinter.Format format) {
     StringWriter text = new StringWriter();
-    ResultPrinter printer = ResultPrinter.createPrinter(format, new PrintWriter(text), QUERY);
+    ResultPrinter printer =
+        ResultPrinter.createPrinter(format, new PrintWriter(text), QUERY, false);
     Instant end = Instant.ofEpochSecond(10);
     printer.printResult(new QueryResult(Instant.EPOCH, end, 7, Status.APPROXIMATE, GROUPS, QUERY));
     printer.printResult(

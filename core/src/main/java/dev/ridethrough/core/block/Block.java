@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable view of the rows that one batch has in one pane and one log partition. Rows are
- * grouped by partition. A column is an index into {@code JobPlan.listLogColumns()}.
+ * grouped by partition. A late block has rows of earlier panes instead; see {@link LateRange}. A
+ * column is an index into {@code JobPlan.listLogColumns()}.
  */
 public final class Block implements InputRecord {
   private final byte[] bytes;
@@ -169,11 +170,35 @@ public final class Block implements InputRecord {
     return columns[column];
   }
 
+  /** Returns the columns that this block has. */
+  List<Column> getSchema() {
+    return schema.subList(0, columnCount);
+  }
+
+  public int getColumnCount() {
+    return columnCount;
+  }
+
+  int getEventTimeIndex() {
+    return eventTimeIndex;
+  }
+
+  /** Appends the values of the rows {@code [firstRow, endRow)} to {@code target}. */
+  void copyValues(int column, int firstRow, int endRow, ColumnVector target) {
+    for (int row = firstRow; row < endRow; row++) {
+      if (isNull(column, row)) {
+        target.appendNull();
+      } else if (target.isText()) {
+        target.appendText(bytes, getTextOffset(column, row), getTextLength(column, row));
+      } else {
+        target.appendLong(getLong(column, row));
+      }
+    }
+  }
+
   private ColumnVector copyColumn(int column) {
     ColumnVector vector = new ColumnVector(schema.get(column).type(), getRowCount());
-    for (int row = 0; row < getRowCount(); row++) {
-      vector.appendValue(getValue(column, row));
-    }
+    copyValues(column, 0, getRowCount(), vector);
     return vector;
   }
 

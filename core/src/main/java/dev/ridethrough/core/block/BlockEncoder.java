@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a batch as one block for each pane and log partition, split into parts where it might
@@ -40,7 +41,7 @@ public final class BlockEncoder {
 
   /** Encodes every pane. */
   public List<EncodedBlock> encodeBlocks(RowBatch batch, long batchId, long admittedUntilMillis) {
-    return encodeBlocks(batch, batchId, admittedUntilMillis, _ -> true);
+    return encodeBlocks(batch, batchId, admittedUntilMillis, _ -> true, null);
   }
 
   /**
@@ -49,9 +50,14 @@ public final class BlockEncoder {
    *
    * @param admittedUntilMillis rows with a larger event time are left out
    * @param includesPane is given a pane's start, and returns false to leave the pane out
+   * @param late its rows share blocks, which precede the others of their arrival pane
    */
   public List<EncodedBlock> encodeBlocks(
-      RowBatch batch, long batchId, long admittedUntilMillis, LongPredicate includesPane) {
+      RowBatch batch,
+      long batchId,
+      long admittedUntilMillis,
+      LongPredicate includesPane,
+      @Nullable LateRange late) {
     int columnCount = plan.source().columns().size() + plan.derivedColumns().size();
     if (batch.getColumnCount() != columnCount) {
       throw new IllegalArgumentException(
@@ -68,7 +74,13 @@ public final class BlockEncoder {
       if (epoch.fromMillis() <= times.maximum() && times.minimum() < endMillis) {
         ValueRange epochTimes = new ValueRange(epoch.fromMillis(), endMillis - 1);
         blocks.addAll(
-            new Encoding(batch, batchId, admittedUntilMillis, epoch, epochTimes)
+            new Encoding(
+                    batch,
+                    batchId,
+                    admittedUntilMillis,
+                    epoch,
+                    epochTimes,
+                    late == null ? null : late.selectTimes(epochTimes))
                 .encodePanes(includesPane.and(epochTimes::containsValue)));
       }
     }
@@ -82,6 +94,8 @@ public final class BlockEncoder {
     private final long admittedUntilMillis;
     private final int columnCount;
     private final int maxPayloadBytes;
+    private final @Nullable LateRange late;
+
     private final ColumnVector[] textColumns;
     private final long maxRowBytes;
     private final boolean admitsAllRows;
@@ -96,11 +110,14 @@ public final class BlockEncoder {
         long batchId,
         long admittedUntilMillis,
         InputEpoch epoch,
-        ValueRange times) {
+        ValueRange times,
+        @Nullable LateRange late) {
+      this.late = late;
       columnCount = plan.getSubmittedColumnCount() + epoch.derivedColumnCount();
       maxPayloadBytes =
           Log.MAX_RECORD_BYTES
               - BlockWriter.computeMaxHeaderBytes(columnCount, layout.partitionCount());
+
       this.batch = batch;
       this.batchId = batchId;
       this.admittedUntilMillis = admittedUntilMillis;
@@ -115,7 +132,7 @@ public final class BlockEncoder {
               + Arrays.stream(textColumns).mapToLong(ColumnVector::getMaxTextLength).sum();
       rejectOversizedRows(times);
       admitsAllRows = batch.computeEventTimeRange().maximum() <= admittedUntilMillis;
-      order = RowOrder.sortRows(plan, batch);
+      order = RowOrder.sortRows(plan, batch, late);
       writer = new BlockWriter(columns, order.partitions(), epoch.planVersion());
     }
 
@@ -126,7 +143,12 @@ public final class BlockEncoder {
         long paneStartMillis = plan.getPaneStart(batch.getEventTimeMillis(rows[index]));
         if (paneStartMillis <= admittedUntilMillis && includesPane.test(paneStartMillis)) {
           while (index < paneEnd) {
-            index = encodeLogPartition(paneStartMillis, index, paneEnd);
+            // A late block's ID must differ from that of the batch's block in the arrival pane.
+            index =
+                late != null && late.containsTime(paneStartMillis)
+                    ? encodeLogPartition(
+                        late.arrivalPaneMillis(), ~late.fromMillis(), index, paneEnd)
+                    : encodeLogPartition(paneStartMillis, paneStartMillis, index, paneEnd);
           }
         }
         index = paneEnd;
@@ -136,7 +158,7 @@ public final class BlockEncoder {
     }
 
     /** Encodes the log partition that starts at {@code startIndex}, and returns its end index. */
-    private int encodeLogPartition(long paneStartMillis, int startIndex, int paneEnd) {
+    private int encodeLogPartition(long paneStartMillis, long idSeed, int startIndex, int paneEnd) {
       int[] rows = order.rows();
       int[] partitions = order.partitions();
       int logPartition = layout.getLogPartition(partitions[rows[startIndex]]);
@@ -146,7 +168,7 @@ public final class BlockEncoder {
       for (int part = 0; index < endIndex; part++) {
         int partStart = index;
         index = findPartEnd(partStart, endIndex);
-        long blockId = BLOCK_ID_HASHER.hashLongLongLongToLong(batchId, paneStartMillis, part);
+        long blockId = BLOCK_ID_HASHER.hashLongLongLongToLong(batchId, idSeed, part);
         addPart(blockId, paneStartMillis, partStart, index);
       }
       return index;
@@ -196,7 +218,11 @@ public final class BlockEncoder {
         int logPartition = layout.getLogPartition(order.partitions()[part.rows()[0]]);
         blocks.add(
             new EncodedBlock(
-                logPartition, part.paneStartMillis(), encodings.get(index), part.rows().length));
+                logPartition,
+                part.paneStartMillis(),
+                encodings.get(index),
+                part.rows().length,
+                batch.getEventTimeMillis(part.rows()[0]) < part.paneStartMillis()));
       }
       parts.clear();
       pendingRowCount = 0;

@@ -23,6 +23,7 @@ public final class InputRecordCodec {
   private static final int BLOCK_TAG = 1;
   private static final int MANIFEST_TAG = 2;
   private static final int NOTICE_TAG = 3;
+  private static final int REVISION_MANIFEST_TAG = 8;
   private static final int CHECKSUM_INDEX = 2;
   private static final int PREFIX_BYTES = CHECKSUM_INDEX + Integer.BYTES;
   private static final int LABEL_BYTES = 4 * Long.BYTES;
@@ -63,6 +64,14 @@ public final class InputRecordCodec {
     writer.writeVarLong(manifest.startOffset());
     return finishRecord(
         manifest.planVersion() == 0 ? writer : writer.writeVarLong(manifest.planVersion()));
+  }
+
+  public static byte[] encodeRevisionManifest(RevisionManifest manifest) {
+    ByteWriter writer = writePrefix(new ByteWriter(), REVISION_MANIFEST_TAG);
+    manifest
+        .blocks()
+        .writeTo(writer.writeVarLong(manifest.paneStartMillis()).writeVarLong(manifest.position()));
+    return finishRecord(writer.writeVarLong(manifest.startOffset()));
   }
 
   public static byte[] encodeNotice(CommitNotice notice) {
@@ -130,6 +139,12 @@ public final class InputRecordCodec {
               BlockSet.readFrom(reader),
               reader.readVarLong(),
               checkPlanVersion(reader.getRemainingBytes() == 0 ? 0 : reader.readVarLong()));
+      case REVISION_MANIFEST_TAG ->
+          new RevisionManifest(
+              reader.readVarLong(),
+              reader.readVarLong(),
+              BlockSet.readFrom(reader),
+              reader.readVarLong());
       case NOTICE_TAG -> new CommitNotice(BlockSet.readFrom(reader));
       default -> throw new FormatException("input record has unknown tag=" + tag);
     };

@@ -37,6 +37,7 @@ public record Manifest(
     }
     long[] boundaries =
         blocks.sequencesBySeries().keySet().stream()
+            .filter(series -> !series.isLate())
             .flatMapToLong(series -> LongStream.of(series.startMillis(), series.endMillis()))
             .filter(timeMillis -> timeMillis > startMillis && timeMillis < getEndMillis())
             .sorted()

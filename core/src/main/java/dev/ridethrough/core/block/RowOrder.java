@@ -4,16 +4,18 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PaneLayout;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The valid rows of a batch, sorted by pane, then partition, then row index.
+ * The valid rows of a batch, sorted by pane, then partition, then row index. The panes of a {@link
+ * LateRange} count as one.
  *
  * @param partitions the partition of each row of the batch, by row index
  * @param paneEnds for each pane that has rows, the index in {@code rows} after its last row
  */
 record RowOrder(int[] rows, int[] partitions, int[] paneEnds) {
   /** Sorts in two stable counting passes, so the cost is linear in rows, partitions and panes. */
-  static RowOrder sortRows(JobPlan plan, RowBatch batch) {
+  static RowOrder sortRows(JobPlan plan, RowBatch batch, @Nullable LateRange late) {
     int partitionCount = plan.layout().partitionCount();
     ColumnVector keys = batch.getColumn(plan.source().partitionKeyIndex());
     int[] validRows = batch.listValidRows();
@@ -26,7 +28,7 @@ record RowOrder(int[] rows, int[] partitions, int[] paneEnds) {
       return new RowOrder(byPartition, partitions, new int[] {validRows.length});
     }
     int[] paneIndexes = new int[batch.getRowCount()];
-    int[] paneEnds = new int[indexPanes(panes, batch, validRows, paneIndexes)];
+    int[] paneEnds = new int[indexPanes(panes, late, batch, validRows, paneIndexes)];
     return new RowOrder(sortByBucket(byPartition, paneIndexes, paneEnds), partitions, paneEnds);
   }
 
@@ -50,7 +52,8 @@ record RowOrder(int[] rows, int[] partitions, int[] paneEnds) {
   }
 
   /** Stores each row's pane as its rank among the batch's panes, and returns the pane count. */
-  private static int indexPanes(PaneLayout panes, RowBatch batch, int[] rows, int[] paneIndexes) {
+  private static int indexPanes(
+      PaneLayout panes, @Nullable LateRange late, RowBatch batch, int[] rows, int[] paneIndexes) {
     Long2IntOpenHashMap arrivalIndexes = new Long2IntOpenHashMap();
     long paneStartMillis = 0;
     long paneMillis = 0;
@@ -58,8 +61,13 @@ record RowOrder(int[] rows, int[] partitions, int[] paneEnds) {
     for (int row : rows) {
       long timeMillis = batch.getEventTimeMillis(row);
       if (Long.compareUnsigned(timeMillis - paneStartMillis, paneMillis) >= 0) {
-        paneStartMillis = panes.getPaneStart(timeMillis);
-        paneMillis = panes.getPaneEnd(timeMillis) - paneStartMillis;
+        if (late != null && late.containsTime(timeMillis)) {
+          paneStartMillis = late.fromMillis();
+          paneMillis = late.untilMillis() - paneStartMillis;
+        } else {
+          paneStartMillis = panes.getPaneStart(timeMillis);
+          paneMillis = panes.getPaneEnd(timeMillis) - paneStartMillis;
+        }
         arrivalIndexes.putIfAbsent(paneStartMillis, arrivalIndexes.size());
         arrivalIndex = arrivalIndexes.get(paneStartMillis);
       }

@@ -6,7 +6,8 @@ import java.util.Comparator;
 
 /**
  * The blocks that one writer numbers together, from 0 in each log partition. Their panes lie in
- * {@code [startMillis, endMillis)}, which is normally one pane.
+ * {@code [startMillis, endMillis)}, which is normally one pane. The late blocks of one position
+ * have a series of that one millisecond.
  */
 public record Series(long startMillis, long endMillis, long writerId)
     implements Comparable<Series> {
@@ -20,6 +21,10 @@ public record Series(long startMillis, long endMillis, long writerId)
     return new Series(Long.MAX_VALUE, timeMillis, Long.MAX_VALUE);
   }
 
+  public static Series createLate(long position, long writerId) {
+    return new Series(position, position + 1, writerId);
+  }
+
   public static Series readFrom(ByteReader reader) {
     long startMillis = reader.readVarLong();
     return new Series(startMillis, startMillis + reader.readVarLong(), reader.readLong());
@@ -27,6 +32,10 @@ public record Series(long startMillis, long endMillis, long writerId)
 
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(startMillis).writeVarLong(endMillis - startMillis).writeLong(writerId);
+  }
+
+  public boolean isLate() {
+    return endMillis == startMillis + 1;
   }
 
   public Series withWriterId(long otherWriterId) {

@@ -44,7 +44,8 @@ record ClusterSnapshot(
       boolean live,
       @Nullable List<OffsetHints.Hint> startOffsets,
       @Nullable Map<Integer, TimeRanges> lostPanes,
-      @Nullable Long timeToLiveMillis) {}
+      @Nullable Long timeToLiveMillis,
+      RevisionState.@Nullable Snapshot revisions) {}
 
   /** An {@link Assignment} by node IDs, which suffice because only members are assigned. */
   record AssignmentSnapshot(

@@ -164,6 +164,10 @@ public final class ClusterState {
       case ControlRecord.PanesLost loss ->
           updateJob(loss.jobId(), job -> job.setLostPanes(loss.panesByPartition()));
       case JobProgress progress -> updateJob(progress.jobId(), job -> job.applyProgress(progress));
+      case ControlRecord.LateRecordsSealed report ->
+          updateJob(report.jobId(), job -> job.getRevisions().applyReport(report));
+      case ControlRecord.RevisionProgress progress ->
+          updateJob(progress.jobId(), job -> job.getRevisions().applyProgress(progress));
       case PartitionsReady ready ->
           updateJob(ready.jobId(), job -> placement.markReady(job, ready));
       case NodeJoined join -> addMember(join, offset, timeMillis, placement);

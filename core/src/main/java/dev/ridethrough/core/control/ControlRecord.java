@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = ControlRecord.JobClosed.class, name = "job_closed"),
   @JsonSubTypes.Type(value = ControlRecord.PanesLost.class, name = "panes_lost"),
   @JsonSubTypes.Type(value = ControlRecord.JobProgress.class, name = "job_progress"),
+  @JsonSubTypes.Type(value = ControlRecord.LateRecordsSealed.class, name = "late_records_sealed"),
+  @JsonSubTypes.Type(value = ControlRecord.RevisionProgress.class, name = "revision_progress"),
   @JsonSubTypes.Type(value = ControlRecord.PartitionsReady.class, name = "partitions_ready"),
   @JsonSubTypes.Type(value = ControlRecord.NodeJoined.class, name = "node_joined"),
   @JsonSubTypes.Type(value = ControlRecord.NodeDraining.class, name = "node_draining"),
@@ -75,6 +77,21 @@ public sealed interface ControlRecord {
 
   /** Adds, for each query, window ends whose exact result is durable or that are empty. */
   record JobProgress(UUID jobId, List<TimeRanges> finishedEnds) implements ControlRecord {}
+
+  /**
+   * Reports the late records that the ledger has sealed, from a position that the writer has seen
+   * in this state machine on.
+   *
+   * @param duePosition the position at which the last revision interval ended
+   * @param finalMillis no window up to this time has a late record after {@code arrivals}
+   */
+  record LateRecordsSealed(
+      UUID jobId, List<LateArrival> arrivals, long duePosition, long finalMillis)
+      implements ControlRecord {}
+
+  /** Adds, for each query, window ends whose result of a revision round is durable. */
+  record RevisionProgress(UUID jobId, long round, List<TimeRanges> finishedEnds)
+      implements ControlRecord {}
 
   /** States that {@code worker} is live and exact. It completes moves and ends recoveries. */
   record PartitionsReady(UUID jobId, List<Integer> partitions, NodeIdentity worker)

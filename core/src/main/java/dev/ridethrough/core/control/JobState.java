@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,8 @@ public final class JobState {
   private final OffsetHints startOffsets = new OffsetHints();
   private final Map<Integer, TimeRanges> lostPanes = new TreeMap<>();
   private volatile ControlRecord.@Nullable JobUpdated update;
+  private final RevisionState revisions = new RevisionState(this);
+
   private List<TimeRanges> finishedEnds;
   private RecoveryHistory recoveryHistory = new RecoveryHistory(List.of());
   private long placementVersion = 1;
@@ -120,11 +123,24 @@ public final class JobState {
     return finishedEnds.get(queryIndex);
   }
 
-  /** Returns the earliest start of any unfinished window. No result needs earlier input. */
+  public RevisionState getRevisions() {
+    return revisions;
+  }
+
+  /** Returns the earliest start of any window that is not final. No result needs earlier input. */
   public long findInputFloorMillis() {
+    return findFirstAbsentStart(revisions::findFinalEnds);
+  }
+
+  /** Returns the earliest start of any window without an exact result. */
+  public long findUnfinishedStartMillis() {
+    return findFirstAbsentStart(finishedEnds::get);
+  }
+
+  private long findFirstAbsentStart(IntFunction<TimeRanges> endsByQuery) {
     long floorMillis = getPlan().getVersion() == 0 ? Long.MAX_VALUE : findLastFinishedEnd();
     for (int index = 0; index < finishedEnds.size(); index++) {
-      long endMillis = WindowEnds.findFirstAbsentEnd(getWindow(index), finishedEnds.get(index));
+      long endMillis = WindowEnds.findFirstAbsentEnd(getWindow(index), endsByQuery.apply(index));
       floorMillis = Math.min(floorMillis, getWindow(index).getFirstPaneStart(endMillis));
     }
     return floorMillis;
@@ -254,6 +270,7 @@ public final class JobState {
 
   void applyProgress(ControlRecord.JobProgress progress) {
     addFinishedEnds(progress.finishedEnds());
+    revisions.startRound();
   }
 
   JobSnapshot createSnapshot() {
@@ -270,7 +287,8 @@ public final class JobState {
         live,
         startOffsets.listHints(),
         new TreeMap<>(lostPanes),
-        timeToLiveMillis);
+        timeToLiveMillis,
+        getPlan().source().allowsLateness() ? revisions.createSnapshot() : null);
   }
 
   void restoreSnapshot(JobSnapshot snapshot, Membership membership) {
@@ -285,6 +303,9 @@ public final class JobState {
     closedTimeMillis = snapshot.closedTimeMillis();
     live = snapshot.live();
     timeToLiveMillis = snapshot.timeToLiveMillis();
+    if (snapshot.revisions() != null) {
+      revisions.restoreSnapshot(snapshot.revisions());
+    }
     Objects.requireNonNullElse(snapshot.startOffsets(), List.<OffsetHints.Hint>of())
         .forEach(startOffsets::addHint);
     lostPanes.clear();

@@ -233,7 +233,7 @@ public final class GatewayNode implements Agent {
             .allMatch(partition -> job.getAssignment(partition).primary() != null);
   }
 
-  /** Publishes overdue windows, and pauses backfills that have too many results. */
+  /** Publishes overdue and final windows, and pauses backfills that have too many results. */
   private void checkResults() {
     long nowMillis = environment.clock().getMonotonicMillis();
     if (nowMillis < nextOverdueCheckMillis) {
@@ -243,9 +243,18 @@ public final class GatewayNode implements Agent {
     for (JobState job : controlClient.getState().listJobs()) {
       ingestService.setResultRefusal(
           job.getId(), resultService.findBackfillRefusal(job.getId()).orElse(null));
+      if (job.getPlan().source().allowsLateness()) {
+        resultService.publishFinalWindows(
+            job.getId(),
+            IntStream.range(0, job.getPlan().queries().size())
+                .mapToObj(job.getRevisions()::findFinalEnds)
+                .toList());
+      }
+
       // Under an old plan, the windows of a removed query would seem to be overdue.
       if ((job.isLive() || job.findLostPanes().hasAny())
           && ingestService.isPlanCurrent(job.getId())) {
+
         ingestService
             .findClosedInput(job.getId())
             .map(

@@ -1,5 +1,7 @@
 package dev.ridethrough.core.plan;
 
+import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.core.time.TimeRanges;
 import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,18 @@ public record PaneLayout(List<WindowSpec> windows, long fromMillis, @Nullable Pa
   /** Returns the length of the pane that contains {@code timeMillis}. */
   public long getPaneMillis(long timeMillis) {
     return getPaneEnd(timeMillis) - getPaneStart(timeMillis);
+  }
+
+  /** Returns the panes that contain any of {@code times}. */
+  public TimeRanges alignRanges(TimeRanges times) {
+    return TimeRanges.EMPTY.addRanges(
+        new TimeRanges(
+            times.ranges().stream()
+                .map(
+                    range ->
+                        new TimeRange(
+                            getPaneStart(range.startMillis()), getPaneEnd(range.endMillis() - 1)))
+                .toList()));
   }
 
   /** Returns whether {@code timeMillis} is in one window only, and that is a single pane. */

@@ -2,6 +2,8 @@ package dev.ridethrough.core.plan;
 
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -61,6 +63,31 @@ public final class WindowEnds {
                             .ranges()
                             .stream())
                 .toList()));
+  }
+
+  /** Returns the windows whose ends are among {@code times}. */
+  public static TimeRanges findContainedEnds(WindowSpec window, TimeRanges times) {
+    List<TimeRange> ends = new ArrayList<>();
+    for (TimeRange range : times.ranges()) {
+      long firstEndMillis = window.getFirstEnd(Math.max(0, range.startMillis() - 1));
+      ends.addAll(
+          createEnds(window, firstEndMillis, window.getSliceStart(range.endMillis() - 1)).ranges());
+    }
+    return TimeRanges.EMPTY.addRanges(new TimeRanges(ends));
+  }
+
+  public static long countWindows(WindowSpec window, TimeRanges ends) {
+    return ends.ranges().stream()
+        .mapToLong(
+            range ->
+                window.getSliceIndex(range.endMillis() - 1)
+                    - window.getSliceIndex(range.startMillis() - 1))
+        .sum();
+  }
+
+  /** Returns the end of the oldest window in {@code ends}, which is not empty. */
+  public static long getFirstEnd(WindowSpec window, TimeRanges ends) {
+    return window.getFirstEnd(ends.ranges().getFirst().startMillis() - 1);
   }
 
   /** Returns the end of the oldest window that is not in {@code ends}. */

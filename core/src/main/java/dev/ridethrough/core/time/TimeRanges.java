@@ -5,6 +5,7 @@ import dev.ridethrough.core.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** An immutable set of event times, as sorted ranges that neither overlap nor touch. */
 public record TimeRanges(List<TimeRange> ranges) {
@@ -85,6 +86,23 @@ public record TimeRanges(List<TimeRange> ranges) {
       }
     }
     return new TimeRanges(difference);
+  }
+
+  /** Returns a superset with at most {@code maxCount} ranges, by filling the smallest gaps. */
+  public TimeRanges limitRangeCount(int maxCount) {
+    if (ranges.size() <= maxCount) {
+      return this;
+    }
+    return addRanges(
+        new TimeRanges(
+            IntStream.range(1, ranges.size())
+                .mapToObj(
+                    index ->
+                        new TimeRange(
+                            ranges.get(index - 1).endMillis(), ranges.get(index).startMillis()))
+                .sorted(Comparator.comparingLong(gap -> gap.endMillis() - gap.startMillis()))
+                .limit(ranges.size() - maxCount)
+                .toList()));
   }
 
   public TimeRanges intersectRanges(TimeRanges other) {

@@ -7,6 +7,7 @@ import dev.ridethrough.core.block.InputRecord;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.block.NewerPlanException;
+import dev.ridethrough.core.block.RevisionManifest;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
@@ -60,6 +61,7 @@ final class CommitFilter {
   private final Deque<PendingBlock> pendingBlocks = new ArrayDeque<>();
   private final Deque<PendingBlock> committedBlocks = new ArrayDeque<>();
   private final NavigableMap<Long, Manifest> manifestsByEnd = new TreeMap<>();
+  private @Nullable RevisionManifest revisionManifest;
   private long pendingBytes;
   private boolean hasLoggedDamage;
 
@@ -102,6 +104,12 @@ final class CommitFilter {
     switch (decoded) {
       case Block block -> addBlock(new PendingBlock(record, block));
       case CommitNotice notice -> addCommitted(notice.blocks());
+      case RevisionManifest manifest -> {
+        addCommitted(manifest.blocks());
+        if (revisionManifest == null || revisionManifest.position() < manifest.position()) {
+          revisionManifest = manifest;
+        }
+      }
       case Manifest manifest -> {
         addCommitted(manifest.blocks());
         manifestsByEnd.merge(
@@ -160,6 +168,15 @@ final class CommitFilter {
       }
     }
     return offset;
+  }
+
+  /** Returns the revision manifest with the highest position, or null. */
+  @Nullable RevisionManifest findRevisionManifest() {
+    return revisionManifest;
+  }
+
+  void removeRevisionManifest() {
+    revisionManifest = null;
   }
 
   /** Forgets everything that concerns only panes before {@code timeMillis}. */

@@ -77,8 +77,8 @@ final class JobRunner {
   private final LiveReader live;
   private final LossReporter lossReporter;
   private final ReplayScheduler replay;
-
   private final PartitionHost host;
+  private final RevisionScheduler revisions;
   private final HedgePolicy hedges;
   private final TakeoverTimeline timeline;
   private final List<WorkScheduler.Task> tasks;
@@ -127,6 +127,7 @@ final class JobRunner {
     replayPause = createReplayPause(plan, operators);
     host = new PartitionHost(environment, mergeService, standbyStore, backups, live, replay);
     replayIdleAtMillis = environment.clock().getMonotonicMillis();
+    revisions = new RevisionScheduler(host, mergeService, memory);
     timeline = new TakeoverTimeline(environment.clock());
     hedges = new HedgePolicy(environment, context.peerMonitor(), speed);
     onTimeAtMillis = replayIdleAtMillis;
@@ -161,6 +162,7 @@ final class JobRunner {
     standbyStore.handleJobChange(job, finished.endsByOperator());
     backups.handleJobChange(job, finished);
     host.handleJobChange(job, finished);
+    revisions.handleJobChange(job, operators);
   }
 
   void handleMergeMessage(MergeRelay.Route returnRoute, MergeMessage message) {
@@ -195,8 +197,9 @@ final class JobRunner {
     reportReadyPartitions();
     lossReporter.reportChanges(job, host.listPartitions());
     inputStalled = host.isAnyAwaitingSeal(job, live.takeIdleAssemblers());
-    replayIdleAtMillis = replay.isActive() ? replayIdleAtMillis : nowMillis;
+    replayIdleAtMillis = replay.isRecovering() ? replayIdleAtMillis : nowMillis;
     replayOverdue = nowMillis - replayIdleAtMillis > OVERDUE_REPLAY_MILLIS;
+    revisions.limitCaches();
     measureMemory();
   }
 
@@ -210,10 +213,13 @@ final class JobRunner {
     return memory;
   }
 
-  /** Frees decoded keys, or else hedges, or else copies. Returns false if there are none. */
+  /** Frees the first of a revision cache, decoded keys, hedges and copies, or returns false. */
   boolean dropStandbyState() {
     boolean hasDropped =
-        standbyStore.dropDecodedKeys() || dropHedges() || standbyStore.dropCopies();
+        revisions.dropCache()
+            || standbyStore.dropDecodedKeys()
+            || dropHedges()
+            || standbyStore.dropCopies();
     measureMemory();
     return hasDropped;
   }
@@ -438,7 +444,7 @@ final class JobRunner {
       return 0;
     }
     long pauseTimeMillis = findBacklogPauseTimeMillis();
-    if (host.emitPendingWindows(false, pauseTimeMillis)) {
+    if (host.emitPendingWindows(false, pauseTimeMillis) || revisions.runStep()) {
       return 1;
     }
     if (!host.isStartingPartitions()) {

@@ -35,6 +35,6 @@ final class LiveStart {
       long endMillis = window.getFirstEnd(finishedEnds.findFirstAbsent(recentMillis) - 1);
       startMillis = Math.min(startMillis, job.getPlan().getPaneStart(endMillis - 1));
     }
-    return Math.max(job.findInputFloorMillis(), startMillis);
+    return Math.max(job.findUnfinishedStartMillis(), startMillis);
   }
 }

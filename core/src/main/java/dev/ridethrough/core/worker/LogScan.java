@@ -52,6 +52,7 @@ final class LogScan {
   private final List<PaneAssembler> assemblers;
   private final CommitFilter filter;
   private final TimedCursor cursor;
+  private final RevisionManifestReader revisionReader;
   private @Nullable RepairReader repair;
   private long nextOffset;
   private long initialEndOffset = Long.MAX_VALUE;
@@ -78,6 +79,7 @@ final class LogScan {
     this.assemblers = new ArrayList<>(assemblers);
     logPartition = Topics.getInput(job.getId(), logPartitionIndex);
     filter = new CommitFilter(codec, logPartition, environment.memory(), this::isNeeded);
+    revisionReader = new RevisionManifestReader(environment, logPartition);
     nextOffset =
         assemblers.stream()
             .mapToLong(
@@ -167,7 +169,7 @@ final class LogScan {
     int stepCount = 0;
     while (stepCount < MAX_RECORDS_PER_STEP
         && gate.getAsBoolean()
-        && (applyBlock() || applySeal() || readRecord())) {
+        && (applyBlock() || applySeal() || readRecord() || applyRevisionManifest())) {
       stepCount++;
       if (environment.clock().getNanos() - deadlineNanos >= 0) {
         break;
@@ -182,6 +184,7 @@ final class LogScan {
 
   void close() {
     cursor.close();
+    revisionReader.close();
     stopRepair();
   }
 
@@ -264,6 +267,11 @@ final class LogScan {
           incompletePanes.ranges());
     }
     return isLost;
+  }
+
+  /** Replay reads closed panes, whose own manifests list their late blocks. */
+  private boolean applyRevisionManifest() {
+    return readClass == Log.ReadClass.LIVE && revisionReader.runStep(filter, assemblers);
   }
 
   private boolean readRecord() {

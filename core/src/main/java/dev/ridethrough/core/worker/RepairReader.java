@@ -7,6 +7,7 @@ import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ final class RepairReader {
   private final Log.ReadClass readClass;
   private final InputPosition start;
   private final long endMillis;
+  private final Predicate<InputRecord> endCondition;
   private final int firstAttempt;
   private @Nullable TimedCursor cursor;
   private int attemptCount;
@@ -45,6 +47,24 @@ final class RepairReader {
       Log.ReadClass readClass,
       InputPosition start,
       long endMillis) {
+    this(
+        environment,
+        logPartition,
+        readClass,
+        start,
+        endMillis,
+        record -> record instanceof Manifest manifest && manifest.getEndMillis() >= endMillis);
+  }
+
+  /** Each attempt reads from {@code start} to a record that meets {@code endCondition}. */
+  RepairReader(
+      NodeEnvironment environment,
+      LogPartition logPartition,
+      Log.ReadClass readClass,
+      InputPosition start,
+      long endMillis,
+      Predicate<InputRecord> endCondition) {
+    this.endCondition = endCondition;
     this.environment = environment;
     this.logPartition = logPartition;
     this.readClass = readClass;
@@ -80,7 +100,7 @@ final class RepairReader {
       return false;
     }
     InputRecord decoded = filter.addRecord(record);
-    boolean isEnd = decoded instanceof Manifest manifest && manifest.getEndMillis() >= endMillis;
+    boolean isEnd = decoded != null && endCondition.test(decoded);
     if (decoded != null && record.offset() == gapOffset) {
       gapOffset++;
       hasReachedEndWithoutGap |= isEnd;

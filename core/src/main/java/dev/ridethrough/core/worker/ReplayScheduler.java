@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads one job's sealed panes that its partitions still need. The backlog is derived from the
  * windows without an exact result, so no crash can forget it. Panes without which a current window
- * has no result come first, and then the oldest. Lost panes are tried again when there is nothing
- * else to read.
+ * has no result come first, and then the oldest, and then those of revisions. Lost panes are tried
+ * again when there is nothing else to read.
  */
 final class ReplayScheduler {
   /** Bounds one worker's load on the brokers, and the memory of its replay cursors. */
@@ -46,10 +46,12 @@ final class ReplayScheduler {
   private static final class Run {
     final LogScan scan;
     final boolean urgent;
+    final boolean revises;
     final long startNanos;
     long busyNanos;
 
-    Run(LogScan scan, boolean urgent, long startNanos) {
+    Run(LogScan scan, boolean urgent, boolean revises, long startNanos) {
+      this.revises = revises;
       this.scan = scan;
       this.urgent = urgent;
       this.startNanos = startNanos;
@@ -104,6 +106,11 @@ final class ReplayScheduler {
     return !runs.isEmpty();
   }
 
+  /** Returns whether it reads panes of a window that has no exact result. */
+  boolean isRecovering() {
+    return isActive() && runs.stream().anyMatch(run -> !run.revises);
+  }
+
   void requestPlanning() {
     nextPlanningMillis = Long.MIN_VALUE;
   }
@@ -137,6 +144,16 @@ final class ReplayScheduler {
     nextPlanningMillis = nowMillis + PLANNING_INTERVAL_MILLIS;
     List<Task> tasks =
         listTasks(partitions.get(), PartitionState::findUnreadPanes, allowsUrgentScans);
+    List<Task> revisionTasks =
+        tasks.isEmpty()
+            ? listTasks(partitions.get(), PartitionState::findUnreadRevisionPanes, false)
+            : List.of();
+    boolean revises = !revisionTasks.isEmpty();
+    if (revises) {
+      tasks = revisionTasks;
+    } else {
+      stopRuns(run -> run.revises);
+    }
     if (tasks.isEmpty() && runs.isEmpty() && nowMillis - lastRunMillis >= lostPaneDelayMillis) {
       tasks = listTasks(partitions.get(), PartitionState::findLostPanes, false);
       lostPaneDelayMillis =
@@ -153,7 +170,7 @@ final class ReplayScheduler {
       boolean allowed =
           task.urgent() || (!hasUrgentTask && task.range().startMillis() < pauseTimeMillis);
       if (allowed && runs.size() < MAX_SCAN_COUNT && !isRunning(task)) {
-        startRun(task);
+        startRun(task, revises);
       }
     }
   }
@@ -269,7 +286,7 @@ final class ReplayScheduler {
     return task.panes().isEmpty();
   }
 
-  private void startRun(Task task) {
+  private void startRun(Task task, boolean revises) {
     List<PaneAssembler> assemblers = new ArrayList<>();
     task.panes().forEach((partition, panes) -> assemblers.add(partition.openAssembler(panes)));
 
@@ -282,7 +299,7 @@ final class ReplayScheduler {
             Log.ReadClass.REPLAY,
             counters,
             assemblers);
-    runs.add(new Run(scan, task.urgent(), environment.clock().getNanos()));
+    runs.add(new Run(scan, task.urgent(), revises, environment.clock().getNanos()));
   }
 
   private void stopRuns(Predicate<Run> condition) {

@@ -87,7 +87,7 @@ class BlockEncoderTest {
                 List.of(1L, PANE_MILLIS, 1L, "a"),
                 List.of(1L, 5L, 1L, "a")));
     List<EncodedBlock> blocks =
-        new BlockEncoder(PLAN).encodeBlocks(batch, 1, Long.MAX_VALUE, pane -> pane == 0);
+        new BlockEncoder(PLAN).encodeBlocks(batch, 1, Long.MAX_VALUE, pane -> pane == 0, null);
     assertThat(blocks).extracting(EncodedBlock::rowCount).containsExactly(1);
     assertThat(batch.listRejections()).extracting(Rejection::index).containsExactly(0, 1, 2);
   }

@@ -10,14 +10,17 @@ import dev.ridethrough.core.gateway.ingest.RejectionTable;
 import dev.ridethrough.core.gateway.ingest.SourceStatus;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.status.JobStatusReport;
 import dev.ridethrough.core.status.OperatorSummary;
+import dev.ridethrough.core.time.TimeRanges;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,8 @@ record JobView(
     @Nullable Instant watermark,
     @Nullable Instant closedUntil,
     @Nullable Instant exactUntil,
+    @Nullable Instant lateUntil,
+    @Nullable Instant finalUntil,
     @Nullable String holdingProducer,
     @Nullable String sourceError,
     @Nullable String sinkError,
@@ -112,15 +117,20 @@ record JobView(
       List<QueryView.ColumnView> columns,
       String partitionKey,
       String eventTime,
-      long watermarkDelayMillis) {
+      long watermarkDelayMillis,
+      long allowedLatenessMillis,
+      @Nullable Long revisionIntervalMillis) {
     static SourceView fromPlan(JobPlan plan) {
       List<QueryView.ColumnView> columns = QueryView.describeColumns(plan.source().columns());
+      LatenessPlan lateness = plan.source().lateness();
       return new SourceView(
           plan.source().name(),
           columns,
           columns.get(plan.source().partitionKeyIndex()).name(),
           columns.get(plan.source().eventTimeIndex()).name(),
-          plan.source().watermarkDelayMillis());
+          plan.source().watermarkDelayMillis(),
+          lateness == null ? 0 : lateness.allowedMillis(),
+          lateness == null ? null : lateness.revisionIntervalMillis());
     }
   }
 
@@ -139,7 +149,9 @@ record JobView(
         ingest == null ? null : ingest.mode(),
         ingest == null ? null : ingest.watermark(),
         ingest == null ? null : ingest.closedUntil(),
-        findExactUntil(job),
+        findCompletedUntil(job, job::getFinishedEnds),
+        ingest == null ? null : ingest.lateUntil(),
+        findCompletedUntil(job, job.getRevisions()::findFinalEnds),
         ingest == null ? null : ingest.holdingProducer(),
         ingest == null ? null : ingest.sourceError(),
         ingest == null ? null : ingest.sinkError(),
@@ -165,19 +177,20 @@ record JobView(
         report.operators(),
         SourceView.fromPlan(plan),
         QueryView.describeQueries(
-            plan,
+            job,
             gateway.getResultService().summarizeQueries(job.getId()),
             rejections == null ? null : rejections.getLatePanes()),
         streamPartitions(job).mapToObj(index -> PartitionView.fromJob(job, index)).toList(),
         job.getSourceText());
   }
 
-  /** Returns the time up to which every window has its exact result, or has no records. */
-  private static @Nullable Instant findExactUntil(JobState job) {
+  /** Returns the time up to which every window is in {@code endsByQuery}. */
+  private static @Nullable Instant findCompletedUntil(
+      JobState job, IntFunction<TimeRanges> endsByQuery) {
     long timeMillis = job.getClosedTimeMillis();
     for (int index = 0; index < job.getPlan().queries().size(); index++) {
       WindowSpec window = job.getPlan().queries().get(index).window();
-      long pendingEndMillis = WindowEnds.findFirstAbsentEnd(window, job.getFinishedEnds(index));
+      long pendingEndMillis = WindowEnds.findFirstAbsentEnd(window, endsByQuery.apply(index));
       timeMillis = Math.min(timeMillis, job.getPlan().getPaneStart(pendingEndMillis - 1));
     }
     return timeMillis > 0 ? Instant.ofEpochMilli(timeMillis) : null;

@@ -1,16 +1,18 @@
 package dev.ridethrough.runtime.http;
 
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.ingest.LatePanes;
 import dev.ridethrough.core.gateway.serving.ResultService.QuerySummary;
 import dev.ridethrough.core.gateway.serving.ResultVersion;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.Expression;
-import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.OutputPlan;
 import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.time.ZoneSnapshot;
 import java.time.Instant;
 import java.util.List;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rankingLimit the N of a top-N query; null for other queries
  * @param valueColumns the names of the row columns that depend on an aggregate
+ * @param outdatedWindowCount the windows that are waiting for a revision
  * @param newestLateWindow the first window that contains the newest late record
  */
 record QueryView(
@@ -37,6 +40,7 @@ record QueryView(
     @Nullable Integer rankingLimit,
     int windowCount,
     int inexactWindowCount,
+    long outdatedWindowCount,
     List<Window> oldestInexactWindows,
     @Nullable Latest latest,
     LatePanes.@Nullable Window newestLateWindow) {
@@ -55,10 +59,15 @@ record QueryView(
       Instant windowEnd, Instant nextWindowEnd, ResultStatus status, Instant publishedAt) {}
 
   static List<QueryView> describeQueries(
-      JobPlan plan, List<QuerySummary> summaries, @Nullable LatePanes latePanes) {
+      JobState job, List<QuerySummary> summaries, @Nullable LatePanes latePanes) {
     return IntStream.range(0, summaries.size())
         .mapToObj(
-            index -> describeQuery(plan.queries().get(index), summaries.get(index), latePanes))
+            index ->
+                describeQuery(
+                    job.getPlan().queries().get(index),
+                    summaries.get(index),
+                    job.getRevisions().findUnrevisedEnds(index),
+                    latePanes))
         .toList();
   }
 
@@ -69,7 +78,10 @@ record QueryView(
   }
 
   private static QueryView describeQuery(
-      QueryPlan query, QuerySummary summary, @Nullable LatePanes latePanes) {
+      QueryPlan query,
+      QuerySummary summary,
+      TimeRanges outdatedEnds,
+      @Nullable LatePanes latePanes) {
     OutputPlan output = query.output();
     OutputPlan.Ranking ranking = output.ranking();
     ResultVersion latest = summary.latest();
@@ -91,6 +103,7 @@ record QueryView(
         ranking == null ? null : ranking.limit(),
         summary.windowCount(),
         summary.inexactWindowCount(),
+        WindowEnds.countWindows(window, outdatedEnds),
         summary.oldestInexactEndsMillis().stream()
             .map(endMillis -> Window.fromEnd(window, endMillis))
             .toList(),

@@ -55,6 +55,8 @@ public final class ResultJsonWriter implements AutoCloseable {
     generator.writeRaw(",\"window_end\":").writeString(formatTime(version.windowEndMillis()));
     generator.writeRaw(",\"version\":").writeNumber(version.version());
     generator.writeRaw(",\"status\":").writePOJO(version.status());
+    generator.writeRaw(",\"revision\":").writeNumber(version.revision().number());
+    generator.writeRaw(",\"final\":").writeBoolean(version.revision().isFinal());
     generator.writeRaw(",\"closed_at\":").writeString(formatTime(version.closedAtMillis()));
     if (reason != null) {
       generator.writeRaw(",\"reason\":").writeString(reason);

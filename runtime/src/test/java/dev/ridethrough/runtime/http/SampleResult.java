@@ -72,7 +72,8 @@ public record SampleResult(int groupCount, int rowCount, int itemLength) {
         "{\"query\":\"ranking\",\"window_start\":\"1970-01-01T00:00:00Z\","
             + "\"window_end\":\"1970-01-01T00:00:01Z\",\"version\":"
             + version
-            + ",\"status\":\"exact\",\"closed_at\":\"1970-01-01T00:00:02Z\",\"groups\":[";
+            + ",\"status\":\"exact\",\"revision\":0,\"final\":true,"
+            + "\"closed_at\":\"1970-01-01T00:00:02Z\",\"groups\":[";
     return shops
         .mapToObj(
             shop ->

@@ -7,6 +7,7 @@ import dev.ridethrough.core.block.BlockSet;
 import dev.ridethrough.core.block.CommitNotice;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.block.Manifest;
+import dev.ridethrough.core.block.RevisionManifest;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.time.TimeRanges;
@@ -16,7 +17,9 @@ import dev.ridethrough.simulation.workload.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -47,6 +50,13 @@ public final class CountedRows {
   private final BitSet countedIds = new BitSet();
   private final BitSet rejectedIds = new BitSet();
   private final NavigableMap<Long, List<Row>> rowsByTime = new TreeMap<>();
+
+  /** By row ID: the start of the series of the newest block that has the row, if that is late. */
+  private final Map<Integer, Long> storedPositions = new HashMap<>();
+
+  /** By row ID: the position of each counted row that is in a late block. */
+  private final Map<Integer, Long> countedPositions = new HashMap<>();
+
   private long storedRowCount;
   private long lastTimeMillis;
 
@@ -90,9 +100,23 @@ public final class CountedRows {
         Arrays.stream(sealedPanes).mapToLong(panes -> panes.findFirstAbsent(0)).min().orElseThrow();
     unsealedAcknowledgedRows.removeIf(row -> countedIds.get((int) row.rowId()));
     for (Row row : unsealedAcknowledgedRows) {
-      checkPromise(row.timeMillis() >= sealedMillis, "P1: acknowledged %s is in no manifest", row);
+      checkPromise(
+          storedPositions.getOrDefault((int) row.rowId(), row.timeMillis()) >= sealedMillis,
+          "P1: acknowledged %s is in no manifest",
+          row);
     }
     return sealedMillis;
+  }
+
+  /** Returns whether an acknowledged row of a sealed pane is in no manifest yet. */
+  public boolean hasUnlistedLateRows() {
+    long sealedMillis = getSealedMillis();
+    return unsealedAcknowledgedRows.stream().anyMatch(row -> row.timeMillis() < sealedMillis);
+  }
+
+  /** Returns the position of a counted late row, or 0 for a row that was stored in its own pane. */
+  long getPosition(Row row) {
+    return countedPositions.getOrDefault((int) row.rowId(), 0L);
   }
 
   /** Returns the rows of all blocks ever appended, duplicates included. */
@@ -101,7 +125,10 @@ public final class CountedRows {
     return storedRowCount;
   }
 
-  /** Returns the largest event time of a stored row, sealed or not, or 0 if there is none. */
+  /**
+   * Returns the largest event time or arrival pane of a stored row, sealed or not, or 0 if there is
+   * none.
+   */
   public long getLastTimeMillis() {
     readLog();
     return lastTimeMillis;
@@ -126,6 +153,7 @@ public final class CountedRows {
         switch (codec.decodeRecord(partition.getRecord(nextOffsets[index]++).value())) {
           case Manifest manifest -> addManifest(index, manifest);
           case CommitNotice notice -> addNotice(index, notice);
+          case RevisionManifest manifest -> addRevisionManifest(index, manifest);
           case Block block -> addBlock(index, block);
         }
       }
@@ -136,6 +164,10 @@ public final class CountedRows {
     storedRowCount += block.getRowCount();
     for (int rowId : streamRowIds(block).toArray()) {
       storedIds.set(rowId);
+      if (block.getSeries().isLate()) {
+        storedPositions.merge(rowId, block.getSeries().startMillis(), Math::max);
+        lastTimeMillis = Math.max(lastTimeMillis, block.getPaneStartMillis());
+      }
       lastTimeMillis = Math.max(lastTimeMillis, sentRows.get(rowId).timeMillis());
     }
     blocksByPane
@@ -165,7 +197,7 @@ public final class CountedRows {
             "P1: %s contradicts an earlier list of its blocks",
             manifest);
         if (isListed) {
-          streamRowIds(block).forEach(this::countRow);
+          countRows(block);
         }
       }
     }
@@ -175,8 +207,31 @@ public final class CountedRows {
             TimeRanges.of(manifest.startMillis(), manifest.getEndMillis()));
   }
 
-  private void countRow(int rowId) {
+  private void addRevisionManifest(int index, RevisionManifest manifest) {
+    addNotice(index, new CommitNotice(manifest.blocks()));
+
+    for (Block block :
+        blocksByPane.get(index).getOrDefault(manifest.paneStartMillis(), List.of())) {
+      if (manifest.blocks().containsBlock(block)) {
+        countRows(block);
+      }
+    }
+  }
+
+  private void countRows(Block block) {
+    long position = block.getSeries().isLate() ? block.getSeries().startMillis() : 0;
+    streamRowIds(block).forEach(rowId -> countRow(rowId, position));
+  }
+
+  private void countRow(int rowId, long position) {
     Row row = sentRows.get(rowId);
+    checkPromise(
+        !countedIds.get(rowId) || getPosition(row) == position,
+        "P1: %s is committed at two positions",
+        row);
+    if (position > 0) {
+      countedPositions.put(rowId, position);
+    }
     if (!countedIds.get(rowId)) {
       checkPromise(!rejectedIds.get(rowId), "P1: %s is committed despite its rejection", row);
       countedIds.set(rowId);

@@ -2,6 +2,7 @@ package dev.ridethrough.simulation.check;
 
 import static dev.ridethrough.simulation.check.ViolationException.checkPromise;
 
+import dev.ridethrough.core.gateway.serving.Revision;
 import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
@@ -11,9 +12,12 @@ import dev.ridethrough.simulation.workload.QuerySpec;
 import dev.ridethrough.simulation.workload.WindowShape;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -21,7 +25,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Every version of one query's windows that any client has received, checked against P2 to P4. */
 public final class QueryHistory {
-  private record Version(ServedResult served, WindowResult result, long firstSeenMicros) {}
+  private record Version(
+      ServedResult served, WindowResult result, RevisionChecker.Match match, long firstSeenMicros) {
+    Revision getRevision() {
+      return served.version().revision();
+    }
+  }
 
   private final Scheduler scheduler;
   private final RunReport report;
@@ -30,6 +39,9 @@ public final class QueryHistory {
   private final QuerySpec query;
   private final CountedRows rows;
   private final DelayLimit delayLimit;
+  private final RevisionChecker revisions;
+  private final Set<Long> uncheckedFinalEnds = new TreeSet<>();
+  private final Set<Long> revisedEnds = new HashSet<>();
   private final NavigableMap<Long, NavigableMap<Long, Version>> versionsByEnd = new TreeMap<>();
 
   public QueryHistory(
@@ -46,6 +58,7 @@ public final class QueryHistory {
     this.query = job.queries().get(queryIndex);
     this.rows = rows;
     this.delayLimit = delayLimit;
+    revisions = new RevisionChecker(job, query, rows);
   }
 
   /** Checks a version that answers a request, or a stream, begun at {@code requestMicros}. */
@@ -63,7 +76,9 @@ public final class QueryHistory {
       addVersion(versions, number, served);
     } else {
       checkPromise(
-          hasSameRecords(known.served(), served) || known.result().equals(served.decodeResult()),
+          hasSameRecords(known.served(), served)
+              || (known.result().equals(served.decodeResult())
+                  && known.getRevision().equals(served.version().revision())),
           "P3: %s has two contents",
           formatVersion(endMillis, number));
     }
@@ -94,6 +109,44 @@ public final class QueryHistory {
 
   /** Returns the windows that need an exact version: those with a group, or with any version. */
   public SortedSet<Long> listRequiredEnds() {
+    SortedSet<Long> ends = listEndsWithRows();
+    ends.removeIf(endMillis -> evaluateWindow(endMillis).isEmpty());
+    ends.addAll(versionsByEnd.keySet());
+    return ends;
+  }
+
+  /** Returns whether a client has seen the late rows of every window. The input must have ended. */
+  public boolean countsAllLateRows() {
+    for (long endMillis : listEndsWithRows()) {
+      if (!revisedEnds.contains(endMillis) && revisions.hasRowsAfterClose(endMillis)) {
+        NavigableMap<Long, Version> versions = versionsByEnd.get(endMillis);
+        WindowResult result = versions == null ? null : versions.lastEntry().getValue().result();
+        if (result == null
+            ? !evaluateWindow(endMillis).isEmpty()
+            : result.status() != ResultStatus.EXACT
+                || !revisions.matchesRows(result, Long.MAX_VALUE)) {
+          return false;
+        }
+        revisedEnds.add(endMillis);
+      }
+    }
+    return true;
+  }
+
+  /** Checks that each final version counts all rows. Every pane with rows must be sealed. */
+  public void checkFinalVersions() {
+    for (long endMillis : uncheckedFinalEnds) {
+      Map.Entry<Long, Version> last =
+          Objects.requireNonNull(versionsByEnd.get(endMillis)).lastEntry();
+      revisions.checkValues(
+          "the final " + formatVersion(endMillis, last.getKey()),
+          last.getValue().result(),
+          Long.MAX_VALUE);
+    }
+    uncheckedFinalEnds.clear();
+  }
+
+  private SortedSet<Long> listEndsWithRows() {
     SortedSet<Long> ends = new TreeSet<>();
     for (long timeMillis : rows.listTimes()) {
       for (long end = query.window().getLastEnd(timeMillis);
@@ -102,15 +155,30 @@ public final class QueryHistory {
         ends.add(end);
       }
     }
-    ends.removeIf(endMillis -> evaluateWindow(endMillis).isEmpty());
-    ends.addAll(versionsByEnd.keySet());
     return ends;
   }
 
   private void addVersion(NavigableMap<Long, Version> versions, long number, ServedResult served) {
     WindowResult result = served.decodeResult();
     String name = formatVersion(result.windowEndMillis(), number);
-    report.traceEvent(() -> name + " is " + result.status());
+    Revision revision = served.version().revision();
+    report.traceEvent(() -> name + " is " + result.status() + ", " + revision);
+    if (revision.number() > 0) {
+      report.addCount(RunReport.Counter.REVISED_VERSION, 1);
+    }
+    boolean isExact = result.status() == ResultStatus.EXACT;
+    checkPromise(
+        job.latenessMillis() > 0
+            ? isExact || (!revision.isFinal() && revision.number() == 0)
+            : revision.number() == 0 && revision.isFinal() == isExact,
+        "P2: %s is %s with %s",
+        name,
+        result.status(),
+        revision);
+    if (revision.isFinal() && job.latenessMillis() > 0) {
+      uncheckedFinalEnds.add(result.windowEndMillis());
+    }
+    RevisionChecker.Match match = new RevisionChecker.Match(0, 0);
     report.addCount(countResult(result), 1);
     checkPromise(
         query.window().isEnd(result.windowEndMillis())
@@ -125,28 +193,41 @@ public final class QueryHistory {
     } else {
       checkPromise(
           result.windowEndMillis() <= rows.getSealedMillis(), "P1: %s precedes its seal", name);
-      new ValueChecker(job, query, name)
-          .checkResult(result, evaluateWindow(result.windowEndMillis()));
+      match = revisions.checkVersion(name, result, revision);
     }
     long delayMillis = scheduler.getEpochMillis() - result.closedAtMillis();
     checkPromise(
         delayMillis <= delayLimit.getMaxDelayMillis()
+            || revision.number() > 0
+            || (revision.isFinal() && job.latenessMillis() > 0)
             || versions.values().stream().map(Version::result).anyMatch(delayLimit::isMetBy),
         "P4: %s came %d ms after the close, and the limit is %d ms",
         name,
         delayMillis,
         delayLimit.getMaxDelayMillis());
-    versions.put(number, new Version(served, result, scheduler.getNowMicros()));
-    WindowResult older = null;
+    versions.put(number, new Version(served, result, match, scheduler.getNowMicros()));
+    Version older = null;
     for (Version version : versions.values()) {
       checkPromise(
-          older == null || isImprovement(older, version.result()),
+          older == null || isSuccessor(older, version),
           "P3: near %s, %s follows %s",
           name,
-          version.result(),
+          version,
           older);
-      older = version.result();
+      older = version;
     }
+  }
+
+  private static boolean isSuccessor(Version older, Version newer) {
+    if (older.getRevision().isFinal()) {
+      return false;
+    }
+    if (older.getRevision().number() != newer.getRevision().number()) {
+      return older.getRevision().number() < newer.getRevision().number()
+          && older.match.minPosition() <= newer.match.maxPosition();
+    }
+    return isImprovement(older.result, newer.result)
+        || (newer.getRevision().isFinal() && older.result.equals(newer.result));
   }
 
   private static boolean isImprovement(WindowResult older, WindowResult newer) {
@@ -170,8 +251,7 @@ public final class QueryHistory {
   }
 
   private Map<List<@Nullable Object>, List<Oracle.ExpectedRow>> evaluateWindow(long endMillis) {
-    return Oracle.evaluateQuery(
-        query, job.amountScale(), rows.listRows(query.window().getStart(endMillis), endMillis));
+    return revisions.evaluateWindow(endMillis, Long.MAX_VALUE);
   }
 
   private static boolean wasSeenBefore(Map<Long, Version> versions, long timeMicros) {

@@ -19,6 +19,7 @@ public final class RunReport {
     EXACT_VERSION,
     APPROXIMATE_VERSION,
     UNAVAILABLE_VERSION,
+    REVISED_VERSION,
     SIMULATED_SECOND
   }
 

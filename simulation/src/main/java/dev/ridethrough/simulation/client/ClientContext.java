@@ -31,12 +31,10 @@ final class ClientContext {
     cancelled = true;
   }
 
-  /**
-   * Returns the finished window ends, as far as the first gateway has applied the control topic.
-   */
-  TimeRanges getFinishedEnds(UUID jobId, int queryIndex) {
+  /** Returns the final window ends, as far as the first gateway has applied the control topic. */
+  TimeRanges getFinalEnds(UUID jobId, int queryIndex) {
     JobState job = fleet.getClusterState().findJob(jobId);
-    return job == null ? TimeRanges.EMPTY : job.getFinishedEnds(queryIndex);
+    return job == null ? TimeRanges.EMPTY : job.getRevisions().findFinalEnds(queryIndex);
   }
 
   boolean isCancelled() {

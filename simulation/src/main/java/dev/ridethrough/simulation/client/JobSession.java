@@ -25,8 +25,9 @@ final class JobSession {
   private final List<SimulatedProducer> producers = new ArrayList<>();
   private final List<SimulatedSubscriber> subscribers = new ArrayList<>();
   private long requestedCloseMillis;
+  private boolean hasCheckedRevisions;
 
-  /** For each query, the windows whose exact version its subscriber still lacks. */
+  /** For each query, the windows whose final version its subscriber still lacks. */
   private final List<SortedSet<Long>> missingEnds = new ArrayList<>();
 
   JobSession(ClientContext context, JobDriver.Setup setup, UUID jobId, JobPlan plan) {
@@ -52,12 +53,20 @@ final class JobSession {
 
   /**
    * Ends the input and closes its windows, one step for each call. Returns what is still
-   * outstanding, or null once every subscriber has the exact version of every window.
+   * outstanding, or null once every subscriber has the final version of every window.
    */
   @Nullable String continueShutdown() {
     producers.forEach(SimulatedProducer::stopProducing);
     if (producers.stream().anyMatch(SimulatedProducer::hasPendingBatches)) {
       return "a batch has no definite reply";
+    }
+    // The revisions must not depend on a further close. An expired result may never be seen.
+    if (!hasCheckedRevisions && spec.latenessMillis() > 0 && !spec.expiresResults()) {
+      if (countedRows.hasUnlistedLateRows()
+          || !subscribers.stream().allMatch(each -> each.getHistory().countsAllLateRows())) {
+        return "an acknowledged late row is in no revision";
+      }
+      hasCheckedRevisions = true;
     }
     if (missingEnds.isEmpty()) {
       long lastEndMillis = findLastEnd();
@@ -67,16 +76,20 @@ final class JobSession {
       }
       subscribers.forEach(each -> missingEnds.add(each.getHistory().listRequiredEnds()));
     }
+    if (spec.latenessMillis() > 0) {
+      requestClose(findLastEnd() + spec.latenessMillis());
+    }
     for (int index = 0; index < subscribers.size(); index++) {
-      missingEnds.get(index).removeIf(subscribers.get(index)::hasExactVersion);
+      missingEnds.get(index).removeIf(subscribers.get(index)::hasFinalVersion);
       if (spec.expiresResults()) {
         // A result can expire before the subscriber reaches it.
-        missingEnds.get(index).removeIf(context.getFinishedEnds(jobId, index)::containsTime);
+        missingEnds.get(index).removeIf(context.getFinalEnds(jobId, index)::containsTime);
       }
     }
+    subscribers.forEach(each -> each.getHistory().checkFinalVersions());
     return missingEnds.stream().allMatch(SortedSet::isEmpty)
         ? null
-        : "these window ends of each query are not exact: " + missingEnds;
+        : "these window ends of each query are not final: " + missingEnds;
   }
 
   long getStoredRowCount() {

@@ -34,9 +34,11 @@ final class SimulatedSubscriber {
     return history;
   }
 
-  boolean hasExactVersion(long endMillis) {
+  boolean hasFinalVersion(long endMillis) {
     ResultVersion version = versionsByEnd.get(endMillis);
-    return version != null && version.status() == ResultStatus.EXACT;
+    return version != null
+        && version.status() == ResultStatus.EXACT
+        && version.revision().isFinal();
   }
 
   void openStream() {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     long
  * @param calendarZone if not null, the input is a backfill of several days around a clock change of
  *     this zone, and the windows are hours or days long
+ * @param latenessMillis the allowed lateness, or 0
  * @param expiresResults whether the retention of results is shorter than the simulation
  */
 public record JobSpec(
@@ -29,6 +30,7 @@ public record JobSpec(
     @Nullable ZoneId calendarZone,
     boolean throttlesReplay,
     boolean expiresResults,
+    long latenessMillis,
     boolean hasTextItems,
     int amountScale,
     BigDecimal relativeBudget,
@@ -52,7 +54,11 @@ public record JobSpec(
       """;
 
   public static JobSpec drawJob(
-      String name, int workerCount, boolean favorsApproximation, RandomGenerator random) {
+      String name,
+      int workerCount,
+      boolean favorsApproximation,
+      boolean allowsLateness,
+      RandomGenerator random) {
     boolean bulk = random.nextInt(500) == 0 && workerCount < 10;
     ZoneId calendarZone = !bulk && random.nextInt(10) == 0 ? WindowShape.drawZone(random) : null;
     boolean hasTextItems = random.nextInt(4) == 0;
@@ -117,6 +123,8 @@ public record JobSpec(
       }
       queries.add(query);
     }
+    long latenessMillis =
+        allowsLateness ? addLateness(yaml, bulk, calendarZone != null, random) : 0;
     return new JobSpec(
         name,
         yaml.toString(),
@@ -125,11 +133,24 @@ public record JobSpec(
         calendarZone,
         throttlesReplay,
         expiresResults,
+        latenessMillis,
         hasTextItems,
         amountScale,
         new BigDecimal(relativePercent).movePointLeft(2),
         BigDecimal.valueOf(absoluteBudget),
         List.copyOf(queries));
+  }
+
+  /** Adds the settings to {@code yaml}, and returns the allowed lateness. */
+  private static long addLateness(
+      StringBuilder yaml, boolean bulk, boolean hasCalendarWindows, RandomGenerator random) {
+    long unitMillis = hasCalendarWindows ? 3_600_000 : bulk ? 100_000 : 1_000;
+    long latenessMillis = unitMillis * Draws.drawElement(random, 1, 4, 10, 13, 24, 40) / 2;
+    yaml.insert(
+        yaml.indexOf("  producer_timeout"),
+        "  allowed_lateness: %dms\n  revision_interval: %ds\n"
+            .formatted(latenessMillis, Draws.drawElement(random, 1, 1, 3, 10)));
+    return latenessMillis;
   }
 
   private static String drawBackupMode(RandomGenerator random) {

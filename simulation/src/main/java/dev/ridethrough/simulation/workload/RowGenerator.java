@@ -27,6 +27,7 @@ public final class RowGenerator {
   private final double negativeProbability;
   private final double nullProbability;
   private final double strayProbability;
+  private final double lateProbability;
   private final boolean hasFutureRows;
   private final long maxJitterMillis;
   private final long originMillis;
@@ -58,6 +59,8 @@ public final class RowGenerator {
     nullProbability = Draws.drawElement(random, 0.0, 0.0, 0.02, 0.3);
     strayProbability = Draws.drawElement(random, 0.0, 0.01, 0.05);
     // A window of hours that holds a current row would close after the simulation.
+    lateProbability =
+        job.latenessMillis() == 0 ? 0 : Draws.drawElement(random, 0.003, 0.03, 0.03, 0.4);
     hasFutureRows = !job.bulk() && job.calendarZone() == null && random.nextInt(30) == 0;
     maxJitterMillis = unsorted ? 30_000_000 : Draws.drawElement(random, 1, 200, 2_000);
     // Live, a backfill that turns live, a backfill, and a backfill from the epoch.
@@ -114,6 +117,9 @@ public final class RowGenerator {
   }
 
   private long drawTimeMillis() {
+    if (lateProbability > 0 && random.nextDouble() < lateProbability) {
+      return getEventTimeMillis() - random.nextLong(job.latenessMillis() * 3 / 2 + 2_000);
+    }
     if (random.nextDouble() >= strayProbability) {
       return getEventTimeMillis() - random.nextLong(maxJitterMillis);
     }

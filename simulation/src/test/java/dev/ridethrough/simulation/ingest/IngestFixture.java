@@ -9,6 +9,7 @@ import dev.ridethrough.core.block.InputRecord;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.block.Rejection;
+import dev.ridethrough.core.block.RevisionManifest;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.ClusterMember;
 import dev.ridethrough.core.control.ControlClient;
@@ -264,6 +265,7 @@ final class IngestFixture {
         switch (record) {
           case Manifest manifest -> manifests.add(manifest);
           case CommitNotice notice -> noticed.addAll(notice.blocks());
+          case RevisionManifest manifest -> noticed.addAll(manifest.blocks());
           case Block block -> blocks.add(block);
         }
       }

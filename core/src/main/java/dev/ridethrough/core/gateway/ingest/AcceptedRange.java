@@ -4,7 +4,8 @@ import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 
 /**
- * The event times of a batch that are acknowledged. Earlier rows are late; later rows are future.
+ * The event times of a batch that are acknowledged. Earlier rows are rejected as late; later rows
+ * are future.
  *
  * @param fromMillis inclusive, and a pane boundary
  * @param untilMillis inclusive; {@code Long.MAX_VALUE} if the batch has no future row

@@ -1,7 +1,9 @@
 package dev.ridethrough.core.gateway.ingest;
 
+import dev.ridethrough.core.block.LateRange;
 import dev.ridethrough.core.plan.JobPlan;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The permission to store one attempt at a batch. Until the attempt is committed or expires, the
@@ -9,6 +11,7 @@ import java.util.UUID;
  *
  * @param plan the version with which the batch was parsed
  * @param attemptId identifies the attempt within the job and gateway
+ * @param late null if the attempt stores no row of a closing or closed pane
  * @param isRepeat whether the ledger has the batch already, so that nothing is stored again
  */
 public record Admission(
@@ -19,6 +22,7 @@ public record Admission(
     long batchId,
     BatchExtent extent,
     AcceptedRange range,
+    @Nullable LateRange late,
     boolean isRepeat) {
 
   /** Returns a time after the rows that are neither future nor invalid under every plan. */

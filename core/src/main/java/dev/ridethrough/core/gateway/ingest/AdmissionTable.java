@@ -1,5 +1,6 @@
 package dev.ridethrough.core.gateway.ingest;
 
+import dev.ridethrough.core.block.LateRange;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -25,7 +26,10 @@ final class AdmissionTable {
 
   private static final int MAX_ATTEMPT_COUNT = 8_192;
 
-  /** {@code holdMillis} is at or before the first pane that the attempt stores. */
+  /**
+   * {@code holdMillis} is at most the last millisecond of the first pane that the attempt stores,
+   * or the position of its late rows.
+   */
   private record Attempt(BatchRequest request, long holdMillis, long startMillis) {}
 
   private final NodeEnvironment environment;
@@ -112,18 +116,20 @@ final class AdmissionTable {
   }
 
   /**
-   * Returns the window end before which no attempt, present or future, stores a row of an
-   * unanswered batch. So a slow gateway holds no close with attempts that have lost to their
+   * Returns the window end or position before which no attempt, present or future, stores a row of
+   * an unanswered batch. So a slow gateway holds no close with attempts that have lost to their
    * hedges.
    */
   long computeDrainedMillis() {
-    long drainedMillis = reader.getState().getClosingMillis();
+    long drainedMillis = reader.getState().getPosition();
     for (Attempt attempt : attempts.values()) {
       if (attempt.holdMillis < drainedMillis && findAnswer(attempt.request) == null) {
         drainedMillis = attempt.holdMillis;
       }
     }
-    return reader.getState().getPlan().getLastWindowEnd(drainedMillis);
+    return drainedMillis >= reader.getState().getClosingMillis()
+        ? drainedMillis
+        : reader.getState().getPlan().getLastWindowEnd(drainedMillis);
   }
 
   void checkSlowAttempts() {
@@ -160,16 +166,35 @@ final class AdmissionTable {
     Long batchId = request.batchId();
     AcceptedRange answer = findAnswer(request);
     long futureLimitMillis = state.getTime().getFutureLimitMillis();
+    long fromMillis = state.getAdmittedFromMillis();
     AcceptedRange range =
         answer != null
             ? answer
             : new AcceptedRange(
-                extent.minTimeMillis() < state.getClosingMillis() ? state.getClosingMillis() : 0,
+                extent.minTimeMillis() < fromMillis ? fromMillis : 0,
                 extent.maxTimeMillis() > futureLimitMillis ? futureLimitMillis : Long.MAX_VALUE);
-    long holdMillis =
-        answer != null || extent.maxTimeMillis() < range.fromMillis()
-            ? Long.MAX_VALUE
-            : Math.max(range.fromMillis(), extent.minTimeMillis());
+    long firstMillis = Math.max(range.fromMillis(), extent.minTimeMillis());
+    LateRange late = null;
+    long holdMillis = Long.MAX_VALUE;
+    if (answer == null && firstMillis <= extent.maxTimeMillis()) {
+      if (firstMillis < state.getClosingMillis()) {
+        late =
+            new LateRange(
+                fromMillis,
+                state.getClosingMillis(),
+                state.getClosingMillis(),
+                state.getPosition());
+      }
+      // Rows of an open pane hold its close, but none of the positions in it.
+      holdMillis =
+          late != null
+              ? late.position()
+              : state
+                      .getPlan()
+                      .createPaneLayout()
+                      .getPaneEnd(Math.min(firstMillis, futureLimitMillis))
+                  - 1;
+    }
     long attemptId = nextAttemptId++;
     long nowMillis = environment.clock().getMonotonicMillis();
     attempts.put(attemptId, new Attempt(request, holdMillis, nowMillis));
@@ -181,6 +206,7 @@ final class AdmissionTable {
         batchId != null ? batchId : environment.random().nextLong(),
         extent,
         range,
+        late,
         answer != null);
   }
 }

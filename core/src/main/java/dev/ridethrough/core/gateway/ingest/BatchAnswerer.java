@@ -29,7 +29,8 @@ final class BatchAnswerer {
         reusesSequence(request),
         blocks,
         batch.admission().plan().getVersion(),
-        batch.admission().computeRowsEndMillis());
+        batch.admission().computeRowsEndMillis(),
+        batch.computeLateArrival());
   }
 
   /**
@@ -64,15 +65,19 @@ final class BatchAnswerer {
               "the clock passed the batch's future records while it was being stored"));
       return;
     }
-    // Until the late rows' panes close, another attempt at the batch could still commit them.
+    // Until the late rows' panes are final, another attempt at the batch could still commit them.
     Supplier<AcceptedRange> answer =
         () -> Objects.requireNonNullElse(reader.getState().getBatches().findAnswer(batchId), range);
     conditions.awaitCondition(
         "the close of the late records' windows",
         () ->
-            admission.extent().areLateRowsBefore(answer.get(), reader.getState().getClosedMillis()),
+            admission.extent().areLateRowsBefore(answer.get(), reader.getState().getFinalMillis()),
         () -> answerRange(commit, answer.get(), callback),
         callback::handleFailure);
+  }
+
+  static TimeoutException createMissedCloseException() {
+    return new TimeoutException("a window closed while the batch was being stored");
   }
 
   /** The ledger ignored an attempt that stored unacknowledged rows, so its answer is not kept. */
@@ -80,8 +85,7 @@ final class BatchAnswerer {
       Commit commit, AcceptedRange range, Callback<AcceptedRange> callback) {
     if (commit.storedBefore(range.fromMillis())
         || commit.range().untilMillis() > range.untilMillis()) {
-      callback.handleFailure(
-          new TimeoutException("a window closed while the batch was being stored"));
+      callback.handleFailure(createMissedCloseException());
     } else {
       callback.handleSuccess(range);
     }

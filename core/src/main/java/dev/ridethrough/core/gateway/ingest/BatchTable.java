@@ -2,8 +2,8 @@ package dev.ridethrough.core.gateway.ingest;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +20,23 @@ final class BatchTable {
 
   private static final long GENERATION_MILLIS = 60_000;
 
-  private record Generation(long endMillis, Long2ObjectMap<AcceptedRange> answers) {}
+  /** Generations that outlast the retention are merged up to this size, to keep lookups fast. */
+  private static final int MAX_MERGED_BATCH_COUNT = 65_536;
+
+  private static final class Generation {
+    final long endMillis;
+    final Long2ObjectMap<AcceptedRange> answers = new Long2ObjectOpenHashMap<>();
+
+    /** The answers are kept until the rows before this time can no longer be accepted. */
+    long requiredUntilMillis;
+
+    Generation(long endMillis) {
+      this.endMillis = endMillis;
+    }
+  }
 
   /** Newest first. */
-  private final Deque<Generation> generations = new ArrayDeque<>();
+  private final List<Generation> generations = new ArrayList<>();
 
   @Nullable AcceptedRange findAnswer(long batchId) {
     for (Generation generation : generations) {
@@ -36,20 +49,42 @@ final class BatchTable {
   }
 
   void addAttempt(long batchId, AcceptedRange range, long activeMillis) {
+    addAttempt(batchId, range, activeMillis, 0);
+  }
+
+  /**
+   * Also keeps the answer until the final time reaches {@code requiredUntilMillis}. Before that, a
+   * repeat could be stored as late rows, whose block IDs differ from those of the first attempt.
+   */
+  void addAttempt(long batchId, AcceptedRange range, long activeMillis, long requiredUntilMillis) {
     AcceptedRange previous = findAnswer(batchId);
     AcceptedRange answer = previous == null ? range : previous.mergeAttempt(range);
     if (generations.isEmpty() || generations.getFirst().endMillis <= activeMillis) {
-      generations.addFirst(
-          new Generation(activeMillis + GENERATION_MILLIS, new Long2ObjectOpenHashMap<>()));
+      generations.addFirst(new Generation(activeMillis + GENERATION_MILLIS));
     }
     AcceptedRange sharedAnswer = answer.equals(AcceptedRange.ALL) ? AcceptedRange.ALL : answer;
-    generations.getFirst().answers.put(batchId, sharedAnswer);
+    Generation newest = generations.getFirst();
+    newest.answers.put(batchId, sharedAnswer);
+    newest.requiredUntilMillis = Math.max(newest.requiredUntilMillis, requiredUntilMillis);
   }
 
-  void removeExpired(long activeMillis) {
-    while (!generations.isEmpty()
-        && generations.getLast().endMillis + RETENTION_MILLIS <= activeMillis) {
-      generations.removeLast();
+  void removeExpired(long activeMillis, long finalMillis) {
+    Generation older = null;
+    for (int index = generations.size() - 1;
+        index >= 0 && generations.get(index).endMillis + RETENTION_MILLIS <= activeMillis;
+        index--) {
+      Generation generation = generations.get(index);
+      if (generation.requiredUntilMillis <= finalMillis) {
+        generations.remove(index);
+      } else if (older != null
+          && older.answers.size() + generation.answers.size() <= MAX_MERGED_BATCH_COUNT) {
+        older.answers.putAll(generation.answers);
+        older.requiredUntilMillis =
+            Math.max(older.requiredUntilMillis, generation.requiredUntilMillis);
+        generations.remove(index);
+      } else {
+        older = generation;
+      }
     }
   }
 

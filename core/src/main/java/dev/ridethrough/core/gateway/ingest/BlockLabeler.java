@@ -2,6 +2,7 @@ package dev.ridethrough.core.gateway.ingest;
 
 import dev.ridethrough.core.block.EncodedBlock;
 import dev.ridethrough.core.block.InputRecordCodec;
+import dev.ridethrough.core.block.LateRange;
 import dev.ridethrough.core.block.Series;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
@@ -13,8 +14,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each block that one writer stores a series, and a sequence that no other block of it has.
@@ -58,9 +61,11 @@ final class BlockLabeler {
    * Labels the blocks of one batch, which are in order of pane. Returns none if a pane has closed:
    * the ledger would ignore their commit, and the sequences of closed panes are forgotten.
    *
+   * @param late required if a block is late
    * @param closedMillis never less than in an earlier call
    */
-  List<LabeledBlock> labelBlocks(JobPlan plan, List<EncodedBlock> blocks, long closedMillis) {
+  List<LabeledBlock> labelBlocks(
+      JobPlan plan, List<EncodedBlock> blocks, @Nullable LateRange late, long closedMillis) {
     blockCounts.headMap(Series.createBoundary(closedMillis)).clear();
     if (blocks.isEmpty() || blocks.getFirst().paneStartMillis() < closedMillis) {
       return List.of();
@@ -76,6 +81,12 @@ final class BlockLabeler {
                 > MAX_UNGROUPED_PANE_COUNT;
     List<LabeledBlock> labeledBlocks = new ArrayList<>(blocks.size());
     for (EncodedBlock block : blocks) {
+      if (block.isLate()) {
+        labeledBlocks.add(
+            labelBlock(
+                block, Series.createLate(Objects.requireNonNull(late).position(), writerId)));
+        continue;
+      }
       long pane = block.paneStartMillis() / paneMillis;
       long startMillis = block.paneStartMillis();
       long lastMillis = startMillis;
@@ -95,7 +106,10 @@ final class BlockLabeler {
   }
 
   LabeledBlock labelBlock(EncodedBlock block, long seriesStartMillis, long seriesEndMillis) {
-    Series series = new Series(seriesStartMillis, seriesEndMillis, writerId);
+    return labelBlock(block, new Series(seriesStartMillis, seriesEndMillis, writerId));
+  }
+
+  private LabeledBlock labelBlock(EncodedBlock block, Series series) {
     long sequence =
         blockCounts
                 .computeIfAbsent(series, _ -> new HashMap<>())

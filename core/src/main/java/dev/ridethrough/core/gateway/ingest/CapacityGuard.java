@@ -75,7 +75,8 @@ final class CapacityGuard {
           .formatted(state.getManifests().getEntryCount(), ManifestTable.MAX_ENTRY_COUNT);
     }
     if (producerId != null && state.getBatches().isFull()) {
-      return "the job has reached %d deduplicated batches in 10 minutes; send larger batches"
+      return ("the job has reached %d deduplicated batches in 10 minutes, or within its allowed"
+              + " lateness; send larger batches")
           .formatted(BatchTable.MAX_BATCH_COUNT);
     }
     return state.getWatermark().isLive() ? null : resultRefusal;

@@ -68,7 +68,7 @@ final class EntrySchedule {
 
   private boolean isDrainReportDue(LedgerState state, long sinceSendMillis) {
     long reportedMillis = state.getWriters().getDrainedMillis(writer.getWriterId());
-    return reportedMillis < state.getClosingMillis()
+    return reportedMillis < state.getPosition()
         && (sinceSendMillis >= DRAIN_HEARTBEAT_INTERVAL_MILLIS
             || admissions.computeDrainedMillis() > reportedMillis);
   }
@@ -79,13 +79,17 @@ final class EntrySchedule {
     if (state.hasShortTimeout() || state.isLiveModeDue(clock.getEpochMillis())) {
       return quietMillis >= SHORT_TICK_INTERVAL_MILLIS;
     }
-    return state.getClosedMillis() < state.getClosingMillis()
+    return state.getSealedPosition() < state.getPosition()
         ? quietMillis >= DRAIN_HEARTBEAT_INTERVAL_MILLIS
         : quietMillis >= TICK_INTERVAL_MILLIS && state.hasRunningTimeout();
   }
 
   private boolean isCloseDue(LedgerState state, long closeDelayMillis) {
     long clockMillis = Math.min(writer.estimateClockMillis(), clock.getEpochMillis());
-    return state.computeClosingMillis(clockMillis - closeDelayMillis) > state.getClosingMillis();
+    LateInputTable lateInput = state.findLateInput();
+    return state.computeClosingMillis(clockMillis - closeDelayMillis) > state.getClosingMillis()
+        || (lateInput != null
+            && lateInput.isPositionDue(
+                clockMillis - closeDelayMillis, writer.estimateClockMillis() - closeDelayMillis));
   }
 }

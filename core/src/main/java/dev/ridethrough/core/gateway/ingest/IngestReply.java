@@ -12,24 +12,32 @@ public record IngestReply(int acceptedCount, List<Rejection> rejections) {
   private static final String LATE_MESSAGE =
       "a window that holds the record's event time has closed; see closed_until in the job's"
           + " status";
+  private static final String BEYOND_LATENESS_MESSAGE =
+      "a window that holds the record's event time closed more than source.allowed_lateness ago;"
+          + " see late_until in the job's status";
   private static final String FUTURE_MESSAGE =
       "the record's event time is more than 1 minute ahead of the clock";
 
   /** Classifies {@code rows}, which must have been encoded, by the range that was acknowledged. */
-  public static IngestReply fromRange(RowBatch rows, BatchExtent extent, AcceptedRange range) {
+  public static IngestReply fromRange(RowBatch rows, Admission admission, AcceptedRange range) {
+    String lateMessage =
+        admission.plan().source().allowsLateness() ? BEYOND_LATENESS_MESSAGE : LATE_MESSAGE;
     List<Rejection> rejections =
-        extent.isWithin(range) ? rows.listRejections() : listRejections(rows, range);
+        admission.extent().isWithin(range)
+            ? rows.listRejections()
+            : listRejections(rows, range, lateMessage);
     return new IngestReply(rows.getRowCount() - rejections.size(), rejections);
   }
 
-  private static List<Rejection> listRejections(RowBatch rows, AcceptedRange range) {
+  private static List<Rejection> listRejections(
+      RowBatch rows, AcceptedRange range, String lateMessage) {
     Iterator<Rejection> invalidRows = rows.listRejections().iterator();
     List<Rejection> rejections = new ArrayList<>();
     for (int row = 0; row < rows.getRowCount(); row++) {
       if (rows.isRejected(row)) {
         rejections.add(invalidRows.next());
       } else if (rows.getEventTimeMillis(row) < range.fromMillis()) {
-        rejections.add(new Rejection(row, Rejection.Reason.LATE, LATE_MESSAGE));
+        rejections.add(new Rejection(row, Rejection.Reason.LATE, lateMessage));
       } else if (rows.getEventTimeMillis(row) > range.untilMillis()) {
         rejections.add(new Rejection(row, Rejection.Reason.FUTURE, FUTURE_MESSAGE));
       }

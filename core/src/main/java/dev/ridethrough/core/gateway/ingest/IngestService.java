@@ -132,7 +132,8 @@ public final class IngestService implements Agent {
             false,
             new BlockRanges(),
             0,
-            0);
+            0,
+            null);
     findJob(jobId).ifPresent(job -> job.applyCommand(command, Callback.ignoreOutcome()));
   }
 

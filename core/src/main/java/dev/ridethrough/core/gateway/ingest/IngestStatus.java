@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param watermark null until the job has one
  * @param closedUntil every window that ends by this time has closed; null before the first close
+ * @param lateUntil records before this time are rejected as late; null while none is
  * @param holdingProducer the producer or source topic that limits the watermark, if any does
  * @param sourceError why the Kafka source cannot be read, if it cannot
  * @param sinkError why the Kafka sink cannot be written, if it cannot
@@ -18,6 +19,7 @@ public record IngestStatus(
     Mode mode,
     @Nullable Instant watermark,
     @Nullable Instant closedUntil,
+    @Nullable Instant lateUntil,
     @Nullable String holdingProducer,
     @Nullable String sourceError,
     @Nullable String sinkError,
@@ -46,6 +48,7 @@ public record IngestStatus(
         watermark.isLive() ? Mode.LIVE : Mode.BACKFILL,
         convertTime(Math.max(state.getClosingMillis(), watermark.computeWatermark(clockMillis))),
         convertTime(state.getClosedMillis()),
+        convertTime(state.getAdmittedFromMillis()),
         watermark.findHolderName(clockMillis),
         state.findEndpointError(EndpointRole.SOURCE),
         state.findEndpointError(EndpointRole.SINK),

@@ -6,7 +6,7 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 
 /**
- * Releases, in the ledger, the panes before a job's oldest window without a durable exact result,
+ * Releases, in the ledger, the panes before a job's oldest window without a durable final result,
  * and trims the input as far as the ledger then permits. A live job is released gradually, because
  * brokers that delete a whole window at once stall for seconds.
  */

@@ -49,6 +49,8 @@ final class JobIngest implements LedgerReader.Listener {
   private final EntrySchedule schedule;
   private final Sealer sealer;
   private final UpdatePublisher updatePublisher;
+  private final RevisionSealer revisionSealer;
+
   private final SilentGateways silentGateways;
   private final BlockLabeler labeler;
   private final NoticeWriter notices;
@@ -81,6 +83,7 @@ final class JobIngest implements LedgerReader.Listener {
     schedule = new EntrySchedule(environment, writer, admissions);
     updatePublisher = new UpdatePublisher(environment.clock(), controlClient, job, conditions);
     sealer = new Sealer(environment, controlClient, job, writer);
+    revisionSealer = new RevisionSealer(environment, controlClient, job);
     silentGateways = new SilentGateways(environment.clock(), peers, job);
     labeler = new BlockLabeler(writer.getWriterId());
     notices = new NoticeWriter(environment, job.getId());
@@ -113,6 +116,7 @@ final class JobIngest implements LedgerReader.Listener {
       bypassSilentGateways(gateways);
       updatePublisher.publishIfDue(getState());
       sealer.sealIfDue(getState());
+      revisionSealer.sealIfDue(getState());
       notices.appendIfDue(getState(), false);
       workCount += maintenance.maintainInput(getState());
     }
@@ -126,8 +130,12 @@ final class JobIngest implements LedgerReader.Listener {
 
   @Override
   public void handleEntry(
-      LedgerRecord.Entry entry, long appendTimeMillis, long previousClosedMillis) {
-    writer.handleEntry(entry, appendTimeMillis, previousClosedMillis, getState());
+      LedgerRecord.Entry entry,
+      long appendTimeMillis,
+      long previousClosedMillis,
+      long previousSealedPosition) {
+    writer.handleEntry(
+        entry, appendTimeMillis, previousClosedMillis, previousSealedPosition, getState());
     schedule.handleEntry(entry);
     conditions.markChanged();
     silentGateways.recordEntry(entry.writerId());
@@ -224,10 +232,18 @@ final class JobIngest implements LedgerReader.Listener {
 
   private boolean isStorable(PreparedBatch batch) {
     Admission admission = batch.admission();
-    // Until their panes close, another attempt may acknowledge the rows that this one finds late.
+    // Until their panes are final, another attempt may acknowledge the rows that this one finds
+    // late.
     if (admission.request().batchId() != null
         && !batch.rejectedRecords().isEmpty()
-        && !admission.extent().areLateRowsBefore(admission.range(), getState().getClosedMillis())) {
+        && !admission.extent().areLateRowsBefore(admission.range(), getState().getFinalMillis())) {
+      return false;
+    }
+    // Until the earlier positions are sealed, another attempt may commit the rows of the late
+    // blocks.
+    if (admission.request().batchId() != null
+        && admission.late() != null
+        && admission.late().position() > getState().getSealedPosition()) {
       return false;
     }
     return limiter.isBelowLimit()
@@ -256,6 +272,10 @@ final class JobIngest implements LedgerReader.Listener {
                       new IngestRefusedException(
                           IngestRefusedException.Reason.JOB_UPDATED,
                           "the job was updated while the request was in flight; send it again"));
+                } else if (submission.hasMissedClose()
+                    && admissions.findAnswer(admission.request()) == null) {
+                  callback.handleFailure(BatchAnswerer.createMissedCloseException());
+
                 } else if (!submission.isTrimmed()) {
                   notices.addCommit(blocks);
                   answerer.answerCommit(admission, commit, submission.getClosedMillis(), callback);
@@ -289,7 +309,11 @@ final class JobIngest implements LedgerReader.Listener {
       Consumer<Exception> failureHandler) {
     notices.appendIfDue(getState(), true);
     List<BlockLabeler.LabeledBlock> labeledBlocks =
-        labeler.labelBlocks(batch.admission().plan(), batch.blocks(), getState().getClosedMillis());
+        labeler.labelBlocks(
+            batch.admission().plan(),
+            batch.blocks(),
+            batch.admission().late(),
+            getState().getClosedMillis());
     new BatchAppender(environment.log(), batch, labeledBlocks, mode, successHandler, failureHandler)
         .continueAppends();
   }
@@ -372,6 +396,7 @@ final class JobIngest implements LedgerReader.Listener {
   /** Tells whether this gateway does the work that a job needs from only one. */
   void setOwned(boolean isOwned) {
     maintenance.setEnabled(isOwned);
+    revisionSealer.setOwner(isOwned);
   }
 
   void handleDeletion(Exception cause) {

@@ -3,6 +3,7 @@ package dev.ridethrough.core.gateway.ingest;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.control.LateArrival;
 import dev.ridethrough.core.follower.SnapshotFragment;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.AnnounceSequence;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.Commit;
@@ -38,6 +39,9 @@ final class LedgerCodec {
   private static final int RELEASE_PANES_TAG = 16;
   private static final int ADOPT_BLOCKS_TAG = 17;
   private static final int REPORT_OFFSETS_TAG = 18;
+
+  /** Has the fields of VERSIONED_COMMIT_TAG, and then a {@link LateArrival}. */
+  private static final int LATE_COMMIT_TAG = 32;
 
   private static final int UPDATE_PLAN_TAG = 40;
 
@@ -112,11 +116,12 @@ final class LedgerCodec {
       case LedgerCommand.UpdatePlan(UUID jobId, JobUpdate update) ->
           writer.writeByte(UPDATE_PLAN_TAG).writeUuid(jobId).writeBytes(update.encodeUpdate());
       case Commit commit -> {
-        if (commit.planVersion() == 0 && commit.rowsEndMillis() == 0) {
+        LateArrival lateArrival = commit.lateArrival();
+        if (lateArrival == null && commit.planVersion() == 0 && commit.rowsEndMillis() == 0) {
           writer.writeByte(COMMIT_TAG);
         } else {
-          writer.writeByte(VERSIONED_COMMIT_TAG).writeVarLong(commit.planVersion());
-          writer.writeVarLong(commit.rowsEndMillis());
+          writer.writeByte(lateArrival == null ? VERSIONED_COMMIT_TAG : LATE_COMMIT_TAG);
+          writer.writeVarLong(commit.planVersion()).writeVarLong(commit.rowsEndMillis());
         }
         writer.writeOptional(commit.batchId(), writer::writeLong);
         commit.range().writeTo(writer);
@@ -124,6 +129,9 @@ final class LedgerCodec {
         writer.writeOptional(commit.summary(), summary -> summary.writeTo(writer));
         writer.writeOptional(commit.producer(), producer -> producer.writeTo(writer));
         commit.blocks().writeTo(writer.writeBoolean(commit.reusesSequence()));
+        if (lateArrival != null) {
+          lateArrival.writeTo(writer);
+        }
       }
       case LedgerCommand.ReportOffsets report ->
           writer
@@ -164,12 +172,14 @@ final class LedgerCodec {
   private static LedgerCommand readCommand(ByteReader reader, int version) {
     int tag = reader.readByte();
     return switch (tag) {
-      case COMMIT_TAG -> readCommit(reader, version, 0, 0);
-      case VERSIONED_COMMIT_TAG ->
-          readCommit(reader, version, reader.readVarInt(), reader.readVarLong());
+      case COMMIT_TAG -> readCommit(reader, version, 0, 0, false);
+      case VERSIONED_COMMIT_TAG, LATE_COMMIT_TAG ->
+          readCommit(
+              reader, version, reader.readVarInt(), reader.readVarLong(), tag == LATE_COMMIT_TAG);
       case UPDATE_PLAN_TAG ->
           new LedgerCommand.UpdatePlan(
               reader.readUuid(), JobUpdate.decodeUpdate(reader.readBytes()));
+
       case REPORT_OFFSETS_TAG ->
           new LedgerCommand.ReportOffsets(
               reader.readVarLong(), reader.readVarLong(), reader.readList(reader::readVarLong));
@@ -193,7 +203,7 @@ final class LedgerCodec {
   }
 
   private static Commit readCommit(
-      ByteReader reader, int version, int planVersion, long rowsEndMillis) {
+      ByteReader reader, int version, int planVersion, long rowsEndMillis, boolean isLate) {
     return new Commit(
         reader.readOptional(reader::readLong),
         AcceptedRange.readFrom(reader),
@@ -203,6 +213,7 @@ final class LedgerCodec {
         reader.readBoolean(),
         version == 1 ? new BlockRanges() : BlockRanges.readFrom(reader),
         planVersion,
-        rowsEndMillis);
+        rowsEndMillis,
+        isLate ? LateArrival.readFrom(reader) : null);
   }
 }

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.gateway.ingest;
 
+import dev.ridethrough.core.control.LateArrival;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
@@ -18,6 +19,7 @@ sealed interface LedgerCommand {
    * @param blocks the blocks that this attempt stored
    * @param planVersion the version with which this attempt was parsed and encoded
    * @param rowsEndMillis follows the rows whose validity or blocks depend on that version
+   * @param lateArrival null if none of them is late
    */
   record Commit(
       @Nullable Long batchId,
@@ -28,8 +30,14 @@ sealed interface LedgerCommand {
       boolean reusesSequence,
       BlockRanges blocks,
       int planVersion,
-      long rowsEndMillis)
+      long rowsEndMillis,
+      @Nullable LateArrival lateArrival)
       implements LedgerCommand {
+    /** Returns whether it stored rows in a pane that has closed, or at a sealed position. */
+    boolean missesClose(long closedMillis, long sealedPosition) {
+      return storedBefore(closedMillis)
+          || (lateArrival != null && lateArrival.position() < sealedPosition);
+    }
 
     /** Returns the rows that are acknowledged if panes before {@code closedMillis} have closed. */
     AcceptedRange computeAcceptedRange(long closedMillis) {
@@ -56,7 +64,7 @@ sealed interface LedgerCommand {
   record ReportOffsets(long startMillis, long endMillis, List<Long> offsets)
       implements LedgerCommand {}
 
-  /** States that every window with a pane before {@code timeMillis} has a durable exact result. */
+  /** States that every window with a pane before {@code timeMillis} has a durable final result. */
   record ReleasePanes(long timeMillis) implements LedgerCommand {}
 
   /** Commits the copies that an {@link InputUpgrade} made. Only the first such command applies. */

@@ -11,6 +11,7 @@ import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.LatenessPlan;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.UUID;
@@ -25,19 +26,24 @@ import org.jspecify.annotations.Nullable;
 final class LedgerReader implements StateMachine<LedgerState> {
   private static final int MAX_RECORDS_PER_STEP = 64;
   private static final long SNAPSHOT_INTERVAL_MILLIS = 60_000;
+  private static final int SNAPSHOTS_PER_LATENESS = 8;
   private static final long TRIM_AGE_MILLIS = BatchTable.RETENTION_MILLIS + 60_000;
 
   /** Observes the changes of the state. */
   interface Listener {
     /** Follows each entry that is not a duplicate; panes had closed up to the given time before. */
-    void handleEntry(Entry entry, long appendTimeMillis, long previousClosedMillis);
+    void handleEntry(
+        Entry entry, long appendTimeMillis, long previousClosedMillis, long previousSealedPosition);
 
     /** Reports that a snapshot has replaced records that were trimmed before they were read. */
     void handleGap();
   }
 
-  /** The base of a snapshot, and the active time by which all its fragments were durable. */
-  private record TrimPoint(long offset, long activeMillis) {}
+  /**
+   * The base of a snapshot, the active time by which all its fragments were durable, and the final
+   * time until which the batch table needs earlier entries.
+   */
+  private record TrimPoint(long offset, long activeMillis, long requiredUntilMillis) {}
 
   private final JobPlan plan;
   private final Listener listener;
@@ -68,16 +74,25 @@ final class LedgerReader implements StateMachine<LedgerState> {
   /** Called by the gateway that wrote the latest entry, so that normally only one snapshots. */
   void writeSnapshotIfDue() {
     long activeMillis = state.getTime().getActiveMillis();
-    if (activeMillis - snapshotActiveMillis < SNAPSHOT_INTERVAL_MILLIS
+    if (activeMillis - snapshotActiveMillis < computeSnapshotIntervalMillis()
         || follower.isWritingSnapshot()) {
       return;
     }
     snapshotActiveMillis = activeMillis;
     while (!trimPoints.isEmpty()
-        && activeMillis - trimPoints.getFirst().activeMillis >= TRIM_AGE_MILLIS) {
+        && activeMillis - trimPoints.getFirst().activeMillis >= TRIM_AGE_MILLIS
+        && trimPoints.getFirst().requiredUntilMillis <= state.getFinalMillis()) {
       trimOffset = trimPoints.removeFirst().offset;
     }
     follower.writeSnapshot(trimOffset);
+  }
+
+  /** A long lateness makes each snapshot large, and the ledger keeps all of that period. */
+  private long computeSnapshotIntervalMillis() {
+    LatenessPlan lateness = plan.source().lateness();
+    return Math.max(
+        SNAPSHOT_INTERVAL_MILLIS,
+        lateness == null ? 0 : lateness.allowedMillis() / SNAPSHOTS_PER_LATENESS);
   }
 
   void closeCursor() {
@@ -89,14 +104,20 @@ final class LedgerReader implements StateMachine<LedgerState> {
     switch (LedgerCodec.decodeRecord(record.value())) {
       case Entry entry -> {
         long previousClosedMillis = state.getClosedMillis();
+        long previousSealedPosition = state.getSealedPosition();
         if (state.applyEntry(entry, record.timestampMillis())) {
-          listener.handleEntry(entry, record.timestampMillis(), previousClosedMillis);
+          listener.handleEntry(
+              entry, record.timestampMillis(), previousClosedMillis, previousSealedPosition);
         }
       }
       case Snapshot(SnapshotFragment fragment) -> {
         if (assembler.addFragment(fragment) != null) {
           snapshotActiveMillis = state.getTime().getActiveMillis();
-          trimPoints.addLast(new TrimPoint(fragment.baseOffset(), snapshotActiveMillis));
+          trimPoints.addLast(
+              new TrimPoint(
+                  fragment.baseOffset(),
+                  snapshotActiveMillis,
+                  state.computeDeduplicationEnd(state.getClosedInput().populatedTimes())));
         }
       }
     }

@@ -15,7 +15,7 @@ sealed interface LedgerRecord {
    *     entries
    * @param writerClockMillis the gateway's wall clock
    * @param isAdmitting whether the gateway admits batches once it has applied this entry
-   * @param drainedMillis the gateway commits no row before this time in a later entry
+   * @param drainedMillis the gateway commits no row before this time, or position, in a later entry
    */
   record Entry(
       int version,

@@ -14,6 +14,8 @@ import dev.ridethrough.core.gateway.ingest.LedgerCommand.ReportRefusal;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.SetEndpointError;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.UpdateSource;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.LatenessPlan;
+import dev.ridethrough.core.time.TimeRanges;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A pane is open, then closing, then closed. It is <em>closing</em> once the watermark has
  * passed it: gateways admit no more rows for it, but still commit those in flight. It is
  * <em>closed</em> once they have, or have timed out: later commits do not acknowledge its rows, and
- * it may be sealed. Both times are window ends, so a row is late exactly if it is earlier.
+ * it may be sealed. Both times are window ends, so a row is late exactly if it is earlier. With
+ * allowed lateness, a {@link LateInputTable} accepts some of those rows.
  */
 final class LedgerState {
   /** After a longer interval without entries, producers need time to find a gateway again. */
@@ -37,6 +40,7 @@ final class LedgerState {
   private final ProducerTable producers;
   private final JobWatermark watermark;
   private final ManifestTable manifests;
+  private final @Nullable LateInputTable lateInput;
   private int formatVersion = 1;
   private boolean needsInputUpgrade;
   private ClosedInput closedInput = ClosedInput.INITIAL;
@@ -48,6 +52,8 @@ final class LedgerState {
     producers = new ProducerTable(plan.source(), time);
     watermark = new JobWatermark(planState, time, producers);
     manifests = new ManifestTable(plan.layout().logPartitionCount());
+    LatenessPlan lateness = plan.source().lateness();
+    lateInput = lateness == null ? null : new LateInputTable(lateness, planState, watermark);
   }
 
   static LedgerState decodeState(JobPlan plan, byte[] bytes) {
@@ -67,6 +73,9 @@ final class LedgerState {
     if (version > 1) {
       state.manifests.readFrom(reader);
     }
+    if (state.lateInput != null) {
+      state.lateInput.readFrom(reader);
+    }
     Arrays.setAll(state.endpointErrors, _ -> reader.readOptional(reader::readString));
     state.closingMillis = reader.readVarLong();
     if (reader.getRemainingBytes() > 0) {
@@ -85,6 +94,9 @@ final class LedgerState {
     watermark.writeTo(writer);
     closedInput.writeTo(writer);
     manifests.writeTo(writer.writeByte(formatVersion).writeBoolean(needsInputUpgrade));
+    if (lateInput != null) {
+      lateInput.writeTo(writer);
+    }
     for (String error : endpointErrors) {
       writer.writeOptional(error, writer::writeString);
     }
@@ -108,20 +120,27 @@ final class LedgerState {
     // Two clocks must agree, so neither one gateway nor one broker closes a window early.
     long clockMillis = Math.min(appendTimeMillis, entry.writerClockMillis());
     time.advanceNeverFutureTime(clockMillis);
-    long previousClosingMillis = closingMillis;
+    long previousPosition = getPosition();
     entry.commands().forEach(command -> applyCommand(command, clockMillis));
-    batches.removeExpired(time.getActiveMillis());
+    batches.removeExpired(time.getActiveMillis(), getFinalMillis());
     rejections.removeExpired();
     producers.checkTimeouts();
     producers.updateHolder(closingMillis);
     watermark.updateMode(clockMillis);
     closingMillis = computeClosingMillis(clockMillis);
 
-    long drainedMillis = writers.applyEntry(entry, previousClosingMillis, closingMillis);
+    if (lateInput != null) {
+      lateInput.advancePosition(closingMillis, clockMillis, appendTimeMillis);
+    }
+    long drainedMillis = writers.applyEntry(entry, previousPosition, getPosition());
     long closableMillis = getPlan().getLastWindowEnd(drainedMillis);
+
     if (closableMillis > getClosedMillis()) {
       manifests.addClose(getClosedMillis(), closableMillis);
       closedInput = closedInput.addClose(new Seal(closableMillis, appendTimeMillis));
+    }
+    if (lateInput != null) {
+      lateInput.sealPositions(drainedMillis, getClosedMillis());
     }
     return true;
   }
@@ -161,6 +180,30 @@ final class LedgerState {
 
   long getClosedMillis() {
     return closedInput.closedTimeMillis();
+  }
+
+  /** Returns null for a job without allowed lateness. */
+  @Nullable LateInputTable findLateInput() {
+    return lateInput;
+  }
+
+  /** Returns the position of new late rows, or the closing time without allowed lateness. */
+  long getPosition() {
+    return lateInput == null ? closingMillis : lateInput.getPosition();
+  }
+
+  long getSealedPosition() {
+    return lateInput == null ? getClosedMillis() : lateInput.getSealedPosition();
+  }
+
+  /** Returns the window end before which gateways admit no row. */
+  long getAdmittedFromMillis() {
+    return lateInput == null ? closingMillis : lateInput.getAdmittedFromMillis();
+  }
+
+  /** Returns the window end before which no later commit acknowledges a row. */
+  long getFinalMillis() {
+    return lateInput == null ? getClosedMillis() : lateInput.getFinalMillis();
   }
 
   ClosedInput getClosedInput() {
@@ -206,14 +249,23 @@ final class LedgerState {
     return watermark;
   }
 
+  /** Returns the final time until which a repeat of rows in {@code panes} would be stored again. */
+  long computeDeduplicationEnd(TimeRanges panes) {
+    return lateInput == null || !panes.hasAny() ? 0 : panes.ranges().getLast().endMillis();
+  }
+
   private void applyCommand(LedgerCommand command, long clockMillis) {
     switch (command) {
       case Commit commit -> applyCommit(commit);
       case LedgerCommand.UpdatePlan update -> planState.applyUpdate(update, this, clockMillis);
       case LedgerCommand.ReportOffsets report ->
           manifests.setReachedOffsets(report, getClosedMillis());
-      case LedgerCommand.ReleasePanes(long timeMillis) ->
-          manifests.releasePanes(Math.min(timeMillis, getClosedMillis()));
+      case LedgerCommand.ReleasePanes(long timeMillis) -> {
+        manifests.releasePanes(Math.min(timeMillis, getFinalMillis()));
+        if (lateInput != null) {
+          lateInput.releaseArrivals(manifests.getReleasedMillis());
+        }
+      }
       case LedgerCommand.AdoptBlocks(BlockRanges blocks) -> {
         if (needsInputUpgrade) {
           needsInputUpgrade = false;
@@ -258,7 +310,8 @@ final class LedgerState {
    */
   private void applyCommit(Commit commit) {
     if (formatVersion > 1
-        && (commit.storedBefore(getClosedMillis()) || manifests.isTrimmed(commit.blocks()))) {
+        && (commit.missesClose(getClosedMillis(), getSealedPosition())
+            || manifests.isTrimmed(commit.blocks()))) {
       return;
     }
     if (planState.isOutdated(commit) || !watermark.getSource().acceptCommit(commit.batchId())) {
@@ -266,9 +319,16 @@ final class LedgerState {
     }
     planState.addCommit(commit);
     manifests.addBlocks(commit.blocks());
+    if (lateInput != null && commit.lateArrival() != null) {
+      lateInput.addArrival(commit.lateArrival(), time.getAppendTimeMillis());
+    }
     if (commit.batchId() != null) {
       AcceptedRange range = commit.computeAcceptedRange(getClosedMillis());
-      batches.addAttempt(commit.batchId(), range, time.getActiveMillis());
+      batches.addAttempt(
+          commit.batchId(),
+          range,
+          time.getActiveMillis(),
+          computeDeduplicationEnd(commit.storedPanes()));
     }
     closedInput = closedInput.addPanes(commit.storedPanes());
     if (commit.summary() != null) {

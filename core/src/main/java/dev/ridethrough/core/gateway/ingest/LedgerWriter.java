@@ -38,6 +38,7 @@ final class LedgerWriter {
     private long closedMillis;
     private boolean isTrimmed;
     private boolean isOutdated;
+    private boolean hasMissedClose;
 
     private Submission(LedgerCommand command) {
       this.command = command;
@@ -55,6 +56,11 @@ final class LedgerWriter {
     /** Returns whether the command is a commit that had no effect because of an update. */
     boolean isOutdated() {
       return isOutdated;
+    }
+
+    /** Returns whether the command is a commit that had no effect because of a close. */
+    boolean hasMissedClose() {
+      return hasMissedClose;
     }
 
     /** Returns the closed time at the point where the state machine applied the command. */
@@ -185,6 +191,7 @@ final class LedgerWriter {
       LedgerRecord.Entry entry,
       long appendTimeMillis,
       long previousClosedMillis,
+      long previousSealedPosition,
       LedgerState state) {
     SentEntry sent = unappliedEntry;
     if (sent == null || entry.writerId() != getWriterId() || entry.sequence() != sent.sequence) {
@@ -197,12 +204,12 @@ final class LedgerWriter {
     for (Submission submission : sent.submissions) {
       submission.isApplied = true;
       submission.closedMillis = previousClosedMillis;
-      submission.isTrimmed =
-          submission.command instanceof LedgerCommand.Commit commit
-              && state.getManifests().isTrimmed(commit.blocks());
-      submission.isOutdated =
-          submission.command instanceof LedgerCommand.Commit commit
-              && state.getPlanState().isOutdated(commit);
+      if (submission.command instanceof LedgerCommand.Commit commit) {
+        submission.isTrimmed = state.getManifests().isTrimmed(commit.blocks());
+        submission.isOutdated = state.getPlanState().isOutdated(commit);
+        submission.hasMissedClose =
+            commit.missesClose(previousClosedMillis, previousSealedPosition);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package dev.ridethrough.core.gateway.ingest;
 
 import dev.ridethrough.core.block.BlockSet;
 import dev.ridethrough.core.block.Manifest;
+import dev.ridethrough.core.block.RevisionManifest;
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.block.SequenceRanges;
 import dev.ridethrough.core.block.Series;
@@ -182,6 +183,23 @@ final class ManifestTable {
     return IntStream.range(0, offsets.length)
         .mapToObj(index -> new Manifest(startMillis, seal, blocks.get(index), offsets[index]))
         .toList();
+  }
+
+  /** Lists the late blocks of the open pane at {@code paneStartMillis} before a sealed position. */
+  RevisionManifest createRevisionManifest(int logPartition, long paneStartMillis, long position) {
+    BlockSet blocks = new BlockSet();
+    long offset = endOffsets[logPartition];
+    for (var series :
+        entries
+            .subMap(Series.createBoundary(paneStartMillis), Series.createBoundary(position))
+            .entrySet()) {
+      Entry entry = series.getValue().get(logPartition);
+      if (entry != null) {
+        blocks.addSequences(series.getKey(), entry.sequences);
+        offset = Math.min(offset, entry.firstOffset);
+      }
+    }
+    return new RevisionManifest(paneStartMillis, position, blocks, offset);
   }
 
   /**

@@ -2,10 +2,14 @@ package dev.ridethrough.core.gateway.ingest;
 
 import dev.ridethrough.core.block.BlockEncoder;
 import dev.ridethrough.core.block.EncodedBlock;
+import dev.ridethrough.core.block.LateRange;
 import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.control.LateArrival;
 import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -17,11 +21,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reply the answer if the ledger acknowledges the admitted range
  * @param rejections the counts for {@code reply}; null if it rejects nothing
+ * @param latePanes a superset of the panes of the rows in late blocks
  * @param rows kept only if some are late or future, since another attempt can change which
  */
 public record PreparedBatch(
     Admission admission,
     List<EncodedBlock> blocks,
+    TimeRanges latePanes,
     List<byte[]> rejectedRecords,
     @Nullable EventTimeSummary summary,
     IngestReply reply,
@@ -41,8 +47,9 @@ public record PreparedBatch(
                 rows,
                 admission.batchId(),
                 range.untilMillis(),
-                paneStartMillis -> !admission.isRepeat() && paneStartMillis >= range.fromMillis());
-    IngestReply reply = IngestReply.fromRange(rows, admission.extent(), range);
+                paneStartMillis -> !admission.isRepeat() && paneStartMillis >= range.fromMillis(),
+                admission.late());
+    IngestReply reply = IngestReply.fromRange(rows, admission, range);
     List<byte[]> rejectedRecords =
         admission.isRepeat()
             ? List.of()
@@ -54,6 +61,7 @@ public record PreparedBatch(
     return new PreparedBatch(
         admission,
         blocks,
+        findLatePanes(admission, rows),
         rejectedRecords,
         summary,
         reply,
@@ -65,7 +73,7 @@ public record PreparedBatch(
   public IngestReply buildReply(AcceptedRange acceptedRange) {
     return rows == null || acceptedRange.equals(admission.range())
         ? reply
-        : IngestReply.fromRange(rows, admission.extent(), acceptedRange);
+        : IngestReply.fromRange(rows, admission, acceptedRange);
   }
 
   /**
@@ -88,8 +96,13 @@ public record PreparedBatch(
     if (answer == null) {
       return this;
     }
-    List<EncodedBlock> missingBlocks = answer.equals(admission.range()) ? List.of() : blocks;
-    return new PreparedBatch(admission, missingBlocks, List.of(), summary, reply, rejections, rows);
+    // That attempt has stored the rows of the late blocks, possibly under other block IDs.
+    List<EncodedBlock> missingBlocks =
+        answer.equals(admission.range())
+            ? List.of()
+            : blocks.stream().filter(block -> !block.isLate()).toList();
+    return new PreparedBatch(
+        admission, missingBlocks, TimeRanges.EMPTY, List.of(), summary, reply, rejections, rows);
   }
 
   /** Returns a batch that stores this one's blocks again, under new labels. */
@@ -97,11 +110,38 @@ public record PreparedBatch(
     return new PreparedBatch(
         admission,
         blocks.stream().map(EncodedBlock::copyBlock).toList(),
+        latePanes,
         List.of(),
         summary,
         reply,
         rejections,
         rows);
+  }
+
+  /** Returns null if no block is late. */
+  @Nullable LateArrival computeLateArrival() {
+    LateRange late = admission.late();
+    return late != null && latePanes.hasAny() ? new LateArrival(late.position(), latePanes) : null;
+  }
+
+  private static TimeRanges findLatePanes(Admission admission, RowBatch rows) {
+    LateRange late = admission.late();
+    if (late == null) {
+      return TimeRanges.EMPTY;
+    }
+    PaneLayout panes = admission.plan().createPaneLayout();
+    LongSet paneStarts = new LongOpenHashSet();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      if (late.containsTime(rows.getEventTimeMillis(row)) && !rows.isRejected(row)) {
+        paneStarts.add(panes.getPaneStart(rows.getEventTimeMillis(row)));
+      }
+    }
+    List<TimeRange> ranges =
+        paneStarts
+            .longStream()
+            .mapToObj(start -> new TimeRange(start, panes.getPaneEnd(start)))
+            .toList();
+    return TimeRanges.EMPTY.addRanges(new TimeRanges(ranges)).limitRangeCount(MAX_PANE_RANGE_COUNT);
   }
 
   TimeRanges computeStoredPanes() {

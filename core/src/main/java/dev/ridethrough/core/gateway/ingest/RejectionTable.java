@@ -97,7 +97,7 @@ public final class RejectionTable {
   }
 
   void removeExpired() {
-    countedBatches.removeExpired(time.getActiveMillis());
+    countedBatches.removeExpired(time.getActiveMillis(), 0);
   }
 
   /** Returns a total for every reason, since the job's submission. */

@@ -11,6 +11,7 @@ import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
@@ -162,7 +163,9 @@ final class Sealer {
     nextRepeatCheckMillis = nowMillis + MIN_REPEAT_DELAY_MILLIS;
     TimeRanges previousPanes = awaitedPanes;
     awaitedPanes =
-        job.findUnfinishedPanes(job.getClosedTimeMillis()).addRanges(job.findLostPanes());
+        job.findUnfinishedPanes(job.getClosedTimeMillis())
+            .addRanges(job.findLostPanes())
+            .addRanges(findRevisedPanes());
     TimeRanges panes = awaitedPanes.intersectRanges(previousPanes);
     if (nowMillis >= nextRepeatMillis || !repeatedPanes.intersectRanges(panes).hasAny()) {
       repeatDelayMillis =
@@ -174,6 +177,18 @@ final class Sealer {
     }
     repeatManifests(state, panes.subtractRanges(repeatedPanes));
     repeatedPanes = panes;
+  }
+
+  /** Returns the last pane of each revision round, whose manifest may have no successor. */
+  private TimeRanges findRevisedPanes() {
+    PaneLayout panes = job.getPlan().createPaneLayout();
+    return job.getRevisions().listRounds().stream()
+        .map(
+            round ->
+                TimeRanges.of(
+                    panes.getPaneStart(round.position() - 1),
+                    panes.getPaneEnd(round.position() - 1)))
+        .reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
   }
 
   private void repeatManifests(LedgerState state, TimeRanges panes) {

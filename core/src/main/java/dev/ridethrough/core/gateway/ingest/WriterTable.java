@@ -84,6 +84,7 @@ final class WriterTable {
   /**
    * Records {@code entry}, which moved the closing time from {@code previousClosingMillis} to
    * {@code closingMillis}, and returns the time up to which all admitting writers have drained.
+   * With allowed lateness, all three are positions; see {@link LateInputTable}.
    */
   long applyEntry(LedgerRecord.Entry entry, long previousClosingMillis, long closingMillis) {
     long activeMillis = time.getActiveMillis();

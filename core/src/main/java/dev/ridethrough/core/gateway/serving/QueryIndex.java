@@ -2,6 +2,7 @@ package dev.ridethrough.core.gateway.serving;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
@@ -17,13 +18,15 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The current version of each window of one query.
  *
  * <p>A window goes from absent through UNAVAILABLE and APPROXIMATE to EXACT, and may skip states.
- * One approximate version replaces another only if some group improves and none gets worse. An
- * exact version is final: after it has expired, {@code finishedEnds} still rejects candidates.
+ * One approximate version replaces another only if some group improves and none gets worse. Only
+ * the exact version of a later revision round replaces an exact one. Only a final version expires,
+ * after which {@code finishedEnds} and {@code finalEnds} still reject candidates.
  */
 final class QueryIndex {
   /** One progress record can change several windows, so a version alone is not a unique key. */
@@ -43,17 +46,32 @@ final class QueryIndex {
   /** Has an entry for each window whose current version is not exact. */
   private final NavigableMap<Long, byte[]> groupStatusesByEnd = new TreeMap<>();
 
-  /** Incomplete candidates by window end and candidate ID. They last until the window is final. */
+  /** Incomplete candidates by window end and candidate ID. They last until one is exact. */
   private final NavigableMap<Long, NavigableMap<Long, CandidateAssembly>> assembliesByEnd =
       new TreeMap<>();
 
   private TimeRanges finishedEnds = TimeRanges.EMPTY;
 
-  static QueryIndex readFrom(ByteReader reader) {
-    QueryIndex resultIndex = new QueryIndex();
+  /** Empty without allowed lateness, where every exact version is final. */
+  private TimeRanges finalEnds = TimeRanges.EMPTY;
+
+  private final boolean allowsLateness;
+
+  QueryIndex(boolean allowsLateness) {
+    this.allowsLateness = allowsLateness;
+  }
+
+  static QueryIndex readFrom(ByteReader reader, boolean allowsLateness) {
+    QueryIndex resultIndex = new QueryIndex(allowsLateness);
+    if (allowsLateness) {
+      resultIndex.finalEnds = TimeRanges.readFrom(reader);
+    }
     resultIndex.finishedEnds = TimeRanges.readFrom(reader);
     for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
-      resultIndex.setVersion(ResultVersion.readFrom(reader), reader.readBytes());
+      ResultVersion version = ResultVersion.readFrom(reader);
+      resultIndex.setVersion(
+          allowsLateness ? version.withRevision(Revision.readFrom(reader)) : version,
+          reader.readBytes());
     }
     for (int windowCount = reader.readVarInt(); windowCount > 0; windowCount--) {
       NavigableMap<Long, CandidateAssembly> assemblies =
@@ -68,15 +86,22 @@ final class QueryIndex {
   /** Returns a writer of the current state that may run later, on any thread. */
   Consumer<ByteWriter> captureState() {
     TimeRanges capturedEnds = finishedEnds;
+    TimeRanges capturedFinalEnds = finalEnds;
     List<ResultVersion> versions = new ArrayList<>(versionsByEnd.values());
     Map<Long, byte[]> groupStatuses = new TreeMap<>(groupStatusesByEnd);
     byte[] assemblyBytes = encodeAssemblies();
     return writer -> {
+      if (allowsLateness) {
+        capturedFinalEnds.writeTo(writer);
+      }
       capturedEnds.writeTo(writer);
       writer.writeList(
           versions,
           version -> {
             version.writeTo(writer);
+            if (allowsLateness) {
+              version.revision().writeTo(writer);
+            }
             writer.writeBytes(groupStatuses.getOrDefault(version.windowEndMillis(), new byte[0]));
           });
       writer.writeRawBytes(assemblyBytes, 0, assemblyBytes.length);
@@ -95,7 +120,7 @@ final class QueryIndex {
 
   void applyCandidate(long offset, long timeMillis, ResultRecord.Candidate candidate) {
     long endMillis = candidate.windowEndMillis();
-    if (isFinal(endMillis)) {
+    if (candidate.round() == 0 ? hasExactResult(endMillis) : !isLaterRevision(candidate)) {
       return;
     }
     NavigableMap<Long, CandidateAssembly> assemblies = getAssemblies(endMillis);
@@ -109,22 +134,26 @@ final class QueryIndex {
       assembliesByEnd.remove(endMillis);
     }
     byte[] groupStatuses = assembly.joinGroupStatuses();
-    if (improvesWindow(endMillis, candidate.status(), groupStatuses)) {
+    if (candidate.round() > 0 || improvesWindow(endMillis, candidate.status(), groupStatuses)) {
+      ResultVersion previous = candidate.round() == 0 ? null : versionsByEnd.get(endMillis);
       setVersion(
           new ResultVersion(
               endMillis,
               offset,
               candidate.status(),
-              candidate.closedAtMillis(),
+              previous == null ? candidate.closedAtMillis() : previous.closedAtMillis(),
               timeMillis,
               assembly.listOffsets(),
-              assembly.sumByteCounts()),
+              assembly.sumByteCounts(),
+              createRevision(candidate, previous)),
           groupStatuses);
     }
   }
 
   /** A window that finishes without an exact candidate has no groups. */
-  void applyProgress(long offset, long timeMillis, TimeRanges addedEnds) {
+  void applyProgress(long offset, long timeMillis, TimeRanges ends) {
+    // The incomplete candidates of windows that had finished before belong to revisions.
+    TimeRanges addedEnds = ends.subtractRanges(finishedEnds);
     finishedEnds = finishedEnds.addRanges(addedEnds);
     for (TimeRange range : addedEnds.ranges()) {
       assembliesByEnd.subMap(range.startMillis(), range.endMillis()).clear();
@@ -133,14 +162,33 @@ final class QueryIndex {
         long closedAtMillis = Objects.requireNonNull(versionsByEnd.get(endMillis)).closedAtMillis();
         setVersion(
             new ResultVersion(
-                endMillis, offset, ResultStatus.EXACT, closedAtMillis, timeMillis, List.of(), 0),
+                endMillis,
+                offset,
+                ResultStatus.EXACT,
+                closedAtMillis,
+                timeMillis,
+                List.of(),
+                0,
+                Revision.getFirst(!allowsLateness)),
             new byte[0]);
       }
     }
   }
 
+  /** Each window of {@code ends} has its last exact version already, or is empty. */
+  void applyFinalization(long offset, long timeMillis, TimeRanges ends) {
+    TimeRanges addedEnds = ends.subtractRanges(finalEnds);
+    finalEnds = finalEnds.addRanges(addedEnds);
+    WindowEnds.removeWindows(assembliesByEnd, addedEnds);
+    for (ResultVersion version : WindowEnds.selectWindows(versionsByEnd, addedEnds).values()) {
+      if (!version.revision().isFinal()) {
+        setVersion(version.createFinalVersion(offset, timeMillis), new byte[0]);
+      }
+    }
+  }
+
   /**
-   * Drops up to {@code maxCount} exact versions published before {@code cutoffMillis}, oldest
+   * Drops up to {@code maxCount} final versions published before {@code cutoffMillis}, oldest
    * first.
    */
   void expireVersions(long cutoffMillis, int maxCount) {
@@ -151,17 +199,23 @@ final class QueryIndex {
       if (version.publishedAtMillis() >= cutoffMillis) {
         return;
       }
-      if (version.status() == ResultStatus.EXACT) {
+      if (version.revision().isFinal()) {
         long endMillis = version.windowEndMillis();
         versions.remove();
         versionsByEnd.remove(endMillis);
-        finishedEnds = finishedEnds.addRanges(TimeRanges.of(endMillis, endMillis + 1));
+        TimeRanges expiredEnd = TimeRanges.of(endMillis, endMillis + 1);
+        finishedEnds = finishedEnds.addRanges(expiredEnd);
+        finalEnds = allowsLateness ? finalEnds.addRanges(expiredEnd) : finalEnds;
       }
     }
   }
 
   TimeRanges getFinishedEnds() {
     return finishedEnds;
+  }
+
+  TimeRanges getFinalEnds() {
+    return finalEnds;
   }
 
   boolean hasVersion(long windowEndMillis) {
@@ -206,7 +260,23 @@ final class QueryIndex {
     return assembliesByEnd.computeIfAbsent(endMillis, _ -> new TreeMap<>());
   }
 
-  private boolean isFinal(long endMillis) {
+  private boolean isLaterRevision(ResultRecord.Candidate candidate) {
+    ResultVersion current = versionsByEnd.get(candidate.windowEndMillis());
+    return candidate.status() == ResultStatus.EXACT
+        && !finalEnds.containsTime(candidate.windowEndMillis())
+        && (current == null || current.revision().round() < candidate.round());
+  }
+
+  private static Revision createRevision(
+      ResultRecord.Candidate candidate, @Nullable ResultVersion previous) {
+    boolean isFinal = candidate.isFinal() && candidate.status() == ResultStatus.EXACT;
+    return candidate.round() == 0
+        ? Revision.getFirst(isFinal)
+        : new Revision(
+            candidate.round(), previous == null ? 1 : previous.revision().number() + 1, isFinal);
+  }
+
+  private boolean hasExactResult(long endMillis) {
     return finishedEnds.containsTime(endMillis)
         || (hasVersion(endMillis) && !groupStatusesByEnd.containsKey(endMillis));
   }

@@ -25,6 +25,7 @@ final class ResultIndex {
 
   private static final int SNAPSHOT_VERSION = 1;
 
+  private final boolean allowsLateness;
   private final List<QueryIndex> queries;
   private ResultRecord.Retention retention;
   private long nextOffset;
@@ -34,10 +35,15 @@ final class ResultIndex {
 
   /** {@code plan} is the submitted version. Only the records tell the index of updates. */
   ResultIndex(JobPlan plan) {
-    this(plan, Stream.generate(QueryIndex::new).limit(plan.queries().size()).toList());
+    this(
+        plan,
+        Stream.generate(() -> new QueryIndex(plan.source().allowsLateness()))
+            .limit(plan.queries().size())
+            .toList());
   }
 
   private ResultIndex(JobPlan plan, List<QueryIndex> queries) {
+    allowsLateness = plan.source().allowsLateness();
     this.retention = ResultRecord.Retention.fromPlan(plan);
     this.queries = new ArrayList<>(queries);
   }
@@ -46,7 +52,9 @@ final class ResultIndex {
     ByteReader reader = new ByteReader(snapshot);
     reader.checkVersion("result snapshot", SNAPSHOT_VERSION);
     ResultIndex resultIndex =
-        new ResultIndex(plan, reader.readList(() -> QueryIndex.readFrom(reader)));
+        new ResultIndex(
+            plan,
+            reader.readList(() -> QueryIndex.readFrom(reader, plan.source().allowsLateness())));
     resultIndex.nextOffset = reader.readVarLong();
     resultIndex.maxAppendTimeMillis = reader.readVarLong();
     resultIndex.applyRetention(ResultRecord.Retention.readFrom(reader));
@@ -78,7 +86,7 @@ final class ResultIndex {
 
   /** Returns a temporary empty index for an added query that no record has named yet. */
   QueryIndex getQuery(int queryIndex) {
-    return queryIndex < queries.size() ? queries.get(queryIndex) : new QueryIndex();
+    return queryIndex < queries.size() ? queries.get(queryIndex) : new QueryIndex(allowsLateness);
   }
 
   /** Returns the offset before which a reader that has this state's snapshot needs no record. */
@@ -108,9 +116,16 @@ final class ResultIndex {
               .applyProgress(offset, maxAppendTimeMillis, finishedEnds.get(queryIndex));
         }
       }
+      case ResultRecord.Finalization(var finalEnds) -> {
+        for (int queryIndex = 0; queryIndex < finalEnds.size(); queryIndex++) {
+          openQuery(queryIndex)
+              .applyFinalization(offset, maxAppendTimeMillis, finalEnds.get(queryIndex));
+        }
+      }
       case ResultRecord.Barrier(long writerTimeMillis, var writerRetention) -> {
         applyRetention(writerRetention);
         long cutoffMillis = Math.min(appendTimeMillis, writerTimeMillis) - retention.millis();
+
         queries.forEach(query -> query.expireVersions(cutoffMillis, MAX_EXPIRED_COUNT_PER_BARRIER));
       }
       case ResultRecord.Snapshot _ -> {}
@@ -119,7 +134,7 @@ final class ResultIndex {
 
   private QueryIndex openQuery(int queryIndex) {
     while (queries.size() <= queryIndex) {
-      queries.add(new QueryIndex());
+      queries.add(new QueryIndex(allowsLateness));
     }
     return queries.get(queryIndex);
   }

@@ -17,10 +17,14 @@ sealed interface ResultRecord {
   /**
    * One fragment of a candidate. The index needs only the fields before {@code payload}.
    *
+   * @param round see {@link Revision}
+   * @param isFinal whether the writer knows that no revision follows this one
    * @param groupStatuses this fragment's slice of the groups' status ordinals, in key order; empty
    *     unless {@code status} is APPROXIMATE
    */
   record Candidate(
+      long round,
+      boolean isFinal,
       int queryIndex,
       long windowEndMillis,
       long candidateId,
@@ -32,6 +36,9 @@ sealed interface ResultRecord {
 
   /** For each query, the window ends that are empty or have an exact candidate earlier. */
   record Progress(List<TimeRanges> finishedEnds) implements ResultRecord {}
+
+  /** For each query, the window ends that get no further version. Only with allowed lateness. */
+  record Finalization(List<TimeRanges> finalEnds) implements ResultRecord {}
 
   /** One fragment of the index after every record before {@code nextOffset}. */
   record Snapshot(long nextOffset, Fragment state) implements ResultRecord {}

@@ -21,6 +21,8 @@ public final class ResultRecordCodec {
   private static final int PROGRESS = 1;
   private static final int SNAPSHOT = 2;
   private static final int BARRIER = 3;
+  private static final int REVISABLE_CANDIDATE = 8;
+  private static final int FINALIZATION = 9;
   private static final int MAX_FRAGMENT_BYTES = Log.MAX_RECORD_BYTES / 2;
 
   /** More than the size limit of a plan allows. A reader may not know an added query yet. */
@@ -28,8 +30,10 @@ public final class ResultRecordCodec {
 
   private final int queryCount;
   private final ResultRecord.Retention retention;
+  private final boolean allowsLateness;
 
   public ResultRecordCodec(JobPlan plan) {
+    allowsLateness = plan.source().allowsLateness();
     this.queryCount = plan.queries().size();
     this.retention = ResultRecord.Retention.fromPlan(plan);
   }
@@ -42,6 +46,12 @@ public final class ResultRecordCodec {
    *     whichever node wrote it; use a random number
    */
   public List<byte[]> encodeCandidate(WindowResult result, long candidateId) {
+    return encodeCandidate(result, candidateId, 0, false);
+  }
+
+  /** Without allowed lateness, {@code round} is 0, and every exact candidate is final. */
+  public List<byte[]> encodeCandidate(
+      WindowResult result, long candidateId, long round, boolean isFinal) {
     List<WindowResult.Group> groups = ResultPayloadCodec.sortGroups(result.groups());
     byte[] payload = ResultPayloadCodec.encodePayload(result.reason(), groups);
     byte[] groupStatuses =
@@ -53,13 +63,16 @@ public final class ResultRecordCodec {
     List<byte[]> records = new ArrayList<>();
     for (int index = 0; index < fragmentCount; index++) {
       ByteWriter writer =
-          startRecord(CANDIDATE)
-              .writeVarLong(result.queryIndex())
-              .writeVarLong(result.windowEndMillis())
-              .writeLong(candidateId)
-              .writeSignedVarLong(result.closedAtMillis())
-              .writeByte(ResultPayloadCodec.encodeStatus(result.status()))
-              .writeBytes(sliceBytes(groupStatuses, index, fragmentCount));
+          allowsLateness
+              ? startRecord(REVISABLE_CANDIDATE).writeVarLong(round).writeBoolean(isFinal)
+              : startRecord(CANDIDATE);
+      writer
+          .writeVarLong(result.queryIndex())
+          .writeVarLong(result.windowEndMillis())
+          .writeLong(candidateId)
+          .writeSignedVarLong(result.closedAtMillis())
+          .writeByte(ResultPayloadCodec.encodeStatus(result.status()))
+          .writeBytes(sliceBytes(groupStatuses, index, fragmentCount));
       records.add(
           finishFragment(writer, sliceBytes(payload, index, fragmentCount), index, fragmentCount));
     }
@@ -82,6 +95,11 @@ public final class ResultRecordCodec {
     return writer.toByteArray();
   }
 
+  static byte[] encodeFinalization(List<TimeRanges> finalEnds) {
+    ByteWriter writer = startRecord(FINALIZATION);
+    return writer.writeList(finalEnds, ends -> ends.writeTo(writer)).toByteArray();
+  }
+
   byte[] encodeSnapshotFragment(SnapshotFragment fragment) {
     ByteWriter writer = startRecord(SNAPSHOT).writeVarLong(fragment.baseOffset());
     return finishFragment(writer, fragment.bytes(), fragment.index(), fragment.count());
@@ -98,7 +116,10 @@ public final class ResultRecordCodec {
     reader.checkVersion("result record", FORMAT_VERSION);
     int kind = reader.readByte();
     return switch (kind) {
-      case CANDIDATE -> readCandidate(reader);
+      case CANDIDATE -> readCandidate(reader, 0, true);
+      case REVISABLE_CANDIDATE -> readCandidate(reader, reader.readVarLong(), reader.readBoolean());
+      case FINALIZATION ->
+          new ResultRecord.Finalization(reader.readList(() -> TimeRanges.readFrom(reader)));
       case PROGRESS -> readProgress(reader);
       case SNAPSHOT -> new ResultRecord.Snapshot(reader.readVarLong(), readFragment(reader));
       case BARRIER ->
@@ -108,7 +129,7 @@ public final class ResultRecordCodec {
     };
   }
 
-  private ResultRecord readCandidate(ByteReader reader) {
+  private ResultRecord readCandidate(ByteReader reader, long round, boolean isFinal) {
     int queryIndex = reader.readVarInt();
     if (queryIndex >= MAX_QUERY_COUNT) {
       throw new FormatException(
@@ -116,6 +137,8 @@ public final class ResultRecordCodec {
               .formatted(queryIndex, MAX_QUERY_COUNT));
     }
     return new ResultRecord.Candidate(
+        round,
+        isFinal,
         queryIndex,
         reader.readVarLong(),
         reader.readLong(),

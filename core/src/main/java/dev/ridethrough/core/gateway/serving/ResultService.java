@@ -5,6 +5,7 @@ import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,7 @@ public final class ResultService implements Agent {
   private final FragmentStore fragmentStore;
   private final SortedMap<UUID, JobResults> jobs = new TreeMap<>();
   private final SortedMap<UUID, UnavailablePublisher> publishers = new TreeMap<>();
+  private final SortedMap<UUID, FinalizationPublisher> finalizers = new TreeMap<>();
 
   public ResultService(NodeEnvironment environment) {
     this.environment = environment;
@@ -57,6 +59,7 @@ public final class ResultService implements Agent {
     JobResults job = new JobResults(environment, jobId, plan, fragmentStore);
     jobs.put(jobId, job);
     publishers.put(jobId, new UnavailablePublisher(environment, jobId, job));
+    finalizers.put(jobId, new FinalizationPublisher(environment, jobId, job));
   }
 
   /** Gives an open job its current plan. */
@@ -67,6 +70,7 @@ public final class ResultService implements Agent {
   /** Fails the job's pending reads, and ends its streams. */
   public void closeJob(UUID jobId) {
     publishers.remove(jobId);
+    finalizers.remove(jobId);
     JobResults job = jobs.remove(jobId);
     if (job != null) {
       job.close();
@@ -150,6 +154,14 @@ public final class ResultService implements Agent {
     UnavailablePublisher publisher = publishers.get(jobId);
     if (publisher != null) {
       publisher.publishOverdueWindows(closedWindows);
+    }
+  }
+
+  /** Marks as final the results of {@code finalEnds}, which has the window ends of each query. */
+  public void publishFinalWindows(UUID jobId, List<TimeRanges> finalEnds) {
+    FinalizationPublisher publisher = finalizers.get(jobId);
+    if (publisher != null) {
+      publisher.publishFinalWindows(finalEnds);
     }
   }
 

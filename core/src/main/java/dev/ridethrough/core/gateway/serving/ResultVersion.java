@@ -20,7 +20,27 @@ public record ResultVersion(
     long closedAtMillis,
     long publishedAtMillis,
     List<Long> fragmentOffsets,
-    long byteCount) {
+    long byteCount,
+    Revision revision) {
+  /** Creates a version of a job without allowed lateness. */
+  public ResultVersion(
+      long windowEndMillis,
+      long version,
+      ResultStatus status,
+      long closedAtMillis,
+      long publishedAtMillis,
+      List<Long> fragmentOffsets,
+      long byteCount) {
+    this(
+        windowEndMillis,
+        version,
+        status,
+        closedAtMillis,
+        publishedAtMillis,
+        fragmentOffsets,
+        byteCount,
+        Revision.getFirst(status == ResultStatus.EXACT));
+  }
 
   static ResultVersion readFrom(ByteReader reader) {
     long windowEndMillis = reader.readVarLong();
@@ -35,12 +55,38 @@ public record ResultVersion(
         reader.readVarLong());
   }
 
+  ResultVersion withRevision(Revision newRevision) {
+    return new ResultVersion(
+        windowEndMillis,
+        version,
+        status,
+        closedAtMillis,
+        publishedAtMillis,
+        fragmentOffsets,
+        byteCount,
+        newRevision);
+  }
+
+  /** Returns the same content as a final version that the record at {@code offset} publishes. */
+  ResultVersion createFinalVersion(long offset, long timeMillis) {
+    return new ResultVersion(
+        windowEndMillis,
+        offset,
+        status,
+        closedAtMillis,
+        timeMillis,
+        fragmentOffsets,
+        byteCount,
+        new Revision(revision.round(), revision.number(), true));
+  }
+
   /** Returns the offsets of at most {@code maxCount} fragments, from {@code fromIndex} on. */
   List<Long> selectOffsets(int fromIndex, int maxCount) {
     return fragmentOffsets.subList(
         fromIndex, Math.min(fromIndex + maxCount, fragmentOffsets.size()));
   }
 
+  /** Omits the revision, which only a job with allowed lateness stores. */
   void writeTo(ByteWriter writer) {
     writer
         .writeVarLong(windowEndMillis)

@@ -1,13 +1,19 @@
 package dev.ridethrough.core.state.partition;
 
 import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.operator.Segment;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The rows of one pane in one partition, as a segment for each aggregation. */
+/**
+ * The rows of one pane in one partition, as a segment for each aggregation, and the late rows that
+ * arrived in it.
+ */
 public final class Pane {
   private static final int OVERHEAD_BYTES = 512;
   private static final int BYTES_PER_BLOCK_ID = 32;
@@ -18,6 +24,8 @@ public final class Pane {
   private final boolean omitsLightKeys;
   private final BlockDeduplicator deduplicator = new BlockDeduplicator();
   private long rowCount;
+  private @Nullable LateRows lateRows;
+  private int referenceCount = 1;
 
   /**
    * Creates a pane that already holds {@code rowCount} rows.
@@ -46,6 +54,33 @@ public final class Pane {
     return segments.get(aggregationIndex);
   }
 
+  /** Returns the segments that the pane adds to its slice of {@code window}. */
+  public List<Segment> listSliceSegments(int aggregationIndex, WindowSpec window) {
+    List<Segment> selected = new ArrayList<>(List.of(getSegment(aggregationIndex)));
+    for (LateSegment late : listLateSegments()) {
+      if (late.aggregationIndex() == aggregationIndex && late.arrivedInSlice(window)) {
+        selected.add(late.segment());
+      }
+    }
+    return selected;
+  }
+
+  /** Returns the segments with late rows. It aggregates their buffered rows first. */
+  public List<LateSegment> listLateSegments() {
+    if (lateRows == null) {
+      return List.of();
+    }
+    lateRows.flushRows();
+    return lateRows.listSegments().stream().filter(late -> !late.segment().isEmpty()).toList();
+  }
+
+  /** Takes ownership of the late segments of a checkpoint. */
+  public void restoreLateSegments(PartitionState owner, List<LateSegment> restoredSegments) {
+    if (!restoredSegments.isEmpty()) {
+      openLateRows(owner).addSegments(restoredSegments);
+    }
+  }
+
   public int getLossCount() {
     return lossCount;
   }
@@ -62,6 +97,26 @@ public final class Pane {
     return deduplicator;
   }
 
+  void addLateBlock(Block block, PartitionState owner) {
+    if (deduplicator.admitBlock(block) != null) {
+      rowCount += block.getRowCount(owner.getPartition());
+      openLateRows(owner).addBlock(block);
+    }
+  }
+
+  /** Returns every segment of one aggregation, without aggregating any row. */
+  Stream<Segment> streamSegments(int aggregationIndex) {
+    return Stream.concat(
+        Stream.of(getSegment(aggregationIndex)),
+        streamLateSegments()
+            .filter(late -> late.aggregationIndex() == aggregationIndex)
+            .map(LateSegment::segment));
+  }
+
+  long getBufferedBytes() {
+    return lateRows == null ? 0 : lateRows.getBufferedBytes();
+  }
+
   /** Adds an empty segment for each aggregation that an update has added. */
   void addSegments(List<AggregationState> aggregations) {
     while (segments.size() < aggregations.size()) {
@@ -71,6 +126,7 @@ public final class Pane {
 
   /** {@code aggregatedTimes} has, for each aggregation, the panes that it takes. */
   void addBlock(Block block, int partition, List<TimeRanges> aggregatedTimes) {
+
     Block admitted = deduplicator.admitBlock(block);
     if (admitted != null) {
       rowCount += admitted.getRowCount(partition);
@@ -84,16 +140,40 @@ public final class Pane {
 
   /** Returns false if no segment has buffered rows. */
   boolean flushNextSegment() {
-    return segments.stream().anyMatch(Segment::flushRows);
+    return segments.stream().anyMatch(Segment::flushRows)
+        || (lateRows != null && lateRows.flushRows());
   }
 
   long getRetainedBytes() {
     return OVERHEAD_BYTES
         + (long) BYTES_PER_BLOCK_ID * deduplicator.getIdCount()
-        + segments.stream().mapToLong(Segment::getRetainedBytes).sum();
+        + getBufferedBytes()
+        + streamAllSegments().mapToLong(Segment::getRetainedBytes).sum();
+  }
+
+  /** Makes the pane outlast one more call of {@link #release}. */
+  void retain() {
+    referenceCount++;
   }
 
   void release() {
-    segments.forEach(Segment::release);
+    if (--referenceCount == 0) {
+      streamAllSegments().forEach(Segment::release);
+    }
+  }
+
+  private Stream<Segment> streamAllSegments() {
+    return Stream.concat(segments.stream(), streamLateSegments().map(LateSegment::segment));
+  }
+
+  private Stream<LateSegment> streamLateSegments() {
+    return lateRows == null ? Stream.empty() : lateRows.listSegments().stream();
+  }
+
+  private LateRows openLateRows(PartitionState owner) {
+    if (lateRows == null) {
+      lateRows = new LateRows(owner);
+    }
+    return lateRows;
   }
 }

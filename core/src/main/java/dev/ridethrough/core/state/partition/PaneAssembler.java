@@ -3,6 +3,7 @@ package dev.ridethrough.core.state.partition;
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.BlockSet;
 import dev.ridethrough.core.block.Manifest;
+import dev.ridethrough.core.block.RevisionManifest;
 import dev.ridethrough.core.block.Series;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
@@ -33,6 +34,7 @@ public final class PaneAssembler {
   private long sealedTimeMillis;
   private OptionalLong resumeOffset = OptionalLong.empty();
   private long rowsSinceMemoryCheck;
+  private long revisedPosition;
 
   PaneAssembler(PartitionState owner, TimeRanges selectedPanes) {
     this.owner = owner;
@@ -131,7 +133,11 @@ public final class PaneAssembler {
     if (pane == null) {
       return 0;
     }
-    pane.addBlock(block, owner.getPartition(), owner.listAggregatedTimes());
+    if (block.getSeries().isLate()) {
+      pane.addLateBlock(block, owner);
+    } else {
+      pane.addBlock(block, owner.getPartition(), owner.listAggregatedTimes());
+    }
     rowsSinceMemoryCheck += rowCount;
     if (rowsSinceMemoryCheck >= MEMORY_CHECK_INTERVAL_ROWS) {
       rowsSinceMemoryCheck = 0;
@@ -145,10 +151,13 @@ public final class PaneAssembler {
    * complete. An applied block that it does not list shows that the ledger has lost a commit.
    */
   public TimeRanges findIncompletePanes(Manifest manifest) {
-    return manifest
-        .blocks()
-        .findPanesMissingFrom(appliedBlocks)
-        .addRanges(appliedBlocks.findPanesMissingFrom(manifest.blocks()))
+    return owner
+        .getPaneLayout()
+        .alignRanges(
+            manifest
+                .blocks()
+                .findPanesMissingFrom(appliedBlocks)
+                .addRanges(appliedBlocks.findPanesMissingFrom(manifest.blocks())))
         .addRanges(TimeRanges.of(sealedTimeMillis, manifest.startMillis()))
         .intersectRanges(selectOpenPanes(manifest));
   }
@@ -182,6 +191,31 @@ public final class PaneAssembler {
     sealed.clear();
     owner.addLostPanes(incompletePanes);
     owner.addSealedPanes(this, manifest.seal(), completePanes, panes);
+  }
+
+  /**
+   * Returns whether {@code manifest} lists late blocks of the next pane that no revision has yet.
+   */
+  public boolean needsRevisionManifest(RevisionManifest manifest) {
+    return manifest.position() > revisedPosition
+        && manifest.paneStartMillis() == getNextPaneMillis();
+  }
+
+  /**
+   * Passes on the late rows of a needed manifest, or returns false if it lacks one of its blocks.
+   */
+  public boolean applyRevisionManifest(RevisionManifest manifest) {
+    if (manifest.blocks().findPanesMissingFrom(appliedBlocks).hasAny()) {
+      return false;
+    }
+    revisedPosition = manifest.position();
+    Pane pane = openPanes.get(manifest.paneStartMillis());
+    owner
+        .getRevisions()
+        .addLateRows(
+            TimeRanges.of(manifest.paneStartMillis(), revisedPosition),
+            pane == null ? List.of() : pane.listLateSegments());
+    return true;
   }
 
   /** Discards the open panes. The assembler must not be fed again. */

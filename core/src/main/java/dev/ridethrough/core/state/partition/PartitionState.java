@@ -35,6 +35,7 @@ public final class PartitionState {
   private final List<PaneAssembler> assemblers = new ArrayList<>();
   private final NavigableMap<Long, Long> closedAtBySealTime = new TreeMap<>();
   private final InputRate inputRate = new InputRate();
+  private final PartitionRevisions revisions;
   private JobPlan plan;
   private PaneLayout paneLayout;
 
@@ -42,6 +43,7 @@ public final class PartitionState {
   private List<TimeRanges> aggregatedTimes;
 
   private boolean keepsLastPane;
+
   private PaneAssembler live;
   private TimeRanges lostPanes = TimeRanges.EMPTY;
   private @Nullable Pane lastSealedPane;
@@ -81,8 +83,10 @@ public final class PartitionState {
       List<AggregationState> aggregations) {
     this.partition = partition;
     this.output = output;
+    revisions = new PartitionRevisions(output);
     this.aggregations = new ArrayList<>(aggregations);
     loadPlan(plan, operatorPlans);
+
     compactedTimeMillis = liveStartMillis;
     this.liveStartMillis = liveStartMillis;
     live = openAssembler(TimeRanges.of(liveStartMillis, Long.MAX_VALUE));
@@ -131,6 +135,10 @@ public final class PartitionState {
     return live;
   }
 
+  public PartitionRevisions getRevisions() {
+    return revisions;
+  }
+
   public InputRate getInputRate() {
     return inputRate;
   }
@@ -167,7 +175,12 @@ public final class PartitionState {
    * lost.
    */
   public TimeRanges findUnreadPanes() {
-    return findNeededPanes().subtractRanges(lostPanes);
+    return findUnfinishedPanes().subtractRanges(lostPanes);
+  }
+
+  /** Returns the panes behind the live assembler that revisions lack, and that are not lost. */
+  public TimeRanges findUnreadRevisionPanes() {
+    return findRevisionPanes().subtractRanges(lostPanes);
   }
 
   /** Returns the needed panes of which a scan has found a record on no replica. */
@@ -178,6 +191,16 @@ public final class PartitionState {
 
   /** Returns the panes behind the live assembler that exact partials still depend on. */
   public TimeRanges findNeededPanes() {
+    return findUnfinishedPanes().addRanges(findRevisionPanes());
+  }
+
+  private TimeRanges findRevisionPanes() {
+    return paneLayout
+        .alignRanges(revisions.findUnreadTimes())
+        .intersectRanges(TimeRanges.of(0, live.getSealedTimeMillis()));
+  }
+
+  private TimeRanges findUnfinishedPanes() {
     return collectPanes(operator -> operator.findUnreadPanes(live.getSealedTimeMillis()));
   }
 
@@ -213,7 +236,7 @@ public final class PartitionState {
   }
 
   public long getRetainedBytes() {
-    long byteCount = 0;
+    long byteCount = streamPanes().mapToLong(Pane::getBufferedBytes).sum();
     for (int index = 0; index < aggregations.size(); index++) {
       byteCount += aggregations.get(index).getRetainedBytes();
       byteCount += streamSegments(index).mapToLong(Segment::getRetainedBytes).sum();
@@ -247,6 +270,7 @@ public final class PartitionState {
     closedAtBySealTime.putIfAbsent(seal.timeMillis(), seal.closedAtMillis());
     latestSealMillis = Math.max(latestSealMillis, seal.timeMillis());
     operators.forEach(operator -> operator.addPanes(range, panes));
+    revisions.addSealedPanes(seal, range, panes);
     if (source == live) {
       for (Pane pane : panes) {
         long paneMillis = paneLayout.getPaneMillis(pane.getStartMillis());
@@ -319,7 +343,7 @@ public final class PartitionState {
     for (int index = 0; index < aggregations.size(); index++) {
       List<Segment> segments = new ArrayList<>(streamSegments(index).toList());
       for (Pane pane : sealedPanes) {
-        segments.add(pane.getSegment(index));
+        pane.streamSegments(index).forEach(segments::add);
       }
       if (aggregations.get(index).compactKeys(segments)) {
         dictionaryVersion++;
@@ -339,6 +363,9 @@ public final class PartitionState {
       } else {
         AggregationState aggregation = aggregations.get(operator.aggregationIndex());
         operators.add(new WindowOperator(operator, aggregation, partition, paneLayout));
+        if (plan.source().allowsLateness()) {
+          revisions.addOperator(new RevisionOperator(operators.getLast(), aggregation, partition));
+        }
       }
     }
     keepsLastPane =
@@ -346,17 +373,21 @@ public final class PartitionState {
   }
 
   private Stream<Pane> streamPanes() {
-    return Stream.concat(
-        assemblers.stream().flatMap(assembler -> assembler.listOpenPanes().stream()),
-        Stream.ofNullable(lastSealedPane));
+    return Stream.of(
+            assemblers.stream().flatMap(assembler -> assembler.listOpenPanes().stream()),
+            Stream.ofNullable(lastSealedPane),
+            revisions.streamQueuedPanes())
+        .flatMap(Function.identity());
   }
 
   private Stream<Segment> streamSegments(int aggregationIndex) {
-    return Stream.concat(
-        streamPanes().map(pane -> pane.getSegment(aggregationIndex)),
-        operators.stream()
-            .filter(operator -> operator.getPlan().aggregationIndex() == aggregationIndex)
-            .flatMap(WindowOperator::streamSegments));
+    return Stream.of(
+            streamPanes().flatMap(pane -> pane.streamSegments(aggregationIndex)),
+            operators.stream()
+                .filter(operator -> operator.getPlan().aggregationIndex() == aggregationIndex)
+                .flatMap(WindowOperator::streamSegments),
+            revisions.streamSegments(aggregationIndex))
+        .flatMap(Function.identity());
   }
 
   private TimeRanges collectPanes(Function<WindowOperator, TimeRanges> selector) {

@@ -90,6 +90,40 @@ final class SliceTree {
     return Optional.of(cachedPartials.partials());
   }
 
+  /**
+   * As {@link #encodePartials(long, StepBudget)}, with the late rows before {@code position}. The
+   * list is empty for a window without rows.
+   */
+  Optional<List<byte[]>> encodePartials(
+      long endMillis, LateSlices lateSlices, long position, StepBudget budget) {
+    List<Segment> lateSegments = new ArrayList<>();
+    if (!lateSlices.collectSegments(endMillis, position, budget, lateSegments)) {
+      return Optional.empty();
+    }
+    if (lateSegments.isEmpty()) {
+      return hasSlices(endMillis) ? encodePartials(endMillis, budget) : Optional.of(List.of());
+    }
+    List<Segment> segments = new ArrayList<>();
+    if (!collectSegments(endMillis, budget, segments)) {
+      return Optional.empty();
+    }
+    segments.addAll(lateSegments);
+    budget.chargeSegments(segments);
+    return Optional.of(aggregation.encodePartials(plan.reductions(), segments));
+  }
+
+  /**
+   * Adds a window's segments to {@code output}, or returns false if {@code budget} did not suffice.
+   */
+  boolean collectSegments(long endMillis, StepBudget budget, List<Segment> output) {
+    return collectSegments(
+        new TimeRange(window.getStart(endMillis), endMillis), topSliceCount, budget, output);
+  }
+
+  private boolean hasSlices(long endMillis) {
+    return !slicesByStart.subMap(window.getStart(endMillis), endMillis).isEmpty();
+  }
+
   Stream<Segment> streamSegments() {
     return Stream.concat(
         slicesByStart.values().stream().flatMap(slice -> slice.listAllSegments().stream()),

@@ -32,6 +32,7 @@ public final class WindowOperator {
   private final int partition;
 
   private final SliceTree tree;
+  private final LateSlices lateSlices;
 
   /** Partials of exact one-pane windows, which need no slice, until their emission. */
   private final NavigableMap<Long, List<byte[]>> readyPartials = new TreeMap<>();
@@ -44,6 +45,9 @@ public final class WindowOperator {
 
   /** The exact panes, and those that were restored from a lossy backup. */
   private TimeRanges knownPanes = TimeRanges.EMPTY;
+
+  /** The panes in which late rows arrived for another slice of an open window, which hops. */
+  private TimeRanges lateArrivalPanes = TimeRanges.EMPTY;
 
   private TimeRanges approximatedEnds = TimeRanges.EMPTY;
 
@@ -59,6 +63,7 @@ public final class WindowOperator {
     window = plan.window();
 
     tree = new SliceTree(plan, aggregation);
+    lateSlices = new LateSlices(plan, aggregation);
   }
 
   public OperatorPlan getPlan() {
@@ -93,10 +98,14 @@ public final class WindowOperator {
   /** Returns the panes that backups can cover for the windows that end after {@code timeMillis}. */
   public TimeRanges findBackupPanes(long timeMillis) {
     NavigableMap<Long, Slice> slices = tree.getSlices();
-    return slices.isEmpty()
-        ? TimeRanges.EMPTY
-        : findNeededPanes(window.getFirstEnd(timeMillis), window.getFirstEnd(slices.lastKey()))
+    if (slices.isEmpty()) {
+      return TimeRanges.EMPTY;
+    }
+    TimeRanges panes =
+        findNeededPanes(window.getFirstEnd(timeMillis), window.getFirstEnd(slices.lastKey()))
             .intersectRanges(knownPanes);
+    // A slice's backup lacks the late rows that arrived in it for other slices.
+    return panes.intersectRanges(lateArrivalPanes).hasAny() ? TimeRanges.EMPTY : panes;
   }
 
   /**
@@ -115,6 +124,7 @@ public final class WindowOperator {
   public Optional<SliceContent> findSlice(long timeMillis, long lastEndMillis) {
     return Optional.of(window.getFirstPaneStart(lastEndMillis))
         .filter(tree.getSlices()::containsKey)
+        .filter(_ -> !lateArrivalPanes.hasAny() || findBackupPanes(timeMillis).hasAny())
         .map(startMillis -> describeSlice(startMillis, findBackupPanes(timeMillis)));
   }
 
@@ -134,6 +144,9 @@ public final class WindowOperator {
 
   /** Adds the sealed panes {@code range}, of which {@code panes} are those with rows. */
   void addPanes(TimeRanges range, List<Pane> panes) {
+    if (window.getSliceCount() > 1) {
+      addLateRows(range, panes);
+    }
     TimeRanges newPanes = range.subtractRanges(exactPanes);
     for (Pane pane : panes) {
       long startMillis = pane.getStartMillis();
@@ -141,16 +154,20 @@ public final class WindowOperator {
       if (!newPanes.containsTime(startMillis)) {
         continue;
       }
+      List<Segment> segments = pane.listSliceSegments(plan.aggregationIndex(), window);
       if (segment.isExact()) {
-        addExactPane(startMillis, segment);
+        segments.forEach(each -> addExactPane(startMillis, each));
         continue;
       }
       TimeRanges lossyPane = TimeRanges.of(startMillis, paneLayout.getPaneEnd(startMillis));
       newPanes = newPanes.subtractRanges(lossyPane);
       // A longer window may rank the omitted keys, so it leaves the pane missing until replay.
       if (!pane.omitsLightKeys() || paneLayout.isOnePane(window, startMillis)) {
-        restoreSlice(
-            window.getLastEnd(startMillis), lossyPane, segment.retain(), pane.getLossCount());
+        Segment restored = segments.size() == 1 ? segment.retain() : aggregation.createSegment();
+        if (segments.size() > 1) {
+          segments.forEach(restored::addSegment);
+        }
+        restoreSlice(window.getLastEnd(startMillis), lossyPane, restored, pane.getLossCount());
       }
     }
     exactPanes = exactPanes.addRanges(newPanes);
@@ -171,11 +188,11 @@ public final class WindowOperator {
       LongUnaryOperator closedAtByEnd,
       Consumer<PartialBatch> output) {
     TimeRanges dueEnds = findDueEnds().intersectRanges(ends);
-    if (!dueEnds.hasAny() || getFirstEnd(dueEnds) > maxEndMillis) {
+    if (!dueEnds.hasAny() || WindowEnds.getFirstEnd(window, dueEnds) > maxEndMillis) {
       return false;
     }
     TimeRanges exactEnds = WindowEnds.findCoveredEnds(window, exactPanes);
-    boolean exact = exactEnds.containsTime(getFirstEnd(dueEnds));
+    boolean exact = exactEnds.containsTime(WindowEnds.getFirstEnd(window, dueEnds));
     dueEnds = exact ? dueEnds.intersectRanges(exactEnds) : dueEnds.subtractRanges(exactEnds);
     PartialBatch batch = buildBatch(dueEnds.ranges().getFirst(), exact, closedAtByEnd);
     if (batch.ends().hasAny()) {
@@ -202,6 +219,10 @@ public final class WindowOperator {
     doneEnds = doneEnds.addRanges(ends);
     approximatedEnds = approximatedEnds.subtractRanges(ends);
     WindowEnds.removeWindows(readyPartials, ends);
+    if (lateArrivalPanes.hasAny()) {
+      lateArrivalPanes =
+          lateArrivalPanes.subtractRanges(TimeRanges.of(0, window.getStart(getFirstPendingEnd())));
+    }
     if (!tree.getSlices().isEmpty()) {
       long endMillis = window.getFirstEnd(tree.getSlices().lastKey());
       TimeRanges.of(0, endMillis)
@@ -217,7 +238,36 @@ public final class WindowOperator {
   }
 
   public Stream<Segment> streamSegments() {
-    return tree.streamSegments();
+    return Stream.concat(tree.streamSegments(), lateSlices.streamSegments());
+  }
+
+  PaneLayout getPaneLayout() {
+    return paneLayout;
+  }
+
+  LateSlices getLateSlices() {
+    return lateSlices;
+  }
+
+  /**
+   * Every window that counts such rows at its close contains their arrival pane, and so a slice.
+   */
+  private void addLateRows(TimeRanges range, List<Pane> panes) {
+    List<LateSegment> segments =
+        panes.stream().flatMap(pane -> pane.listLateSegments().stream()).toList();
+    lateSlices.addRows(range, segments);
+    for (LateSegment late : segments) {
+      long position = late.position();
+      if (late.aggregationIndex() == plan.aggregationIndex()
+          && !late.arrivedInSlice(window)
+          && position < window.getLastEnd(late.paneStartMillis())
+          && isNeeded(position)) {
+        tree.openSlice(window.getSliceStart(position));
+        lateArrivalPanes =
+            lateArrivalPanes.addRanges(
+                TimeRanges.of(paneLayout.getPaneStart(position), paneLayout.getPaneEnd(position)));
+      }
+    }
   }
 
   private void addExactPane(long paneStartMillis, Segment segment) {
@@ -243,7 +293,7 @@ public final class WindowOperator {
       Optional<List<byte[]>> reductions =
           readyPartials.containsKey(endMillis)
               ? Optional.of(readyPartials.get(endMillis))
-              : tree.encodePartials(endMillis, budget);
+              : encodePartials(endMillis, budget);
       if (reductions.isEmpty()) {
         break;
       }
@@ -258,6 +308,13 @@ public final class WindowOperator {
             : Math.min(ends.endMillis(), window.getPreviousEnd(endMillis) + 1);
     return new PartialBatch(
         plan.index(), partition, TimeRanges.of(ends.startMillis(), limitMillis), exact, partials);
+  }
+
+  /** Only a hopping window is still open when late rows arrive for a slice that has ended. */
+  private Optional<List<byte[]>> encodePartials(long endMillis, StepBudget budget) {
+    return window.getSliceCount() > 1
+        ? tree.encodePartials(endMillis, lateSlices, endMillis, budget)
+        : tree.encodePartials(endMillis, budget);
   }
 
   /** Returns the first window with rows from {@code endMillis} on, or Long.MAX_VALUE. */
@@ -298,9 +355,5 @@ public final class WindowOperator {
             .addRanges(backupPanes.intersectRanges(TimeRanges.of(gapStartMillis, startMillis)));
     return new SliceContent(
         window.getLastEnd(startMillis), panes, slice.listValueSegments(), slice.getLossCount());
-  }
-
-  private long getFirstEnd(TimeRanges ends) {
-    return window.getFirstEnd(ends.ranges().getFirst().startMillis() - 1);
   }
 }

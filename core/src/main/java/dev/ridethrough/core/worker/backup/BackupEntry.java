@@ -66,7 +66,8 @@ sealed interface BackupEntry {
       int knownIdCount,
       List<Long> blockIds,
       Map<Long, Long> admittedLimits,
-      List<byte[]> segments) {}
+      List<byte[]> segments,
+      List<LateBackup> lateSegments) {}
 
   static BackupEntry readFrom(ByteReader reader) {
     int kind = reader.readByte();
@@ -157,7 +158,8 @@ sealed interface BackupEntry {
         reader.readVarInt(),
         new LongArrayList(reader.readList(reader::readLong)),
         readLimits(reader),
-        reader.readList(reader::readBytes));
+        reader.readList(reader::readBytes),
+        reader.readList(() -> LateBackup.readFrom(reader)));
   }
 
   private static Map<Long, Long> readLimits(ByteReader reader) {
@@ -177,5 +179,6 @@ sealed interface BackupEntry {
         pane.admittedLimits().entrySet(),
         limit -> writer.writeLong(limit.getKey()).writeLong(limit.getValue()));
     writer.writeList(pane.segments(), writer::writeBytes);
+    writer.writeList(pane.lateSegments(), late -> late.writeTo(writer));
   }
 }

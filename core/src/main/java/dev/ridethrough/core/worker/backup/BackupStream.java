@@ -154,7 +154,7 @@ final class BackupStream {
       if (completeness.equals(Completeness.EXACT)
           && lastPane.equals(panes.subtractRanges(held.panes()))) {
         panes = lastPane;
-        segments = List.of(pane.getSegment(operator.aggregationIndex()));
+        segments = pane.listSliceSegments(operator.aggregationIndex(), operator.window());
         incrementCount = held.incrementCount() + 1;
       }
     }
@@ -205,7 +205,8 @@ final class BackupStream {
               knownIdCount,
               deduplicator.listIds(knownIdCount),
               deduplicator.getAdmittedLimits(),
-              backups));
+              backups,
+              LateBackup.encodeSegments(state, pane)));
       held.setRowCount(pane.getRowCount());
       openPanes.put(pane, held);
     }

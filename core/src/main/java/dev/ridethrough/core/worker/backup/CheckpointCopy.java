@@ -63,9 +63,7 @@ final class CheckpointCopy {
         live.restoreCheckpoint(
             checkpoint.blocks(),
             checkpoint.resumeOffset(),
-            checkpoint.panes().stream()
-                .map(pane -> snapshot.decodePane(state.listAggregations(), pane))
-                .toList());
+            checkpoint.panes().stream().map(pane -> snapshot.decodePane(state, pane)).toList());
   }
 
   long getSealedTimeMillis() {
@@ -79,7 +77,13 @@ final class CheckpointCopy {
   }
 
   long getRetainedBytes() {
-    long byteCount = 0;
+    long byteCount =
+        latest == null
+            ? 0
+            : latest.panes().stream()
+                .flatMap(pane -> pane.lateSegments().stream())
+                .mapToLong(late -> late.segment().length)
+                .sum();
     for (PaneCopy pane : panesByStart.values()) {
       byteCount += (long) Long.BYTES * pane.blockIds().size();
       for (List<byte[]> backups : pane.backups()) {
@@ -101,7 +105,8 @@ final class CheckpointCopy {
     return Objects.requireNonNull(panesByStart.get(entry.startMillis()));
   }
 
-  private Pane decodePane(List<AggregationState> aggregations, BackupEntry.OpenPane entry) {
+  private Pane decodePane(PartitionState state, BackupEntry.OpenPane entry) {
+    List<AggregationState> aggregations = state.listAggregations();
     PaneCopy copy = getPaneCopy(entry);
     List<Segment> segments = new ArrayList<>();
     for (int index = 0; index < copy.backups().size(); index++) {
@@ -114,6 +119,8 @@ final class CheckpointCopy {
             entry.rowCount(),
             entry.lossCount(),
             entry.omitsLightKeys());
+    pane.restoreLateSegments(
+        state, entry.lateSegments().stream().map(late -> late.decodeSegment(state)).toList());
     pane.getDeduplicator().restoreState(copy.blockIds(), entry.admittedLimits());
     return pane;
   }

@@ -20,7 +20,15 @@ public enum BufferLimit {
   /** Beyond it, replay and backfills read only the input of the oldest window. */
   BACKLOG_PARTIALS(0.18),
   /** Beyond it, a live job too reads only the input of the oldest window. */
-  LIVE_PARTIALS(0.4);
+  LIVE_PARTIALS(0.4),
+
+  /** Beyond it, only the oldest window of each operator is revised. */
+  REVISION_PARTIALS(0.08),
+
+  /**
+   * Beyond it, cached slices are evicted. They count as partitions, so they take up to half of all.
+   */
+  REVISION_CACHE(1);
 
   final double share;
 

@@ -25,6 +25,11 @@ final class BatchCombiner {
     List<WindowPartial> partials = new ArrayList<>();
     merger.emitBatches(0, merged -> partials.addAll(merged.encodePartials()));
     return new PartialBatch(
-        operator.index(), inputIndexes, batches.getFirst().ends(), true, partials);
+        operator.index(),
+        inputIndexes,
+        batches.getFirst().ends(),
+        true,
+        partials,
+        batches.getFirst().round());
   }
 }

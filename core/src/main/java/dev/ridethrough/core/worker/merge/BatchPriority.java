@@ -1,6 +1,8 @@
 package dev.ridethrough.core.worker.merge;
 
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.plan.WindowEnds;
+import java.util.List;
 
 /**
  * The flow control class of a batch, which senders and mergers both derive from the control topic.
@@ -8,8 +10,8 @@ import dev.ridethrough.core.control.JobState;
  */
 enum BatchPriority {
   /**
-   * It answers its operator's oldest unfinished window. No limit applies, so that window always
-   * finishes, and its memory is then released throughout the tree.
+   * It answers its operator's oldest unfinished window, or its oldest revision. No limit applies,
+   * so that window always finishes, and its memory is then released throughout the tree.
    */
   OLDEST,
 
@@ -22,6 +24,16 @@ enum BatchPriority {
 
   static BatchPriority classifyBatch(PartialBatch batch, JobState job, FinishedWindows finished) {
     OperatorPlan operator = finished.operators().get(batch.operatorIndex());
+    if (batch.round() > 0) {
+      List<OperatorRevisions.Task> tasks = OperatorRevisions.listTasks(job, operator);
+      boolean isOldest =
+          !tasks.isEmpty()
+              && tasks.getFirst().round() == batch.round()
+              && batch
+                  .ends()
+                  .containsTime(WindowEnds.getFirstEnd(operator.window(), tasks.getFirst().ends()));
+      return isOldest ? OLDEST : BACKLOG;
+    }
     if (batch.ends().containsTime(finished.findFirstUnfinishedEnd(operator))) {
       return OLDEST;
     }
@@ -34,6 +46,8 @@ enum BatchPriority {
   static boolean isCurrent(PartialBatch batch, JobState job, FinishedWindows finished) {
     OperatorPlan operator = finished.operators().get(batch.operatorIndex());
     long nextEndMillis = operator.window().getFirstEnd(batch.getLastEndMillis());
-    return job.isLive() && nextEndMillis >= job.getClosedTimeMillis() - CURRENT_PERIOD_MILLIS;
+    return batch.round() == 0
+        && job.isLive()
+        && nextEndMillis >= job.getClosedTimeMillis() - CURRENT_PERIOD_MILLIS;
   }
 }

@@ -1,6 +1,7 @@
 package dev.ridethrough.core.worker.merge;
 
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.RevisionRound;
 import dev.ridethrough.core.plan.QueryLifetime;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.time.TimeRanges;
@@ -46,6 +47,22 @@ public record FinishedWindows(
 
   public TimeRanges getEnds(int operatorIndex) {
     return endsByOperator.get(operatorIndex);
+  }
+
+  /**
+   * Returns whether no merger needs {@code batch} any more. Its sender has seen its round start.
+   */
+  boolean containsBatch(JobState job, PartialBatch batch) {
+    if (batch.round() == 0) {
+      return getEnds(batch.operatorIndex()).containsAll(batch.ends());
+    }
+    RevisionRound round = job.getRevisions().findRound(batch.round());
+    return round == null
+        || !operators
+            .get(batch.operatorIndex())
+            .findPendingEnds(round)
+            .intersectRanges(batch.ends())
+            .hasAny();
   }
 
   /** Returns the earliest end of any unfinished window without a lost pane. */

@@ -6,10 +6,12 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.MergeTree;
 import dev.ridethrough.core.control.MergerId;
 import dev.ridethrough.core.control.PeerMonitor;
+import dev.ridethrough.core.control.RevisionRound;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.state.operator.ScaleHints;
+import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.memory.BufferLimit;
 import dev.ridethrough.core.worker.memory.JobMemory;
 import java.util.ArrayDeque;
@@ -19,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,18 +33,23 @@ public final class MergeService {
   /** The memory that merging a batch may allocate, as a multiple of its encoded size. */
   static final long BATCH_EXPANSION_FACTOR = 8;
 
+  /** Each revision round has its own mergers, so that no merge mixes two revisions of a window. */
+  private record MergerKey(MergerId id, long round) {}
+
   private final class Merger {
+    final long round;
     final List<OperatorMerger> operatorMergers = new ArrayList<>();
     final @Nullable ResultPublisher publisher;
     long highestEpoch = Long.MIN_VALUE;
 
     final MergerId id;
 
-    Merger(MergerId id) {
-      this.id = id;
+    Merger(MergerKey key) {
+      id = key.id;
+      round = key.round;
       publisher =
           id.equals(tree.getRoot())
-              ? new ResultPublisher(environment, controlClient, memory, job.getId(), plan)
+              ? new ResultPublisher(environment, controlClient, memory, job, plan, round)
               : null;
       applyPlan();
       dropFinishedWindows();
@@ -63,13 +71,16 @@ public final class MergeService {
     }
 
     void dropFinishedWindows() {
+      RevisionRound revision = job.getRevisions().findRound(round);
+      IntFunction<TimeRanges> finishedEnds =
+          revision == null ? job::getFinishedEnds : revision::computeFinishedEnds;
       for (OperatorPlan operator : operators) {
         operatorMergers
             .get(operator.index())
-            .dropFinishedWindows(finished.getEnds(operator.index()));
+            .dropFinishedWindows(operator.intersectEnds(finishedEnds));
       }
       if (publisher != null) {
-        publisher.dropFinishedWindows(job);
+        publisher.dropFinishedWindows(finishedEnds);
       }
     }
   }
@@ -85,7 +96,7 @@ public final class MergeService {
   private final PartialOutbox outbox;
   private final HintChannel hintChannel;
 
-  private final Map<MergerId, Merger> mergers = new LinkedHashMap<>();
+  private final Map<MergerKey, Merger> mergers = new LinkedHashMap<>();
   private final Deque<QueuedDelivery> deliveries = new ArrayDeque<>();
   private long queuedBytes;
   private JobState job;
@@ -123,6 +134,11 @@ public final class MergeService {
     return outbox.getRetainedBytes();
   }
 
+  /** Returns the part of the retained bytes that belongs to revisions. */
+  public long getRevisionBytes() {
+    return outbox.getRevisionBytes();
+  }
+
   /** Returns the memory of the windows that this worker's mergers have not passed on. */
   public long getPendingBytes() {
     return mergers.values().stream().mapToLong(Merger::getRetainedBytes).sum();
@@ -157,9 +173,10 @@ public final class MergeService {
         .entrySet()
         .removeIf(
             entry -> {
-              Assignment assignment = job.getMergerAssignment(entry.getKey());
+              Assignment assignment = job.getMergerAssignment(entry.getKey().id);
               return assignment.epoch() > entry.getValue().highestEpoch && !isLocal(assignment);
             });
+    mergers.keySet().removeIf(key -> !isUnfinished(key.round));
     mergers.values().forEach(Merger::dropFinishedWindows);
   }
 
@@ -171,9 +188,10 @@ public final class MergeService {
       case MergeMessage.Hints hints -> hintChannel.handleHints(job, hints);
       case MergeMessage.Relayed relayed -> handleMessage(returnRoute, relayed.content());
       case MergeMessage.AppendResponse response -> {
-        Merger root = mergers.get(tree.getRoot());
-        if (root != null && root.publisher != null) {
-          root.publisher.handleAppendResponse(returnRoute.peerAddress(), response);
+        for (Merger merger : mergers.values()) {
+          if (merger.publisher != null) {
+            merger.publisher.handleAppendResponse(returnRoute.peerAddress(), response);
+          }
         }
       }
       // MergeRelay serves these, also on a node that does not run the job.
@@ -193,8 +211,8 @@ public final class MergeService {
         deliveries.isEmpty()
             ? 0
             : StepDeadline.startStep(environment.clock()).repeatAction(this::mergeNextDelivery);
-    for (Map.Entry<MergerId, Merger> entry : mergers.entrySet()) {
-      workCount += advanceMerger(entry.getKey(), entry.getValue());
+    for (Map.Entry<MergerKey, Merger> entry : mergers.entrySet()) {
+      workCount += advanceMerger(entry.getKey().id, entry.getValue());
     }
 
     return workCount + outbox.sendDueBatches(job, finished, holdsBacklog);
@@ -225,7 +243,13 @@ public final class MergeService {
     if (assignment.epoch() > delivery.epoch() && !isLocal(assignment)) {
       return;
     }
-    Merger merger = mergers.computeIfAbsent(delivery.target(), Merger::new);
+    long round = delivery.batch().round();
+    if (!isUnfinished(round)) {
+      // The sender repeats the batch of a round whose start this worker has not read yet.
+      acknowledgeDelivery(queued, round <= job.getRevisions().getRoundCount());
+      return;
+    }
+    Merger merger = mergers.computeIfAbsent(new MergerKey(delivery.target(), round), Merger::new);
     merger.highestEpoch = Math.max(merger.highestEpoch, delivery.epoch());
     OperatorMerger operatorMerger = merger.operatorMergers.get(delivery.batch().operatorIndex());
     compactWindowsIfNeeded();
@@ -236,6 +260,15 @@ public final class MergeService {
     if (accepted) {
       operatorMerger.addBatch(delivery.batch());
     }
+    acknowledgeDelivery(queued, accepted);
+  }
+
+  private boolean isUnfinished(long round) {
+    return round == 0 || job.getRevisions().findRound(round) != null;
+  }
+
+  private void acknowledgeDelivery(QueuedDelivery queued, boolean accepted) {
+    MergeMessage.Delivery delivery = queued.delivery();
     MergeMessage acknowledgement =
         new MergeMessage.Acknowledgement(
             job.getId(), delivery.sequence(), delivery.epoch(), accepted, incarnation);
@@ -295,13 +328,20 @@ public final class MergeService {
   private void forwardBatch(MergerId id, Merger merger, OperatorPlan operator, MergedBatch batch) {
     if (merger.publisher != null) {
       merger.publisher.addBatch(operator, batch);
-      hintChannel.publishHints(job, operator, batch);
+      if (merger.round == 0) {
+        hintChannel.publishHints(job, operator, batch);
+      }
       return;
     }
     outbox.addBatch(
         Objects.requireNonNull(tree.getParent(id)),
         new PartialBatch(
-            operator.index(), id.index(), batch.ends(), batch.exact(), batch.encodePartials()));
+            operator.index(),
+            List.of(id.index()),
+            batch.ends(),
+            batch.exact(),
+            batch.encodePartials(),
+            merger.round));
   }
 
   private boolean isLocal(Assignment assignment) {

@@ -1,6 +1,7 @@
 package dev.ridethrough.core.worker.merge;
 
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.RevisionRound;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.QueryPlan;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 
 /**
  * One aggregation over one window specification: the unit that has its own backup policy and its
@@ -82,10 +84,22 @@ public record OperatorPlan(
         allAllowError ? budget : ErrorBudget.ZERO);
   }
 
+  /** Returns the window ends that {@code round} still needs for any of this operator's queries. */
+  TimeRanges findPendingEnds(RevisionRound round) {
+    return queryIndexes.stream()
+        .map(round::getPendingEnds)
+        .reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
+  }
+
   /** Returns the window ends that have a durable exact result in all of this operator's queries. */
   public TimeRanges getFinishedEnds(JobState job) {
+    return intersectEnds(job::getFinishedEnds);
+  }
+
+  /** Returns the window ends that {@code endsByQuery} has for all of this operator's queries. */
+  TimeRanges intersectEnds(IntFunction<TimeRanges> endsByQuery) {
     return queryIndexes.stream()
-        .map(job::getFinishedEnds)
+        .map(endsByQuery::apply)
         .reduce(TimeRanges::intersectRanges)
         .orElseThrow();
   }

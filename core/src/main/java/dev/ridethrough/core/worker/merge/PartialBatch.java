@@ -11,20 +11,22 @@ import java.util.List;
  * @param inputIndexes partitions, or a merger one level down; only an exact batch has several
  * @param ends the windows that this batch answers; one without a partial has no rows
  * @param exact whether every partial is exact
+ * @param round the revision round, or 0 for the windows' results at their close
  */
 public record PartialBatch(
     int operatorIndex,
     List<Integer> inputIndexes,
     TimeRanges ends,
     boolean exact,
-    List<WindowPartial> partials) {
+    List<WindowPartial> partials,
+    long round) {
   public PartialBatch(
       int operatorIndex,
       int inputIndex,
       TimeRanges ends,
       boolean exact,
       List<WindowPartial> partials) {
-    this(operatorIndex, List.of(inputIndex), ends, exact, partials);
+    this(operatorIndex, List.of(inputIndex), ends, exact, partials, 0);
   }
 
   static PartialBatch readFrom(ByteReader reader) {
@@ -38,7 +40,8 @@ public record PartialBatch(
                 new WindowPartial(
                     reader.readVarLong(),
                     reader.readVarLong(),
-                    reader.readList(reader::readBytes))));
+                    reader.readList(reader::readBytes))),
+        reader.readVarLong());
   }
 
   void writeTo(ByteWriter writer) {
@@ -54,6 +57,7 @@ public record PartialBatch(
                 .writeVarLong(partial.endMillis())
                 .writeVarLong(partial.closedAtMillis())
                 .writeList(partial.reductions(), writer::writeBytes));
+    writer.writeVarLong(round);
   }
 
   public int getFirstInput() {

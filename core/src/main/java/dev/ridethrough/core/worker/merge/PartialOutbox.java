@@ -93,7 +93,7 @@ final class PartialOutbox {
   private record Combination(List<Entry> members, PartialBatch batch) {}
 
   /** Exact batches with equal keys can be combined. */
-  private record CombinationKey(MergerId target, int operatorIndex, TimeRanges ends) {}
+  private record CombinationKey(MergerId target, int operatorIndex, TimeRanges ends, long round) {}
 
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
@@ -105,6 +105,7 @@ final class PartialOutbox {
   private long nextSequence;
   private long retainedBytes;
   private long mergedBytes;
+  private long revisionBytes;
   private long nextScanMillis = Long.MIN_VALUE;
   private long nextHedgeScanMillis = Long.MIN_VALUE;
   private boolean lingering;
@@ -130,6 +131,11 @@ final class PartialOutbox {
   /** Returns the part of the retained bytes that this worker's mergers have added. */
   long getMergedBytes() {
     return mergedBytes;
+  }
+
+  /** Returns the part of the retained bytes that belongs to revisions. */
+  long getRevisionBytes() {
+    return revisionBytes;
   }
 
   void addBatch(MergerId target, PartialBatch batch) {
@@ -181,7 +187,7 @@ final class PartialOutbox {
     hedger.handleJobChange(job, finished);
     for (Iterator<Entry> iterator = entries.values().iterator(); iterator.hasNext(); ) {
       Entry entry = iterator.next();
-      if (finished.getEnds(entry.batch.operatorIndex()).containsAll(entry.batch.ends())) {
+      if (finished.containsBatch(job, entry.batch)) {
         iterator.remove();
         countEntry(entry, -1);
       } else if (hasNewlyFinishedWindows && entry.refused) {
@@ -228,7 +234,8 @@ final class PartialOutbox {
       long laneBytes = entry.byteCount + (entry.refused ? laneLimitBytes : 0);
       long precedingBytes = unacknowledgedBytes.merge(lane, laneBytes, Long::sum) - laneBytes;
       boolean isLaneFull = lane.priority != BatchPriority.OLDEST && precedingBytes > laneLimitBytes;
-      boolean isHeld = holdsBacklog && lane.priority == BatchPriority.BACKLOG;
+      boolean isHeld =
+          holdsBacklog && (lane.priority == BatchPriority.BACKLOG || entry.batch.round() > 0);
       if (isLaneFull || isHeld || (sentToCurrent && nowMillis < entry.retryAtMillis)) {
         continue;
       }
@@ -250,7 +257,11 @@ final class PartialOutbox {
       if (isCombinable) {
         combinableSequences
             .computeIfAbsent(
-                new CombinationKey(entry.target, entry.batch.operatorIndex(), entry.batch.ends()),
+                new CombinationKey(
+                    entry.target,
+                    entry.batch.operatorIndex(),
+                    entry.batch.ends(),
+                    entry.batch.round()),
                 _ -> new ArrayList<>())
             .add(item.getKey());
       } else {
@@ -294,7 +305,7 @@ final class PartialOutbox {
       Entry carrier = members.getFirst();
       PartialBatch batch = BatchCombiner.combineBatches(job.getPlan(), operator, batches);
       carrier.combinedEntries = members;
-      if (job.isLive()) {
+      if (job.isLive() && batch.round() == 0) {
         carrier.combination = new Combination(members, batch);
         carrier.byteCount += batch.countBytes();
         retainedBytes += batch.countBytes();
@@ -432,6 +443,7 @@ final class PartialOutbox {
 
   private void countEntry(Entry entry, int sign) {
     retainedBytes += sign * entry.byteCount;
+    revisionBytes += entry.batch.round() == 0 ? 0 : sign * entry.byteCount;
     mergedBytes += entry.target.level() == 0 ? 0 : sign * entry.byteCount;
   }
 }

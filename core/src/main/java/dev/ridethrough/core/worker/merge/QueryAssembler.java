@@ -61,6 +61,7 @@ final class QueryAssembler {
   private final int queryIndex;
   private final TaskRunner tasks;
   private final JobMemory memory;
+  private final boolean isRevision;
 
   private final Map<Integer, Input> inputsByAggregation = new TreeMap<>();
   private final Set<Long> changedApproximateEnds = new TreeSet<>();
@@ -101,7 +102,9 @@ final class QueryAssembler {
       int queryIndex,
       List<OperatorPlan> operators,
       TaskRunner tasks,
-      JobMemory memory) {
+      JobMemory memory,
+      boolean isRevision) {
+    this.isRevision = isRevision;
     this.memory = memory;
     this.queryIndex = queryIndex;
     this.tasks = tasks;
@@ -258,7 +261,9 @@ final class QueryAssembler {
     return new WindowInput(builder, endMillis, closedAtMillis, mergers);
   }
 
-  /** Returns null if the result has no groups, or an approximation serves none. */
+  /**
+   * Returns null if an approximation serves no group, or a result that replaces none has no groups.
+   */
   private @Nullable WindowResult buildResult(WindowInput window, ResultStatus expectedStatus) {
     List<ReducedTable> tables =
         window.mergers.stream()
@@ -267,7 +272,8 @@ final class QueryAssembler {
     boolean exact = expectedStatus == ResultStatus.EXACT;
     WindowResult result =
         window.builder.buildResult(window.endMillis, window.closedAtMillis, exact, tables);
-    return result.groups().isEmpty() || (!exact && result.status() != expectedStatus)
+    return (result.groups().isEmpty() && !isRevision)
+            || (!exact && result.status() != expectedStatus)
         ? null
         : result;
   }

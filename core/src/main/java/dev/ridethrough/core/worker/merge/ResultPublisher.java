@@ -3,6 +3,7 @@ package dev.ridethrough.core.worker.merge;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.RevisionState;
 import dev.ridethrough.core.gateway.serving.ResultRecordCodec;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.MemoryPool;
@@ -17,11 +18,13 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.IntFunction;
 
 /**
  * The root's output. It appends candidates to the results topic, then progress to that topic, then
  * progress to the control topic, each only after the one before is durable. So whoever sees a
- * window as finished can rely on its exact result being in the log.
+ * window as finished can rely on its exact result being in the log. A revision round has its own
+ * publisher, which reports progress only to the control topic.
  */
 final class ResultPublisher {
   private static final int MAX_PENDING_APPENDS = 32;
@@ -41,6 +44,8 @@ final class ResultPublisher {
   private final ControlClient controlClient;
   private final JobMemory memory;
   private final UUID jobId;
+  private final RevisionState revisions;
+  private final long round;
 
   private final List<QueryAssembler> assemblers = new ArrayList<>();
   private final List<TimeRanges> durableEnds = new ArrayList<>();
@@ -55,12 +60,15 @@ final class ResultPublisher {
       NodeEnvironment environment,
       ControlClient controlClient,
       JobMemory memory,
-      UUID jobId,
-      JobPlan plan) {
+      JobState job,
+      JobPlan plan,
+      long round) {
+    this.round = round;
+    revisions = job.getRevisions();
     this.environment = environment;
     this.controlClient = controlClient;
     this.memory = memory;
-    this.jobId = jobId;
+    jobId = job.getId();
     appender = new ResultAppender(environment, controlClient, jobId);
     codec = new ResultRecordCodec(plan);
   }
@@ -70,7 +78,9 @@ final class ResultPublisher {
     codec = new ResultRecordCodec(plan);
     assemblers.forEach(assembler -> assembler.applyPlan(plan));
     for (int queryIndex = assemblers.size(); queryIndex < plan.queries().size(); queryIndex++) {
-      assemblers.add(new QueryAssembler(plan, queryIndex, operators, environment.tasks(), memory));
+      assemblers.add(
+          new QueryAssembler(plan, queryIndex, operators, environment.tasks(), memory, round > 0));
+
       durableEnds.add(TimeRanges.EMPTY);
     }
   }
@@ -87,9 +97,9 @@ final class ResultPublisher {
     return assemblers.stream().mapToLong(QueryAssembler::getRetainedBytes).sum();
   }
 
-  void dropFinishedWindows(JobState job) {
+  void dropFinishedWindows(IntFunction<TimeRanges> finishedEndsByQuery) {
     for (int queryIndex = 0; queryIndex < assemblers.size(); queryIndex++) {
-      TimeRanges finishedEnds = job.getFinishedEnds(queryIndex);
+      TimeRanges finishedEnds = finishedEndsByQuery.apply(queryIndex);
       assemblers.get(queryIndex).dropWindows(finishedEnds);
       durableEnds.set(queryIndex, durableEnds.get(queryIndex).addRanges(finishedEnds));
     }
@@ -120,8 +130,12 @@ final class ResultPublisher {
   private void publishCandidate(int queryIndex, QueryAssembler.Candidate candidate) {
     long candidateId = environment.random().nextLong();
     TimeRanges finishedEnds = candidate.finishedEnds();
+    boolean isFinal =
+        finishedEnds.hasAny()
+            && revisions.isLastRevision(
+                queryIndex, finishedEnds.ranges().getLast().endMillis() - 1);
     if (candidate.rowCount() <= MAX_INLINE_ROW_COUNT) {
-      appendCandidate(queryIndex, encodeCandidate(candidate, candidateId), finishedEnds);
+      appendCandidate(queryIndex, encodeCandidate(candidate, candidateId, isFinal), finishedEnds);
       return;
     }
     buildingQueries.set(queryIndex);
@@ -131,7 +145,7 @@ final class ResultPublisher {
     environment
         .tasks()
         .runTask(
-            () -> encodeCandidate(candidate, candidateId),
+            () -> encodeCandidate(candidate, candidateId, isFinal),
             encoded -> {
               reservation.close();
               buildingQueries.clear(queryIndex);
@@ -139,7 +153,8 @@ final class ResultPublisher {
             });
   }
 
-  private EncodedCandidate encodeCandidate(QueryAssembler.Candidate candidate, long candidateId) {
+  private EncodedCandidate encodeCandidate(
+      QueryAssembler.Candidate candidate, long candidateId, boolean isFinal) {
     WindowResult result = candidate.resultBuilder().get();
     if (result == null) {
       return new EncodedCandidate(List.of(), OptionalLong.empty());
@@ -147,7 +162,7 @@ final class ResultPublisher {
     boolean isUsable =
         result.groups().stream().noneMatch(group -> group.status() == ResultStatus.UNAVAILABLE);
     return new EncodedCandidate(
-        codec.encodeCandidate(result, candidateId),
+        codec.encodeCandidate(result, candidateId, round, isFinal),
         isUsable ? OptionalLong.of(result.windowEndMillis()) : OptionalLong.empty());
   }
 
@@ -191,6 +206,11 @@ final class ResultPublisher {
               progressInFlight = false;
               progressChanged = true;
             });
+    if (round > 0) {
+      controlClient.appendRecord(
+          new ControlRecord.RevisionProgress(jobId, round, finishedEnds), controlCallback);
+      return;
+    }
     appender.appendUntilDurable(
         codec.encodeProgress(finishedEnds),
         () ->

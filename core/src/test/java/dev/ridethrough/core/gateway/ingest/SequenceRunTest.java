@@ -31,7 +31,8 @@ class SequenceRunTest {
               false,
               new BlockRanges(),
               0,
-              0),
+              0,
+              null),
           true,
           1_700_000_000_000L);
       answered.set(sequence);

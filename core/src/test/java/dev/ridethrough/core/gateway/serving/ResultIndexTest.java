@@ -198,7 +198,7 @@ class ResultIndexTest {
       resultIndex.applyRecord(
           appendTimeMillis,
           new ResultRecord.Candidate(
-              0, END_MILLIS * (index + 1), 1, 0, EXACT, new byte[0], payload));
+              0, true, 0, END_MILLIS * (index + 1), 1, 0, EXACT, new byte[0], payload));
     }
     appendCandidate(createResult(APPROXIMATE, APPROXIMATE));
     assertThat(resultIndex.countWindows()).isEqualTo(ResultIndex.MAX_WINDOW_COUNT);

@@ -1,0 +1,21 @@
+package dev.ridethrough.core.block;
+
+/**
+ * The event times whose panes have closed, and whose rows are still accepted. Such rows are stored
+ * in the <em>arrival pane</em>, the oldest open pane.
+ *
+ * @param position a time in the arrival pane that orders these rows among all late rows of the job
+ */
+public record LateRange(long fromMillis, long untilMillis, long arrivalPaneMillis, long position) {
+  LateRange selectTimes(ValueRange times) {
+    return new LateRange(
+        Math.max(fromMillis, times.minimum()),
+        Math.min(untilMillis - 1, times.maximum()) + 1,
+        arrivalPaneMillis,
+        position);
+  }
+
+  public boolean containsTime(long timeMillis) {
+    return timeMillis >= fromMillis && timeMillis < untilMillis;
+  }
+}

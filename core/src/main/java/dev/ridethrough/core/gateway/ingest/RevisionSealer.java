@@ -1,0 +1,122 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.block.InputRecordCodec;
+import dev.ridethrough.core.block.RevisionManifest;
+import dev.ridethrough.core.control.ControlClient;
+import dev.ridethrough.core.control.ControlRecord;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.LateArrival;
+import dev.ridethrough.core.control.RevisionRound;
+import dev.ridethrough.core.control.RevisionState;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.NodeEnvironment;
+import java.util.List;
+
+/**
+ * Reports the late records that the ledger has sealed to the control topic, which starts revision
+ * rounds from them. While a round needs late blocks of an open pane, it appends their manifests.
+ * The job's owner acts at once, and any other gateway if that has had no effect.
+ */
+final class RevisionSealer {
+  private static final long REPORT_INTERVAL_MILLIS = 250;
+  private static final long TAKEOVER_DELAY_MILLIS = 1_500;
+  private static final long REPEAT_INTERVAL_MILLIS = 4_000;
+
+  /** Bounds the size of a control record. */
+  private static final int MAX_ARRIVAL_COUNT = 32;
+
+  private final NodeEnvironment environment;
+  private final ControlClient controlClient;
+  private final JobState job;
+  private boolean isOwner;
+  private boolean isReportInFlight;
+  private long reportedAtMillis;
+  private long nextReportMillis = Long.MIN_VALUE;
+  private long manifestPosition;
+  private long nextManifestMillis;
+
+  RevisionSealer(NodeEnvironment environment, ControlClient controlClient, JobState job) {
+    this.environment = environment;
+    this.controlClient = controlClient;
+    this.job = job;
+    reportedAtMillis = environment.clock().getMonotonicMillis();
+  }
+
+  void setOwner(boolean ownsJob) {
+    isOwner = ownsJob;
+  }
+
+  void sealIfDue(LedgerState state) {
+    LateInputTable lateInput = state.findLateInput();
+    // The control topic must know an added query before the late records of its windows.
+    if (lateInput != null && job.getPlan().getVersion() >= state.getPlan().getVersion()) {
+      long nowMillis = environment.clock().getMonotonicMillis();
+      reportIfDue(lateInput, nowMillis);
+      appendManifestsIfDue(state, nowMillis);
+    }
+  }
+
+  private void reportIfDue(LateInputTable lateInput, long nowMillis) {
+    RevisionState revisions = job.getRevisions();
+    if (lateInput.getFinalMillis() <= revisions.getFinalMillis()
+        && lateInput.getDuePosition() <= revisions.getDuePosition()) {
+      reportedAtMillis = nowMillis;
+      return;
+    }
+    if (isReportInFlight
+        || nowMillis < nextReportMillis
+        || nowMillis < reportedAtMillis + getDelayMillis()) {
+      return;
+    }
+    isReportInFlight = true;
+    nextReportMillis = nowMillis + REPORT_INTERVAL_MILLIS;
+    List<LateArrival> arrivals =
+        lateInput.listSealedArrivals(revisions.getPosition()).stream()
+            .limit(MAX_ARRIVAL_COUNT)
+            .toList();
+    boolean isComplete = arrivals.size() < MAX_ARRIVAL_COUNT;
+    controlClient.appendRecord(
+        new ControlRecord.LateRecordsSealed(
+            job.getId(),
+            arrivals,
+            isComplete ? lateInput.getDuePosition() : 0,
+            isComplete ? lateInput.getFinalMillis() : 0),
+        Callback.of(_ -> isReportInFlight = false, _ -> isReportInFlight = false));
+  }
+
+  private void appendManifestsIfDue(LedgerState state, long nowMillis) {
+    long position = 0;
+    for (RevisionRound round : job.getRevisions().listRounds()) {
+      position = round.position();
+    }
+    if (position <= state.getClosedMillis() || position > state.getSealedPosition()) {
+      return;
+    }
+    if (position != manifestPosition) {
+      manifestPosition = position;
+      nextManifestMillis = nowMillis + getDelayMillis();
+    }
+    if (nowMillis < nextManifestMillis) {
+      return;
+    }
+    nextManifestMillis = nowMillis + REPEAT_INTERVAL_MILLIS;
+    for (int index = 0; index < job.getPlan().layout().logPartitionCount(); index++) {
+      RevisionManifest manifest =
+          state.getManifests().createRevisionManifest(index, state.getClosedMillis(), position);
+      environment
+          .log()
+          .appendRecord(
+              Topics.getInput(job.getId(), index),
+              position - 1,
+              InputRecordCodec.encodeRevisionManifest(manifest),
+              Log.AppendMode.BATCHED,
+              Callback.ignoreOutcome());
+    }
+  }
+
+  private long getDelayMillis() {
+    return isOwner ? 0 : TAKEOVER_DELAY_MILLIS;
+  }
+}

@@ -1,0 +1,48 @@
+package dev.ridethrough.core.gateway.serving;
+
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.time.TimeRanges;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/**
+ * Marks results as final once the control topic shows that no revision follows them. Every gateway
+ * does this, and the index ignores the repeats.
+ */
+final class FinalizationPublisher {
+  private static final long INTERVAL_MILLIS = 1_000;
+
+  private final NodeEnvironment environment;
+  private final UUID jobId;
+  private final JobResults job;
+  private long nextAppendMillis = Long.MIN_VALUE;
+
+  FinalizationPublisher(NodeEnvironment environment, UUID jobId, JobResults job) {
+    this.environment = environment;
+    this.jobId = jobId;
+    this.job = job;
+  }
+
+  void publishFinalWindows(List<TimeRanges> finalEnds) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (nowMillis < nextAppendMillis
+        || IntStream.range(0, finalEnds.size())
+            .allMatch(
+                index -> job.getQuery(index).getFinalEnds().containsAll(finalEnds.get(index)))) {
+      return;
+    }
+    nextAppendMillis = nowMillis + INTERVAL_MILLIS;
+    environment
+        .log()
+        .appendRecord(
+            Topics.getResults(jobId),
+            Math.max(0, environment.clock().getEpochMillis()),
+            ResultRecordCodec.encodeFinalization(finalEnds),
+            Log.AppendMode.BATCHED,
+            Callback.ignoreOutcome());
+  }
+}

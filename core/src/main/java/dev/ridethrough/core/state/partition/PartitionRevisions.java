@@ -1,0 +1,172 @@
+package dev.ridethrough.core.state.partition;
+
+import dev.ridethrough.core.block.Seal;
+import dev.ridethrough.core.state.operator.Segment;
+import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.core.worker.merge.OperatorRevisions;
+import dev.ridethrough.core.worker.merge.PartialBatch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The revisions of one partition. Sealed panes wait in a queue for {@link #cacheNextPanes}, so that
+ * copying them delays no result. Without allowed lateness it has no operator, and keeps nothing.
+ */
+public final class PartitionRevisions {
+  private record SealedPanes(TimeRanges range, List<Pane> panes) {}
+
+  private final List<RevisionOperator> operators = new ArrayList<>();
+  private final Consumer<PartialBatch> output;
+  private final Deque<SealedPanes> queue = new ArrayDeque<>();
+  private final NavigableMap<Long, Long> closedAtBySealTime = new TreeMap<>();
+  private List<OperatorRevisions> revisions = List.of();
+  private boolean selectsOldestOnly;
+
+  /** False only if no operator can emit. */
+  private boolean mayEmit;
+
+  PartitionRevisions(Consumer<PartialBatch> output) {
+    this.output = output;
+  }
+
+  /**
+   * Applies the control topic's state, by operator index.
+   *
+   * @param oldestOnly whether only the oldest window of each operator may be read and emitted
+   */
+  public void setRevisions(List<OperatorRevisions> changedRevisions, boolean oldestOnly) {
+    mayEmit |= oldestOnly != selectsOldestOnly;
+    selectsOldestOnly = oldestOnly;
+    if (changedRevisions.equals(revisions)) {
+      return;
+    }
+    revisions = changedRevisions;
+    mayEmit = true;
+    operators.forEach(operator -> operator.setRevisions(revisions.get(operator.getPlan().index())));
+    closedAtBySealTime
+        .headMap(
+            revisions.stream()
+                .flatMap(each -> each.neededPanes().ranges().stream())
+                .mapToLong(TimeRange::startMillis)
+                .min()
+                .orElse(0))
+        .clear();
+  }
+
+  /** Runs one short step of emission, or returns false if no revision is complete. */
+  public boolean emitRevisions() {
+    mayEmit =
+        mayEmit
+            && operators.stream()
+                .anyMatch(
+                    operator ->
+                        operator.emitRevisions(selectsOldestOnly, this::findClosedAt, output));
+    return mayEmit;
+  }
+
+  /** Copies the panes of one seal into the operators, or returns false if none is queued. */
+  public boolean cacheNextPanes() {
+    SealedPanes queued = queue.peekFirst();
+    if (queued != null) {
+      operators.forEach(operator -> operator.cachePanes(queued.range, queued.panes));
+      releaseNextPanes();
+    }
+    return queued != null;
+  }
+
+  /**
+   * Evicts slices from the largest caches down to {@code limitBytes}, and returns whether it did.
+   */
+  public boolean limitCache(long limitBytes) {
+    long[] byteCounts = operators.stream().mapToLong(RevisionOperator::getCacheBytes).toArray();
+    boolean hasEvicted = false;
+    while (Arrays.stream(byteCounts).sum() > limitBytes) {
+      int index =
+          IntStream.range(0, byteCounts.length)
+              .boxed()
+              .max(Comparator.comparingLong(each -> byteCounts[each]))
+              .orElseThrow();
+      RevisionOperator operator = operators.get(index);
+      int sliceCount = operator.getCachedSliceCount();
+      if (operator.evictSlice()) {
+        byteCounts[index] -= Math.ceilDiv(byteCounts[index], sliceCount);
+        hasEvicted = true;
+      } else {
+        byteCounts[index] = 0;
+      }
+    }
+    return hasEvicted;
+  }
+
+  /** Frees all that replay can restore and no next window needs. Returns false if there is none. */
+  public boolean dropCache() {
+    boolean hasQueuedPanes = !queue.isEmpty();
+    while (!queue.isEmpty()) {
+      releaseNextPanes();
+    }
+    return limitCache(0) || hasQueuedPanes;
+  }
+
+  void addOperator(RevisionOperator operator) {
+    operators.add(operator);
+  }
+
+  void addSealedPanes(Seal seal, TimeRanges range, List<Pane> panes) {
+    if (!operators.isEmpty()) {
+      closedAtBySealTime.putIfAbsent(seal.timeMillis(), seal.closedAtMillis());
+      panes.forEach(Pane::retain);
+      queue.addLast(new SealedPanes(range, panes));
+    }
+  }
+
+  /** {@code segments} has all late rows of {@code positions}, and stays with the caller. */
+  void addLateRows(TimeRanges positions, List<LateSegment> segments) {
+    operators.forEach(operator -> operator.addLateRows(positions, segments));
+    mayEmit = true;
+  }
+
+  /** Returns the panes, and the positions in panes, that the selected revisions lack. */
+  TimeRanges findUnreadTimes() {
+    TimeRanges times = TimeRanges.EMPTY;
+    for (RevisionOperator operator : operators) {
+      times = times.addRanges(operator.findUnreadTimes(selectsOldestOnly));
+    }
+    for (SealedPanes queued : queue) {
+      times = times.subtractRanges(queued.range);
+    }
+    return times;
+  }
+
+  Stream<Pane> streamQueuedPanes() {
+    return queue.stream().flatMap(queued -> queued.panes.stream());
+  }
+
+  Stream<Segment> streamSegments(int aggregationIndex) {
+    return operators.stream()
+        .filter(operator -> operator.getPlan().aggregationIndex() == aggregationIndex)
+        .flatMap(RevisionOperator::streamSegments);
+  }
+
+  private void releaseNextPanes() {
+    SealedPanes queued = queue.removeFirst();
+    addLateRows(
+        queued.range,
+        queued.panes.stream().flatMap(pane -> pane.listLateSegments().stream()).toList());
+    queued.panes.forEach(Pane::release);
+  }
+
+  private long findClosedAt(long endMillis) {
+    return Objects.requireNonNull(closedAtBySealTime.ceilingEntry(endMillis)).getValue();
+  }
+}

@@ -1,0 +1,249 @@
+package dev.ridethrough.core.state.partition;
+
+import dev.ridethrough.core.plan.WindowEnds;
+import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.state.operator.AggregationState;
+import dev.ridethrough.core.state.operator.Segment;
+import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.core.time.TimeRanges;
+import dev.ridethrough.core.worker.merge.OperatorPlan;
+import dev.ridethrough.core.worker.merge.OperatorRevisions;
+import dev.ridethrough.core.worker.merge.OperatorRevisions.Task;
+import dev.ridethrough.core.worker.merge.PartialBatch;
+import dev.ridethrough.core.worker.merge.WindowPartial;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes one operator's revisions in one partition. It caches the exact slices of the windows
+ * that are not final, so that a revision only adds late rows to them. Replay reads what it lacks.
+ */
+final class RevisionOperator {
+  private final WindowOperator onTimeOperator;
+  private final OperatorPlan plan;
+  private final WindowSpec window;
+  private final int partition;
+
+  private final SliceTree cache;
+  private final LateSlices lateSlices;
+
+  /** The tasks of {@link #revisions}, without the windows whose partials have been emitted. */
+  private final NavigableMap<Long, Task> tasksByRound = new TreeMap<>();
+
+  private OperatorRevisions revisions = new OperatorRevisions(List.of(), 0, TimeRanges.EMPTY);
+  private TimeRanges cachedPanes = TimeRanges.EMPTY;
+
+  RevisionOperator(WindowOperator onTimeOperator, AggregationState aggregation, int partition) {
+    this.onTimeOperator = onTimeOperator;
+    this.partition = partition;
+
+    plan = onTimeOperator.getPlan();
+    window = plan.window();
+    cache = new SliceTree(plan, aggregation);
+    lateSlices = onTimeOperator.getLateSlices();
+  }
+
+  OperatorPlan getPlan() {
+    return plan;
+  }
+
+  void setRevisions(OperatorRevisions changedRevisions) {
+    revisions = changedRevisions;
+    Map<Long, Task> previousTasks = new TreeMap<>(tasksByRound);
+    tasksByRound.clear();
+    for (Task task : revisions.tasks()) {
+      setTaskEnds(
+          task, previousTasks.getOrDefault(task.round(), task).ends().intersectRanges(task.ends()));
+    }
+    cachedPanes
+        .subtractRanges(revisions.neededPanes())
+        .ranges()
+        .forEach(
+            range ->
+                cache.removeSlices(
+                    new TimeRange(window.getSliceStart(range.startMillis()), range.endMillis())));
+    cachedPanes = cachedPanes.intersectRanges(revisions.neededPanes());
+    // A hopping window's result at its close leaves out the later rows too.
+    long pendingEndMillis =
+        window.getSliceCount() > 1 ? onTimeOperator.getFirstPendingEnd() : Long.MAX_VALUE;
+    // An update of the job may add a query whose windows follow the needed ones.
+    long keptFromMillis = window.getSliceStart(revisions.minPosition());
+    lateSlices.retainRows(
+        revisions.neededPanes().addRanges(TimeRanges.of(keptFromMillis, Long.MAX_VALUE)),
+        Math.min(revisions.minPosition(), pendingEndMillis));
+  }
+
+  void addLateRows(TimeRanges positions, List<LateSegment> segments) {
+    lateSlices.addRows(positions, segments);
+  }
+
+  /** Copies the exact ones of the sealed panes {@code range}. {@code panes} are those with rows. */
+  void cachePanes(TimeRanges range, List<Pane> panes) {
+    TimeRanges newPanes =
+        range.subtractRanges(cachedPanes).intersectRanges(revisions.neededPanes());
+    for (Pane pane : panes) {
+      long startMillis = pane.getStartMillis();
+      if (!pane.getSegment(plan.aggregationIndex()).isExact()) {
+        newPanes =
+            newPanes.subtractRanges(
+                TimeRanges.of(startMillis, onTimeOperator.getPaneLayout().getPaneEnd(startMillis)));
+      } else if (newPanes.containsTime(startMillis)) {
+        for (Segment segment : pane.listSliceSegments(plan.aggregationIndex(), window)) {
+          if (!segment.isEmpty()) {
+            cache.openSlice(window.getSliceStart(startMillis)).addExactPane(startMillis, segment);
+          }
+        }
+      }
+    }
+    cachedPanes = cachedPanes.addRanges(newPanes);
+  }
+
+  /** Returns the panes, and the positions in panes, that the selected windows still lack. */
+  TimeRanges findUnreadTimes(boolean selectsOldestOnly) {
+    TimeRanges times = TimeRanges.EMPTY;
+    for (Task task : tasksByRound.values()) {
+      TimeRanges ends = selectEnds(task, selectsOldestOnly);
+      if (ends.hasAny()) {
+        long firstPosition =
+            window.getFirstEnd(window.getFirstPaneStart(WindowEnds.getFirstEnd(window, ends)));
+        times =
+            times
+                .addRanges(WindowEnds.getPanes(window, ends).subtractRanges(cachedPanes))
+                .addRanges(
+                    TimeRanges.of(firstPosition, task.position())
+                        .subtractRanges(lateSlices.getReadPositions()));
+      }
+    }
+    return times;
+  }
+
+  /** Does one {@link StepBudget} of work and emits at most one batch, or returns false. */
+  boolean emitRevisions(
+      boolean selectsOldestOnly, LongUnaryOperator closedAtByEnd, Consumer<PartialBatch> output) {
+    for (Task task : tasksByRound.values()) {
+      TimeRanges ends = selectEnds(task, selectsOldestOnly);
+      TimeRanges completeEnds =
+          ends.hasAny() ? ends.intersectRanges(findCompleteEnds(task.position())) : ends;
+      if (completeEnds.hasAny()) {
+        PartialBatch batch = buildBatch(task, completeEnds.ranges().getFirst(), closedAtByEnd);
+        if (batch.ends().hasAny()) {
+          setTaskEnds(task, task.ends().subtractRanges(batch.ends()));
+          output.accept(batch);
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Drops one cached slice, and returns false if it cannot. It drops first the oldest slice that no
+   * task needs, then the newest, and never one of the next window to emit.
+   */
+  boolean evictSlice() {
+    TimeRanges taskPanes = TimeRanges.EMPTY;
+    TimeRanges nextPanes = TimeRanges.EMPTY;
+    for (Task task : tasksByRound.values()) {
+      taskPanes = taskPanes.addRanges(WindowEnds.getPanes(window, task.ends()));
+      if (task.ends().hasAny() && !nextPanes.hasAny()) {
+        nextPanes = WindowEnds.getPanes(window, WindowEnds.getFirstEnd(window, task.ends()));
+      }
+    }
+    Long startMillis = findSliceOutside(cache.getSlices().keySet(), taskPanes);
+    if (startMillis == null) {
+      startMillis = findSliceOutside(cache.getSlices().descendingKeySet(), nextPanes);
+    }
+    if (startMillis != null) {
+      long endMillis = window.getFirstEnd(startMillis);
+      cache.removeSlices(new TimeRange(startMillis, endMillis));
+      cachedPanes = cachedPanes.subtractRanges(TimeRanges.of(startMillis, endMillis));
+    }
+    return startMillis != null;
+  }
+
+  int getCachedSliceCount() {
+    return cache.getSlices().size();
+  }
+
+  long getCacheBytes() {
+    return streamSegments().mapToLong(Segment::getRetainedBytes).sum();
+  }
+
+  Stream<Segment> streamSegments() {
+    return cache.streamSegments();
+  }
+
+  private static @Nullable Long findSliceOutside(Set<Long> sliceStarts, TimeRanges panes) {
+    for (long startMillis : sliceStarts) {
+      if (!panes.containsTime(startMillis)) {
+        return startMillis;
+      }
+    }
+    return null;
+  }
+
+  private void setTaskEnds(Task task, TimeRanges ends) {
+    tasksByRound.put(task.round(), new Task(task.round(), task.position(), ends));
+  }
+
+  /** The oldest window is that of the whole job, so that every partition selects the same one. */
+  private TimeRanges selectEnds(Task task, boolean selectsOldestOnly) {
+    if (!selectsOldestOnly) {
+      return task.ends();
+    }
+    Task oldest = revisions.tasks().getFirst();
+    long endMillis = WindowEnds.getFirstEnd(window, oldest.ends());
+    return task.round() == oldest.round()
+        ? task.ends().intersectRanges(WindowEnds.createEnds(window, endMillis, endMillis))
+        : TimeRanges.EMPTY;
+  }
+
+  /** A window's late rows arrive from the end of its first slice on. */
+  private TimeRanges findCompleteEnds(long position) {
+    TimeRanges unreadPositions =
+        TimeRanges.of(0, position).subtractRanges(lateSlices.getReadPositions());
+    long minStartMillis =
+        unreadPositions.hasAny()
+            ? window.getSliceStart(unreadPositions.ranges().getLast().endMillis() - 1)
+            : 0;
+    return WindowEnds.findCoveredEnds(
+        window, cachedPanes.intersectRanges(TimeRanges.of(minStartMillis, position)));
+  }
+
+  /** Returns a batch for a prefix of {@code ends}, which is empty if the budget went into sums. */
+  private PartialBatch buildBatch(Task task, TimeRange ends, LongUnaryOperator closedAtByEnd) {
+    StepBudget budget = new StepBudget();
+    List<WindowPartial> partials = new ArrayList<>();
+    long limitMillis = ends.startMillis();
+    while (limitMillis < ends.endMillis() && !budget.isExhausted()) {
+      long endMillis = window.getFirstEnd(limitMillis - 1);
+      Optional<List<byte[]>> reductions =
+          cache.encodePartials(endMillis, lateSlices, task.position(), budget);
+      if (reductions.isEmpty()) {
+        break;
+      }
+      if (!reductions.get().isEmpty()) {
+        budget.chargeWindow(reductions.get());
+        partials.add(
+            new WindowPartial(endMillis, closedAtByEnd.applyAsLong(endMillis), reductions.get()));
+      }
+      limitMillis = endMillis + 1;
+    }
+    return new PartialBatch(
+        plan.index(),
+        List.of(partition),
+        TimeRanges.of(ends.startMillis(), limitMillis),
+        true,
+        partials,
+        task.round());
+  }
+}

@@ -1,0 +1,50 @@
+package dev.ridethrough.core.worker.backup;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.state.operator.Completeness;
+import dev.ridethrough.core.state.partition.LateSegment;
+import dev.ridethrough.core.state.partition.Pane;
+import dev.ridethrough.core.state.partition.PartitionState;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The exact backup of a {@link LateSegment} of an open pane. Each checkpoint has all of them. */
+@SuppressWarnings("ArrayRecordComponent")
+record LateBackup(long position, long paneStartMillis, int aggregationIndex, byte[] segment) {
+  static List<LateBackup> encodeSegments(PartitionState state, Pane pane) {
+    List<LateBackup> backups = new ArrayList<>();
+    for (LateSegment late : pane.listLateSegments()) {
+      byte[] segment =
+          state
+              .listAggregations()
+              .get(late.aggregationIndex())
+              .encodeBackup(List.of(late.segment()), Completeness.EXACT);
+      backups.add(
+          new LateBackup(
+              late.position(), late.paneStartMillis(), late.aggregationIndex(), segment));
+    }
+    return backups;
+  }
+
+  static LateBackup readFrom(ByteReader reader) {
+    return new LateBackup(
+        reader.readVarLong(), reader.readVarLong(), reader.readVarInt(), reader.readBytes());
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer
+        .writeVarLong(position)
+        .writeVarLong(paneStartMillis)
+        .writeVarLong(aggregationIndex)
+        .writeBytes(segment);
+  }
+
+  LateSegment decodeSegment(PartitionState state) {
+    return new LateSegment(
+        position,
+        paneStartMillis,
+        aggregationIndex,
+        state.listAggregations().get(aggregationIndex).decodeBackup(segment));
+  }
+}
