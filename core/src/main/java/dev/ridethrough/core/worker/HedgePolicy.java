@@ -2,6 +2,7 @@ package dev.ridethrough.core.worker;
 
 import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.MassRecovery;
 import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.control.PeerMonitor.ProbeRate;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -89,7 +90,7 @@ final class HedgePolicy {
       JobState job, boolean isNearClose, boolean isOverdue, long sealMillis) {
     long nowMillis = environment.clock().getMonotonicMillis();
     boolean duplicatesAlways = job.getPlan().recovery().backupMode() == BackupMode.DUPLICATE;
-    if (!job.isLive() || nowMillis < backoffEndMillis) {
+    if (!job.isLive() || nowMillis < backoffEndMillis || MassRecovery.isInProgress(job)) {
       return Set.of();
     }
     if (placementVersion != job.getPlacementVersion()) {

@@ -58,6 +58,20 @@ class PlacementTest {
   }
 
   @Test
+  void treatsAStartButNoRackLossAsMassRecovery() {
+    List<NodeIdentity> workers = topic.joinWorkers(210, 3);
+    JobState job = topic.submitJob("job", 210, 42);
+    assertThat(MassRecovery.isInProgress(job)).isTrue();
+
+    topic.runUntilBalanced();
+    workers.stream()
+        .filter(worker -> worker.rack().equals("rack-0"))
+        .forEach(worker -> topic.failWorker(worker, workers.get(1)));
+
+    assertThat(MassRecovery.isInProgress(job)).isFalse();
+  }
+
+  @Test
   void placesEachMergerInItsOwnRack() {
     topic.joinWorkers(600, 30);
     JobState job = topic.submitJob("job", 600, 120);

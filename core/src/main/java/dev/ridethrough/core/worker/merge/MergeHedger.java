@@ -3,6 +3,7 @@ package dev.ridethrough.core.worker.merge;
 import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.MassRecovery;
 import dev.ridethrough.core.control.MergeTree;
 import dev.ridethrough.core.control.MergerAlternates;
 import dev.ridethrough.core.control.MergerId;
@@ -36,8 +37,13 @@ final class MergeHedger {
   /** Shorter than the transport's idle timeout, so that a hedge waits for no handshake. */
   private static final long KEEP_ALIVE_INTERVAL_MILLIS = 20_000;
 
+  private static final long CLOSE_MARGIN_MILLIS = 1_000;
+
   /** With shorter panes, a close may always be in progress. */
   private static final long MIN_DEFERRING_PANE_MILLIS = 3_000;
+
+  /** After a mass recovery, the inputs open their connections at random times in this period. */
+  private static final long CONNECTION_PERIOD_MILLIS = 10_000;
 
   private final NodeEnvironment environment;
   private final PeerMonitor peers;
@@ -57,6 +63,7 @@ final class MergeHedger {
   private long placementVersion;
   private long nextCloseEpochMillis = Long.MAX_VALUE;
   private long nextKeepAliveMillis = Long.MIN_VALUE;
+  private long suspensionEndMillis = Long.MIN_VALUE;
 
   MergeHedger(NodeEnvironment environment, ClusterState state, PeerMonitor peers) {
     this.environment = environment;
@@ -72,7 +79,14 @@ final class MergeHedger {
             : Long.MAX_VALUE;
     Set<NodeIdentity> previousWorkers = Set.copyOf(downstreamWorkers.keySet());
     updateDownstreamWorkers(job);
-    if (!previousWorkers.containsAll(downstreamWorkers.keySet())) {
+    if (MassRecovery.isInProgress(job)) {
+      suspensionEndMillis = Long.MAX_VALUE;
+      nextKeepAliveMillis = Long.MAX_VALUE;
+    } else if (suspensionEndMillis == Long.MAX_VALUE) {
+      long nowMillis = environment.clock().getMonotonicMillis();
+      nextKeepAliveMillis = nowMillis + environment.random().nextLong(CONNECTION_PERIOD_MILLIS);
+      suspensionEndMillis = nowMillis + CONNECTION_PERIOD_MILLIS * 3 / 2;
+    } else if (!previousWorkers.containsAll(downstreamWorkers.keySet())) {
       nextKeepAliveMillis = Long.MIN_VALUE;
     }
   }
@@ -80,12 +94,12 @@ final class MergeHedger {
   /** Keeps the mergers probed while a close is imminent or unfinished, and connections open. */
   void prepareForClose(JobState job, long nowMillis) {
     long untilCloseMillis = nextCloseEpochMillis - environment.clock().getEpochMillis();
-    if (untilCloseMillis <= PROBE_LEAD_MILLIS) {
+    if (untilCloseMillis <= PROBE_LEAD_MILLIS && !isSuspended()) {
       downstreamWorkers.forEach(peers::isSilent);
     }
-    // Handshakes compete with a close, so they wait for its result.
+    // Handshakes compete with a close, so they keep a distance from it.
     if (nowMillis >= nextKeepAliveMillis
-        && (untilCloseMillis > PROBE_LEAD_MILLIS
+        && (Math.abs(untilCloseMillis) > CLOSE_MARGIN_MILLIS
             || job.getPlan().paneMillis() < MIN_DEFERRING_PANE_MILLIS)) {
       nextKeepAliveMillis = nowMillis + KEEP_ALIVE_INTERVAL_MILLIS;
       for (NodeIdentity primary : downstreamWorkers.keySet()) {
@@ -101,11 +115,14 @@ final class MergeHedger {
   }
 
   boolean isSilent(NodeIdentity worker) {
-    return peers.isSilent(worker);
+    return !isSuspended() && peers.isSilent(worker);
   }
 
   /** Returns whether {@code batch}, which was added {@code ageMillis} ago, is hedged now. */
   boolean requestHedge(PartialBatch batch, NodeIdentity primary, long ageMillis, boolean answered) {
+    if (isSuspended()) {
+      return false;
+    }
     boolean isLate =
         answered
             ? batch.exact() && ageMillis >= FINISH_TIMEOUT_MILLIS
@@ -121,6 +138,10 @@ final class MergeHedger {
         .filter(worker -> !peers.isSilent(worker))
         .findFirst()
         .orElse(null);
+  }
+
+  private boolean isSuspended() {
+    return environment.clock().getMonotonicMillis() < suspensionEndMillis;
   }
 
   private void openConnections(JobState job, NodeIdentity worker) {
