@@ -439,7 +439,10 @@ final class JobRunner {
     replayPaused =
         job.isLive()
             && replayPause.isPaused(
-                environment.clock(), live.isCatchingUp(), host::findMissingPanes);
+                environment.clock(),
+                job.getClosedTimeMillis(),
+                live.isCatchingUp(),
+                host::findMissingPanes);
     if (replayPaused) {
       return 0;
     }

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Pauses a live job's replay while a current result is due: after a takeover, and around each
- * close. A worker that puts its own live input first still shares the brokers, the mergers and its
- * machine with all other workers' replay.
+ * Pauses a live job's replay while a current result is due: after a takeover, around each close,
+ * and while a close is overdue. A worker that puts its own live input first still shares the
+ * brokers, the mergers and its machine with all other workers' replay.
  */
 final class ReplayPause {
   private static final long MAX_CATCH_UP_MILLIS = 5_000;
@@ -31,10 +31,12 @@ final class ReplayPause {
   /**
    * Returns whether replay must neither start nor read a scan in this step.
    *
+   * @param closedTimeMillis the event time up to which windows have closed
    * @param catchingUp whether a live cursor has not yet reached the end of its log partition
    * @param missingPanes the panes without which a current window has no result
    */
-  boolean isPaused(Clock clock, boolean catchingUp, Supplier<TimeRanges> missingPanes) {
+  boolean isPaused(
+      Clock clock, long closedTimeMillis, boolean catchingUp, Supplier<TimeRanges> missingPanes) {
     long nowMillis = clock.getMonotonicMillis();
     catchUpDeadlineMillis =
         catchingUp
@@ -42,16 +44,23 @@ final class ReplayPause {
             : Long.MAX_VALUE;
     return catchingUp && nowMillis < catchUpDeadlineMillis
         ? !missingPanes.get().hasAny()
-        : isPausedForClose(clock.getEpochMillis(), missingPanes);
+        : isPausedForClose(clock.getEpochMillis(), closedTimeMillis, missingPanes);
   }
 
-  /** Pauses for at most a fifth of a pane, and not if a closing window has a missing pane. */
-  private boolean isPausedForClose(long nowEpochMillis, Supplier<TimeRanges> missingPanes) {
+  /**
+   * Pauses for at most a fifth of a pane, and not if a closing window has a missing pane. Replay
+   * may be what delays the ingest, so an overdue close leaves repairs only a fifth of the pane.
+   */
+  private boolean isPausedForClose(
+      long nowEpochMillis, long closedTimeMillis, Supplier<TimeRanges> missingPanes) {
     long marginMillis = Math.min(MAX_MARGIN_MILLIS, paneMillis / 10);
     long shiftedMillis = nowEpochMillis - watermarkDelayMillis + marginMillis;
     long endMillis = closes.getPaneStart(shiftedMillis);
-    if (shiftedMillis - endMillis >= 2 * marginMillis || endMillis <= 0) {
-      return false;
+    long phaseMillis = shiftedMillis - endMillis;
+    if (phaseMillis >= 2 * marginMillis || endMillis <= 0) {
+      return closedTimeMillis < endMillis
+          && phaseMillis < paneMillis * 4 / 5
+          && !missingPanes.get().hasAny();
     }
     TimeRanges missing = missingPanes.get();
     return closes.windows().stream()

@@ -23,15 +23,22 @@ class ReplayPauseTest {
                 .mapToObj(
                     nowMillis ->
                         pause.isPaused(
-                            new SuppliedClock(() -> nowMillis), false, () -> MISSING_PANES)))
+                            new SuppliedClock(() -> nowMillis),
+                            Long.MAX_VALUE,
+                            false,
+                            () -> MISSING_PANES)))
         .containsExactly(false, true, true, false);
   }
 
   @Test
   void continuesIfClosingWindowHasMissingPanes() {
-    assertThat(pause.isPaused(new SuppliedClock(() -> 300_500), false, () -> MISSING_PANES))
+    assertThat(
+            pause.isPaused(
+                new SuppliedClock(() -> 300_500), Long.MAX_VALUE, false, () -> MISSING_PANES))
         .isFalse();
-    assertThat(pause.isPaused(new SuppliedClock(() -> 600_500), false, () -> MISSING_PANES))
+    assertThat(
+            pause.isPaused(
+                new SuppliedClock(() -> 600_500), Long.MAX_VALUE, false, () -> MISSING_PANES))
         .isTrue();
   }
 
@@ -42,13 +49,34 @@ class ReplayPauseTest {
                 .mapToObj(
                     nowMillis ->
                         pause.isPaused(
-                            new SuppliedClock(() -> nowMillis), true, () -> TimeRanges.EMPTY)))
+                            new SuppliedClock(() -> nowMillis),
+                            Long.MAX_VALUE,
+                            true,
+                            () -> TimeRanges.EMPTY)))
         .containsExactly(true, true, false);
   }
 
   @Test
   void continuesDuringCatchUpIfPanesAreMissing() {
-    assertThat(pause.isPaused(new SuppliedClock(() -> 102_000), true, () -> MISSING_PANES))
+    assertThat(
+            pause.isPaused(
+                new SuppliedClock(() -> 102_000), Long.MAX_VALUE, true, () -> MISSING_PANES))
+        .isFalse();
+  }
+
+  @Test
+  void leavesRepairsOneFifthOfPaneWhileCloseIsOverdue() {
+    assertThat(
+            LongStream.range(100_000, 110_000)
+                .filter(
+                    nowMillis ->
+                        pause.isPaused(
+                            new SuppliedClock(() -> nowMillis),
+                            90_000,
+                            false,
+                            () -> TimeRanges.EMPTY)))
+        .hasSize(8_000);
+    assertThat(pause.isPaused(new SuppliedClock(() -> 104_000), 90_000, false, () -> MISSING_PANES))
         .isFalse();
   }
 
@@ -60,7 +88,10 @@ class ReplayPauseTest {
                 .filter(
                     nowMillis ->
                         shortPause.isPaused(
-                            new SuppliedClock(() -> nowMillis), false, () -> MISSING_PANES)))
+                            new SuppliedClock(() -> nowMillis),
+                            Long.MAX_VALUE,
+                            false,
+                            () -> MISSING_PANES)))
         .hasSize(2_000);
   }
 }

@@ -40,12 +40,16 @@ final class BackupCap {
   /** The share of the burst that a task must leave unless it is due. */
   private static final double RESERVED_FRACTION = 0.9;
 
+  /** The input rate keeps this share at each sample, so that a stall does not end a surge. */
+  private static final double PEAK_DECAY = 0.9;
+
   private static final long SAMPLE_MILLIS = 5_000;
   private static final int MAX_SAMPLE_COUNT = 120;
   private static final int MIN_LATE_SAMPLE_COUNT = 24;
 
   private final Clock clock;
   private final boolean replayLimited;
+  private final boolean joinedLate;
   private final TokenBucket bytes;
   private final TokenBucket cpuSeconds;
   private final Deque<Double> samples = new ArrayDeque<>();
@@ -70,6 +74,7 @@ final class BackupCap {
     minSampleCount = joinedLate ? MIN_LATE_SAMPLE_COUNT : 0;
     this.clock = clock;
     this.replayLimited = replayLimited;
+    this.joinedLate = joinedLate;
     bytes = new TokenBucket(clock, getJobBytesPerSecond(), BYTE_BURST_SECONDS);
     cpuSeconds = new TokenBucket(clock, getMinCpuFraction(), CPU_BURST_SECONDS);
     sampleStartMillis = clock.getMonotonicMillis();
@@ -83,6 +88,9 @@ final class BackupCap {
     double minBytesPerSecond =
         Math.max(MIN_JOB_BYTES_PER_SECOND, MIN_BYTES_PER_KEY_SECOND * jobKeyCount);
     double base = Math.max(minBytesPerSecond, INPUT_FRACTION * baselineBytesPerSecond);
+    if (latestBytesPerSecond == 0 && joinedLate && !replayLimited) {
+      return base;
+    }
     double surge = replayLimited ? 0 : latestBytesPerSecond - baselineBytesPerSecond;
     return Math.clamp(STEADY_FACTOR * base - surge, base, STEADY_FACTOR * base);
   }
@@ -142,7 +150,7 @@ final class BackupCap {
   }
 
   private void addSample(double jobInputBytesPerSecond) {
-    latestBytesPerSecond = jobInputBytesPerSecond;
+    latestBytesPerSecond = Math.max(jobInputBytesPerSecond, PEAK_DECAY * latestBytesPerSecond);
     samples.addLast(jobInputBytesPerSecond);
     if (samples.size() > MAX_SAMPLE_COUNT) {
       samples.removeFirst();

@@ -46,6 +46,9 @@ final class BackupController {
   /** At this ratio, rounding saves nothing that matters beside the input. */
   private static final double EXACT_RATE_RATIO = 256;
 
+  /** From this risk of a whole pane on, the key dictionary is sent at the higher cap. */
+  private static final double URGENT_RISK = 8;
+
   /** The rise in input for which the standby gets the key dictionary in advance. */
   private static final double SURGE_FACTOR = 4;
 
@@ -127,8 +130,12 @@ final class BackupController {
   }
 
   boolean expectsCheckpoints(Load load) {
-    long paneRowCount = (long) (load.rowsPerMilli() * paneMillis);
-    return computeCheckpointRisk(load, paneRowCount, -watermarkDelayMillis) >= 1;
+    return computePaneRisk(load) >= 1;
+  }
+
+  /** Returns whether a loss without any checkpoint would miss the target widely. */
+  boolean dependsOnCheckpoints(Load load) {
+    return computePaneRisk(load) >= URGENT_RISK;
   }
 
   boolean backsUpEveryPane(Load load) {
@@ -206,6 +213,11 @@ final class BackupController {
     return uses(ControllerInput.RATE_RATIO)
         ? load.rowsPerMilli() * paneMillis / Math.max(1, load.keyCount())
         : 1;
+  }
+
+  private double computePaneRisk(Load load) {
+    long paneRowCount = (long) (load.rowsPerMilli() * paneMillis);
+    return computeCheckpointRisk(load, paneRowCount, -watermarkDelayMillis);
   }
 
   private double computeReplayRisk(Load load, long unbackedMillis, long remainingMillis) {

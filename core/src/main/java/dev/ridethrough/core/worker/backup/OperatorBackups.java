@@ -111,8 +111,8 @@ final class OperatorBackups {
         : controller.computeCheckpointRisk(load, unbackedRows, getNextEnd() - eventTimeMillis);
   }
 
-  boolean expectsCheckpoints() {
-    return controller.expectsCheckpoints(load);
+  boolean dependsOnCheckpoints() {
+    return controller.dependsOnCheckpoints(load);
   }
 
   boolean expectsBackups() {

@@ -225,7 +225,7 @@ final class PartitionBackups {
       int unheldCount = target.countUnheldKeys(aggregationIndex);
       keysComplete &= unheldCount <= MAX_UNHELD_KEYS;
       double risk = operator.computeWindowRisk(target);
-      boolean needsKeys = risk >= 1 || checkpointRisk >= 1 || operator.expectsCheckpoints();
+      boolean needsKeys = risk >= 1 || operator.dependsOnCheckpoints();
       if (risk >= 1 && unheldCount <= MAX_UNHELD_KEYS) {
         operator
             .streamUnheldSlices(target)

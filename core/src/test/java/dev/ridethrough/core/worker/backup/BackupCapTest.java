@@ -26,6 +26,15 @@ class BackupCapTest {
   }
 
   @Test
+  void keepsLowCapWhileIngestStallsInSurge() {
+    sendForSeconds(120, 100e6);
+    sendForSeconds(30, 400e6);
+    sendForSeconds(10, 50e6);
+
+    assertThat(sendForSeconds(10, 50e6)).isLessThan(100_000_000L);
+  }
+
+  @Test
   void allowsThirtyPercentOfSteadyInput() {
     sendForSeconds(60, 100e6);
 
