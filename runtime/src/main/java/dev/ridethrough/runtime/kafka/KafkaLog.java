@@ -6,6 +6,7 @@ import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +39,7 @@ public final class KafkaLog implements Log, AutoCloseable {
   private final RetryingAdmin retryingAdmin;
   private final Map<ReadClass, List<LogFetcher>> fetchers = new EnumMap<>(ReadClass.class);
   private final BatchBoundaryFinder boundaryFinder;
+  private @Nullable ReplicaReassigner reassigner;
 
   /**
    * @param agentExecutor runs callbacks on the agent's thread
@@ -58,7 +61,16 @@ public final class KafkaLog implements Log, AutoCloseable {
       byte[] value,
       AppendMode mode,
       Callback<Long> callback) {
-    deliverOutcome(appender.appendRecord(partition, timestampMillis, value, mode), callback);
+    CompletableFuture<Long> offset = appender.appendRecord(partition, timestampMillis, value, mode);
+    if (reassigner != null) {
+      reassigner.sampleAppend(toTopicPartition(partition), offset);
+    }
+    deliverOutcome(offset, callback);
+  }
+
+  /** Starts a {@link ReplicaReassigner}. Few nodes should, because each probes every broker. */
+  public void startReassigner(Clock clock) {
+    reassigner = new ReplicaReassigner(settings, retryingAdmin, clock);
   }
 
   @Override
@@ -151,6 +163,9 @@ public final class KafkaLog implements Log, AutoCloseable {
   @Override
   public void close() {
     fetchers.values().forEach(classFetchers -> classFetchers.forEach(LogFetcher::close));
+    if (reassigner != null) {
+      reassigner.close();
+    }
     appender.close();
     retryingAdmin.close();
     boundaryFinder.close();

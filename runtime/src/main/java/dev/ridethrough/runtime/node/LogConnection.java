@@ -5,6 +5,7 @@ import dev.ridethrough.broker.store.BlockClient;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.runtime.config.BrokerPorts;
 import dev.ridethrough.runtime.config.Endpoint;
@@ -27,6 +28,7 @@ final class LogConnection implements Agent, AutoCloseable {
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
 
   private final NodeConfig config;
+  private final NodeIdentity.Role role;
   private final EventLoop eventLoop;
   private final Transport transport;
   private final MemoryPool memory;
@@ -36,9 +38,15 @@ final class LogConnection implements Agent, AutoCloseable {
   private volatile @Nullable BrokerLog brokerLog;
   private volatile @Nullable KafkaLog kafkaLog;
 
-  LogConnection(NodeConfig config, EventLoop eventLoop, Transport transport, MemoryPool memory) {
+  LogConnection(
+      NodeConfig config,
+      NodeIdentity.Role role,
+      EventLoop eventLoop,
+      Transport transport,
+      MemoryPool memory) {
     this.memory = memory;
     this.config = config;
+    this.role = role;
     this.eventLoop = eventLoop;
     this.transport = transport;
     log = new DeferredLog(eventLoop, BlockClient.FETCH_LIMIT_BYTES);
@@ -91,6 +99,9 @@ final class LogConnection implements Agent, AutoCloseable {
   private void connectKafka() {
     KafkaLog client =
         new KafkaLog(KafkaClientSettings.fromNodeConfig(config), eventLoop, eventLoop::wakeUp);
+    if (role == NodeIdentity.Role.GATEWAY) {
+      client.startReassigner(new SystemClock());
+    }
     kafkaLog = client;
     log.setDelegate(client);
   }

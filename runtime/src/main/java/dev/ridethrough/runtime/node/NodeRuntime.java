@@ -42,7 +42,7 @@ public final class NodeRuntime implements AutoCloseable {
             config.getUrl());
     MemoryPool memory =
         new MemoryPool(MemoryPool.computeCapacityBytes(Runtime.getRuntime().maxMemory()));
-    log = new LogConnection(config, eventLoop, transport, memory);
+    log = new LogConnection(config, role, eventLoop, transport, memory);
     environment =
         new NodeEnvironment(
             identity,

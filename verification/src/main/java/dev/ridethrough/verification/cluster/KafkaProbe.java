@@ -50,7 +50,10 @@ record KafkaProbe(LocalCluster cluster) {
                   .values()
                   .stream()
                   .flatMap(topic -> topic.partitions().stream())
-                  .allMatch(partition -> partition.isr().size() == partition.replicas().size());
+                  .allMatch(
+                      partition ->
+                          partition.isr().size() == partition.replicas().size()
+                              && partition.replicas().size() >= Math.min(3, brokerCount));
         });
   }
 

@@ -124,6 +124,24 @@ class CorruptLogIT {
         .isEqualTo(REQUEST_COUNT * ROWS_PER_REQUEST);
   }
 
+  /** The leader's search for the followers' next offset stops at the corrupt batch. */
+  @Test
+  void resumesIngestAfterLeaderSendsCorruptBatchToBothFollowers() throws Exception {
+    Node leader = listReplicas(input).getFirst();
+    String body = CountingJob.CSV_HEADER + "1," + HISTORY_MILLIS + ",1\n";
+    int rowCount = REQUEST_COUNT * ROWS_PER_REQUEST;
+    // Small batches add no index entry, from which the search would start.
+    job.postCsv(body).requireStatus(200);
+    job.postCsv(body).requireStatus(200);
+    listBatches(leader, input).getLast().flipBits(2, 1);
+
+    sendBody(body);
+    job.closeWindows(HISTORY_MILLIS + WINDOW_MILLIS);
+
+    assertThat(job.waitForRowCount(HISTORY_MILLIS)).isEqualTo(rowCount + 3);
+    assertThat(listReplicas(input).getFirst().id()).isNotEqualTo(leader.id());
+  }
+
   @Test
   void readsCorruptLedgerBatchesFromAnotherReplica() throws Exception {
     var ledger = new TopicPartition(input.topic().replace(".input", ".ledger"), 0);
@@ -195,6 +213,10 @@ class CorruptLogIT {
             .longs(ROWS_PER_REQUEST)
             .mapToObj(id -> id + "," + timeMillis + ",1\n")
             .collect(Collectors.joining("", CountingJob.CSV_HEADER, ""));
+    sendBody(body);
+  }
+
+  private void sendBody(String body) {
     String[] headers = CountingJob.createHeaders("test", requestCount++);
     Waits.waitUntil(
         "an acknowledgement", TIMEOUT, () -> job.postCsv(body, headers).status() == 200);
