@@ -128,6 +128,11 @@ public final class ClusterState {
     return listJobs().stream().filter(job -> !job.getPlan().isHidden()).toList();
   }
 
+  /** Returns whether the job was recently deleted, or its submission refused or abandoned. */
+  public boolean isRetired(UUID jobId) {
+    return retiredJobIds.contains(jobId);
+  }
+
   public @Nullable JobState findJob(String name) {
     return jobList.stream()
         .filter(job -> job.getPlan().name().equals(name))

@@ -5,24 +5,25 @@ import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
- * Deletes the empty topics of a job whose gateway failed before it appended the submission. The ID
- * is retired in the control state machine first, so a submission that was only slow is refused, and
- * no job loses its topics.
+ * Deletes the topics of retired job IDs, which a crash or a migration may have left. An unknown ID,
+ * whose gateway failed before it appended the submission, is retired first if all its topics are
+ * empty. So a submission that was only slow is refused, and no job loses its topics.
  */
 final class OrphanSweeper {
   private static final long SWEEP_INTERVAL_MILLIS = 120_000;
 
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
-  private Set<String> previousOrphans = Set.of();
+  private Set<UUID> previousOrphanIds = Set.of();
   private long nextSweepMillis = Long.MIN_VALUE;
 
   OrphanSweeper(NodeEnvironment environment, ControlClient controlClient) {
@@ -39,39 +40,43 @@ final class OrphanSweeper {
   }
 
   private void handleTopics(List<String> topics) {
-    Set<String> orphans = new TreeSet<>();
+    Map<UUID, List<String>> orphans = new TreeMap<>();
     for (String topic : topics) {
-      Optional<UUID> jobId = Topics.findJobId(topic).filter(this::isUnknown);
-      if (jobId.isPresent()) {
-        orphans.add(topic);
-        if (previousOrphans.contains(topic)) {
-          deleteIfEmpty(jobId.get(), topic);
-        }
-      }
+      Topics.findJobId(topic)
+          .filter(jobId -> controlClient.getState().findJob(jobId) == null)
+          .ifPresent(jobId -> orphans.computeIfAbsent(jobId, _ -> new ArrayList<>()).add(topic));
     }
-    previousOrphans = orphans;
+    orphans.forEach(
+        (jobId, jobTopics) -> {
+          if (!deleteIfRetired(jobId, jobTopics) && previousOrphanIds.contains(jobId)) {
+            retireIfEmpty(jobId, jobTopics, 0);
+          }
+        });
+    previousOrphanIds = orphans.keySet();
   }
 
-  private void deleteIfEmpty(UUID jobId, String topic) {
+  /** The first {@code emptyCount} topics are known to be empty. */
+  private void retireIfEmpty(UUID jobId, List<String> topics, int emptyCount) {
+    if (emptyCount == topics.size()) {
+      controlClient.appendRecord(
+          new ControlRecord.JobAbandoned(jobId), createStep(_ -> deleteIfRetired(jobId, topics)));
+      return;
+    }
     Consumer<Long> sizeHandler =
         byteCount -> {
           if (byteCount == 0) {
-            controlClient.appendRecord(
-                new ControlRecord.JobAbandoned(jobId),
-                createStep(_ -> deleteIfRetired(jobId, topic)));
+            retireIfEmpty(jobId, topics, emptyCount + 1);
           }
         };
-    environment.log().getTopicBytes(topic, createStep(sizeHandler));
+    environment.log().getTopicBytes(topics.get(emptyCount), createStep(sizeHandler));
   }
 
-  private void deleteIfRetired(UUID jobId, String topic) {
-    if (isUnknown(jobId)) {
-      environment.log().deleteTopics(List.of(topic), Callback.ignoreOutcome());
+  private boolean deleteIfRetired(UUID jobId, List<String> topics) {
+    boolean isRetired = controlClient.getState().isRetired(jobId);
+    if (isRetired) {
+      environment.log().deleteTopics(topics, Callback.ignoreOutcome());
     }
-  }
-
-  private boolean isUnknown(UUID jobId) {
-    return controlClient.getState().findJob(jobId) == null;
+    return isRetired;
   }
 
   /** After a failure, the next sweep starts again. */

@@ -140,18 +140,29 @@ class GatewayNodeTest {
   @Test
   void deletesTheEmptyTopicsOfAGatewayThatFailedBeforeItsSubmission() {
     UUID jobId = awaitOutcome(submitJob(first));
-    UUID orphanId = new UUID(1, 2);
-    this.<Integer>startCall(
-        first,
-        (_, callback) -> first.getLog().createTopics(Topics.listJobTopics(orphanId, 2), callback));
-    cluster.getScheduler().runFor(1_000);
-    cluster.getBroker().appendRecord(Topics.getRejected(orphanId), 0, new byte[1]);
+    UUID emptyId = new UUID(1, 2);
+    UUID nonEmptyId = new UUID(1, 3);
+    Topics.listJobTopics(emptyId, 2).forEach(cluster.getBroker()::createTopic);
+    Topics.listJobTopics(nonEmptyId, 2).forEach(cluster.getBroker()::createTopic);
+    cluster.getBroker().appendRecord(Topics.getRejected(nonEmptyId), 0, new byte[1]);
     first.cutPower();
     cluster.getScheduler().runFor(250_000);
+    assertThat(hasTopics(emptyId)).isFalse();
     assertThat(cluster.getBroker().listPartitions())
-        .filteredOn(partition -> partition.topic().contains(orphanId.toString()))
-        .containsExactly(Topics.getRejected(orphanId));
+        .contains(Topics.getRejected(nonEmptyId), Topics.getInput(nonEmptyId, 0));
     assertThat(hasTopics(jobId)).isTrue();
+  }
+
+  @Test
+  void deletesTheTopicsOfADeletedJobThatAMigrationHasCopied() {
+    UUID jobId = awaitOutcome(submitJob(first));
+    awaitOutcome(
+        this.<UUID>startCall(first, (gateway, callback) -> gateway.deleteJob("clicks", callback)));
+    cluster.getScheduler().runFor(30_000);
+    Topics.listJobTopics(jobId, 2).forEach(cluster.getBroker()::createTopic);
+    cluster.getBroker().appendRecord(Topics.getInput(jobId, 0), 0, new byte[1]);
+    cluster.getScheduler().runFor(125_000);
+    assertThat(hasTopics(jobId)).isFalse();
   }
 
   @Test
