@@ -1,6 +1,9 @@
 package dev.ridethrough.verification.deployment;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.ridethrough.verification.Waits;
+import dev.ridethrough.verification.cluster.BrokerProbe;
 import dev.ridethrough.verification.cluster.ClusterOptions;
 import dev.ridethrough.verification.cluster.Commands;
 import dev.ridethrough.verification.cluster.Directories;
@@ -41,6 +44,7 @@ class BrokerDiskIT {
         cluster.startAllNodes();
       }
 
+      assertRefillOfDeletedInput(cluster, cluster.getNode("broker-2"));
       cluster.killNodes(cluster.listNodes());
       List.of("broker-0", "broker-2", "gateway-0", "worker-0").forEach(cluster::startNode);
       job.sendBatch(gateway);
@@ -91,6 +95,23 @@ class BrokerDiskIT {
         job.assertCountedOnce(gateway);
       }
     }
+  }
+
+  /** The broker's Raft journal stays intact, so only its peers' inventories reveal the loss. */
+  private static void assertRefillOfDeletedInput(LocalCluster cluster, Node broker) {
+    BrokerProbe probe = new BrokerProbe(cluster);
+    Waits.waitUntil("replication of all topics", TIMEOUT, probe::isFullyReplicated);
+    double inputBytes = cluster.getClient(broker).sumMetric("ridethrough_broker_input_bytes");
+    cluster.killNode(broker.id());
+    Directories.deleteTree(broker.dataDirectory().resolve("blocks"));
+    cluster.startNode(broker.id());
+    Waits.waitUntil("the refill", TIMEOUT, probe::isFullyReplicated);
+
+    ApiClient client = cluster.getClient(broker);
+    assertThat(client.sumMetric("ridethrough_broker_repaired_entries_total")).isPositive();
+    assertThat(client.sumMetric("ridethrough_broker_input_bytes"))
+        .isPositive()
+        .isGreaterThanOrEqualTo(inputBytes);
   }
 
   private static void flipBitInEachFile(Path directory) throws IOException {
