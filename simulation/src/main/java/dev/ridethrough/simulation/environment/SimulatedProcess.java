@@ -49,6 +49,7 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
   private boolean stepScheduled;
   private long resumeMicros;
   private long inputRecordNanos = MESSAGE_NANOS;
+  private long byteNanos = BYTE_NANOS;
   private long heapBytes = Long.MAX_VALUE;
 
   /** With no {@code brokerAddresses}, the agent uses the model of the log. */
@@ -136,6 +137,11 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
     inputRecordNanos = durationNanos;
   }
 
+  /** Sets the time that each byte of a message takes. The default allows for decoding it. */
+  public void setMessageByteNanos(long durationNanos) {
+    byteNanos = durationNanos;
+  }
+
   /** Returns the bytes sent and received since the previous call, by channel or kind of topic. */
   public Map<String, Long> takeByteCounts() {
     Map<String, Long> byteCounts = new TreeMap<>(byteCountsByKind);
@@ -218,8 +224,7 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
   }
 
   private void chargeMessage(Channel channel, byte[] message) {
-    clock.chargeWork(
-        channel == Channel.HEARTBEAT ? 0 : MESSAGE_NANOS + BYTE_NANOS * message.length);
+    clock.chargeWork(channel == Channel.HEARTBEAT ? 0 : MESSAGE_NANOS + byteNanos * message.length);
   }
 
   private void countBytes(String kind, long byteCount) {
