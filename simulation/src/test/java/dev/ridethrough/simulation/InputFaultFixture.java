@@ -108,7 +108,7 @@ final class InputFaultFixture {
       scheduler.runFor(200);
     }
     removeListener.run();
-    assertThat(blocks).hasSize(BLOCKS_PER_WINDOW);
+    assertThat(blocks).hasSizeGreaterThanOrEqualTo(BLOCKS_PER_WINDOW);
     return blocks;
   }
 

@@ -103,6 +103,19 @@ class LostInputTest {
     fixture.assertExactWithin(TIMEOUT_MILLIS);
   }
 
+  @Test
+  void acceptsInputAfterOffsetsRestartBelowTrimOffset() {
+    fixture.setReadsBlocked(false);
+    fixture.postAndCloseWindows(20);
+    assertExactAndTrimmed();
+
+    fixture.getInput().truncateTail(0);
+    resumeWorker();
+    fixture.postAndCloseWindows(2);
+
+    fixture.assertExactWithin(TIMEOUT_MILLIS);
+  }
+
   private void damageAllCopies(LogRecord record, RecordDefect defect) {
     for (int replicaIndex = 0; replicaIndex < REPLICA_COUNT; replicaIndex++) {
       fixture.getInput().setDefect(replicaIndex, record.offset(), defect);

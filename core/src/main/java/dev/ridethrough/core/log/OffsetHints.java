@@ -1,5 +1,6 @@
 package dev.ridethrough.core.log;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,16 @@ public final class OffsetHints {
 
   public void removeAfter(long timeMillis) {
     hints.tailMap(timeMillis, false).clear();
+  }
+
+  /** Makes every hint for {@code logPartition} 0. */
+  public void resetPartition(int logPartition) {
+    hints.replaceAll(
+        (timeMillis, hint) -> {
+          List<Long> offsets = new ArrayList<>(hint.offsets());
+          offsets.set(logPartition, 0L);
+          return new Hint(timeMillis, offsets);
+        });
   }
 
   public List<Hint> listHints() {

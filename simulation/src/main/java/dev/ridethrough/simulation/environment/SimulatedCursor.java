@@ -90,7 +90,10 @@ final class SimulatedCursor implements LogCursor {
 
   private void readRecords(StoredPartition stored) {
     OffsetRange range = stored.getOffsetRange();
-    nextOffset = Math.max(nextOffset, range.startOffset());
+    nextOffset =
+        stored.isTruncatedBefore(nextOffset)
+            ? range.startOffset()
+            : Math.max(nextOffset, range.startOffset());
     if (nextOffset >= range.endOffset()) {
       stored.awaitAppend(this::scheduleFetch);
       return;

@@ -144,7 +144,10 @@ public final class SimulatedLog implements Log {
 
   @Override
   public void trimBefore(LogPartition partition, long offset, Callback<Long> callback) {
-    callPartition(partition, stored -> stored.trimBefore(offset), callback);
+    callPartition(
+        partition,
+        stored -> stored.isTruncatedBefore(offset) ? null : stored.trimBefore(offset),
+        callback);
   }
 
   @Override
@@ -196,7 +199,9 @@ public final class SimulatedLog implements Log {
   }
 
   private <T> void callPartition(
-      LogPartition partition, Function<StoredPartition, T> operation, Callback<T> callback) {
+      LogPartition partition,
+      Function<StoredPartition, @Nullable T> operation,
+      Callback<T> callback) {
     Supplier<@Nullable T> call =
         () -> {
           StoredPartition stored = broker.findPartition(partition);

@@ -28,6 +28,7 @@ public final class StoredPartition {
   private List<Runnable> appendWaiters = new ArrayList<>();
   private long startOffset;
   private long retainedBytes;
+  private boolean wasTruncated;
 
   StoredPartition(boolean usesAppendTime) {
     this.usesAppendTime = usesAppendTime;
@@ -68,9 +69,17 @@ public final class StoredPartition {
 
   /** Deletes the records from {@code offset} on from all replicas. Appends reuse their offsets. */
   public void truncateTail(long offset) {
+    wasTruncated = true;
     while (records.size() > offset) {
-      retainedBytes -= records.removeLast().byteCount();
+      LogRecord record = records.removeLast();
+      retainedBytes -= record.offset() < startOffset ? 0 : record.byteCount();
     }
+    startOffset = Math.min(startOffset, offset);
+  }
+
+  /** Returns whether {@code offset} is beyond the end because of a truncation. */
+  boolean isTruncatedBefore(long offset) {
+    return wasTruncated && offset > records.size();
   }
 
   @Nullable RecordDefect findDefect(int replicaIndex, long offset) {

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -259,6 +260,9 @@ final class JobIngest implements LedgerReader.Listener {
     Log.AppendMode mode = selectAppendMode(batch);
     long byteCount = batch.sumRecordBytes();
     limiter.acquireBytes(byteCount);
+    // Only a repetition looks for restarted offsets, which spares the first attempt the cost.
+    Function<BlockRanges, List<LedgerCommand.ResetOffsets>> restartDetector =
+        storeCount == 1 ? _ -> List.of() : getState().getManifests().createRestartDetector();
     Consumer<BlockRanges> successHandler =
         blocks -> {
           limiter.releaseBytes(byteCount);
@@ -280,6 +284,7 @@ final class JobIngest implements LedgerReader.Listener {
                   notices.addCommit(blocks);
                   answerer.answerCommit(admission, commit, submission.getClosedMillis(), callback);
                 } else if (storeCount < MAX_STORE_COUNT) {
+                  restartDetector.apply(blocks).forEach(writer::submitCommand);
                   storeBatch(batch.copyBlocks(), storeCount + 1, callback);
                 } else {
                   callback.handleFailure(

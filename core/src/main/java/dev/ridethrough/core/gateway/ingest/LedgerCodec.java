@@ -39,6 +39,7 @@ final class LedgerCodec {
   private static final int RELEASE_PANES_TAG = 16;
   private static final int ADOPT_BLOCKS_TAG = 17;
   private static final int REPORT_OFFSETS_TAG = 18;
+  private static final int RESET_OFFSETS_TAG = 19;
 
   /** Has the fields of VERSIONED_COMMIT_TAG, and then a {@link LateArrival}. */
   private static final int LATE_COMMIT_TAG = 32;
@@ -139,6 +140,8 @@ final class LedgerCodec {
               .writeVarLong(report.startMillis())
               .writeVarLong(report.endMillis())
               .writeList(report.offsets(), writer::writeVarLong);
+      case LedgerCommand.ResetOffsets(int logPartition, long trimOffset) ->
+          writer.writeByte(RESET_OFFSETS_TAG).writeVarLong(logPartition).writeVarLong(trimOffset);
       case LedgerCommand.ReleasePanes(long timeMillis) ->
           writer.writeByte(RELEASE_PANES_TAG).writeVarLong(timeMillis);
       case LedgerCommand.AdoptBlocks(BlockRanges blocks) ->
@@ -183,6 +186,8 @@ final class LedgerCodec {
       case REPORT_OFFSETS_TAG ->
           new LedgerCommand.ReportOffsets(
               reader.readVarLong(), reader.readVarLong(), reader.readList(reader::readVarLong));
+      case RESET_OFFSETS_TAG ->
+          new LedgerCommand.ResetOffsets(reader.readVarInt(), reader.readVarLong());
       case RELEASE_PANES_TAG -> new LedgerCommand.ReleasePanes(reader.readVarLong());
       case ADOPT_BLOCKS_TAG -> new LedgerCommand.AdoptBlocks(BlockRanges.readFrom(reader));
       case RENEW_PRODUCER_TAG -> new RenewProducer(reader.readString());

@@ -64,6 +64,12 @@ sealed interface LedgerCommand {
   record ReportOffsets(long startMillis, long endMillis, List<Long> offsets)
       implements LedgerCommand {}
 
+  /**
+   * States that an append, sent after the partition's trim offset had become {@code trimOffset},
+   * got a lower offset. So a user's Kafka has truncated or recreated the partition.
+   */
+  record ResetOffsets(int logPartition, long trimOffset) implements LedgerCommand {}
+
   /** States that every window with a pane before {@code timeMillis} has a durable final result. */
   record ReleasePanes(long timeMillis) implements LedgerCommand {}
 

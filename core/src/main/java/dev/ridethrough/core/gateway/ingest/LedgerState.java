@@ -260,6 +260,7 @@ final class LedgerState {
       case LedgerCommand.UpdatePlan update -> planState.applyUpdate(update, this, clockMillis);
       case LedgerCommand.ReportOffsets report ->
           manifests.setReachedOffsets(report, getClosedMillis());
+      case LedgerCommand.ResetOffsets reset -> manifests.resetOffsets(reset);
       case LedgerCommand.ReleasePanes(long timeMillis) -> {
         manifests.releasePanes(Math.min(timeMillis, getFinalMillis()));
         if (lateInput != null) {

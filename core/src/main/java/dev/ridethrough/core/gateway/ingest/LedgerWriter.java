@@ -229,10 +229,11 @@ final class LedgerWriter {
           || (byteCount > MAX_SUBMISSION_BYTES_PER_ENTRY && !submissions.isEmpty())) {
         break;
       }
-      // A release comes first, so that the trim offsets after the entry hold for all its commits.
-      submissions.add(
-          submission.command instanceof LedgerCommand.ReleasePanes ? 0 : submissions.size(),
-          submission);
+      // These come first, so that the trim offsets after the entry hold for all its commits.
+      boolean changesTrimOffsets =
+          submission.command instanceof LedgerCommand.ReleasePanes
+              || submission.command instanceof LedgerCommand.ResetOffsets;
+      submissions.add(changesTrimOffsets ? 0 : submissions.size(), submission);
     }
     return submissions;
   }

@@ -14,8 +14,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -93,6 +95,39 @@ final class ManifestTable {
     return blocks.rangesBySeries().values().stream()
         .flatMap(ranges -> ranges.entrySet().stream())
         .anyMatch(range -> range.getValue().firstOffset() < trimOffsets[range.getKey()]);
+  }
+
+  /**
+   * Returns a function that finds, among blocks appended from now on, those that prove a restart of
+   * offsets.
+   */
+  Function<BlockRanges, List<LedgerCommand.ResetOffsets>> createRestartDetector() {
+    long[] reachedOffsets = trimOffsets.clone();
+    return blocks ->
+        blocks.rangesBySeries().values().stream()
+            .flatMap(ranges -> ranges.entrySet().stream())
+            .filter(range -> range.getValue().firstOffset() < reachedOffsets[range.getKey()])
+            .map(
+                range ->
+                    new LedgerCommand.ResetOffsets(range.getKey(), reachedOffsets[range.getKey()]))
+            .distinct()
+            .toList();
+  }
+
+  /**
+   * Forgets one partition's offsets, unless its trim offset has changed, as by an earlier reset.
+   */
+  void resetOffsets(LedgerCommand.ResetOffsets reset) {
+    int index = reset.logPartition();
+    if (trimOffsets[index] == reset.trimOffset()) {
+      trimOffsets[index] = 0;
+      endOffsets[index] = 0;
+      manifestOffsets.resetPartition(index);
+      entries.values().stream()
+          .map(byLogPartition -> byLogPartition.get(index))
+          .filter(Objects::nonNull)
+          .forEach(entry -> entry.firstOffset = 0);
+    }
   }
 
   /** Adds blocks. No manifest may have been created for a pane of their series. */
