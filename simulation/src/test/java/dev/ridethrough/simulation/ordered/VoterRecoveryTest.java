@@ -1,4 +1,7 @@
 package dev.ridethrough.simulation.ordered;
+import java.util.function.IntSupplier;
+import java.util.Collections;
+import java.util.Comparator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -58,6 +61,36 @@ class VoterRecoveryTest {
     cluster.waitUntilHealthy();
     appendRecord();
     cluster.readHistory(history);
+  }
+
+  @Test
+  void electsLongestLogAlthoughItsTermIsBehind() {
+    OrderedCluster voters = new OrderedCluster(1, 3);
+    List<CheckingClient> writers = voters.startClients(new TopicHistory("ledger"));
+    OrderedCluster.Machine leader = voters.getLeader();
+    List<OrderedCluster.Machine> followers = voters.listFollowers();
+    Comparator<OrderedCluster.Machine> byTerm = Comparator.comparing(machine -> machine.getStatus().term());
+    IntSupplier latestTerm = () -> Collections.max(followers, byTerm).getStatus().term();
+    int firstTerm = latestTerm.getAsInt();
+    followers.forEach(follower -> follower.disk.setExtraLatencyMillis(100));
+    Runnable reconnectLeader = voters.simulation.getNetwork().addPartition(
+        (from, to) -> from.id().startsWith("broker") && to.id().startsWith("broker") && List.of(from.id(), to.id()).contains(leader.id));
+    writers.forEach(writer -> writer.startAppends(10, 100));
+    // Each election loses its vote requests, so that the term grows without a new entry.
+    while (latestTerm.getAsInt() < firstTerm + 2) {
+      int term = latestTerm.getAsInt();
+      voters.waitUntil("an election", () -> latestTerm.getAsInt() > term);
+      List<Runnable> repairs = followers.stream().map(voters::isolateBroker).toList();
+      voters.scheduler.runFor(2_000);
+      repairs.forEach(Runnable::run);
+    }
+    OrderedCluster.Machine emptied = Collections.min(followers, byTerm);
+    voters.cutPower(emptied);
+    emptied.disk = new SimulatedDisk(voters.scheduler);
+    voters.startBroker(emptied);
+    reconnectLeader.run();
+
+    assertThat(voters.getLeader()).isSameAs(leader);
   }
 
   @Test
