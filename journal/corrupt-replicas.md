@@ -43,9 +43,9 @@ If no replica has the batch, the cursor stops, logs an error and keeps trying. A
 
 The final version passes 20,000 seeds. All seven cases of `CorruptLogIT` fail on the first release: a flipped length gave an exact 90,000 of 200,000.
 
-## Open: followers read the corrupt batch too
+## Followers read the corrupt batch too
 
 `verification/run faults --duration 100s --faults=bit-flip --max-fault-duration=8s --workers=3 --meters=20000 --rate=5000` recovered from four faults
 and failed at the fifth. A base offset ten records before the leader's end had become 1,053,921. The leader returned that batch for the followers' offset 5,355.
 Both threw `OffsetsOutOfOrderException` and stopped fetching the partition. With one in-sync replica, ingest stalled until the run ended 5 minutes later.
-A fix belongs in the broker: a leader would have to notice its corrupt batch and resign.
+Followers fetch again after a change of leader, which [gateways now make](slow-kafka-broker.md#a-corrupt-leader).

@@ -32,6 +32,8 @@ Three directories of `cluster join` with TLS also migrated, with an open window,
 
 Kafka 4.4.0 served the first cluster's old directories without formatting, in plaintext. A source continued at its offsets (1,000 messages from before and 1,000 from after, each counted once), and so did a sink.
 
-## Left
+## Topics of deleted jobs
 
-If a job was deleted while a broker was down, and that broker never ran again before the upgrade, the job's topics are copied and nothing deletes them.
+If a job was deleted while a broker was down, and that broker never ran again, the job's topics are copied. Counting the disks that hold a topic cannot tell
+that from an old disk beside an empty one. The control state knows the last 4,096 retired job IDs, so `OrphanSweeper` now deletes their topics whatever they hold.
+It therefore retires an unknown ID only if all of its topics are empty.

@@ -61,3 +61,10 @@ stops at the truncation, and a worker refuses a manifest that omits a noticed bl
 and every gateway's memory together goes unseen.
 
 A block that is lost on every replica keeps the log from being trimmed past it, so the job reaches `max_log_size` in the end.
+
+## Offsets that restart
+
+If a user's Kafka truncated or recreated a partition below its trim offset, every commit was void, and ingest answered 503. Lowering the trim offset on any low
+report would be unsafe, because a late report is low too. But the log had reached a trim offset when the ledger set it. So an append that starts later and gets a
+lower offset proves a restart, and `ResetOffsets` then zeroes that partition's offsets. A gateway that pauses with an old trim in flight until the log has regrown could still
+delete new blocks; their windows would be `unavailable`.

@@ -58,3 +58,9 @@ complete sweep at or after the leader's log index.
 **Split votes on slow disks.** That change moved the timing of `OrderedLatencyTest`, which then failed. The tie-break between two pre-votes lasted 300 ms
 from the suspicion of the leader, and disks with 400 ms of latency started both after it. It now starts again with the first pre-vote.
 Elections that took 2 to 5 terms fell from 5 of 40 seeds to 0.
+
+## A deadlock of pre-votes
+
+The first 30,000 seeds of [the whole product on the brokers](simulation.md#the-production-brokers) had one in which no leader was ever elected again. An isolated
+leader kept the longest log in term 7, while failed elections took the others to term 10, and one of those lost its disk. The fence then admits only the old leader,
+whose pre-vote for term 8 both refuse. MicroRaft ignores the term in that refusal. `RaftMember` now adopts it. `OrderedFaultTest` had passed 500 seeds without finding this.

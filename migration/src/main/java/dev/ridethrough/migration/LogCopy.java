@@ -1,4 +1,8 @@
 package dev.ridethrough.migration;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
 
 import dev.ridethrough.broker.ordered.BrokerMetadata;
 import dev.ridethrough.broker.ordered.OrderedClient;
@@ -43,7 +47,9 @@ final class LogCopy {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogCopy.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  private final PeerCalls peers;
+  private static final int CONCURRENT_COPY_COUNT = 6;
+
+ private final PeerCalls peers;
   private final NodeRuntime runtime;
   private final Log log;
 
@@ -121,10 +127,27 @@ final class LogCopy {
     for (Map.Entry<String, Integer> topic : partitionCounts.entrySet()) {
       createTopic(topic.getKey(), topic.getValue());
     }
-    for (CopyPlan plan : plans) {
-      copyPartition(plan);
-    }
+    copyConcurrently(plans);
     createTopic(Migration.CUT_OVER_TOPIC, 1);
+  }
+
+  /** One partition's copy waits for a commit after every 64 KiB, so several share the syncs. */
+  private void copyConcurrently(List<CopyPlan> plans) throws InterruptedException {
+    ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_COPY_COUNT);
+    try {
+      CompletionService<CopyPlan> copies = new ExecutorCompletionService<>(executor);
+      plans.forEach(plan -> copies.submit(() -> {
+        copyPartition(plan);
+        return plan;
+      }));
+      for (int count = 1; count <= plans.size(); count++) {
+        LOGGER.info("Copied {}, partition {} of {}", KafkaDirectory.formatName(copies.take().get().partition()), count, plans.size());
+      }
+    } catch (ExecutionException failure) {
+      throw failure.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(failure);
+    } finally {
+      executor.shutdownNow();
+    }
   }
 
   private void createTopic(String name, int partitionCount) throws InterruptedException {
@@ -150,11 +173,7 @@ final class LogCopy {
       }
       nextOffset = piece.endOffset();
     }
-    LOGGER.info(
-        "Copied {} from offset={} to offset={}",
-        KafkaDirectory.formatName(partition),
-        plan.startOffset(),
-        nextOffset);
+    
   }
 
   /** Gateways of this release have written such records if they ran on the old brokers. */

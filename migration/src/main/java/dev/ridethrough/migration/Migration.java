@@ -43,7 +43,8 @@ public final class Migration implements SenderFilter {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Migration.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-  private static final int MARKER_FORMAT_VERSION = 2;
+  private static final String MARKER_NAME = "migrating.json";
+ private static final int MARKER_FORMAT_VERSION = 2;
 
   private interface Task {
     void runTask() throws IOException, InterruptedException;
@@ -63,7 +64,7 @@ public final class Migration implements SenderFilter {
     this.config = config;
     this.server = server;
     kafkaDirectory = new KafkaDirectory(dataDirectory);
-    markerFile = dataDirectory.resolve("migrating.json");
+    markerFile = dataDirectory.resolve(MARKER_NAME);
     peers = new PeerCalls(server.getTransport());
   }
 
@@ -74,7 +75,7 @@ public final class Migration implements SenderFilter {
   public static SenderFilter attachToServer(
       NodeConfig config, Path dataDirectory, BrokerServer server) throws IOException {
     Migration migration = new Migration(config, dataDirectory, server);
-    if (Files.exists(migration.markerFile)
+    if (isInProgress(dataDirectory)
         || !migration.kafkaDirectory.listPartitions().isEmpty()) {
       migration.kafkaDirectory.checkClusterId(config.bootstrapServers());
       requireOldBrokersStopped(config.bootstrapServers(), config.credentials());
@@ -92,6 +93,11 @@ public final class Migration implements SenderFilter {
   @Override
   public boolean admitsSender(String address) {
     return admitsAll() || admittedAddresses.contains(address);
+  }
+
+  /** Returns whether the broker of {@code dataDirectory} has an unfinished migration. */
+  public static boolean isInProgress(Path dataDirectory) {
+    return Files.exists(dataDirectory.resolve(MARKER_NAME));
   }
 
   /** Throws {@link ConfigurationException} if one of the servers still runs Kafka. */

@@ -101,7 +101,7 @@ class BrokerDiskIT {
   private static void assertRefillOfDeletedInput(LocalCluster cluster, Node broker) {
     BrokerProbe probe = new BrokerProbe(cluster);
     Waits.waitUntil("replication of all topics", TIMEOUT, probe::isFullyReplicated);
-    double inputBytes = cluster.getClient(broker).sumMetric("ridethrough_broker_input_bytes");
+    
     cluster.killNode(broker.id());
     Directories.deleteTree(broker.dataDirectory().resolve("blocks"));
     cluster.startNode(broker.id());
@@ -109,9 +109,10 @@ class BrokerDiskIT {
 
     ApiClient client = cluster.getClient(broker);
     assertThat(client.sumMetric("ridethrough_broker_repaired_entries_total")).isPositive();
-    assertThat(client.sumMetric("ridethrough_broker_input_bytes"))
-        .isPositive()
-        .isGreaterThanOrEqualTo(inputBytes);
+    ApiClient peer = cluster.getClient(cluster.getNode("broker-0"));
+    String metric = "ridethrough_broker_input_bytes";
+    assertThat(client.sumMetric(metric)).isPositive();
+    Waits.waitUntil("equal " + metric, TIMEOUT, () -> client.sumMetric(metric) == peer.sumMetric(metric));
   }
 
   private static void flipBitInEachFile(Path directory) throws IOException {
