@@ -59,6 +59,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 
 - [The log on Kafka's clients](kafka-log.md)
 - [Reading a corrupt Kafka replica](corrupt-replicas.md)
+- [A Kafka broker that is slow but in sync](slow-kafka-broker.md)
 
 ## The embedded Kafka of 0.1.0
 

@@ -1,8 +1,4 @@
 package dev.ridethrough.migration;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.CompletionService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
 
 import dev.ridethrough.broker.ordered.BrokerMetadata;
 import dev.ridethrough.broker.ordered.OrderedClient;
@@ -30,7 +26,11 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -49,7 +49,7 @@ final class LogCopy {
 
   private static final int CONCURRENT_COPY_COUNT = 6;
 
- private final PeerCalls peers;
+  private final PeerCalls peers;
   private final NodeRuntime runtime;
   private final Log log;
 
@@ -136,15 +136,24 @@ final class LogCopy {
     ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_COPY_COUNT);
     try {
       CompletionService<CopyPlan> copies = new ExecutorCompletionService<>(executor);
-      plans.forEach(plan -> copies.submit(() -> {
-        copyPartition(plan);
-        return plan;
-      }));
+      plans.forEach(
+          plan ->
+              copies.submit(
+                  () -> {
+                    copyPartition(plan);
+                    return plan;
+                  }));
       for (int count = 1; count <= plans.size(); count++) {
-        LOGGER.info("Copied {}, partition {} of {}", KafkaDirectory.formatName(copies.take().get().partition()), count, plans.size());
+        LOGGER.info(
+            "Copied {}, partition {} of {}",
+            KafkaDirectory.formatName(copies.take().get().partition()),
+            count,
+            plans.size());
       }
     } catch (ExecutionException failure) {
-      throw failure.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(failure);
+      throw failure.getCause() instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException(failure);
     } finally {
       executor.shutdownNow();
     }
@@ -173,7 +182,6 @@ final class LogCopy {
       }
       nextOffset = piece.endOffset();
     }
-    
   }
 
   /** Gateways of this release have written such records if they ran on the old brokers. */

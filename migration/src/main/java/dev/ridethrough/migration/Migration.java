@@ -44,7 +44,7 @@ public final class Migration implements SenderFilter {
   private static final Logger LOGGER = LoggerFactory.getLogger(Migration.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final String MARKER_NAME = "migrating.json";
- private static final int MARKER_FORMAT_VERSION = 2;
+  private static final int MARKER_FORMAT_VERSION = 2;
 
   private interface Task {
     void runTask() throws IOException, InterruptedException;
@@ -75,8 +75,7 @@ public final class Migration implements SenderFilter {
   public static SenderFilter attachToServer(
       NodeConfig config, Path dataDirectory, BrokerServer server) throws IOException {
     Migration migration = new Migration(config, dataDirectory, server);
-    if (isInProgress(dataDirectory)
-        || !migration.kafkaDirectory.listPartitions().isEmpty()) {
+    if (isInProgress(dataDirectory) || !migration.kafkaDirectory.listPartitions().isEmpty()) {
       migration.kafkaDirectory.checkClusterId(config.bootstrapServers());
       requireOldBrokersStopped(config.bootstrapServers(), config.credentials());
       migration.startMigration();

@@ -229,8 +229,11 @@ final class RaftMember implements io.microraft.transport.Transport {
       rewindFollower(rejection);
       return;
     }
-    if (message instanceof PreVoteResponse && state.leader() == null && message.getTerm() > state.term() + 1) {
-      // The library ignores the term of a refusal, so the only eligible log could stay behind for ever.
+    if (message instanceof PreVoteResponse
+        && state.leader() == null
+        && message.getTerm() > state.term() + 1) {
+      // The library ignores the term of a refusal, so the only eligible log could stay behind for
+      // ever.
       node.toFollower(message.getTerm());
     }
     node.handle(message);

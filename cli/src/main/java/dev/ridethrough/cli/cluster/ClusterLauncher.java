@@ -1,11 +1,11 @@
 package dev.ridethrough.cli.cluster;
-import java.nio.file.Path;
-import dev.ridethrough.migration.Migration;
 
+import dev.ridethrough.migration.Migration;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.node.NodeDrain;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,7 +21,7 @@ public final class ClusterLauncher {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration DEGRADED_READY_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration MIGRATION_CHECK_INTERVAL = Duration.ofSeconds(30);
- private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
 
   /** A process that has just been killed may hold its ports for a moment. */
   private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
@@ -93,12 +93,15 @@ public final class ClusterLauncher {
   /** The timeout starts after any migration, whose duration grows with the log. */
   private boolean awaitBeyondMigration(Polling.Condition ready) throws InterruptedException {
     while (!Polling.waitUntil(MIGRATION_CHECK_INTERVAL, ready)) {
-      Optional<NodeEntry> broker = directory.readDescriptor().listNodes(NodeRole.BROKER).stream()
-          .filter(node -> Migration.isInProgress(Path.of(node.dataDir()))).findFirst();
+      Optional<NodeEntry> broker =
+          directory.readDescriptor().listNodes(NodeRole.BROKER).stream()
+              .filter(node -> Migration.isInProgress(Path.of(node.dataDir())))
+              .findFirst();
       if (broker.isEmpty()) {
         return Polling.waitUntil(READY_TIMEOUT, ready);
       }
-      System.err.println("Migrating the log of release 0.1.0; see " + directory.getLogFile(broker.get()));
+      System.err.println(
+          "Migrating the log of release 0.1.0; see " + directory.getLogFile(broker.get()));
     }
     return true;
   }

@@ -3,8 +3,10 @@ package dev.ridethrough.simulation.fault;
 import dev.ridethrough.simulation.check.DelayLimit;
 import dev.ridethrough.simulation.workload.Draws;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * The faults of one seed.
@@ -41,6 +43,11 @@ public record FaultProfile(
       List.of(FaultKind.DRAIN, FaultKind.NEW_WORKER);
   static final List<FaultKind> CRASH_KINDS =
       List.of(FaultKind.KILL, FaultKind.POWER_LOSS, FaultKind.PAUSE);
+  private static final List<FaultKind> BROKER_KINDS =
+      Stream.concat(
+              Collections.nCopies(12, FaultKind.LOG_OUTAGE).stream(),
+              Stream.concat(CRASH_KINDS.stream(), Stream.of(FaultKind.UNRELIABLE_NETWORK)))
+          .toList();
   private static final List<FaultKind> LINK_KINDS =
       List.of(
           FaultKind.BROKEN_LINK, FaultKind.INPUT_DISCONNECTION, FaultKind.RESULTS_DISCONNECTION);
@@ -61,6 +68,11 @@ public record FaultProfile(
           gapMillis,
           faultMillis,
           durationMillis);
+    }
+    if (hasReplicatedBrokers && !trimsLedger && random.nextInt(4) == 0) {
+      // Elections and repairs go wrong only if several faults of brokers overlap.
+      return new FaultProfile(
+          Scope.EVERYTHING, BROKER_KINDS, false, gapMillis / 3, faultMillis / 3, durationMillis);
     }
     int percentile = trimsLedger ? 100 : random.nextInt(100);
     if (percentile < 3) {

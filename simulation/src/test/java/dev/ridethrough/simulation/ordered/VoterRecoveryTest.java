@@ -1,7 +1,4 @@
 package dev.ridethrough.simulation.ordered;
-import java.util.function.IntSupplier;
-import java.util.Collections;
-import java.util.Comparator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,8 +8,11 @@ import dev.ridethrough.simulation.environment.SimulatedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -69,12 +69,20 @@ class VoterRecoveryTest {
     List<CheckingClient> writers = voters.startClients(new TopicHistory("ledger"));
     OrderedCluster.Machine leader = voters.getLeader();
     List<OrderedCluster.Machine> followers = voters.listFollowers();
-    Comparator<OrderedCluster.Machine> byTerm = Comparator.comparing(machine -> machine.getStatus().term());
+    Comparator<OrderedCluster.Machine> byTerm =
+        Comparator.comparing(machine -> machine.getStatus().term());
     IntSupplier latestTerm = () -> Collections.max(followers, byTerm).getStatus().term();
     int firstTerm = latestTerm.getAsInt();
     followers.forEach(follower -> follower.disk.setExtraLatencyMillis(100));
-    Runnable reconnectLeader = voters.simulation.getNetwork().addPartition(
-        (from, to) -> from.id().startsWith("broker") && to.id().startsWith("broker") && List.of(from.id(), to.id()).contains(leader.id));
+    Runnable reconnectLeader =
+        voters
+            .simulation
+            .getNetwork()
+            .addPartition(
+                (from, to) ->
+                    from.id().startsWith("broker")
+                        && to.id().startsWith("broker")
+                        && List.of(from.id(), to.id()).contains(leader.id));
     writers.forEach(writer -> writer.startAppends(10, 100));
     // Each election loses its vote requests, so that the term grows without a new entry.
     while (latestTerm.getAsInt() < firstTerm + 2) {

@@ -101,7 +101,7 @@ class BrokerDiskIT {
   private static void assertRefillOfDeletedInput(LocalCluster cluster, Node broker) {
     BrokerProbe probe = new BrokerProbe(cluster);
     Waits.waitUntil("replication of all topics", TIMEOUT, probe::isFullyReplicated);
-    
+
     cluster.killNode(broker.id());
     Directories.deleteTree(broker.dataDirectory().resolve("blocks"));
     cluster.startNode(broker.id());
@@ -112,7 +112,8 @@ class BrokerDiskIT {
     ApiClient peer = cluster.getClient(cluster.getNode("broker-0"));
     String metric = "ridethrough_broker_input_bytes";
     assertThat(client.sumMetric(metric)).isPositive();
-    Waits.waitUntil("equal " + metric, TIMEOUT, () -> client.sumMetric(metric) == peer.sumMetric(metric));
+    Waits.waitUntil(
+        "equal " + metric, TIMEOUT, () -> client.sumMetric(metric) == peer.sumMetric(metric));
   }
 
   private static void flipBitInEachFile(Path directory) throws IOException {
