@@ -15,6 +15,7 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.InstallSnapshotResponse;
 import io.microraft.model.message.PreVoteRequest;
@@ -61,6 +62,7 @@ final class RaftMember implements io.microraft.transport.Transport {
   private final RaftNodeImpl node;
   private final RaftState state;
   private final Map<RaftEndpoint, Long> nextSnapshotSendMillis = new HashMap<>();
+  private LogPosition confirmedPosition = LogPosition.EMPTY;
   private long broadcastMillis = Long.MIN_VALUE;
 
   RaftMember(Context context, RecoveryFence fence, JournalFrame restored) {
@@ -286,7 +288,7 @@ final class RaftMember implements io.microraft.transport.Transport {
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
-    if (!fence.isAdmitted() || isRepeatedSnapshot(target, message)) {
+    if (!fence.isAdmitted() || isRepeatedSnapshot(target, message) || isRepeatedSuccess(message)) {
       return;
     }
     Runnable send =
@@ -303,6 +305,19 @@ final class RaftMember implements io.microraft.transport.Transport {
     } else {
       send.run();
     }
+  }
+
+  /**
+   * The leader ignores the answer to a request that only announces a commit. If it lacks an earlier
+   * answer, it retransmits with a flow control number.
+   */
+  private boolean isRepeatedSuccess(RaftMessage message) {
+    if (!(message instanceof AppendEntriesSuccessResponse response)) {
+      return false;
+    }
+    LogPosition previous = confirmedPosition;
+    confirmedPosition = new LogPosition(response.getTerm(), response.getLastLogIndex());
+    return response.getFlowControlSequenceNumber() == 0 && confirmedPosition.equals(previous);
   }
 
   private boolean isRepeatedSnapshot(RaftEndpoint target, RaftMessage message) {

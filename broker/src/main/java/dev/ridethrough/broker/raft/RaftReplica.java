@@ -9,6 +9,7 @@ import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftRole;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.report.RaftGroupMembers;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -67,6 +68,8 @@ public final class RaftReplica {
   /** With an empty log, null until the fence has admitted it. */
   private @Nullable RaftMember member;
 
+  private @Nullable RaftGroupMembers convertedGroup;
+  private Members convertedMembers;
   private int restoredTerm;
   private long reportSequence;
   private long discoveryMillis = Long.MIN_VALUE;
@@ -86,6 +89,7 @@ public final class RaftReplica {
             0,
             config.bootstrapAddresses().stream().limit(Members.MAX_VOTER_COUNT).toList(),
             List.of());
+    convertedMembers = foundingMembers;
     PeerLink link = new PeerLink(transport, state, random.nextLong());
     JournalFiles files = new JournalFiles(config.witness());
     context =
@@ -206,13 +210,22 @@ public final class RaftReplica {
   private Members getOwnMembers() {
     return member == null
         ? foundingMembers
-        : Members.fromGroup(member.getState().committedGroupMembers());
+        : convertMembers(member.getState().committedGroupMembers());
   }
 
   private Members getEffectiveMembers() {
     return member == null
         ? foundingMembers
-        : Members.fromGroup(member.getState().effectiveGroupMembers());
+        : convertMembers(member.getState().effectiveGroupMembers());
+  }
+
+  /** Every step needs the members, which rarely change. The library's groups are immutable. */
+  private Members convertMembers(RaftGroupMembers group) {
+    if (!group.equals(convertedGroup)) {
+      convertedGroup = group;
+      convertedMembers = Members.fromGroup(group);
+    }
+    return convertedMembers;
   }
 
   public PeerTable getPeers() {
