@@ -5,6 +5,7 @@ import dev.ridethrough.benchmarks.UsageMonitor.Sample;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.BrokerProbe;
 import dev.ridethrough.verification.cluster.Node;
+import dev.ridethrough.verification.cluster.Role;
 import dev.ridethrough.verification.run.CheckedRun;
 import dev.ridethrough.verification.run.Progress;
 import dev.ridethrough.verification.run.Testbed;
@@ -29,7 +30,14 @@ final class GridwellScenario extends Scenario {
       Waits.sleepUntil(startMillis);
       Sample first = monitor.takeSample();
       long firstCount = run.getIngestHistory().getAcceptedCount();
-      List<Node> victims = testbed.getCluster().listRackWorkers("rack-0");
+      // Only a source depends on a particular gateway, so with one, the rack's gateway dies too.
+      List<Node> victims =
+          testbed.getCluster().listRackNodes("rack-0").stream()
+              .filter(
+                  node ->
+                      node.role() == Role.WORKER
+                          || (node.role() == Role.GATEWAY && options.usesKafkaSource()))
+              .toList();
       NodeLoss loss = NodeLoss.injectLoss(testbed, run, victims, false, endMillis - 1_000);
       long logBytes = new BrokerProbe(testbed.getCluster()).measureLargestTopicBytes();
       Waits.sleepUntil(endMillis);
@@ -38,6 +46,9 @@ final class GridwellScenario extends Scenario {
       loss.waitForExactResults();
       run.finishLoad();
       loss.recordFault();
+      testbed
+          .getCluster()
+          .startNodes(victims.stream().filter(node -> node.role() == Role.GATEWAY).toList());
 
       Map<String, @Nullable Object> report =
           run.finishRun(Testbed.RECOVERY_TIMEOUT, true).listFields();
@@ -52,6 +63,11 @@ final class GridwellScenario extends Scenario {
       report.put("broker_cores", computeRatio(brokerSeconds, seconds));
       report.put("gateway_cores", computeRatio(gatewaySeconds, seconds));
       report.put("worker_cores", computeRatio(workerSeconds, seconds));
+      if (options.usesKafkaSource()) {
+        report.put(
+            "kafka_cores",
+            computeRatio(last.getIncrease(Counter.KAFKA_CPU_SECONDS, first), seconds));
+      }
       report.put("log_bytes_per_reading", computeRatio(logBytes, readingCount));
       report.put(
           "backup_bytes_per_reading",

@@ -59,6 +59,7 @@ public abstract class Scenario implements Callable<Integer> {
     deriveDefaults(spec.commandLine().getParseResult());
     Map<String, @Nullable Object> report = new LinkedHashMap<>();
     report.put("scenario", spec.name());
+    report.put("source", options.usesKafkaSource() ? "kafka" : "http");
     report.put("meter_count", options.workload.meterCount);
     report.put("worker_count", options.workerCount);
     report.put("gateway_count", options.gatewayCount);

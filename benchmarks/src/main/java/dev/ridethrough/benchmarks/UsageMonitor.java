@@ -27,6 +27,7 @@ final class UsageMonitor implements AutoCloseable {
     BROKER_CPU_SECONDS,
     GATEWAY_CPU_SECONDS,
     WORKER_CPU_SECONDS,
+    KAFKA_CPU_SECONDS,
     LIVE_ROWS,
     REPLAY_ROWS,
     BACKUP_BYTES,

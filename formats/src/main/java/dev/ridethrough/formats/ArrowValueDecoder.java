@@ -1,7 +1,5 @@
 package dev.ridethrough.formats;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.plan.ColumnType.Kind;
 import dev.ridethrough.formats.ArrowBatchCursor.ArrowArray;
@@ -23,7 +21,6 @@ import org.apache.arrow.flatbuf.Type;
 final class ArrowValueDecoder {
   private static final int VIEW_BYTES = 16;
   private static final int MAX_INLINE_VIEW_LENGTH = 12;
-  private static final int MAX_DECIMAL_SCALE = 76;
 
   /** Appends the value at one index of an array, which is not NULL. */
   interface ValueReader {
@@ -117,14 +114,8 @@ final class ArrowValueDecoder {
     Int type = (Int) field.type(new Int());
     int bitWidth = type.bitWidth();
     boolean signed = type.isSigned();
-    return index -> {
-      long value = readInteger(values, index, bitWidth, signed);
-      if (!((signed || value >= 0) && parser.tryAppendNumber(target, value, 0))) {
-        byte[] text =
-            (signed ? Long.toString(value) : Long.toUnsignedString(value)).getBytes(US_ASCII);
-        parser.appendText(target, text, 0, text.length);
-      }
-    };
+    return index ->
+        parser.appendInteger(target, readInteger(values, index, bitWidth, signed), signed);
   }
 
   private ValueReader createTimestampReader(ByteBuffer values, ColumnVector target) {
@@ -141,14 +132,7 @@ final class ArrowValueDecoder {
             case TimeUnit.NANOSECOND -> Math.floorDiv(value, 1_000_000);
             default -> throw new MalformedBatchException("an Arrow timestamp has unit=" + unit);
           };
-      try {
-        target.appendLong(
-            local
-                ? parser.getTimestamps().convertLocalMillis(millis)
-                : TimestampParser.checkRange(millis));
-      } catch (InvalidRecordException cause) {
-        throw parser.describeError(Long.toString(value), cause.getMessage());
-      }
+      parser.appendTime(target, millis, local);
     };
   }
 
@@ -158,7 +142,8 @@ final class ArrowValueDecoder {
     int scale = type.scale();
     if (Integer.bitCount(bitWidth) != 1
         || Math.clamp(bitWidth, 32, 256) != bitWidth
-        || Math.clamp(scale, -MAX_DECIMAL_SCALE, MAX_DECIMAL_SCALE) != scale) {
+        || Math.clamp(scale, -ValueParser.MAX_DECIMAL_SCALE, ValueParser.MAX_DECIMAL_SCALE)
+            != scale) {
       throw new MalformedBatchException(
           "an Arrow decimal has bitWidth=%d and scale=%d".formatted(bitWidth, scale));
     }
@@ -173,27 +158,16 @@ final class ArrowValueDecoder {
       for (int position = 0; position < bigEndian.length; position++) {
         bigEndian[bigEndian.length - 1 - position] = values.get(offset + position);
       }
-      appendDecimal(target, new BigDecimal(new BigInteger(bigEndian), scale));
+      parser.appendDecimal(target, new BigDecimal(new BigInteger(bigEndian), scale));
     };
   }
 
   private ValueReader createFloatReader(ByteBuffer values, ColumnVector target) {
     boolean single =
         ((FloatingPoint) field.type(new FloatingPoint())).precision() == Precision.SINGLE;
-    double maxExactInteger = single ? 1L << 24 : 1L << 53;
-    return index -> {
-      double value = single ? values.getFloat(index * 4) : values.getDouble(index * 8);
-      if (!(Math.abs(value) < maxExactInteger)) {
-        throw parser.describeError(
-            Double.toString(value),
-            "is not finite, or too large to be exact in floating point; send an integer type");
-      }
-      if (value != (long) value || !parser.tryAppendNumber(target, (long) value, 0)) {
-        appendDecimal(
-            target,
-            new BigDecimal(single ? Float.toString((float) value) : Double.toString(value)));
-      }
-    };
+    return index ->
+        parser.appendFloat(
+            target, single ? values.getFloat(index * 4) : values.getDouble(index * 8), single);
   }
 
   private ValueReader createStringReader(ByteBuffer offsets, ByteBuffer data, ColumnVector target) {
@@ -222,13 +196,5 @@ final class ArrowValueDecoder {
     int start = data.arrayOffset() + (int) Objects.checkFromIndexSize(offset, length, data.limit());
     textByteCounter.accept(length);
     parser.appendText(target, data.array(), start, start + (int) length);
-  }
-
-  private void appendDecimal(ColumnVector target, BigDecimal value) throws InvalidRecordException {
-    try {
-      target.appendLong(parser.getNumbers().convertDecimal(value));
-    } catch (InvalidRecordException cause) {
-      throw parser.describeError(value.toString(), cause.getMessage());
-    }
   }
 }

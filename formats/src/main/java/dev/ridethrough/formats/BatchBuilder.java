@@ -51,6 +51,14 @@ final class BatchBuilder {
     return source;
   }
 
+  InputSchema getSchema() {
+    return schema;
+  }
+
+  boolean isFull() {
+    return rowCount == maxRowCount;
+  }
+
   int getColumnCount() {
     return vectors.length;
   }

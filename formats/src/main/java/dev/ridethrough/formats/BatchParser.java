@@ -2,7 +2,6 @@ package dev.ridethrough.formats;
 
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.JobPlan;
-import java.util.List;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -47,16 +46,5 @@ public final class BatchParser {
     String advice = " \\(start marker|: enable| \\(not recognized|\n";
     String message = cause.getOriginalMessage().split(advice, 2)[0];
     return message.substring(0, Math.min(message.length(), MAX_SYNTAX_MESSAGE_LENGTH));
-  }
-
-  /** Parses one JSON object from each message. Row {@code i} is message {@code i}. */
-  public static RowBatch parseJsonMessages(List<byte[]> messages, JobPlan plan) {
-    BatchBuilder builder = new BatchBuilder(InputSchema.fromPlan(plan), messages.size());
-    JsonRecordParser parser = new JsonRecordParser(builder, true);
-    for (byte[] message : messages) {
-      parser.parseRecord(message, Utf8.skipByteOrderMark(message), message.length);
-    }
-    return builder.buildBatch(
-        row -> Utf8.decodeRecord(messages.get(row), 0, messages.get(row).length));
   }
 }

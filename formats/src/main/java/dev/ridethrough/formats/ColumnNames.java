@@ -115,6 +115,13 @@ final class ColumnNames {
     return !parentPaths.isEmpty() && parentPaths.contains(normalizeName(path));
   }
 
+  /** Returns the columns whose name continues {@code path}, which are all if it is empty. */
+  IntStream listNestedColumns(String path) {
+    String prefix = path.isEmpty() ? "" : normalizeName(path) + ".";
+    return IntStream.range(0, names.size())
+        .filter(column -> normalizeName(names.get(column)).startsWith(prefix));
+  }
+
   /** Returns whether one name has every word of the other, as energy_kwh has those of kWh. */
   static boolean isWordSubset(String firstName, String secondName) {
     return containsWords(firstName, secondName) || containsWords(secondName, firstName);

@@ -6,12 +6,15 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fast path for JSON: a valid object of scalars without escapes or exponents. Records of one
- * body nearly always repeat their keys in one order, so the bytes before each value are compared
- * with those of the previous record instead of being parsed. It declines every other record.
+ * The fast path for JSON: a valid object without escapes, exponents or empty containers. Records of
+ * one body nearly always repeat their keys in one order, so the bytes before each value are
+ * compared with those of the previous record instead of being parsed. It declines every other
+ * record.
  */
 final class FlatJsonScanner {
   private static final int MAX_FIELD_COUNT = 1024;
+  private static final int MAX_DEPTH = 16;
+  private static final int MAX_PATH_LENGTH = 256;
   private static final byte[] NULL = "null".getBytes(US_ASCII);
   private static final byte[] TRUE = "true".getBytes(US_ASCII);
   private static final byte[] FALSE = "false".getBytes(US_ASCII);
@@ -20,7 +23,10 @@ final class FlatJsonScanner {
   private final ColumnNames names;
   private final boolean multiLine;
   private final NumberScanner number = new NumberScanner();
+
+  /** Each continues the scope of the one before. */
   private JsonFieldPrefix[] prefixes = {};
+
   private int position;
 
   FlatJsonScanner(BatchBuilder builder, ColumnNames names, boolean multiLine) {
@@ -43,14 +49,14 @@ final class FlatJsonScanner {
     int undeclaredCount = 0;
     for (int field = 0; field < MAX_FIELD_COUNT; field++) {
       field = scanNumberFields(bytes, limit, field);
-      int next = skipSpaces(bytes, position, limit);
-      if (field > 0 && isByte(bytes, next, limit, '}')) {
-        position = next + 1;
+      if (field > 0 && skipRecordEnd(bytes, limit, prefixes[field - 1].getScope())) {
         // With both a missing column and an undeclared key, the key may be a misspelling.
         return undeclaredCount == 0 || field - undeclaredCount == builder.getColumnCount();
       }
       JsonFieldPrefix prefix =
-          field < prefixes.length && prefixes[field].isAt(bytes, position, limit)
+          field < prefixes.length
+                  && prefixes[field].isAt(bytes, position, limit)
+                  && !isContainer(bytes, position + prefixes[field].getLength(), limit)
               ? prefixes[field]
               : parsePrefix(bytes, limit, field);
       if (prefix == null) {
@@ -88,28 +94,70 @@ final class FlatJsonScanner {
     return field;
   }
 
+  /** Advances over the brackets that close {@code scope} and all around it, if they follow. */
+  private boolean skipRecordEnd(byte[] bytes, int limit, JsonScope scope) {
+    int index = position;
+    for (JsonScope open = scope; open != null; open = open.parent()) {
+      index = skipSpaces(bytes, index, limit);
+      if (!isByte(bytes, index++, limit, open.getClosingBracket())) {
+        return false;
+      }
+    }
+    position = index;
+    return true;
+  }
+
   private @Nullable JsonFieldPrefix parsePrefix(byte[] bytes, int limit, int field) {
-    if (!isByte(bytes, skipSpaces(bytes, position, limit), limit, field == 0 ? '{' : ',')) {
+    JsonScope scope = field == 0 ? JsonScope.RECORD : prefixes[field - 1].getScope();
+    int index = skipSpaces(bytes, position, limit);
+    while (scope.parent() != null && isByte(bytes, index, limit, scope.getClosingBracket())) {
+      scope = scope.parent();
+      index = skipSpaces(bytes, index + 1, limit);
+    }
+    if (!isByte(bytes, index, limit, field == 0 ? '{' : ',')) {
       return null;
     }
-    int quote = skipSpaces(bytes, skipSpaces(bytes, position, limit) + 1, limit);
-    if (!isByte(bytes, quote, limit, '"')) {
-      return null;
+    for (scope = scope.advanceElement(); scope.depth() <= MAX_DEPTH; ) {
+      index = skipSpaces(bytes, index + 1, limit);
+      String key;
+      if (scope.isArray()) {
+        key = Integer.toString(scope.elementIndex());
+      } else {
+        int nameEnd =
+            isByte(bytes, index, limit, '"') ? findStringEnd(bytes, index + 1, limit) : limit;
+        int colon = skipSpaces(bytes, nameEnd + 1, limit);
+        if (!isByte(bytes, nameEnd, limit, '"')
+            || !isByte(bytes, colon, limit, ':')
+            || !Utf8.isValid(bytes, index, nameEnd)) {
+          return null;
+        }
+        key = Utf8.decodeText(bytes, index + 1, nameEnd);
+        index = skipSpaces(bytes, colon + 1, limit);
+      }
+      String path = scope.pathPrefix() + key;
+      int column = names.findColumn(path);
+      if (!isContainer(bytes, index, limit)) {
+        return storePrefix(
+            field, new JsonFieldPrefix(Arrays.copyOfRange(bytes, position, index), column, scope));
+      }
+      if (column != ColumnNames.UNDECLARED || path.length() > MAX_PATH_LENGTH) {
+        return null;
+      }
+      scope = scope.openChild(path, bytes[index] == '[');
     }
-    int nameEnd = findStringEnd(bytes, quote + 1, limit);
-    int colon = skipSpaces(bytes, nameEnd + 1, limit);
-    if (!isByte(bytes, nameEnd, limit, '"')
-        || !isByte(bytes, colon, limit, ':')
-        || !Utf8.isValid(bytes, quote, nameEnd)) {
-      return null;
-    }
-    int end = skipSpaces(bytes, colon + 1, limit);
-    int column = names.findColumn(Utf8.decodeText(bytes, quote + 1, nameEnd));
-    if (field == prefixes.length) {
+    return null;
+  }
+
+  private JsonFieldPrefix storePrefix(int field, JsonFieldPrefix prefix) {
+    if (field == prefixes.length || !prefixes[field].getScope().equals(prefix.getScope())) {
       prefixes = Arrays.copyOf(prefixes, field + 1);
     }
-    prefixes[field] = new JsonFieldPrefix(Arrays.copyOfRange(bytes, position, end), column);
-    return prefixes[field];
+    prefixes[field] = prefix;
+    return prefix;
+  }
+
+  private static boolean isContainer(byte[] bytes, int index, int limit) {
+    return isByte(bytes, index, limit, '{') || isByte(bytes, index, limit, '[');
   }
 
   private boolean scanValue(byte[] bytes, int limit, int column) {

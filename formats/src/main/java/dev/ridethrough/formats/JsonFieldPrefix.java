@@ -2,18 +2,23 @@ package dev.ridethrough.formats;
 
 import java.util.Arrays;
 
-/** The bytes from the end of one JSON value to the start of the next, and the next one's column. */
+/**
+ * The bytes from the end of one JSON scalar to the start of the next, and the next one's column and
+ * scope.
+ */
 final class JsonFieldPrefix {
   private static final int WORD_PAIR_BYTES = 2 * Long.BYTES;
 
   private final byte[] bytes;
   private final int column;
+  private final JsonScope scope;
   private final long firstWord;
   private final long secondWord;
   private final long firstMask;
   private final long secondMask;
 
-  JsonFieldPrefix(byte[] bytes, int column) {
+  JsonFieldPrefix(byte[] bytes, int column, JsonScope scope) {
+    this.scope = scope;
     this.bytes = bytes;
     this.column = column;
     byte[] words = Arrays.copyOf(bytes, WORD_PAIR_BYTES);
@@ -26,6 +31,10 @@ final class JsonFieldPrefix {
 
   int getColumn() {
     return column;
+  }
+
+  JsonScope getScope() {
+    return scope;
   }
 
   int getLength() {

@@ -63,7 +63,7 @@ final class JsonRecordParser {
       }
     } catch (JacksonException cause) {
       error =
-          bytes[start] == '['
+          start < end && bytes[start] == '['
               ? ARRAY_ERROR
               : "the record is not valid JSON: " + BatchParser.describeJsonError(cause);
     }
@@ -142,32 +142,43 @@ final class JsonRecordParser {
   /** Reads the rest of an object. {@code pathPrefix} is empty, or its path and a dot. */
   private void readFields(JsonParser parser, String pathPrefix) {
     for (String key = parser.nextName(); key != null; key = parser.nextName()) {
-      String path = pathPrefix.isEmpty() ? key : pathPrefix + key;
-      int column = names.findColumn(path);
-      if (column == ColumnNames.UNDECLARED) {
-        if (!pathPrefix.isEmpty()) {
-          checkNestedKey(key, pathPrefix.substring(0, pathPrefix.length() - 1));
-        }
-        readUndeclaredField(parser, path);
-        continue;
-      }
       parser.nextToken();
-      if (error == null) {
-        try {
-          appendValue(parser, column);
-        } catch (InvalidRecordException cause) {
-          error = cause.getMessage();
-        }
-      }
-      parser.skipChildren();
+      readField(parser, pathPrefix, key);
     }
   }
 
+  /** Reads the value at the current token. The key of an array's element is its index. */
+  private void readField(JsonParser parser, String pathPrefix, String key) {
+    String path = pathPrefix.isEmpty() ? key : pathPrefix + key;
+    int column = names.findColumn(path);
+    if (column == ColumnNames.UNDECLARED) {
+      if (!pathPrefix.isEmpty()) {
+        checkNestedKey(key, pathPrefix.substring(0, pathPrefix.length() - 1));
+      }
+      readUndeclaredField(parser, path);
+      return;
+    }
+    if (error == null) {
+      try {
+        appendValue(parser, column);
+      } catch (InvalidRecordException cause) {
+        error = cause.getMessage();
+      }
+    }
+    parser.skipChildren();
+  }
+
   private void readUndeclaredField(JsonParser parser, String path) {
-    JsonToken token = parser.nextToken();
+    JsonToken token = parser.currentToken();
     if (names.isParentPath(path)) {
       if (token == JsonToken.START_OBJECT) {
         readFields(parser, path + ".");
+        return;
+      }
+      if (token == JsonToken.START_ARRAY) {
+        for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
+          readField(parser, path + ".", Integer.toString(index));
+        }
         return;
       }
       if (token == JsonToken.VALUE_NULL) {

@@ -32,7 +32,11 @@ final class Utf8 {
 
   /** Returns the index of the first byte after the byte-order mark, which is 0 without one. */
   static int skipByteOrderMark(byte[] bytes) {
-    return startsWith(bytes, 0, bytes.length, BYTE_ORDER_MARK) ? BYTE_ORDER_MARK.length : 0;
+    return skipByteOrderMark(bytes, 0, bytes.length);
+  }
+
+  static int skipByteOrderMark(byte[] bytes, int start, int end) {
+    return start + (startsWith(bytes, start, end, BYTE_ORDER_MARK) ? BYTE_ORDER_MARK.length : 0);
   }
 
   /** Returns the index of the first ASCII control, {@code first} or {@code second}, else end. */

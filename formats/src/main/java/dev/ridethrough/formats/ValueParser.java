@@ -1,15 +1,19 @@
 package dev.ridethrough.formats;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.block.ValueRange;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType.Kind;
 import dev.ridethrough.core.plan.TextFormat;
+import java.math.BigDecimal;
 import java.util.Locale;
 
 /** Converts input values to one column's type, and appends them to a vector. Not thread-safe. */
 final class ValueParser {
   static final int MAX_VALUE_BYTES = 65_536;
+  static final int MAX_DECIMAL_SCALE = 76;
 
   private final Column column;
   private final Kind kind;
@@ -96,6 +100,54 @@ final class ValueParser {
     } else if (!tryAppendScanned(target, bytes, start, end)) {
       appendParsed(target, Utf8.decodeText(bytes, start, end).replace('\u00A0', ' ').strip());
     }
+  }
+
+  void appendInteger(ColumnVector target, long value, boolean isSigned)
+      throws InvalidRecordException {
+    if (!((isSigned || value >= 0) && tryAppendNumber(target, value, 0))) {
+      appendAscii(target, isSigned ? Long.toString(value) : Long.toUnsignedString(value));
+    }
+  }
+
+  /** Appends the shortest decimal that identifies {@code value} as a float or as a double. */
+  void appendFloat(ColumnVector target, double value, boolean isSingle)
+      throws InvalidRecordException {
+    if (!(Math.abs(value) < (isSingle ? 1L << 24 : 1L << 53))) {
+      throw describeError(
+          Double.toString(value),
+          "is not finite, or too large to be exact in floating point; send an integer type");
+    }
+    if (value != (long) value || !tryAppendNumber(target, (long) value, 0)) {
+      appendDecimal(
+          target,
+          new BigDecimal(isSingle ? Float.toString((float) value) : Double.toString(value)));
+    }
+  }
+
+  void appendDecimal(ColumnVector target, BigDecimal value) throws InvalidRecordException {
+    if (kind == Kind.VARCHAR || kind == Kind.TIMESTAMP) {
+      appendAscii(target, value.toPlainString());
+      return;
+    }
+    try {
+      target.appendLong(numbers.convertDecimal(value));
+    } catch (InvalidRecordException cause) {
+      throw describeError(value.toString(), cause.getMessage());
+    }
+  }
+
+  /** Appends to a TIMESTAMP column. A local time is in the job's time zone, or else in UTC. */
+  void appendTime(ColumnVector target, long millis, boolean isLocal) throws InvalidRecordException {
+    try {
+      target.appendLong(
+          isLocal ? timestamps.convertLocalMillis(millis) : TimestampParser.checkRange(millis));
+    } catch (InvalidRecordException cause) {
+      throw describeError(Long.toString(millis), cause.getMessage());
+    }
+  }
+
+  private void appendAscii(ColumnVector target, String text) throws InvalidRecordException {
+    appendText(target, text.getBytes(US_ASCII), 0, text.length());
   }
 
   /** Returns an error whose message is the column's name, the value, then {@code problem}. */

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Runs the producers of a workload, one thread each, and paces their batches. */
-public final class LoadGenerator implements AutoCloseable {
+public final class LoadGenerator implements Load {
   private interface Task {
     void runTask() throws InterruptedException;
   }
@@ -46,14 +46,12 @@ public final class LoadGenerator implements AutoCloseable {
             .toList();
   }
 
-  /**
-   * Ends the load with the batch whose interval reaches {@code endMillis}, which must be unsent.
-   */
+  @Override
   public void setEndTime(long endMillis) {
     batchCount = workload.countBatchesBefore(endMillis);
   }
 
-  /** Starts sending. The future completes after the last answer, or with the first failure. */
+  @Override
   public CompletableFuture<Void> startProducers() {
     AtomicInteger runningCount = new AtomicInteger(producers.size());
     submitTask(

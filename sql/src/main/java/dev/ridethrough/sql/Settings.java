@@ -2,8 +2,10 @@ package dev.ridethrough.sql;
 
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.plan.KafkaStart;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
+import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
@@ -113,7 +115,8 @@ final class Settings {
   }
 
   static KafkaEndpoint readKafkaSource(YamlValue value) {
-    return readKafkaKeys(value.checkKeys("topic", "bootstrap_servers", "idle_timeout"));
+    return readKafkaKeys(
+        value.checkKeys("topic", "bootstrap_servers", "idle_timeout", "start", "schema_registry"));
   }
 
   private static KafkaEndpoint readKafkaKeys(YamlValue value) {
@@ -136,7 +139,39 @@ final class Settings {
         value
             .findChild("idle_timeout")
             .map(timeout -> readMillis(timeout, 100, Limits.MAX_WINDOW_MILLIS))
-            .orElse(null));
+            .orElse(null),
+        value.findChild("start").flatMap(Settings::readKafkaStart).orElse(null),
+        value.findChild("schema_registry").map(Settings::readRegistryUrls).orElse(null));
+  }
+
+  private static Optional<KafkaStart> readKafkaStart(YamlValue value) {
+    String text = value.readText();
+    if (text.equals("earliest") || text.equals("latest")) {
+      return Optional.of(KafkaStart.LATEST).filter(_ -> text.equals("latest"));
+    }
+    try {
+      long timeMillis = OffsetDateTime.parse(text).toInstant().toEpochMilli();
+      return Optional.of(new KafkaStart(Math.max(0, timeMillis)));
+    } catch (DateTimeException | ArithmeticException _) {
+      throw value.createError(
+          "'%s' is not earliest, latest or a time such as 2027-01-06T18:00:00Z".formatted(text));
+    }
+  }
+
+  private static String readRegistryUrls(YamlValue value) {
+    String urls = value.readText();
+    if (urls.contains("@")) {
+      throw value.createError(
+          "a job file holds no credentials; put basic.auth.user.info in the gateways'"
+              + " --external-kafka-config file");
+    }
+    for (String url : urls.split(",", -1)) {
+      if (!url.strip()
+          .matches("https?://([a-zA-Z0-9.-]+|\\[[0-9a-fA-F:]+])(:\\d{1,5})?(/[\\w./:~-]*)?")) {
+        throw value.createError("'%s' is not a URL such as https://registry:8081".formatted(url));
+      }
+    }
+    return urls;
   }
 
   private static String readServers(YamlValue value) {

@@ -111,7 +111,8 @@ class JobFileTest {
     assertThat(plan.source().maxLogBytes()).isEqualTo(300 << 20);
     assertThat(plan.source().textFormat())
         .isEqualTo(new TextFormat('\t', "dd/MM/yyyy HH:mm", "Europe/London"));
-    assertThat(plan.source().kafka()).isEqualTo(new KafkaEndpoint("input", "a:1,b:2", 3_600_000L));
+    assertThat(plan.source().kafka())
+        .isEqualTo(new KafkaEndpoint("input", "a:1,b:2", 3_600_000L, null, null));
     assertThat(plan.layout()).isEqualTo(new PartitionLayout(10, 2, 4));
     assertThat(plan.queries().getFirst().errorBudget())
         .isEqualTo(new ErrorBudget(new BigDecimal("0.005"), new BigDecimal("100")));
@@ -175,6 +176,9 @@ class JobFileTest {
           kafka: {topic: ridethrough.control} | are internal
           kafka: {topic: ridethrough_probe} | collides with
           kafka: {topic: a, bootstrap_servers: b} | host:port
+          kafka: {topic: a, start: today} | not earliest, latest or a time
+          kafka: {topic: a, schema_registry: registry} | not a URL
+          kafka: {topic: a, schema_registry: "http://a:b@c"} | holds no credentials
           event_time: ts            | the key appears twice
           a: b: c                   | invalid YAML
           """)

@@ -25,6 +25,7 @@ public final class InterfacesCommand implements Callable<Integer> {
     FORMATS,
     SINGLE_RECORDS,
     CLIENTS,
+    KAFKA_FORMATS,
     OUTPUTS,
     SUBSCRIBERS,
     /** Starts a second cluster, whose gateway has a small heap. */
@@ -59,6 +60,7 @@ public final class InterfacesCommand implements Callable<Integer> {
           case FORMATS -> inputs.measureFormats();
           case SINGLE_RECORDS -> inputs.measureSingleRecords();
           case CLIENTS -> inputs.measureClients();
+          case KAFKA_FORMATS -> new KafkaFormatCases(cluster, report).measureFormats();
           case OUTPUTS -> new OutputCases(cluster, report).measureOutputs();
           case SUBSCRIBERS -> new SubscriberCase(cluster, report).measureSubscribers();
           case STALLED_SUBSCRIBERS ->

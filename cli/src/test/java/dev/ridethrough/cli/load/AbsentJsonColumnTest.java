@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.formats.BatchParser;
+import dev.ridethrough.formats.InputSchema;
+import dev.ridethrough.formats.MessageParser;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import java.io.IOException;
@@ -114,8 +116,15 @@ class AbsentJsonColumnTest {
         BatchParser.parseBatch(
             "application/x-ndjson", String.join("\n", records).getBytes(UTF_8), plan),
         BatchParser.parseBatch("application/json", records.toString().getBytes(UTF_8), plan),
-        BatchParser.parseJsonMessages(
-            records.stream().map(record -> record.getBytes(UTF_8)).toList(), plan));
+        parseMessages(records, plan));
+  }
+
+  private static RowBatch parseMessages(List<String> records, JobPlan plan) {
+    MessageParser parser = new MessageParser(InputSchema.fromPlan(plan), 0, null);
+    records.stream()
+        .map(record -> record.getBytes(UTF_8))
+        .forEach(bytes -> parser.parseMessage(bytes, 0, bytes.length));
+    return parser.buildBatch();
   }
 
   private static List<String> listRecords(int recordCount, String fields) {

@@ -79,8 +79,26 @@ public final class ColumnVector {
     rowCount += count;
   }
 
+  /** Appends the rows {@code [fromRow, toRow)} of a vector of the same type. */
+  void appendRows(ColumnVector source, int fromRow, int toRow) {
+    int firstRow = rowCount;
+    if (text) {
+      int[] offsets = new int[toRow - fromRow + 1];
+      Arrays.setAll(offsets, index -> source.getTextOffset(fromRow + index));
+      appendTexts(source.textBytes, offsets);
+    } else {
+      // This also turns a view into an array.
+      source.reserveRows(0);
+      reserveRows(toRow - fromRow);
+      System.arraycopy(source.values, fromRow, values, rowCount, toRow - fromRow);
+      rowCount += toRow - fromRow;
+    }
+    source.nulls.get(fromRow, toRow).stream().forEach(index -> nulls.set(firstRow + index));
+  }
+
   /** Makes room for {@code addedCount} more rows. */
   public void reserveRows(int addedCount) {
+
     if (addedCount > values.length - rowCount) {
       values = Arrays.copyOf(values, Math.max(rowCount + addedCount, 2 * rowCount + 16));
     }

@@ -157,6 +157,12 @@ public final class RowBatch {
     }
   }
 
+  /** Repeats the rejections of {@code [fromRow, toRow)} in {@code target} from {@code firstRow}. */
+  void copyRejections(int fromRow, int toRow, RowBatch target, int firstRow) {
+    rejectedRows.get(fromRow, toRow).stream()
+        .forEach(index -> target.rejectRow(firstRow + index, messages[fromRow + index]));
+  }
+
   public boolean isRejected(int row) {
     return messages.length > 0 && rejectedRows.get(row);
   }

@@ -66,6 +66,16 @@ public final class ByteReader {
     return readByte() != 0;
   }
 
+  /** Reads four little-endian bytes. */
+  public int readInt() {
+    return readByte() | readByte() << 8 | readByte() << 16 | readByte() << 24;
+  }
+
+  /** Advances by {@code byteCount}, and returns a reader of those bytes. */
+  public ByteReader readSlice(int byteCount) {
+    return new ByteReader(buffer, skipBytes(byteCount), byteCount);
+  }
+
   public long readLong() {
     return (long) ByteWriter.LONG_VIEW.get(buffer, skipBytes(Long.BYTES));
   }

@@ -9,11 +9,17 @@ import org.jspecify.annotations.Nullable;
  * @param bootstrapServers null selects the cluster that holds the log
  * @param idleTimeoutMillis how long a source's silent topic or busy partition holds the job's
  *     windows; null selects the default
+ * @param start null starts a source at the earliest retained message
+ * @param schemaRegistry the comma-separated URLs of the registry of a source's messages, if any
  */
 public record KafkaEndpoint(
-    String topic, @Nullable String bootstrapServers, @Nullable Long idleTimeoutMillis) {
+    String topic,
+    @Nullable String bootstrapServers,
+    @Nullable Long idleTimeoutMillis,
+    @Nullable KafkaStart start,
+    @Nullable String schemaRegistry) {
   public KafkaEndpoint(String topic, @Nullable String bootstrapServers) {
-    this(topic, bootstrapServers, null);
+    this(topic, bootstrapServers, null, null, null);
   }
 
   public boolean isSameTopic(@Nullable KafkaEndpoint other) {

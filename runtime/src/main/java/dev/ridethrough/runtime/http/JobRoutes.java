@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.gateway.ingest.SourceIngest;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeIdentity;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
@@ -47,6 +49,9 @@ final class JobRoutes implements HttpService {
           job.getPlan().queries().stream().map(QueryPlan::name).toList());
     }
   }
+
+  private static final Duration SOURCE_START_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration SOURCE_START_POLL_INTERVAL = Duration.ofMillis(20);
 
   private final AgentCaller caller;
   private final GatewayNode gateway;
@@ -88,6 +93,9 @@ final class JobRoutes implements HttpService {
     UUID jobId =
         caller.callAgent(
             TOPIC_CHANGE_TIMEOUT, callback -> gateway.submitJob(sourceText, plan, callback));
+    if (plan.source().kafka() != null && plan.source().kafka().start() != null) {
+      waitForSourceStart(jobId);
+    }
     response.header(HeaderNames.LOCATION, "/v1/jobs/" + plan.name());
     JsonResponses.sendJson(response, Status.CREATED_201, Map.of("name", plan.name(), "id", jobId));
   }
@@ -103,6 +111,21 @@ final class JobRoutes implements HttpService {
       return plan;
     } catch (JobFileException | ConfigurationException e) {
       throw new ProblemException(Status.BAD_REQUEST_400, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** With {@code start: latest}, a message that is produced after the response must be read. */
+  private void waitForSourceStart(UUID jobId) {
+    long deadlineNanos = System.nanoTime() + SOURCE_START_TIMEOUT.toNanos();
+    while (System.nanoTime() - deadlineNanos < 0
+        && !caller.readState(
+            () ->
+                gateway
+                    .getIngestService()
+                    .findSource(jobId)
+                    .filter(SourceIngest::hasStartedOrFailed)
+                    .isPresent())) {
+      LockSupport.parkNanos(SOURCE_START_POLL_INTERVAL.toNanos());
     }
   }
 

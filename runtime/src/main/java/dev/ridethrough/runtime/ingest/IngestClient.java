@@ -8,6 +8,7 @@ import dev.ridethrough.core.gateway.ingest.IngestRefusedException;
 import dev.ridethrough.core.gateway.ingest.IngestReply;
 import dev.ridethrough.core.gateway.ingest.IngestService;
 import dev.ridethrough.core.gateway.ingest.PreparedBatch;
+import dev.ridethrough.core.gateway.ingest.SourceAdvance;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.runtime.http.ProblemException;
@@ -54,6 +55,9 @@ final class IngestClient {
     try {
       return outcome.get();
     } catch (ExecutionException e) {
+      if (e.getCause() instanceof SourceAdvance.ConflictException conflict) {
+        throw conflict;
+      }
       throw convertFailure(Objects.requireNonNullElse(e.getCause(), e));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -1,66 +1,105 @@
 package dev.ridethrough.runtime.ingest;
 
-import com.dynatrace.hash4j.hashing.HashStream64;
-import com.dynatrace.hash4j.hashing.Hashing;
-import dev.ridethrough.core.gateway.ingest.SourceCheckpoint.OffsetRange;
-import dev.ridethrough.core.gateway.ingest.SourceRead;
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.block.RowSlice;
+import dev.ridethrough.core.gateway.ingest.Admission;
+import dev.ridethrough.core.gateway.ingest.BatchExtent;
+import dev.ridethrough.core.gateway.ingest.BatchRequest;
+import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.gateway.ingest.PreparedBatch;
+import dev.ridethrough.core.gateway.ingest.SourceAdvance;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.formats.MessageParser;
+import dev.ridethrough.runtime.kafka.CommittedRecords;
+import dev.ridethrough.runtime.kafka.MessageCursor;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The messages that one cycle has read from a source, by partition index. */
-record SourceBatch(List<Partition> partitions) {
-  /** {@code value} is empty if the message has none. */
-  record Message(int partition, long offset, byte[] value) {}
+/** The rows of a Kafka source that one commit stores, in the order of partition and offset. */
+final class SourceBatch {
+  /** The rows of the first messages of {@code records}. */
+  record Part(int partitionIndex, CommittedRecords records, RowSlice rows) {}
 
-  /**
-   * {@code position} follows the messages; the other components are those of {@link SourceRead}.
-   */
-  record Partition(
-      List<Message> messages,
-      OffsetAndMetadata position,
-      long endOffset,
-      boolean isAtOpenTransaction) {
-    OffsetRange getRange() {
-      return new OffsetRange(
-          messages.isEmpty() ? position.offset() : messages.getFirst().offset(),
-          position.offset(),
-          position.leaderEpoch().orElse(null));
+  private final JobPlan plan;
+  private final String topicId;
+  private final @Nullable Long batchId;
+  private final long version = ThreadLocalRandom.current().nextLong();
+  private final List<SourceAdvance.Step> steps = new ArrayList<>();
+  private final NavigableMap<Integer, Part> partsByFirstRow = new TreeMap<>();
+  private @Nullable String gap;
+  private int rowCount;
+
+  /** The row of the message at which {@link #seekMessage} has left its cursor. */
+  private int cursorRow = Integer.MAX_VALUE;
+
+  /** {@code batchId} is null, except to repeat a batch of format version 1. */
+  SourceBatch(JobPlan plan, String topicId, @Nullable Long batchId) {
+    this.plan = plan;
+    this.topicId = topicId;
+    this.batchId = batchId;
+  }
+
+  long getVersion() {
+    return version;
+  }
+
+  void addPartition(SourceAdvance.Step step, List<Part> parts, @Nullable String partitionGap) {
+    steps.add(step);
+    gap = partitionGap == null ? gap : partitionGap;
+    for (Part part : parts) {
+      partsByFirstRow.put(rowCount, part);
+      rowCount += part.rows.getRowCount();
     }
   }
 
-  /** Returns the messages in the order of the batch's rows. */
-  List<Message> listMessages() {
-    return partitions.stream().flatMap(partition -> partition.messages.stream()).toList();
-  }
-
-  List<OffsetRange> listRanges() {
-    return partitions.stream().map(Partition::getRange).toList();
-  }
-
-  List<SourceRead> listReads() {
-    List<SourceRead> reads = new ArrayList<>();
-    for (Partition partition : partitions) {
-      int fromRow = reads.isEmpty() ? 0 : reads.getLast().toRow();
-      reads.add(
-          new SourceRead(
-              fromRow,
-              fromRow + partition.messages.size(),
-              partition.position.offset(),
-              partition.endOffset,
-              partition.isAtOpenTransaction));
+  /** Returns false if the ledger has ignored the batch, whose messages must then be read again. */
+  boolean commitRows(UUID jobId, IngestClient client, IngestCounters counters) {
+    String topic = Objects.requireNonNull(plan.source().kafka()).topic();
+    // Only a rejected row needs its offset and its text, so they are decoded again on demand.
+    try (MessageCursor cursor = new MessageCursor()) {
+      RowBatch rows =
+          RowSlice.concatenateSlices(
+              plan,
+              partsByFirstRow.values().stream().map(Part::rows).toList(),
+              row -> formatValue(cursor, row));
+      BatchRequest request =
+          new BatchRequest(null, version, batchId, new SourceAdvance(topicId, gap, steps));
+      Admission admission = client.admitBatch(jobId, plan, request, BatchExtent.fromRows(rows));
+      IntFunction<String> origins =
+          row -> "%s-%d@%d".formatted(topic, seekMessage(cursor, row), cursor.getOffset());
+      IngestReply reply = client.commitBatch(PreparedBatch.encodeBatch(admission, rows, origins));
+      counters.countReply(admission, reply);
+      return true;
+    } catch (SourceAdvance.ConflictException _) {
+      return false;
     }
-    return reads;
   }
 
-  /** Returns an ID that changes with any message's offset or value, or null without messages. */
-  @Nullable Long computeBatchId(long checkpointVersion) {
-    List<Message> messages = listMessages();
-    HashStream64 hash = Hashing.xxh3_64().hashStream().putLong(checkpointVersion);
-    for (Message message : messages) {
-      hash.putInt(message.partition()).putLong(message.offset()).putByteArray(message.value());
+  private String formatValue(MessageCursor cursor, int row) {
+    seekMessage(cursor, row);
+    int byteCount = Math.min(cursor.getValueLength(), MessageParser.MAX_FORMATTED_BYTES);
+    int start = cursor.loadValue(byteCount);
+    return MessageParser.formatMessage(cursor.getBytes(), start, start + byteCount);
+  }
+
+  /** Moves {@code cursor} to the message of {@code row}, and returns its partition's index. */
+  private int seekMessage(MessageCursor cursor, int row) {
+    Map.Entry<Integer, Part> entry = Objects.requireNonNull(partsByFirstRow.floorEntry(row));
+    if (cursorRow > row || cursorRow < entry.getKey()) {
+      cursor.openRecords(entry.getValue().records);
+      cursorRow = entry.getKey() - 1;
     }
-    return messages.isEmpty() ? null : hash.getAsLong();
+    for (; cursorRow < row; cursorRow++) {
+      cursor.advanceMessage();
+    }
+    return entry.getValue().partitionIndex;
   }
 }

@@ -1,23 +1,36 @@
 package dev.ridethrough.runtime.ingest;
 
+import dev.ridethrough.runtime.kafka.SourceClient;
 import java.time.Duration;
 
-/**
- * The size and the timeout of a source's fetches. Kafka's consumer silently repeats a fetch that
- * does not arrive within the request timeout, so the two must suit the bandwidth.
- *
- * @param fetchBytes the total of the concurrent fetches from all brokers
- */
-record SourceFetchLimits(int fetchBytes, Duration requestTimeout) {
+/** The size and the timeout of a source's fetches, which must suit the bandwidth. */
+final class SourceFetchLimits {
   /** Needs about 20 Mbit/s. A short timeout detects a frozen broker soon. */
-  static final SourceFetchLimits INITIAL = new SourceFetchLimits(8 << 20, Duration.ofMillis(3_333));
+  static final Duration INITIAL_TIMEOUT = Duration.ofMillis(3_333);
 
-  private static final int MIN_FETCH_BYTES = 128 << 10;
+  private static final int INITIAL_FETCH_BYTES = 8 << 20;
 
-  /** Returns limits for a twelfth of the bandwidth, down to about 12 kbit/s. */
-  SourceFetchLimits reduceBandwidth() {
-    return fetchBytes <= MIN_FETCH_BYTES
-        ? this
-        : new SourceFetchLimits(fetchBytes / 4, requestTimeout.multipliedBy(3));
+  /** Each step is for a twelfth of the bandwidth, down to about 12 kbit/s. */
+  private static final int MAX_STEP_COUNT = 3;
+
+  private int stepCount;
+
+  /** Returns the total of the concurrent fetches from all brokers. */
+  int getFetchBytes() {
+    return INITIAL_FETCH_BYTES >> 2 * stepCount;
+  }
+
+  Duration getTimeout() {
+    return INITIAL_TIMEOUT.multipliedBy(Math.powExact(3, stepCount));
+  }
+
+  /** A timeout may also come from a frozen broker, so a fast, full response takes a step back. */
+  void handleResponse(SourceClient.Response<?> response, int maxBytes) {
+    if (response.hasTimedOut()) {
+      stepCount = Math.min(stepCount + 1, MAX_STEP_COUNT);
+    } else if (response.sumRecordBytes() >= maxBytes / 4
+        && response.latency().multipliedBy(100).compareTo(getTimeout()) < 0) {
+      stepCount = Math.max(0, stepCount - 1);
+    }
   }
 }

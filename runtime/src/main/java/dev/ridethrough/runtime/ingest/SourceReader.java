@@ -1,226 +1,146 @@
 package dev.ridethrough.runtime.ingest;
 
-import com.dynatrace.hash4j.hashing.Hashing;
-import dev.ridethrough.core.block.RowBatch;
-import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.expression.DerivedColumnEvaluator;
-import dev.ridethrough.core.gateway.ingest.Admission;
-import dev.ridethrough.core.gateway.ingest.BatchExtent;
-import dev.ridethrough.core.gateway.ingest.BatchRequest;
-import dev.ridethrough.core.gateway.ingest.IngestReply;
-import dev.ridethrough.core.gateway.ingest.PreparedBatch;
-import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
 import dev.ridethrough.core.gateway.ingest.SourceProgress;
-import dev.ridethrough.core.gateway.ingest.SourceSnapshot;
-import dev.ridethrough.core.gateway.ingest.SourceWatermark;
-import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
-import dev.ridethrough.formats.BatchParser;
-import dev.ridethrough.runtime.ingest.SourceBatch.Message;
+import dev.ridethrough.core.plan.KafkaStart;
+import dev.ridethrough.runtime.kafka.SourceClient;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Ingests a job's Kafka source exactly once. Each cycle reads messages, writes their offset ranges
- * and their batch ID to the ledger as the next checkpoint, and ingests them. A reader that finds an
- * uncommitted batch reads its ranges again. It repeats the batch if the ID is the same, and
- * otherwise replaces it. Of two concurrent readers, only one's checkpoint is accepted.
+ * One gateway's reader of a job's Kafka source. It opens the topic in the ledger, and exchanges
+ * reports and assignments with it. See {@code journal/distributed-source.md}.
  */
-final class SourceReader {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SourceReader.class);
-  private static final Duration WARNING_INTERVAL = Duration.ofMinutes(1);
-  private static final Duration PAUSE = Duration.ofMillis(100);
-
-  /** Without messages, a checkpoint at this interval updates the status and the idle timeouts. */
-  private static final long CHECKPOINT_INTERVAL_MILLIS = 1_000;
-
-  /** {@code watermark} is valid for the next cycle if the ledger then has {@code checkpoint}. */
-  private record Continuation(SourceCheckpoint checkpoint, SourceWatermark watermark) {}
+final class SourceReader implements AutoCloseable {
+  private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(5);
 
   private final IngestClient client;
-  private final IngestCounters counters;
-  private final UUID jobId;
-  private final JobPlan plan;
   private final KafkaEndpoint endpoint;
-  private final SourceConsumer consumer;
-  private @Nullable Continuation continuation;
-  private long checkpointClockMillis;
-  private long nextWarningNanos = System.nanoTime();
+  private final SourceSession.Resources resources;
+  private @Nullable SourceSession session;
+  private @Nullable String failure;
+  private long metadataNanos = System.nanoTime();
+  private boolean hasSeenTopicMissing;
 
-  SourceReader(
-      IngestClient client, IngestCounters counters, JobState job, SourceConsumer consumer) {
+  SourceReader(IngestClient client, KafkaEndpoint endpoint, SourceSession.Resources resources) {
     this.client = client;
-    this.counters = counters;
-    this.jobId = job.getId();
-    this.plan = job.getPlan();
-    this.endpoint = Objects.requireNonNull(plan.source().kafka());
-    this.consumer = consumer;
+    this.endpoint = endpoint;
+    this.resources = resources;
   }
 
-  /** Passes the source's error, or null for none, to {@code errorHandler} if the cycle shows it. */
-  void runCycle(Consumer<@Nullable String> errorHandler) {
-    SourceProgress progress =
-        client.readService(service -> service.findSourceProgress(jobId)).orElse(null);
-    Optional<String> refusal =
-        client.readService(service -> service.findSourceRefusal(jobId, endpoint));
-    if (progress == null || refusal.isPresent()) {
-      refusal.ifPresent(
-          cause ->
-              errorHandler.accept(
-                  "reading topic=%s is paused: %s".formatted(endpoint.topic(), cause)));
-      LockSupport.parkNanos(PAUSE.toNanos());
+  /** Returns the ledger's state, after passing on why this gateway cannot read, if it cannot. */
+  static Optional<SourceProgress> startCycle(
+      IngestClient client, UUID jobId, KafkaEndpoint endpoint, @Nullable String failure) {
+    String error =
+        failure == null
+            ? null
+            : "cannot read topic=%s from %s: %.500s"
+                .formatted(
+                    endpoint.topic(),
+                    Objects.requireNonNullElse(endpoint.bootstrapServers(), "the default cluster"),
+                    failure);
+    return client.readService(
+        service -> service.findSource(jobId).map(source -> source.startCycle(error)));
+  }
+
+  /** Returns why the last cycle could not read, if it could not. */
+  @Nullable String findFailure() {
+    return failure;
+  }
+
+  void runCycle() {
+    Optional<Boolean> outcome = resources.committer().takeOutcome();
+    if (session != null) {
+      outcome.ifPresent(session::finishCommit);
+    }
+    SourceProgress progress = startCycle(client, resources.jobId(), endpoint, failure).orElse(null);
+    SourceClient.Topic topic = findTopic();
+    if (progress == null || topic == null || !isOpen(topic, progress)) {
+      handleResponses(resources.kafka().pollResponses(PAUSE));
       return;
     }
-    SourceCheckpoint checkpoint = progress.checkpoint();
-    // The ranges of a deleted topic cannot be repeated.
-    boolean isSameTopic = checkpoint.topicId().equals(consumer.getTopicId());
-    if (isSameTopic && checkpoint.pendingBatchId() != null) {
-      finishPendingBatch(checkpoint, checkpoint.pendingBatchId());
-      return;
+    if (session == null || !session.appliesTo(progress)) {
+      closeSession();
+      session = new SourceSession(resources, progress);
     }
-    if (isSameTopic && checkpoint.hasUnidentifiedBatch()) {
-      finishUnidentifiedBatch(checkpoint);
-      return;
+    SourceSession current = session;
+    handleResponses(resources.kafka().pollResponses(current.startRequests(progress, topic)));
+    failure = current.findFailure();
+    current
+        .takeReports(progress.clockMillis())
+        .ifPresent(
+            reports ->
+                client.runService(
+                    service ->
+                        service
+                            .findSource(resources.jobId())
+                            .ifPresent(source -> source.submitReports(topic.id(), reports))));
+  }
+
+  @Override
+  public void close() {
+    closeSession();
+    resources.committer().close();
+    resources.kafka().close();
+  }
+
+  private void closeSession() {
+    if (session != null) {
+      session.close();
     }
-    SourceCheckpoint next = ingestNextBatch(progress, isSameTopic);
-    if (consumer.hasReadSucceeded()) {
-      errorHandler.accept(next.lastGap());
+  }
+
+  private void handleResponses(List<SourceClient.Response<SourceSession.Fetch>> responses) {
+    for (SourceClient.Response<SourceSession.Fetch> response : responses) {
+      if (response.context().session() == session) {
+        response.context().session().handleResponse(response);
+      }
     }
   }
 
-  /** Returns the checkpoint that follows the read, whether or not the ledger has it. */
-  private SourceCheckpoint ingestNextBatch(SourceProgress progress, boolean isSameTopic) {
-    SourceCheckpoint previous = progress.checkpoint();
-    SourceCheckpoint start = isSameTopic ? previous : SourceCheckpoint.INITIAL;
-    SourceWatermark watermark =
-        continuation != null && continuation.checkpoint.equals(previous)
-            ? continuation.watermark
-            : new SourceWatermark(plan.source(), start.snapshot(), progress.clockMillis());
-    SourceBatch batch =
-        consumer.readAfter(
-            start.ranges(),
-            progress.isLogNearLimit() ? watermark.listLeadingPartitions() : List.of());
-    RowBatch rows = parseMessages(batch);
-    watermark.addReads(rows, batch.listReads(), progress);
-    long watermarkMillis = plan.getLastWindowEnd(watermark.computeWatermark());
-    long version = previous.version() + 1;
-    SourceCheckpoint next =
-        new SourceCheckpoint(
-            version,
-            watermarkMillis,
-            consumer.getTopicId(),
-            Optional.ofNullable(consumer.takeLastGap()).orElse(previous.lastGap()),
-            batch.listRanges(),
-            batch.computeBatchId(version),
-            watermark.completeReads());
-    if (isUnchanged(previous, next)
-        && Math.abs(progress.clockMillis() - checkpointClockMillis) < CHECKPOINT_INTERVAL_MILLIS) {
-      continuation = new Continuation(previous, watermark);
-    } else {
-      checkpointClockMillis = progress.clockMillis();
-      continuation =
-          proposeAndIngest(next, batch, rows)
-              ? new Continuation(next.completeBatch(), watermark)
-              : null;
+  private SourceClient.@Nullable Topic findTopic() {
+    SourceClient.Topic topic = resources.kafka().findTopic();
+    if (resources.kafka().hasMetadata()) {
+      metadataNanos = System.nanoTime();
+      failure = topic == null ? "the topic does not exist" : null;
+      hasSeenTopicMissing |= topic == null;
+    } else if (System.nanoTime() - metadataNanos > METADATA_TIMEOUT.toNanos()) {
+      failure = "no broker responds; check the addresses, and the TLS and SASL settings";
     }
-    return next;
+    return topic;
   }
 
-  private static boolean isUnchanged(SourceCheckpoint previous, SourceCheckpoint next) {
-    return next.pendingBatchId() == null
-        && next.ranges().equals(previous.ranges())
-        && next.watermarkMillis() == previous.watermarkMillis()
-        && Objects.equals(next.lastGap(), previous.lastGap());
-  }
-
-  /** Compaction, retention or truncation may have changed the ranges since they were first read. */
-  private void finishPendingBatch(SourceCheckpoint checkpoint, long batchId) {
-    SourceBatch batch = consumer.readRanges(checkpoint.ranges());
-    RowBatch rows = parseMessages(batch);
-    if (Objects.equals(batch.computeBatchId(checkpoint.version()), batchId)) {
-      ingestBatch(batchId, batch, rows);
-      return;
+  /** Returns whether the ledger has all partitions of {@code topic}, and otherwise adds them. */
+  private boolean isOpen(SourceClient.Topic topic, SourceProgress progress) {
+    if (topic.id().equals(progress.topicId())
+        && topic.partitionCount() <= progress.partitions().size()) {
+      return true;
     }
-    long version = checkpoint.version() + 1;
-    String gap =
-        ("compaction, retention or truncation changed messages of topic=%s before they were stored,"
-                + " so messages may be missing; continued with those that remain")
-            .formatted(endpoint.topic());
-    proposeAndIngest(
-        new SourceCheckpoint(
-            version,
-            checkpoint.watermarkMillis(),
-            checkpoint.topicId(),
-            Objects.requireNonNullElse(consumer.takeLastGap(), gap),
-            batch.listRanges(),
-            batch.computeBatchId(version),
-            checkpoint.snapshot()),
-        batch,
-        rows);
+    List<Long> offsets = fetchStartOffsets(topic, progress.topicId().isEmpty());
+    client.<Boolean>callService(
+        (service, callback) ->
+            service
+                .findSource(resources.jobId())
+                .ifPresentOrElse(
+                    source -> source.openTopic(topic.id(), offsets, callback),
+                    () -> callback.handleSuccess(false)));
+    return false;
   }
 
-  /** Repeats the batch of a format 1 checkpoint under that format's ID, and records its commit. */
-  private void finishUnidentifiedBatch(SourceCheckpoint checkpoint) {
-    SourceBatch batch = consumer.readRanges(checkpoint.ranges());
-    long batchId = Hashing.xxh3_64().hashLongLongToLong(jobId.hashCode(), checkpoint.version());
-    ingestBatch(batchId, batch, parseMessages(batch));
-    proposeCheckpoint(
-        new SourceCheckpoint(
-            checkpoint.version() + 1,
-            checkpoint.watermarkMillis(),
-            checkpoint.topicId(),
-            checkpoint.lastGap(),
-            checkpoint.ranges(),
-            null,
-            new SourceSnapshot(0, 0, null, List.of())));
-  }
-
-  /** Returns false if the ledger has another reader's checkpoint instead. */
-  private boolean proposeAndIngest(SourceCheckpoint next, SourceBatch batch, RowBatch rows) {
-    boolean isAccepted = proposeCheckpoint(next);
-    if (isAccepted && next.pendingBatchId() != null) {
-      ingestBatch(next.pendingBatchId(), batch, rows);
+  /** A topic or a partition that is created after the job is read from its start. */
+  private List<Long> fetchStartOffsets(SourceClient.Topic topic, boolean isFirstTopic) {
+    KafkaStart start = endpoint.start();
+    if (start == null || !isFirstTopic || (hasSeenTopicMissing && start.timeMillis() == null)) {
+      return Collections.nCopies(topic.partitionCount(), 0L);
     }
-    return isAccepted;
-  }
-
-  private boolean proposeCheckpoint(SourceCheckpoint next) {
-    SourceProgress updated =
-        client.callService((service, callback) -> service.updateSource(jobId, next, callback));
-    return updated.checkpoint().equals(next);
-  }
-
-  private RowBatch parseMessages(SourceBatch batch) {
-    RowBatch rows =
-        BatchParser.parseJsonMessages(
-            batch.listMessages().stream().map(Message::value).toList(), plan);
-    if (!rows.listWarnings().isEmpty() && System.nanoTime() - nextWarningNanos >= 0) {
-      nextWarningNanos = System.nanoTime() + WARNING_INTERVAL.toNanos();
-      rows.listWarnings().forEach(warning -> LOGGER.warn("job={}: {}", plan.name(), warning));
+    try (SourceTopic offsets = new SourceTopic(resources.settings(), endpoint.topic())) {
+      return offsets.fetchStartOffsets(topic.partitionCount(), start);
     }
-    new DerivedColumnEvaluator(plan).addDerivedColumns(rows);
-    return rows;
-  }
-
-  private void ingestBatch(long batchId, SourceBatch batch, RowBatch rows) {
-    List<Message> messages = batch.listMessages();
-    BatchRequest request = new BatchRequest(null, batchId, batchId);
-    Admission admission = client.admitBatch(jobId, plan, request, BatchExtent.fromRows(rows));
-    IngestReply reply =
-        client.commitBatch(
-            PreparedBatch.encodeBatch(admission, rows, row -> formatOrigin(messages.get(row))));
-    counters.countReply(admission, reply);
-  }
-
-  private String formatOrigin(Message message) {
-    return "%s-%d@%d".formatted(endpoint.topic(), message.partition(), message.offset());
   }
 }

@@ -1,16 +1,18 @@
 package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.gateway.ingest.EndpointRole;
 import dev.ridethrough.core.gateway.ingest.IngestService;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.formats.SchemaResolver;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.KafkaErrors;
+import dev.ridethrough.runtime.kafka.SourceClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -20,22 +22,18 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs one {@link SourceReader} thread for each Kafka source that is assigned to this gateway. */
+/** Runs one {@link SourceReader} thread for each job that has a Kafka source. */
 final class SourceSupervisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(SourceSupervisor.class);
   private static final long CHECK_INTERVAL_MILLIS = 200;
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
   private static final double MEMORY_SHARE = 0.25;
-  private static final int MAX_CAUSE_COUNT = 5;
-
-  /** A timeout after this long is a new fault, so that separate outages do not add up. */
-  private static final Duration STABLE_DURATION = Duration.ofMinutes(5);
+  private static final Duration WARNING_INTERVAL = Duration.ofMinutes(1);
 
   private final IngestClient client;
   private final IngestCounters counters;
@@ -46,9 +44,10 @@ final class SourceSupervisor {
           Thread.ofPlatform().name("source-supervisor").daemon().factory());
 
   /** The jobs whose readers should continue. A reader finishes its step, then sees the change. */
-  private volatile Set<UUID> assignedJobIds = Set.of();
+  private volatile Set<UUID> sourceJobIds = Set.of();
 
   private final Set<UUID> runningJobIds = ConcurrentHashMap.newKeySet();
+  private final Map<UUID, Long> warningTimesNanos = new ConcurrentHashMap<>();
 
   SourceSupervisor(
       IngestClient client,
@@ -68,13 +67,13 @@ final class SourceSupervisor {
 
   void stopReaders() {
     executor.shutdownNow();
-    assignedJobIds = Set.of();
+    sourceJobIds = Set.of();
   }
 
   private void updateReaders() {
     try {
-      List<JobState> jobs = client.readService(IngestService::listAssignedSources);
-      assignedJobIds = jobs.stream().map(JobState::getId).collect(Collectors.toSet());
+      List<JobState> jobs = client.readService(IngestService::listSourceJobs);
+      sourceJobIds = jobs.stream().map(JobState::getId).collect(Collectors.toSet());
       for (JobState job : jobs) {
         if (runningJobIds.add(job.getId())) {
           String threadName = "source-" + job.getPlan().name();
@@ -86,63 +85,62 @@ final class SourceSupervisor {
     }
   }
 
-  /** After a failure the next reader continues from the ledger's checkpoint. */
+  /** After a failure the next reader continues from the ledger's checkpoints. */
   private void runReaders(JobState job) {
+    KafkaEndpoint endpoint = Objects.requireNonNull(job.getPlan().source().kafka());
     try {
-      SourceFetchLimits limits = SourceFetchLimits.INITIAL;
-      while (assignedJobIds.contains(job.getId())) {
-        limits = runReader(job, limits);
+      while (sourceJobIds.contains(job.getId())) {
+        try (SourceReader reader = createReader(job.getId(), endpoint)) {
+          runCycles(job, reader);
+        } catch (RuntimeException | LinkageError e) {
+          // A compression codec whose native library cannot be loaded throws a LinkageError.
+          Throwable cause =
+              e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
+          String failure = KafkaErrors.describeCauses(cause);
+          logFailure(job, failure);
+          SourceReader.startCycle(client, job.getId(), endpoint, failure);
+          LockSupport.parkNanos(RESTART_DELAY.toNanos());
+        }
       }
     } finally {
       runningJobIds.remove(job.getId());
     }
   }
 
-  /** Reads until a failure or the end of the assignment, and returns the next reader's limits. */
-  private SourceFetchLimits runReader(JobState job, SourceFetchLimits limits) {
-    KafkaEndpoint endpoint = Objects.requireNonNull(job.getPlan().source().kafka());
-    long startNanos = System.nanoTime();
-    boolean wasConnected = false;
-    try (MemoryPool.Reservation reservation =
-        memoryPool.createReservation("Kafka sources", MEMORY_SHARE)) {
-      SourceBatchMemory memory =
-          new SourceBatchMemory(reservation, job.getPlan().listLogColumns().size());
-      KafkaClientSettings clientSettings =
-          settings.chooseSettings(endpoint).raiseTimeouts(limits.requestTimeout());
-      try (SourceTopic topic = new SourceTopic(clientSettings, endpoint.topic());
-          SourceConsumer consumer =
-              new SourceConsumer(clientSettings, topic, limits.fetchBytes(), memory)) {
-        wasConnected = true;
-        SourceReader reader = new SourceReader(client, counters, job, consumer);
-        while (assignedJobIds.contains(job.getId())) {
-          reader.runCycle(error -> reportError(job, error));
-          memory.releaseBatch();
-        }
-      }
-    } catch (RuntimeException | LinkageError e) {
-      // A compression codec whose native library cannot be loaded throws a LinkageError.
-      Throwable failure =
-          e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
-      reportError(job, describeFailure(endpoint, failure));
-      LockSupport.parkNanos(RESTART_DELAY.toNanos());
-      if (wasConnected && failure instanceof TimeoutException) {
-        boolean wasStable = System.nanoTime() - startNanos > STABLE_DURATION.toNanos();
-        return (wasStable ? SourceFetchLimits.INITIAL : limits).reduceBandwidth();
+  private void runCycles(JobState job, SourceReader reader) {
+    while (sourceJobIds.contains(job.getId())) {
+      reader.runCycle();
+      if (reader.findFailure() != null) {
+        logFailure(job, reader.findFailure());
       }
     }
-    return limits;
   }
 
-  private static String describeFailure(KafkaEndpoint endpoint, Throwable failure) {
-    return "cannot read topic=%s from %s: %.500s"
-        .formatted(
-            endpoint.topic(),
-            Objects.requireNonNullElse(endpoint.bootstrapServers(), "the log's cluster"),
-            KafkaErrors.describeCauses(failure));
+  private SourceReader createReader(UUID jobId, KafkaEndpoint endpoint) {
+    Supplier<MemoryPool.Reservation> reservations =
+        () -> memoryPool.createReservation("Kafka sources", MEMORY_SHARE);
+    KafkaClientSettings clientSettings =
+        settings.chooseSettings(endpoint).raiseTimeouts(SourceFetchLimits.INITIAL_TIMEOUT);
+    SchemaResolver registry = settings.findSchemaRegistry(endpoint);
+    return new SourceReader(
+        client,
+        endpoint,
+        new SourceSession.Resources(
+            jobId,
+            clientSettings,
+            new SourceClient<>(clientSettings, endpoint.topic(), reservations.get()),
+            new SourceCommitter(jobId, client, counters),
+            registry,
+            reservations));
   }
 
-  private void reportError(JobState job, @Nullable String message) {
-    client.runService(
-        service -> service.setEndpointError(job.getId(), EndpointRole.SOURCE, message));
+  /** The job's status shows a failure only if no other gateway reads instead. */
+  private void logFailure(JobState job, String failure) {
+    long nowNanos = System.nanoTime();
+    warningTimesNanos.values().removeIf(nanos -> nowNanos - nanos > WARNING_INTERVAL.toNanos());
+    if (warningTimesNanos.putIfAbsent(job.getId(), nowNanos) == null) {
+      LOGGER.warn(
+          "job={}: this gateway cannot read the Kafka source: {}", job.getPlan().name(), failure);
+    }
   }
 }

@@ -1,21 +1,27 @@
 package dev.ridethrough.runtime.ingest;
 
+import dev.ridethrough.core.plan.KafkaStart;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import java.time.Duration;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 
-/** Fetches the metadata and the end offsets of a user's topic. */
+/** Looks up offsets of a user's topic, which a reader needs only at a start and after a loss. */
 final class SourceTopic implements AutoCloseable {
   private final Admin admin;
   private final String name;
@@ -25,24 +31,40 @@ final class SourceTopic implements AutoCloseable {
     this.name = name;
   }
 
-  TopicDescription fetchDescription() {
-    return awaitResult(
-        Objects.requireNonNull(admin.describeTopics(List.of(name)).topicNameValues().get(name)));
+  /** Returns the offset of each partition at which a job with this {@code start} begins. */
+  List<Long> fetchStartOffsets(int partitionCount, KafkaStart start) {
+    List<Integer> indexes = IntStream.range(0, partitionCount).boxed().toList();
+    // The ends come first, so that a message that arrives between the requests is not skipped.
+    List<Long> offsets = new ArrayList<>(fetchOffsets(indexes, OffsetSpec.latest()));
+    if (start.timeMillis() == null) {
+      return offsets;
+    }
+    List<ListOffsetsResultInfo> newest = fetchNewestMessages(indexes);
+    List<Long> matches = fetchOffsets(indexes, OffsetSpec.forTimestamp(start.timeMillis()));
+    for (int index : indexes) {
+      if (matches.get(index) >= 0) {
+        offsets.set(index, matches.get(index));
+      } else if (!newest.isEmpty()
+          && newest.get(index).timestamp() >= start.timeMillis()
+          && newest.get(index).offset() < offsets.get(index)) {
+        // After a deletion of records, a broker may find no match although there is one.
+        offsets.set(index, 0L);
+      }
+    }
+    return offsets;
   }
 
-  /**
-   * Returns the end offsets in the order of {@code partitions}. With {@code READ_COMMITTED}, a
-   * partition ends at its first open transaction.
-   */
-  List<Long> fetchEndOffsets(Collection<TopicPartition> partitions, IsolationLevel isolationLevel) {
-    ListOffsetsResult result =
-        admin.listOffsets(
-            partitions.stream()
-                .collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())),
-            new ListOffsetsOptions(isolationLevel));
-    return partitions.stream()
-        .map(partition -> awaitResult(result.partitionResult(partition)).offset())
-        .toList();
+  /** Returns for each of {@code offsets}, by partition index, the nearest offset that exists. */
+  Map<Integer, Long> fetchNearestOffsets(Map<Integer, Long> offsets) {
+    List<Integer> indexes = List.copyOf(offsets.keySet());
+    Iterator<Long> starts = fetchOffsets(indexes, OffsetSpec.earliest()).iterator();
+    Iterator<Long> ends = fetchOffsets(indexes, OffsetSpec.latest()).iterator();
+    Map<Integer, Long> nearestOffsets = new HashMap<>();
+    for (int index : indexes) {
+      long offset = Objects.requireNonNull(offsets.get(index));
+      nearestOffsets.put(index, Math.max(starts.next(), Math.min(offset, ends.next())));
+    }
+    return nearestOffsets;
   }
 
   @Override
@@ -50,7 +72,33 @@ final class SourceTopic implements AutoCloseable {
     admin.close(Duration.ZERO);
   }
 
-  private static <T> T awaitResult(KafkaFuture<T> future) {
-    return future.toCompletionStage().toCompletableFuture().join();
+  /** Returns nothing for brokers before Kafka 3.0. */
+  private List<ListOffsetsResultInfo> fetchNewestMessages(List<Integer> indexes) {
+    try {
+      return fetchResults(indexes, OffsetSpec.maxTimestamp());
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof UnsupportedVersionException) {
+        return List.of();
+      }
+      throw e;
+    }
+  }
+
+  private List<Long> fetchOffsets(List<Integer> indexes, OffsetSpec spec) {
+    return fetchResults(indexes, spec).stream().map(ListOffsetsResultInfo::offset).toList();
+  }
+
+  /** A partition ends at its first open transaction. */
+  private List<ListOffsetsResultInfo> fetchResults(List<Integer> indexes, OffsetSpec spec) {
+    List<TopicPartition> partitions =
+        indexes.stream().map(index -> new TopicPartition(name, index)).toList();
+    ListOffsetsResult result =
+        admin.listOffsets(
+            partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> spec)),
+            new ListOffsetsOptions(IsolationLevel.READ_COMMITTED));
+    return partitions.stream()
+        .map(partition -> result.partitionResult(partition).toCompletionStage())
+        .map(stage -> stage.toCompletableFuture().join())
+        .toList();
   }
 }

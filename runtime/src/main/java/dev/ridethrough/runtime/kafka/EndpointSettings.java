@@ -1,6 +1,7 @@
 package dev.ridethrough.runtime.kafka;
 
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.formats.SchemaResolver;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.NodeConfig;
 import java.nio.file.Path;
@@ -14,6 +15,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the client settings for a job's source or sink. Credentials go only to the servers that
@@ -25,11 +28,15 @@ public final class EndpointSettings {
   private static final String DEFAULT_KEY = "ridethrough.default";
 
   private record ExternalCluster(
-      Set<String> servers, Map<String, Object> properties, boolean isDefault) {}
+      Set<String> servers,
+      Map<String, Object> properties,
+      boolean isDefault,
+      RegistryConnection registry) {}
 
   private final NodeConfig config;
   private final List<ExternalCluster> clusters;
   private final BooleanSupplier hasBrokerLog;
+  private final RegistryConnection anonymousRegistry = new RegistryConnection(Map.of());
 
   /** Each file holds the client properties of one cluster, with its {@code bootstrap.servers}. */
   public EndpointSettings(
@@ -59,6 +66,21 @@ public final class EndpointSettings {
         .ifPresent(cluster -> properties.putAll(cluster.properties));
     properties.put(SERVERS_KEY, servers);
     return new KafkaClientSettings(properties);
+  }
+
+  /** Returns a new client of the source's schema registry, or null if it names none. */
+  public @Nullable SchemaResolver findSchemaRegistry(KafkaEndpoint endpoint) {
+    if (endpoint.schemaRegistry() == null) {
+      return null;
+    }
+    List<String> urls = RegistryConnection.parseUrls(endpoint.schemaRegistry());
+    RegistryConnection connection =
+        clusters.stream()
+            .map(ExternalCluster::registry)
+            .filter(registry -> registry.appliesTo(urls))
+            .findFirst()
+            .orElse(anonymousRegistry);
+    return new SchemaRegistry(urls, connection, System::nanoTime);
   }
 
   /** The brokers of release 0.1.0 were Kafka, so a job may name them. */
@@ -96,7 +118,16 @@ public final class EndpointSettings {
           "external-kafka-config=%s has %s=%s; expected true or false"
               .formatted(file, DEFAULT_KEY, isDefault));
     }
-    return new ExternalCluster(parseServers(servers), properties, isDefault.equals("true"));
+    try {
+      return new ExternalCluster(
+          parseServers(servers),
+          properties,
+          isDefault.equals("true"),
+          new RegistryConnection(properties));
+    } catch (KafkaException e) {
+      throw new ConfigurationException(
+          "external-kafka-config=%s: %s".formatted(file, KafkaErrors.describeCauses(e)), e);
+    }
   }
 
   private static Set<String> parseServers(String servers) {

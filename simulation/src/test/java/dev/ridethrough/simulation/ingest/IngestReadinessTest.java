@@ -35,6 +35,6 @@ class IngestReadinessTest {
   }
 
   private static boolean hasAppliedLedger(Gateway gateway, UUID jobId) {
-    return gateway.service().findSourceProgress(jobId).isPresent();
+    return gateway.service().findSource(jobId).isPresent();
   }
 }

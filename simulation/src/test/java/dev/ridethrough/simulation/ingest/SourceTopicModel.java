@@ -3,19 +3,25 @@ package dev.ridethrough.simulation.ingest;
 import static dev.ridethrough.simulation.environment.Scheduler.START_EPOCH_MILLIS;
 
 import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.gateway.ingest.SourceAdvance;
 import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
 import dev.ridethrough.core.gateway.ingest.SourceProgress;
 import dev.ridethrough.core.gateway.ingest.SourceRead;
-import dev.ridethrough.core.gateway.ingest.SourceSnapshot;
+import dev.ridethrough.core.gateway.ingest.SourceState;
+import dev.ridethrough.core.gateway.ingest.SourceStatus;
 import dev.ridethrough.core.gateway.ingest.SourceWatermark;
 import dev.ridethrough.core.plan.JobPlan;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A topic in memory, and a reader that passes it to a {@link SourceWatermark} every 100 ms. */
+/**
+ * A topic in memory, and readers that each pass their partitions to a {@link SourceWatermark} every
+ * 100 ms.
+ */
 final class SourceTopicModel {
   private static final long READ_INTERVAL_MILLIS = 100;
 
@@ -27,18 +33,27 @@ final class SourceTopicModel {
 
   private final JobPlan plan;
   private final List<Partition> partitions;
-  private SourceWatermark watermark;
-  private @Nullable SourceSnapshot snapshot;
+  private final SourceState state;
+  private final SourceWatermark[] readers;
+  private final SourceWatermark.Observation[] observations;
   private long clockMillis = START_EPOCH_MILLIS;
   private long watermarkMillis;
   private long maxWatermarkMillis;
   private long lateCount;
+  private long reportClockMillis;
   private boolean isLive = true;
 
-  SourceTopicModel(int partitionCount, String kafkaSetting) {
+  /** The partition that holds the windows. */
+  record Hold(int partitionIndex, SourceStatus.HoldReason reason, long sinceMillis) {}
+
+  SourceTopicModel(int readerCount, int partitionCount, String kafkaSetting) {
     plan = IngestFixture.planJob("kafka: {topic: input, %s}".formatted(kafkaSetting), 10);
     partitions = Stream.generate(Partition::new).limit(partitionCount).toList();
-    watermark = new SourceWatermark(plan.source(), null, clockMillis);
+    state = new SourceState(plan.source().watermarkDelayMillis());
+    state.openTopic("input", Collections.nCopies(partitionCount, 0L));
+    readers = new SourceWatermark[readerCount];
+    observations = new SourceWatermark.Observation[readerCount];
+    restartReader(0);
   }
 
   void startBackfill() {
@@ -70,26 +85,54 @@ final class SourceTopicModel {
 
   void readTopic() {
     advanceClock(READ_INTERVAL_MILLIS);
-    List<List<Long>> rows = new ArrayList<>();
-    List<SourceRead> reads = new ArrayList<>();
-    for (Partition partition : partitions) {
-      int fromRow = rows.size();
-      int endOffset = partition.eventTimes.size();
-      while (!partition.isTransactionOpen && partition.nextOffset < endOffset) {
-        long timeMillis = partition.eventTimes.get(partition.nextOffset++);
-        rows.add(List.of(0L, timeMillis));
-      }
-      reads.add(
-          new SourceRead(
-              fromRow, rows.size(), partition.nextOffset, endOffset, partition.isTransactionOpen));
+    Arrays.setAll(observations, index -> readers[index].observeTopic(createProgress()));
+    for (int index = 0; index < partitions.size(); index++) {
+      readPartition(index);
     }
-    SourceProgress progress =
-        new SourceProgress(SourceCheckpoint.INITIAL, isLive, false, clockMillis);
-    watermark.addReads(RowBatch.fromRows(plan, rows), reads, progress);
-    watermarkMillis = watermark.computeWatermark();
-    maxWatermarkMillis = Math.max(maxWatermarkMillis, watermarkMillis);
+  }
+
+  /** Sends every report, and commits after it. */
+  private void readPartition(int index) {
+    Partition partition = partitions.get(index);
+    SourceWatermark reader = readers[index % readers.length];
+    List<List<Long>> rows = new ArrayList<>();
+    int endOffset = partition.eventTimes.size();
+    while (!partition.isTransactionOpen && partition.nextOffset < endOffset) {
+      rows.add(List.of(0L, partition.eventTimes.get(partition.nextOffset++)));
+    }
+    SourceRead read =
+        new SourceRead(
+            0, rows.size(), partition.nextOffset, endOffset, partition.isTransactionOpen);
+    reader.addRead(
+        index, RowBatch.fromRows(plan, rows), read, observations[index % readers.length]);
+    sendReports(reader);
     lateCount += rows.stream().filter(row -> row.getLast() < maxWatermarkMillis).count();
-    snapshot = watermark.completeReads();
+    var checkpoint = new SourceCheckpoint(0, partition.nextOffset, null, reader.startCommit(index));
+    state.applyAdvance(
+        new SourceAdvance("input", null, List.of(new SourceAdvance.Step(index, 0, checkpoint))));
+    reader.finishCommit(index);
+    sendReports(reader);
+  }
+
+  private void sendReports(SourceWatermark reader) {
+    reportClockMillis += 1_000;
+    state.applyReports("input", reader.takeReports(_ -> true, reportClockMillis).orElseThrow(), 0);
+    watermarkMillis = state.getWatermarkMillis();
+    maxWatermarkMillis = Math.max(maxWatermarkMillis, watermarkMillis);
+  }
+
+  private SourceProgress createProgress() {
+    return new SourceProgress(
+        plan,
+        "input",
+        state.listPartitions(),
+        null,
+        List.of(),
+        isLive,
+        false,
+        false,
+        0,
+        clockMillis);
   }
 
   void advanceClock(long durationMillis) {
@@ -98,7 +141,10 @@ final class SourceTopicModel {
 
   void restartReader(long downtimeMillis) {
     advanceClock(downtimeMillis);
-    watermark = new SourceWatermark(plan.source(), snapshot, clockMillis);
+    Arrays.setAll(readers, _ -> new SourceWatermark(plan));
+    for (int index = 0; index < partitions.size(); index++) {
+      readers[index % readers.length].addPartition(index, createProgress());
+    }
   }
 
   long getClockMillis() {
@@ -119,11 +165,15 @@ final class SourceTopicModel {
     return lateCount;
   }
 
-  SourceSnapshot.@Nullable Hold findHold() {
-    return Objects.requireNonNull(snapshot).hold();
+  @Nullable Hold findHold() {
+    SourceStatus status = state.createStatus(true, isLive ? maxWatermarkMillis : 0, clockMillis);
+    return status.holdingPartition() == null
+        ? null
+        : new Hold(
+            status.holdingPartition(), status.holdReason(), status.holdingSince().toEpochMilli());
   }
 
   List<Integer> listLeadingPartitions() {
-    return watermark.listLeadingPartitions();
+    return readers[0].listLeadingPartitions();
   }
 }

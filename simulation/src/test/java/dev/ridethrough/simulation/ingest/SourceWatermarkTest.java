@@ -4,15 +4,18 @@ import static dev.ridethrough.simulation.environment.Scheduler.START_EPOCH_MILLI
 import static dev.ridethrough.simulation.ingest.IngestFixture.HISTORY_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ridethrough.core.gateway.ingest.SourceSnapshot.Hold;
 import dev.ridethrough.core.gateway.ingest.SourceStatus.HoldReason;
+import dev.ridethrough.simulation.ingest.SourceTopicModel.Hold;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass(name = "readerCount={0}")
+@ValueSource(ints = {1, 3})
 class SourceWatermarkTest {
   private static final long DELAY_MILLIS = 500;
   private static final long LONGEST_PAUSE_MILLIS = 599_000;
@@ -20,7 +23,13 @@ class SourceWatermarkTest {
   /** The delay and two read intervals. */
   private static final long NORMAL_LAG_MILLIS = 700;
 
-  private SourceTopicModel topic = new SourceTopicModel(3, "");
+  private final int readerCount;
+  private SourceTopicModel topic;
+
+  SourceWatermarkTest(int readerCount) {
+    this.readerCount = readerCount;
+    topic = new SourceTopicModel(readerCount, 3, "");
+  }
 
   @ParameterizedTest
   @CsvSource({"100, false", "1000, false", "1000, true"})
@@ -59,7 +68,7 @@ class SourceWatermarkTest {
   void recognizesRandomArrivalsOfOneMessageASecond() {
     for (int seed = 0; seed < 50; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
-      topic = new SourceTopicModel(2, "");
+      topic = new SourceTopicModel(readerCount, 2, "");
       for (int step = 0; step < 600; step++) {
         topic.runProducers(100, random.nextInt(10) == 0 ? 100 : 0, 100);
       }
@@ -91,7 +100,7 @@ class SourceWatermarkTest {
   @CsvSource({"'', 600000, 0", "'', 600000, 100", "'idle_timeout: 5s', 5000, 0"})
   void stopsHoldingAtTheIdleTimeoutInSpiteOfARestart(
       String setting, long timeoutMillis, long otherIntervalMillis) {
-    topic = new SourceTopicModel(2, setting);
+    topic = new SourceTopicModel(readerCount, 2, setting);
     topic.runProducers(6_000, 100, 100);
     topic.runProducers(timeoutMillis - 500, 0, otherIntervalMillis);
     assertThat(topic.getLagMillis()).isGreaterThanOrEqualTo(timeoutMillis - 500);

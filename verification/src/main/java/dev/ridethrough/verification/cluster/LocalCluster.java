@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -31,12 +32,13 @@ public final class LocalCluster implements AutoCloseable {
   private final ClusterOptions options;
   private final PortRange ports = PortRange.reserveRange();
   private final Path dataDirectory;
+  private final Path kafkaDirectory;
   private final int basePort;
   private final StockKafka kafka;
   private final Map<URI, ApiClient> clients = new ConcurrentHashMap<>();
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  private LocalCluster(ClusterOptions options) {
+  private LocalCluster(ClusterOptions options, @Nullable Path kafkaParentDirectory) {
     this.options = options;
     this.dataDirectory = Directories.createTemporaryDirectory(options.parentDirectory());
     basePort = Objects.requireNonNullElse(options.basePort(), ports.getBasePort());
@@ -46,12 +48,23 @@ public final class LocalCluster implements AutoCloseable {
           case ENDPOINTS -> 1;
           case LOG -> options.brokerCount();
         };
-    kafka = new StockKafka(dataDirectory, basePort + KAFKA_PORT_OFFSET, kafkaBrokerCount, Map.of());
+    kafkaDirectory =
+        kafkaParentDirectory == null
+            ? dataDirectory
+            : Directories.createTemporaryDirectory(kafkaParentDirectory);
+    kafka =
+        new StockKafka(kafkaDirectory, basePort + KAFKA_PORT_OFFSET, kafkaBrokerCount, Map.of());
   }
 
   /** Returns once the cluster is ready. */
   public static LocalCluster startCluster(ClusterOptions options) {
-    LocalCluster cluster = new LocalCluster(options);
+    return startCluster(options, null);
+  }
+
+  /** Kafka's data goes below {@code kafkaParentDirectory}, or else beside that of the nodes. */
+  public static LocalCluster startCluster(
+      ClusterOptions options, @Nullable Path kafkaParentDirectory) {
+    LocalCluster cluster = new LocalCluster(options, kafkaParentDirectory);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
     try {
       cluster.startAllNodes();
@@ -157,9 +170,11 @@ public final class LocalCluster implements AutoCloseable {
     return listNodes().stream().filter(node -> node.role() == role).toList();
   }
 
-  /** Returns the nodes of every role in {@code rack}, such as "rack-0". */
+  /** Returns the nodes of every role in {@code rack}, such as "rack-0", without a user's Kafka. */
   public List<Node> listRackNodes(String rack) {
-    return listNodes().stream().filter(node -> node.rack().equals(rack)).toList();
+    return listNodes().stream()
+        .filter(node -> node.rack().equals(rack) && node.role() != Role.KAFKA)
+        .toList();
   }
 
   public List<Node> listRackWorkers(String rack) {
@@ -222,7 +237,7 @@ public final class LocalCluster implements AutoCloseable {
       Path logDirectory = Commands.findRepositoryRoot().resolve("target/cluster-logs");
       Directories.copyProcessLogs(dataDirectory, logDirectory.resolve(dataDirectory.getFileName()));
     } finally {
-      Directories.deleteTree(dataDirectory);
+      Stream.of(dataDirectory, kafkaDirectory).distinct().forEach(Directories::deleteTree);
     }
   }
 

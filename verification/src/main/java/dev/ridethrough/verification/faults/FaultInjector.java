@@ -252,7 +252,8 @@ final class FaultInjector {
       case RACK_WORKERS ->
           cluster.listRackWorkers(pickElement(cluster.listNodes(Role.WORKER)).rack());
       case RACK -> cluster.listRackNodes(pickElement(cluster.listNodes(Role.GATEWAY)).rack());
-      case CLUSTER -> cluster.listNodes();
+      case CLUSTER ->
+          cluster.listNodes().stream().filter(node -> node.role() != Role.KAFKA).toList();
     };
   }
 

@@ -78,7 +78,7 @@ public final class CheckCommand implements Callable<Integer> {
     }
     long endMillis = shape.findShortWindowEnd(workload.startMillis() + duration.toMillis());
     try (CheckedRun run =
-        new CheckedRun(workload, delivery, shape, endMillis, Duration.ofSeconds(1))) {
+        new CheckedRun(workload, delivery, shape, endMillis, Duration.ofSeconds(1), null)) {
       run.ignoreDelaysThrough(workload.startMillis() + warmUp.toMillis());
       Waits.sleepUntil(endMillis);
       run.finishLoad();

@@ -1,6 +1,7 @@
 package dev.ridethrough.verification.run;
 
 import dev.ridethrough.generator.Delivery;
+import dev.ridethrough.generator.Load;
 import dev.ridethrough.generator.LoadGenerator;
 import dev.ridethrough.generator.ReadingSource;
 import dev.ridethrough.generator.Workload;
@@ -13,6 +14,7 @@ import dev.ridethrough.verification.history.ResultHistory;
 import dev.ridethrough.verification.history.Violations;
 import dev.ridethrough.verification.history.WindowTiming;
 import dev.ridethrough.verification.http.ApiClient;
+import dev.ridethrough.verification.http.ApiResponse;
 import dev.ridethrough.verification.job.JobShape;
 import dev.ridethrough.verification.job.Query;
 import dev.ridethrough.verification.oracle.Oracle;
@@ -26,6 +28,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Producers, subscribers, pollers and the oracle, running against one submitted job. */
 public final class CheckedRun implements AutoCloseable {
@@ -35,10 +39,11 @@ public final class CheckedRun implements AutoCloseable {
   private final Workload workload;
   private final Delivery delivery;
   private final JobShape shape;
+  private final boolean usesKafkaSource;
   private final Violations violations = new Violations(Progress::printLine);
   private final IngestHistory ingestHistory;
   private final ResultHistory resultHistory;
-  private final LoadGenerator generator;
+  private final Load generator;
   private final List<Subscriber> subscribers = new ArrayList<>();
   private final List<Poller> pollers = new ArrayList<>();
   private final List<FaultPeriod> faults = new CopyOnWriteArrayList<>();
@@ -54,9 +59,15 @@ public final class CheckedRun implements AutoCloseable {
    *
    * @param endMillis the end of a short window at which the load stops, or Long.MAX_VALUE
    * @param pollInterval the pause between two GET requests to one gateway
+   * @param kafkaServers the broker whose topic, named as the job, gets the load; null for HTTP
    */
   public CheckedRun(
-      Workload workload, Delivery delivery, JobShape shape, long endMillis, Duration pollInterval) {
+      Workload workload,
+      Delivery delivery,
+      JobShape shape,
+      long endMillis,
+      Duration pollInterval,
+      @Nullable String kafkaServers) {
     this.workload = workload;
     this.delivery = delivery;
     this.shape = shape;
@@ -65,7 +76,11 @@ public final class CheckedRun implements AutoCloseable {
             violations, System.currentTimeMillis(), delivery.countNamedProducers(workload));
     resultHistory = new ResultHistory(shape.budget(), violations, Progress::printLine);
     ReadingSource source = new ReadingSource(workload);
-    generator = new LoadGenerator(source, delivery, ingestHistory::recordOutcome);
+    usesKafkaSource = kafkaServers != null;
+    generator =
+        kafkaServers == null
+            ? new LoadGenerator(source, delivery, ingestHistory::recordOutcome)
+            : new KafkaLoad(source, kafkaServers, delivery.job(), ingestHistory::recordOutcome);
     if (endMillis != Long.MAX_VALUE) {
       setLoadEnd(endMillis);
     }
@@ -189,6 +204,9 @@ public final class CheckedRun implements AutoCloseable {
                       Promise.EXACT_RESULT_FOLLOWS, timing.formatWindow() + " is not exact"));
     }
     readAllResults();
+    if (usesKafkaSource) {
+      checkNoRejections();
+    }
     checkSubscribers();
     resultHistory.checkWindowsWithoutInput(computedEndMillis);
     List<WindowTiming> timings =
@@ -297,6 +315,16 @@ public final class CheckedRun implements AutoCloseable {
         violations.addViolation(
             Promise.SERVICE_RECOVERS, poller.gateway().getBaseUrl() + " serves no results");
       }
+    }
+  }
+
+  /** A Kafka producer gets no answer from the job, so only the list shows a rejection. */
+  private void checkNoRejections() {
+    ApiResponse response =
+        pollers.getFirst().gateway().sendGet("/v1/jobs/" + delivery.job() + "/rejected");
+    JsonNode rejected = response.requireStatus(200).parseJson().path("rejected");
+    if (!rejected.isEmpty()) {
+      violations.addViolation(Promise.HELD_RECORD_IS_ON_TIME, "rejected " + rejected.get(0));
     }
   }
 

@@ -25,7 +25,8 @@ public final class Testbed implements AutoCloseable {
 
   public Testbed(TestbedOptions options) {
     this.options = options;
-    cluster = LocalCluster.startCluster(options.createClusterOptions());
+    cluster =
+        LocalCluster.startCluster(options.createClusterOptions(), options.kafkaParentDirectory);
     Progress.printLine(
         "cluster is ready in " + cluster.getDataDirectory() + " at " + cluster.formatGatewayUrls());
   }
@@ -36,6 +37,10 @@ public final class Testbed implements AutoCloseable {
 
   /** Submits the job that the options describe now, and waits for its placement. */
   public void submitJob(String jobName) {
+    if (options.usesKafkaSource()) {
+      KafkaLoad.createTopic(cluster.getKafkaServers(), jobName, options.workload.producerCount);
+      options.job.defaultSettings.put("source.kafka", "{topic: " + jobName + "}");
+    }
     cluster
         .getGateway(0)
         .submitJob(options.job.formatYaml(jobName, options.workload.stringIds))
@@ -65,13 +70,14 @@ public final class Testbed implements AutoCloseable {
             Double.POSITIVE_INFINITY,
             0,
             1,
-            options.anonymousProducerCount);
+            options.usesKafkaSource() ? 0 : options.anonymousProducerCount);
     return new CheckedRun(
         options.workload.createWorkload(startMillis, rateProfile),
         delivery,
         options.job.createShape(),
         endMillis,
-        options.pollInterval);
+        options.pollInterval,
+        options.usesKafkaSource() ? cluster.getKafkaServers() : null);
   }
 
   /** Returns a whole second that leaves the clients time to start. */
@@ -111,7 +117,7 @@ public final class Testbed implements AutoCloseable {
 
   private boolean areNodesReady() {
     return cluster.listNodes().stream()
-        .filter(node -> node.role() != Role.BROKER)
+        .filter(node -> node.role() == Role.GATEWAY || node.role() == Role.WORKER)
         .allMatch(node -> cluster.getClient(node).sendGet("/readyz").status() == 200);
   }
 

@@ -14,6 +14,12 @@ import picocli.CommandLine.Option;
 
 /** The options of a run on a local cluster. A scenario's constructor changes the defaults. */
 public final class TestbedOptions {
+  /** How readings reach the job. The constants are the option's values. */
+  private enum Source {
+    http,
+    kafka
+  }
+
   @Mixin public final WorkloadOptions workload = new WorkloadOptions();
   @Mixin public final JobOptions job = new JobOptions();
 
@@ -33,6 +39,11 @@ public final class TestbedOptions {
   public boolean usesKafka;
 
   @Option(
+      names = "--source",
+      description = "http, or kafka: JSON messages in a broker that is in no rack.")
+  private Source source = Source.http;
+
+  @Option(
       names = "--poll-interval",
       converter = DurationConverter.class,
       description = "Pause between two GET requests to one gateway.")
@@ -49,10 +60,23 @@ public final class TestbedOptions {
   @Option(names = "--data-dir", description = "Where the cluster's temporary directory is created.")
   private Path parentDirectory = ClusterOptions.DEFAULT.parentDirectory();
 
+  @Option(
+      names = "--kafka-data-dir",
+      description =
+          "The same for Kafka, such as /dev/shm, so that it does not share the log's disk.")
+  @Nullable Path kafkaParentDirectory;
+
   @Option(names = "--worker-java-options", description = "Such as -Xmx1g.")
   private @Nullable String workerJavaOptions;
 
+  public boolean usesKafkaSource() {
+    return source == Source.kafka;
+  }
+
   ClusterOptions createClusterOptions() {
+    if (usesKafka && usesKafkaSource()) {
+      throw new IllegalArgumentException("--source=kafka does not go with --kafka");
+    }
     return new ClusterOptions(
         workerCount,
         rackCount,
@@ -63,6 +87,6 @@ public final class TestbedOptions {
         workerJavaOptions == null
             ? List.of()
             : List.of("--worker-java-options=" + workerJavaOptions),
-        usesKafka ? KafkaUse.LOG : KafkaUse.NONE);
+        usesKafka ? KafkaUse.LOG : usesKafkaSource() ? KafkaUse.ENDPOINTS : KafkaUse.NONE);
   }
 }

@@ -25,6 +25,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -41,7 +42,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A user's topic, written with kcat and the Java producer. Its last partition stays empty. */
@@ -136,27 +136,32 @@ class KafkaSourceIT {
     }
   }
 
-  /** Only a reader that keeps running knows the leader epoch of its position. */
+  /** A partition that grows past the old offset again differs only in its leader epoch. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void countsNoMessageTwiceAfterAPartitionIsTruncated(boolean restartsReader) throws Exception {
-    try (CountingJob job = startReadingJob("truncated_" + restartsReader, 100)) {
-      Node broker = cluster.listNodes(Role.BROKER).getFirst();
+  @CsvSource({"false, 0", "true, 0", "true, 80"})
+  void countsEachMessageOnceAfterAPartitionIsTruncated(boolean restartsReaders, int regrownCount)
+      throws Exception {
+    try (CountingJob job = startReadingJob("truncated_" + restartsReaders + regrownCount, 100)) {
+      List<Node> brokers = cluster.listNodes(Role.BROKER);
       Path segment = getFirstSegment(job.name());
       long retainedBytes = Files.size(segment);
       produceAndWait(job, 50);
-      List<Node> victims = new ArrayList<>(List.of(broker));
-      if (restartsReader) {
-        victims.addAll(cluster.listNodes(Role.GATEWAY));
-      }
-      cluster.killNodes(victims);
+
+      List<Node> gateways = restartsReaders ? cluster.listNodes(Role.GATEWAY) : List.of();
+
+      cluster.killNodes(Stream.concat(brokers.stream(), gateways.stream()).toList());
       try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
         channel.truncate(retainedBytes);
       }
-      cluster.startNodes(victims);
+      cluster.startNodes(brokers);
+      if (regrownCount > 0) {
+        produceMessages(job.name(), 0, createHistory(regrownCount));
+      }
+      cluster.startNodes(gateways);
+
       waitForSourceError(job, "has lost offset=152");
       produceAndWait(job, 5);
-      assertThat(closeAndCountRows(job)).isEqualTo(155);
+      assertThat(closeAndCountRows(job)).isEqualTo(155 + regrownCount);
     }
   }
 
@@ -247,7 +252,7 @@ class KafkaSourceIT {
             return segment.toFile().length() < 10_000;
           });
       setConfig(ConfigResource.Type.TOPIC, inputTopic, "max.message.bytes", "4000000");
-      waitForSourceError(job, "changed messages of topic=compacted before they were stored");
+
       waitUntilRead(job);
       assertThat(closeAndCountRows(job)).isEqualTo(10);
     }

@@ -8,12 +8,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param contentHash a hash of the body
  * @param batchId equal for all attempts at the batch; null if attempts are not deduplicated
+ * @param sourceAdvance null unless the batch is from the Kafka source
  */
 public record BatchRequest(
-    @Nullable ProducerHeaders producer, long contentHash, @Nullable Long batchId) {
+    @Nullable ProducerHeaders producer,
+    long contentHash,
+    @Nullable Long batchId,
+    @Nullable SourceAdvance sourceAdvance) {
   /** Derives the batch ID from the producer, its sequence and the content, if it has all three. */
   public BatchRequest(@Nullable ProducerHeaders producer, long contentHash) {
-    this(producer, contentHash, computeBatchId(producer, contentHash));
+    this(producer, contentHash, computeBatchId(producer, contentHash), null);
   }
 
   private static @Nullable Long computeBatchId(

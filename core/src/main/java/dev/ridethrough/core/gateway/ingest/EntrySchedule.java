@@ -61,7 +61,9 @@ final class EntrySchedule {
 
   private boolean isCommitDue(long sinceSendMillis) {
     if (writer.hasCommands() || admissions.hasWaitingBatches()) {
-      return admissions.getAttemptCount() == 0 || sinceSendMillis >= COMMIT_INTERVAL_MILLIS;
+      return admissions.getAttemptCount() == 0
+          || sinceSendMillis >= COMMIT_INTERVAL_MILLIS
+          || writer.hasSourceReport();
     }
     return writer.hasRenewals() && sinceSendMillis >= TICK_INTERVAL_MILLIS;
   }

@@ -11,7 +11,6 @@ import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
-import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -109,11 +108,6 @@ public final class IngestService implements Agent {
     return findJob(jobId).map(job -> job.registerRequest(producer, hasRecords));
   }
 
-  /** Returns why the reader of a Kafka source must pause, if it must. */
-  public Optional<String> findSourceRefusal(UUID jobId, KafkaEndpoint source) {
-    return findJob(jobId).map(job -> job.findSourceRefusal(source));
-  }
-
   /** Restarts the timeout of a producer whose request the caller refused for lack of capacity. */
   public void renewProducer(UUID jobId, String producerId) {
     findJob(jobId).ifPresent(job -> job.renewProducer(producerId));
@@ -199,12 +193,6 @@ public final class IngestService implements Agent {
     callJob(jobId, callback, job -> job.applyCommand(command, callback));
   }
 
-  /** Proposes a checkpoint, and reports the ledger's, which differs if another gateway's won. */
-  public void updateSource(
-      UUID jobId, SourceCheckpoint checkpoint, Callback<SourceProgress> callback) {
-    callJob(jobId, callback, job -> job.updateSource(checkpoint, callback));
-  }
-
   /** Logs a changed error and shows it in every gateway's status; null clears it. Best effort. */
   public void setEndpointError(UUID jobId, EndpointRole role, @Nullable String message) {
     findJob(jobId).ifPresent(job -> job.setEndpointError(role, message));
@@ -219,17 +207,17 @@ public final class IngestService implements Agent {
     callJob(jobId, callback, job -> job.readRejectedPage(startOffset, callback));
   }
 
-  /** Returns the jobs whose Kafka source this gateway should read. A second reader is harmless. */
-  public List<JobState> listAssignedSources() {
+  /** Returns the jobs that have a Kafka source. */
+  public List<JobState> listSourceJobs() {
     updateJobs();
-    return controlClient.getState().listOwnedJobs(environment.identity()).stream()
+    return controlClient.getState().listJobs().stream()
         .filter(job -> controlClient.isReady() && job.getPlan().source().kafka() != null)
         .toList();
   }
 
   /** Returns nothing until this gateway has caught up with the job's ledger. */
-  public Optional<SourceProgress> findSourceProgress(UUID jobId) {
-    return findJob(jobId).filter(JobIngest::isCaughtUp).map(JobIngest::getSourceProgress);
+  public Optional<SourceIngest> findSource(UUID jobId) {
+    return findJob(jobId).filter(JobIngest::isCaughtUp).map(JobIngest::getSource);
   }
 
   /** Returns nothing until this gateway has caught up with the job's ledger. */

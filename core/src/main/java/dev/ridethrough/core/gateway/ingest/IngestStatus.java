@@ -52,7 +52,7 @@ public record IngestStatus(
         watermark.findHolderName(clockMillis),
         state.findEndpointError(EndpointRole.SOURCE),
         state.findEndpointError(EndpointRole.SINK),
-        watermark.findSourceStatus(clockMillis),
+        watermark.findSourceStatus(state.getClosingMillis(), clockMillis),
         state.getProducers().listProducers().stream()
             .map(producer -> describeProducer(producer, state.getClosingMillis()))
             .toList());

@@ -60,6 +60,7 @@ final class JobIngest implements LedgerReader.Listener {
   private final CapacityGuard capacity;
   private final RejectedLog rejectedLog;
   private final RejectionReporter rejectionReporter;
+  private final SourceIngest source;
   private final String jobName;
   private final Set<EndpointRole> unappliedErrors = EnumSet.noneOf(EndpointRole.class);
   private final Set<Long> unappliedRemovals = new HashSet<>();
@@ -91,6 +92,7 @@ final class JobIngest implements LedgerReader.Listener {
     maintenance = new InputMaintenance(environment, job, this::submitCommand);
     answerer = new BatchAnswerer(reader, conditions);
     capacity = new CapacityGuard(environment, job.getId(), job.getPlan());
+    source = new SourceIngest(environment, peers, job, this, capacity);
     rejectedLog = new RejectedLog(environment, conditions, job.getId());
     rejectionReporter = new RejectionReporter(environment.clock(), reader, this::submitCommand);
     workTimeMillis = environment.clock().getMonotonicMillis();
@@ -104,6 +106,7 @@ final class JobIngest implements LedgerReader.Listener {
       admissions.requireBarrier();
     }
     workTimeMillis = nowMillis;
+    source.setGateways(gateways);
     int workCount = reader.applyRecords();
     workCount += conditions.runContinuations();
     workCount +=
@@ -137,6 +140,7 @@ final class JobIngest implements LedgerReader.Listener {
       long previousSealedPosition) {
     writer.handleEntry(
         entry, appendTimeMillis, previousClosedMillis, previousSealedPosition, getState());
+    source.handleEntry(entry);
     schedule.handleEntry(entry);
     conditions.markChanged();
     silentGateways.recordEntry(entry.writerId());
@@ -235,7 +239,7 @@ final class JobIngest implements LedgerReader.Listener {
     Admission admission = batch.admission();
     // Until their panes are final, another attempt may acknowledge the rows that this one finds
     // late.
-    if (admission.request().batchId() != null
+    if ((admission.request().batchId() != null || admission.request().sourceAdvance() != null)
         && !batch.rejectedRecords().isEmpty()
         && !admission.extent().areLateRowsBefore(admission.range(), getState().getFinalMillis())) {
       return false;
@@ -245,6 +249,7 @@ final class JobIngest implements LedgerReader.Listener {
     if (admission.request().batchId() != null
         && admission.late() != null
         && admission.late().position() > getState().getSealedPosition()) {
+
       return false;
     }
     return limiter.isBelowLimit()
@@ -253,6 +258,13 @@ final class JobIngest implements LedgerReader.Listener {
 
   private void storeBatch(PreparedBatch batch, int storeCount, Callback<AcceptedRange> callback) {
     Admission admission = batch.admission();
+    SourceAdvance advance = admission.request().sourceAdvance();
+    // Rows that another reader has committed may be late by now, and must not be listed as such.
+    if (advance != null && !getState().getWatermark().getSource().canAdvance(advance)) {
+      admissions.removeAttempt(admission.attemptId());
+      callback.handleFailure(new SourceAdvance.ConflictException());
+      return;
+    }
     batch.blocks().forEach(block -> capacity.addAppendedBytes(block.bytes().length));
     if (!batch.rejectedRecords().isEmpty()) {
       rejectedLog.markGrown();
@@ -269,9 +281,12 @@ final class JobIngest implements LedgerReader.Listener {
           admissions.removeAttempt(admission.attemptId());
           Commit commit = answerer.createCommit(batch, blocks);
           submitCommand(
-              commit,
+              advance == null ? commit : new LedgerCommand.CommitSource(advance, commit),
               submission -> {
-                if (submission.isOutdated()) {
+                if (advance != null && !submission.hasAdvancedSource()) {
+                  callback.handleFailure(new SourceAdvance.ConflictException());
+
+                } else if (submission.isOutdated()) {
                   callback.handleFailure(
                       new IngestRefusedException(
                           IngestRefusedException.Reason.JOB_UPDATED,
@@ -346,20 +361,8 @@ final class JobIngest implements LedgerReader.Listener {
         callback::handleFailure);
   }
 
-  void updateSource(SourceCheckpoint checkpoint, Callback<SourceProgress> callback) {
-    submitCommand(
-        new LedgerCommand.UpdateSource(checkpoint),
-        _ -> callback.handleSuccess(getSourceProgress()),
-        callback::handleFailure);
-  }
-
-  SourceProgress getSourceProgress() {
-    JobWatermark watermark = getState().getWatermark();
-    return new SourceProgress(
-        watermark.getSource().getCheckpoint(),
-        watermark.isLive(),
-        capacity.isNearLimit(),
-        estimateClockMillis());
+  SourceIngest getSource() {
+    return source;
   }
 
   IngestStatus getStatus() {
@@ -454,7 +457,7 @@ final class JobIngest implements LedgerReader.Listener {
         });
   }
 
-  private void submitCommand(
+  void submitCommand(
       LedgerCommand command,
       Consumer<Submission> continuation,
       Consumer<Exception> failureHandler) {

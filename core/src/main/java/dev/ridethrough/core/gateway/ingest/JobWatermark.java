@@ -16,7 +16,7 @@ final class JobWatermark {
   private final ProducerTable producers;
   private final long delayMillis;
   private final EventTimeProgress progress;
-  private final SourceState source = new SourceState();
+  private final SourceState source;
   private long recordActiveMillis;
   private long forcedMillis;
   private boolean isLive;
@@ -27,6 +27,7 @@ final class JobWatermark {
     this.producers = producers;
     this.progress = new EventTimeProgress(time);
     this.delayMillis = planState.getPlan().source().watermarkDelayMillis();
+    this.source = new SourceState(delayMillis);
   }
 
   void readFrom(ByteReader reader, int formatVersion) {
@@ -121,20 +122,20 @@ final class JobWatermark {
   }
 
   /** Returns null for a job without a Kafka source. */
-  @Nullable SourceStatus findSourceStatus(long clockMillis) {
+  @Nullable SourceStatus findSourceStatus(long closingMillis, long clockMillis) {
     KafkaEndpoint endpoint = planState.getPlan().source().kafka();
     return endpoint == null
         ? null
         : source.createStatus(
-            endpoint.formatProducerId().equals(findHolderName(clockMillis)), clockMillis);
+            endpoint.formatProducerId().equals(findHolderName(clockMillis)),
+            isLive ? closingMillis : 0,
+            clockMillis);
   }
 
   /** The Kafka source never times out, because its messages remain readable. */
   private long getHoldMillis() {
     long sourceMillis =
-        planState.getPlan().source().kafka() == null
-            ? Long.MAX_VALUE
-            : source.getCheckpoint().watermarkMillis();
+        planState.getPlan().source().kafka() == null ? Long.MAX_VALUE : source.getWatermarkMillis();
     ProducerState holder = producers.getHolder();
     return holder == null ? sourceMillis : Math.min(sourceMillis, holder.getWatermarkMillis());
   }

@@ -19,6 +19,7 @@ import dev.ridethrough.core.gateway.ingest.LedgerRecord.Entry;
 import dev.ridethrough.core.gateway.ingest.LedgerRecord.Snapshot;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.time.TimeRanges;
+import java.util.List;
 import java.util.UUID;
 
 /** The stored form of a ledger record: a version, a tag, then the fields in declaration order. */
@@ -40,6 +41,9 @@ final class LedgerCodec {
   private static final int ADOPT_BLOCKS_TAG = 17;
   private static final int REPORT_OFFSETS_TAG = 18;
   private static final int RESET_OFFSETS_TAG = 19;
+  private static final int OPEN_SOURCE_TAG = 24;
+  private static final int COMMIT_SOURCE_TAG = 25;
+  private static final int REPORT_SOURCE_TAG = 26;
 
   /** Has the fields of VERSIONED_COMMIT_TAG, and then a {@link LateArrival}. */
   private static final int LATE_COMMIT_TAG = 32;
@@ -167,8 +171,22 @@ final class LedgerCodec {
               .writeByte(SET_ENDPOINT_ERROR_TAG)
               .writeByte(error.role().ordinal())
               .writeOptional(error.message(), writer::writeString);
-      case UpdateSource(SourceCheckpoint checkpoint) ->
+      case UpdateSource(Format1Checkpoint checkpoint) ->
           checkpoint.writeTo(writer.writeByte(UPDATE_SOURCE_TAG));
+      case LedgerCommand.OpenSource(String topicId, List<Long> offsets) ->
+          writer
+              .writeByte(OPEN_SOURCE_TAG)
+              .writeString(topicId)
+              .writeList(offsets, writer::writeVarLong);
+      case LedgerCommand.CommitSource(SourceAdvance advance, Commit commit) -> {
+        advance.writeTo(writer.writeByte(COMMIT_SOURCE_TAG));
+        writeCommand(writer, commit);
+      }
+      case LedgerCommand.ReportSource(String topicId, List<SourceReport> reports) ->
+          writer
+              .writeByte(REPORT_SOURCE_TAG)
+              .writeString(topicId)
+              .writeList(reports, report -> report.writeTo(writer));
     }
   }
 
@@ -202,7 +220,15 @@ final class LedgerCodec {
       case SET_ENDPOINT_ERROR_TAG ->
           new SetEndpointError(
               EndpointRole.values()[reader.readByte()], reader.readOptional(reader::readString));
-      case UPDATE_SOURCE_TAG -> new UpdateSource(SourceCheckpoint.readFrom(reader, version));
+      case UPDATE_SOURCE_TAG -> new UpdateSource(Format1Checkpoint.readFrom(reader));
+      case OPEN_SOURCE_TAG ->
+          new LedgerCommand.OpenSource(reader.readString(), reader.readList(reader::readVarLong));
+      case COMMIT_SOURCE_TAG ->
+          new LedgerCommand.CommitSource(
+              SourceAdvance.readFrom(reader), (Commit) readCommand(reader, version));
+      case REPORT_SOURCE_TAG ->
+          new LedgerCommand.ReportSource(
+              reader.readString(), reader.readList(() -> SourceReport.readFrom(reader)));
       default -> throw new FormatException("ledger command has unknown tag=" + tag);
     };
   }

@@ -93,8 +93,26 @@ sealed interface LedgerCommand {
   /** Records why a user's Kafka topic cannot be read or written; null clears the error. */
   record SetEndpointError(EndpointRole role, @Nullable String message) implements LedgerCommand {}
 
-  record UpdateSource(SourceCheckpoint checkpoint) implements LedgerCommand {}
-
   /** Replaces the job's plan, unless another update of the same version came first. */
   record UpdatePlan(UUID jobId, JobUpdate update) implements LedgerCommand {}
+
+  /** Only format version 1 has this command. */
+  record UpdateSource(Format1Checkpoint checkpoint) implements LedgerCommand {}
+
+  /** Lists the partitions of a Kafka source. Those that are new start at their offset. */
+  record OpenSource(String topicId, List<Long> startOffsets) implements LedgerCommand {}
+
+  /** Applies both parts, or neither. */
+  record CommitSource(SourceAdvance advance, Commit commit) implements LedgerCommand {}
+
+  record ReportSource(String topicId, List<SourceReport> reports) implements LedgerCommand {}
+
+  /** Returns the commit that this command is or contains. */
+  default @Nullable Commit findCommit() {
+    return switch (this) {
+      case Commit commit -> commit;
+      case CommitSource source -> source.commit;
+      default -> null;
+    };
+  }
 }

@@ -17,6 +17,7 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,7 +154,9 @@ final class LedgerState {
 
   /** Returns whether a timeout is running, so that the active time must keep advancing. */
   boolean hasRunningTimeout() {
-    return producers.getActiveCount() > 0 || watermark.isAwaitingCorroboration();
+    return producers.getActiveCount() > 0
+        || watermark.isAwaitingCorroboration()
+        || getPlan().source().kafka() != null;
   }
 
   /** Returns whether a timeout of about a second is running, which needs more frequent entries. */
@@ -300,8 +303,18 @@ final class LedgerState {
         }
       }
       case SetEndpointError error -> endpointErrors[error.role().ordinal()] = error.message();
-      case UpdateSource(SourceCheckpoint checkpoint) ->
-          watermark.getSource().updateCheckpoint(checkpoint);
+      case UpdateSource(Format1Checkpoint checkpoint) ->
+          watermark.getSource().applyFormat1(checkpoint);
+      case LedgerCommand.OpenSource(String topicId, List<Long> offsets) ->
+          watermark.getSource().openTopic(topicId, offsets);
+      case LedgerCommand.CommitSource(SourceAdvance advance, Commit commit) -> {
+        if (watermark.getSource().canAdvance(advance) && !isIgnored(commit)) {
+          applyCommit(commit);
+          watermark.getSource().applyAdvance(advance);
+        }
+      }
+      case LedgerCommand.ReportSource(String topicId, List<SourceReport> reports) ->
+          watermark.getSource().applyReports(topicId, reports, time.getActiveMillis());
     }
   }
 
@@ -309,13 +322,16 @@ final class LedgerState {
    * A commit that lost the race with a close, a trim or an update has no effect, except in format
    * version 1.
    */
+  private boolean isIgnored(Commit commit) {
+    return planState.isOutdated(commit)
+        || (formatVersion > 1
+            && (commit.missesClose(getClosedMillis(), getSealedPosition())
+                || manifests.isTrimmed(commit.blocks())));
+  }
+
   private void applyCommit(Commit commit) {
-    if (formatVersion > 1
-        && (commit.missesClose(getClosedMillis(), getSealedPosition())
-            || manifests.isTrimmed(commit.blocks()))) {
-      return;
-    }
-    if (planState.isOutdated(commit) || !watermark.getSource().acceptCommit(commit.batchId())) {
+    if (isIgnored(commit)) {
+
       return;
     }
     planState.addCommit(commit);

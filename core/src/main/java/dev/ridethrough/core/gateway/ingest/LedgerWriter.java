@@ -39,6 +39,7 @@ final class LedgerWriter {
     private boolean isTrimmed;
     private boolean isOutdated;
     private boolean hasMissedClose;
+    private boolean hasAdvancedSource;
 
     private Submission(LedgerCommand command) {
       this.command = command;
@@ -56,6 +57,11 @@ final class LedgerWriter {
     /** Returns whether the command is a commit that had no effect because of an update. */
     boolean isOutdated() {
       return isOutdated;
+    }
+
+    /** Returns whether the command is a commit of a Kafka source that has had its effect. */
+    boolean hasAdvancedSource() {
+      return hasAdvancedSource;
     }
 
     /** Returns whether the command is a commit that had no effect because of a close. */
@@ -121,8 +127,14 @@ final class LedgerWriter {
     return Stream.concat(queue.stream(), sent.stream())
         .anyMatch(
             submission ->
-                submission.command instanceof LedgerCommand.Commit commit
+                submission.command.findCommit() instanceof LedgerCommand.Commit commit
                     && commit.storedPanes().hasAny());
+  }
+
+  /** Returns whether a report of the Kafka source is queued, for which a close may be waiting. */
+  boolean hasSourceReport() {
+    return queue.stream()
+        .anyMatch(submission -> submission.command instanceof LedgerCommand.ReportSource);
   }
 
   boolean hasRenewals() {
@@ -204,12 +216,15 @@ final class LedgerWriter {
     for (Submission submission : sent.submissions) {
       submission.isApplied = true;
       submission.closedMillis = previousClosedMillis;
-      if (submission.command instanceof LedgerCommand.Commit commit) {
+      if (submission.command.findCommit() instanceof LedgerCommand.Commit commit) {
         submission.isTrimmed = state.getManifests().isTrimmed(commit.blocks());
         submission.isOutdated = state.getPlanState().isOutdated(commit);
         submission.hasMissedClose =
             commit.missesClose(previousClosedMillis, previousSealedPosition);
       }
+      submission.hasAdvancedSource =
+          submission.command instanceof LedgerCommand.CommitSource source
+              && state.getWatermark().getSource().hasAdvanced(source.advance());
     }
   }
 

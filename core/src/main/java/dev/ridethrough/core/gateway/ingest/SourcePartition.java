@@ -1,12 +1,15 @@
 package dev.ridethrough.core.gateway.ingest;
 
 import dev.ridethrough.core.block.RowBatch;
-import dev.ridethrough.core.gateway.ingest.SourceSnapshot.WritePattern;
+import dev.ridethrough.core.gateway.ingest.SourceReport.EventTimes;
+import dev.ridethrough.core.gateway.ingest.SourceReport.IdleTime;
+import dev.ridethrough.core.gateway.ingest.SourceReport.WritePattern;
 import dev.ridethrough.core.gateway.ingest.SourceStatus.HoldReason;
+import dev.ridethrough.core.gateway.ingest.SourceWatermark.Observation;
 import dev.ridethrough.core.plan.SourcePlan;
 import org.jspecify.annotations.Nullable;
 
-/** The event time and the idle timeout of one partition of a Kafka source. */
+/** The event time and the idle timeout of one partition of a Kafka source, in one reader. */
 final class SourcePartition {
   /** The idle timeout in a live job, unless the partition is busy or its messages are delayed. */
   private static final long REAL_TIME_IDLE_TIMEOUT_MILLIS = 1_000;
@@ -14,6 +17,10 @@ final class SourcePartition {
   /** A shorter interval between two messages is not reported as silence. */
   private static final long MIN_REPORTED_SILENCE_MILLIS = 2_000;
 
+  /** After a longer interval between two reads, the arrival times of its messages are unknown. */
+  private static final long OUTAGE_MILLIS = 10_000;
+
+  private final int index;
   private final SourcePlan source;
   private final long busyTimeoutMillis;
   private final EventTimeTracker tracker = new EventTimeTracker();
@@ -24,60 +31,90 @@ final class SourcePartition {
   /** Recognizes a fast replay of sparse event times. */
   private final MessageRate arrivalRate = new MessageRate();
 
+  /** The previous reader's report, which applies until the first read. */
+  private final @Nullable SourceReport inheritedReport;
+
   /** Earlier offsets were written at unknown times, so {@link #arrivalRate} omits them. */
   private long firstObservedOffset = Long.MAX_VALUE;
 
+  private @Nullable SourceRead lastRead;
+  private long readClockMillis;
   private WritePattern pattern = WritePattern.NEVER;
-  private @Nullable EventTimeSummary pendingSummary;
-  private boolean isCaughtUp;
+  private long delayedMillis;
   private long silentMillis;
+  private @Nullable IdleTime idleTime;
   private HoldReason holdReason = HoldReason.SILENT;
   private long holdSinceMillis;
 
-  SourcePartition(SourcePlan source, long busyTimeoutMillis, long clockMillis) {
-    this.source = source;
-    this.busyTimeoutMillis = busyTimeoutMillis;
-    this.holdSinceMillis = clockMillis;
-  }
+  // The smallest times in open windows, of the rows that await a commit and of those in one.
+  private long pendingMillis = Long.MAX_VALUE;
+  private long committingMillis = Long.MAX_VALUE;
 
-  void restoreSnapshot(SourceSnapshot.Partition snapshot, long clockMillis) {
-    tracker.resetReachedTime(snapshot.reachedMillis());
-    silentMillis = snapshot.silentMillis();
-    holdSinceMillis = clockMillis - silentMillis;
-    pattern = snapshot.pattern();
+  SourcePartition(int index, SourceProgress progress, long busyTimeoutMillis) {
+    this.index = index;
+    this.source = progress.plan().source();
+    this.busyTimeoutMillis = busyTimeoutMillis;
+    readClockMillis = progress.clockMillis();
+    holdSinceMillis = progress.clockMillis();
+    SourceProgress.Partition stored = progress.partitions().get(index);
+    tracker.resetReachedTime(stored.checkpoint().reachedMillis());
+    inheritedReport = stored.report();
+    if (inheritedReport != null) {
+      pattern = inheritedReport.pattern();
+      delayedMillis = inheritedReport.times().delayedMillis();
+      silentMillis = inheritedReport.silentMillis();
+      holdReason = inheritedReport.holdReason();
+      holdSinceMillis = inheritedReport.holdSinceMillis();
+    }
     if (pattern == WritePattern.BUSY) {
-      eventTimeRate.markBusy(snapshot.reachedMillis());
-      arrivalRate.markBusy(clockMillis - silentMillis);
+      eventTimeRate.markBusy(tracker.getReachedMillis());
+      arrivalRate.markBusy(readClockMillis - silentMillis);
     }
   }
 
-  SourceSnapshot.Partition createSnapshot() {
-    return new SourceSnapshot.Partition(getReachedMillis(), silentMillis, pattern);
+  @Nullable SourceReport createReport() {
+    return lastRead == null
+        ? inheritedReport
+        : new SourceReport(
+            index,
+            lastRead.nextOffset(),
+            lastRead.endOffset(),
+            new EventTimes(
+                tracker.getReachedMillis(),
+                tracker.getLeadingMillis(),
+                delayedMillis,
+                Math.min(pendingMillis, committingMillis)),
+            silentMillis,
+            pattern,
+            idleTime,
+            holdReason,
+            holdSinceMillis);
   }
 
-  SourceSnapshot.Hold createHold(int partitionIndex) {
-    return new SourceSnapshot.Hold(partitionIndex, holdReason, holdSinceMillis);
-  }
-
-  void restoreHold(SourceSnapshot.Hold hold) {
-    holdReason = hold.reason() == HoldReason.TOPIC_SILENT ? HoldReason.SILENT : hold.reason();
-    holdSinceMillis = hold.sinceMillis();
-  }
-
-  /** {@code elapsedMillis} is the observed time since the previous read. */
-  void addRead(RowBatch rows, SourceRead read, long clockMillis, long elapsedMillis) {
-    firstObservedOffset = Math.min(firstObservedOffset, read.endOffset());
+  void addRead(RowBatch rows, SourceRead read, Observation observation) {
+    long clockMillis = observation.clockMillis();
+    long intervalMillis = clockMillis - readClockMillis;
+    readClockMillis = clockMillis;
+    lastRead = read;
+    firstObservedOffset =
+        Math.min(
+            intervalMillis > OUTAGE_MILLIS ? Long.MAX_VALUE : firstObservedOffset,
+            read.endOffset());
     long untilMillis = clockMillis + EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
-    pendingSummary =
+    EventTimeSummary summary =
         EventTimeSummary.fromRows(
             rows, read.fromRow(), read.toRow(), untilMillis, read.nextOffset());
-    isCaughtUp = pendingSummary == null && read.countUnreadOffsets() == 0;
-    if (pendingSummary != null) {
+    boolean isCaughtUp = summary == null && read.countUnreadOffsets() == 0;
+    if (summary != null) {
       silentMillis = 0;
-      updateRates(rows, read, clockMillis, untilMillis);
+      scanRows(rows, read, observation, untilMillis);
+      tracker.addSummary(summary, clockMillis);
+      pattern = selectPattern();
     } else if (isCaughtUp) {
-      silentMillis += elapsedMillis;
+      silentMillis += SourceTopicTime.limitObservedInterval(intervalMillis);
     }
+    boolean isIdle = isCaughtUp && silentMillis >= getTimeoutMillis(observation.isLive());
+    idleTime = isIdle ? observation.idleTime() : null;
     HoldReason reason = selectHoldReason(read);
     if (reason != holdReason) {
       holdReason = reason;
@@ -85,54 +122,24 @@ final class SourcePartition {
     }
   }
 
-  boolean hasPendingMessages() {
-    return pendingSummary != null;
-  }
-
-  /** Advances the event time over the last read, and returns its summary if it had a valid row. */
-  @Nullable EventTimeSummary completeRead(long clockMillis) {
-    EventTimeSummary summary = pendingSummary;
-    pendingSummary = null;
-    if (summary != null) {
-      tracker.addSummary(summary, clockMillis);
-      if (eventTimeRate.isBusy() || arrivalRate.isBusy()) {
-        pattern = WritePattern.BUSY;
-      } else {
-        long lagLimitMillis = source.watermarkDelayMillis() + REAL_TIME_IDLE_TIMEOUT_MILLIS;
-        pattern =
-            tracker.arrivedWithin(lagLimitMillis) ? WritePattern.RARE : WritePattern.RARE_DELAYED;
-      }
-    }
-    return summary;
-  }
-
-  /** Records that the messages up to the next read were written while the reader was absent. */
-  void interruptObservation() {
-    firstObservedOffset = Long.MAX_VALUE;
-  }
-
-  /** Makes an idle partition wait for one more timeout of a rarely written partition. */
-  void restartTimeoutIfIdle(boolean isLive) {
-    if (silentMillis >= getTimeoutMillis(isLive)) {
-      silentMillis = 0;
-      pattern = pattern == WritePattern.BUSY ? WritePattern.RARE : pattern;
-    }
-  }
-
-  long getReachedMillis() {
+  /** Starts the commit of all rows so far, and returns the event time that they have reached. */
+  long startCommit() {
+    committingMillis = pendingMillis;
+    pendingMillis = Long.MAX_VALUE;
     return tracker.getReachedMillis();
   }
 
-  long getSilentMillis() {
-    return silentMillis;
+  void finishCommit() {
+    committingMillis = Long.MAX_VALUE;
   }
 
-  boolean hasHadMessages() {
-    return pattern != WritePattern.NEVER || hasPendingMessages();
-  }
-
-  boolean isIdle(boolean isLive) {
-    return isCaughtUp && silentMillis >= getTimeoutMillis(isLive);
+  /** Makes an idle partition of a backfill wait for one more timeout of a rare partition. */
+  void restartTimeoutIfIdle() {
+    if (silentMillis >= getTimeoutMillis(false)) {
+      silentMillis = 0;
+      idleTime = null;
+      pattern = pattern == WritePattern.BUSY ? WritePattern.RARE : pattern;
+    }
   }
 
   private long getTimeoutMillis(boolean isLive) {
@@ -145,17 +152,36 @@ final class SourcePartition {
         isRealTime ? REAL_TIME_IDLE_TIMEOUT_MILLIS : source.producerTimeoutMillis());
   }
 
-  private void updateRates(RowBatch rows, SourceRead read, long clockMillis, long untilMillis) {
+  private WritePattern selectPattern() {
+    if (eventTimeRate.isBusy() || arrivalRate.isBusy()) {
+      return WritePattern.BUSY;
+    }
+    long lagLimitMillis = source.watermarkDelayMillis() + REAL_TIME_IDLE_TIMEOUT_MILLIS;
+    return tracker.arrivedWithin(lagLimitMillis) ? WritePattern.RARE : WritePattern.RARE_DELAYED;
+  }
+
+  private void scanRows(RowBatch rows, SourceRead read, Observation observation, long untilMillis) {
+    long closingMillis = observation.closingMillis();
+    long delayedEndMillis =
+        observation.clockMillis()
+            - Math.max(source.watermarkDelayMillis(), SourceTopicTime.PARTITION_SKEW_MILLIS);
     int validRowCount = 0;
     for (int row = read.fromRow(); row < read.toRow(); row++) {
-      if (!rows.isRejected(row) && rows.getEventTimeMillis(row) <= untilMillis) {
-        eventTimeRate.addMessages(rows.getEventTimeMillis(row), 1);
+      long timeMillis = rows.getEventTimeMillis(row);
+      if (!rows.isRejected(row) && timeMillis <= untilMillis) {
+        eventTimeRate.addMessages(timeMillis, 1);
         validRowCount++;
+        if (timeMillis < pendingMillis && timeMillis >= closingMillis) {
+          pendingMillis = timeMillis;
+        }
+        if (timeMillis < delayedEndMillis && timeMillis > delayedMillis) {
+          delayedMillis = timeMillis;
+        }
       }
     }
     long observedCount = Math.min(validRowCount, read.nextOffset() - firstObservedOffset);
     if (observedCount > 0) {
-      arrivalRate.addMessages(clockMillis, observedCount);
+      arrivalRate.addMessages(observation.clockMillis(), observedCount);
     }
   }
 
@@ -163,7 +189,7 @@ final class SourcePartition {
     if (read.countUnreadOffsets() > 0) {
       return read.isAtOpenTransaction() ? HoldReason.OPEN_TRANSACTION : HoldReason.BACKLOG;
     }
-    return hasHadMessages() && silentMillis < MIN_REPORTED_SILENCE_MILLIS
+    return pattern != WritePattern.NEVER && silentMillis < MIN_REPORTED_SILENCE_MILLIS
         ? HoldReason.BEHIND
         : HoldReason.SILENT;
   }

@@ -1,5 +1,42 @@
 package dev.ridethrough.core.gateway.ingest;
 
-/** What the reader of a Kafka source needs from the ledger, with the ledger's clock. */
+import dev.ridethrough.core.plan.JobPlan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a gateway's reader of a Kafka source needs from the ledger, with the ledger's clock.
+ *
+ * @param topicId empty until a reader has opened the topic
+ * @param format1Checkpoint not null while its batch has to be repeated
+ * @param assignedIndexes the partitions that this gateway should read
+ * @param isPaused whether a limit of the job forbids reading
+ * @param closingMillis no earlier row is admitted to its own windows
+ */
 public record SourceProgress(
-    SourceCheckpoint checkpoint, boolean isLive, boolean isLogNearLimit, long clockMillis) {}
+    JobPlan plan,
+    String topicId,
+    List<Partition> partitions,
+    @Nullable Format1Checkpoint format1Checkpoint,
+    List<Integer> assignedIndexes,
+    boolean isLive,
+    boolean isLogNearLimit,
+    boolean isPaused,
+    long closingMillis,
+    long clockMillis) {
+  /**
+   * One partition in the ledger.
+   *
+   * @param report the latest of any reader; null before the first
+   * @param reportActiveMillis the ledger's active time at that report
+   */
+  public record Partition(
+      SourceCheckpoint checkpoint, @Nullable SourceReport report, long reportActiveMillis) {}
+
+  /** Returns for how long the clock has allowed a close that has not begun, or a negative time. */
+  public long computeCloseDelayMillis() {
+    long dueMillis = clockMillis - plan.source().watermarkDelayMillis();
+    long endMillis = plan.getLastWindowEnd(dueMillis);
+    return isLive && endMillis > closingMillis ? dueMillis - endMillis : -1;
+  }
+}

@@ -1,12 +1,12 @@
 package dev.ridethrough.core.gateway.ingest;
 
 /**
- * What one cycle of a reader found in one partition of a Kafka source.
+ * What one fetch found in one partition of a Kafka source.
  *
- * @param fromRow the index of the partition's first message in the cycle's batch
+ * @param fromRow the index of the partition's first message in the fetch's rows
  * @param toRow exclusive
  * @param nextOffset the reader's position after the read
- * @param endOffset the partition's end before the read, including open transactions
+ * @param endOffset the partition's end, including open transactions
  * @param isAtOpenTransaction whether {@code nextOffset} belongs to an open transaction
  */
 public record SourceRead(

@@ -2,72 +2,260 @@ package dev.ridethrough.core.gateway.ingest;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.gateway.ingest.SourceProgress.Partition;
+import dev.ridethrough.core.gateway.ingest.SourceReport.IdleTime;
+import dev.ridethrough.core.gateway.ingest.SourceReport.WritePattern;
+import dev.ridethrough.core.gateway.ingest.SourceStatus.HoldReason;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A job's Kafka source in the ledger. A checkpoint's pending batch is either committed, which
- * increments the version, or cancelled by the next checkpoint. Only the first of the two applies,
- * so two different reads of one offset range are never both counted.
- */
-final class SourceState {
-  private SourceCheckpoint checkpoint = SourceCheckpoint.INITIAL;
+/** A job's Kafka source in the ledger: each partition's checkpoint and its latest report. */
+public final class SourceState {
+  /** No partition is reported as holding while the event time is this close to the clock. */
+  private static final long MIN_REPORTED_LAG_MILLIS = 2_000;
 
-  /** Grows only when a topic changes during a takeover. A paused gateway may commit at any time. */
-  private final Set<Long> cancelledBatchIds = new TreeSet<>();
+  private final long delayMillis;
+  private final List<Partition> partitions = new ArrayList<>();
+
+  /** A reader with old metadata must not reset the offsets of a topic's successor. */
+  private final Set<String> deletedTopicIds = new TreeSet<>();
+
+  private String topicId = "";
+  private @Nullable String lastGap;
+  private @Nullable Format1Checkpoint format1Checkpoint;
+  private long watermarkMillis;
+
+  public SourceState(long delayMillis) {
+    this.delayMillis = delayMillis;
+  }
 
   void readFrom(ByteReader reader, int formatVersion) {
-    checkpoint = SourceCheckpoint.readFrom(reader, formatVersion);
-    if (formatVersion > 1) {
-      cancelledBatchIds.addAll(reader.readList(reader::readLong));
+    if (formatVersion == 1) {
+      restoreFormat1(Format1Checkpoint.readFrom(reader));
+      return;
     }
+    topicId = reader.readString();
+    format1Checkpoint = reader.readOptional(() -> Format1Checkpoint.readFrom(reader));
+    lastGap = reader.readOptional(reader::readString);
+    partitions.addAll(
+        reader.readList(
+            () ->
+                new Partition(
+                    SourceCheckpoint.readFrom(reader),
+                    reader.readOptional(() -> SourceReport.readFrom(reader)),
+                    reader.readVarLong())));
+    if (!partitions.isEmpty()) {
+      deletedTopicIds.addAll(reader.readList(reader::readString));
+    }
+    updateWatermark();
   }
 
   void writeTo(ByteWriter writer) {
-    checkpoint.writeTo(writer);
-    writer.writeList(cancelledBatchIds, writer::writeLong);
+    writer.writeString(topicId).writeOptional(format1Checkpoint, value -> value.writeTo(writer));
+    writer.writeOptional(lastGap, writer::writeString);
+    writer.writeList(
+        partitions,
+        partition -> {
+          partition.checkpoint().writeTo(writer);
+          writer.writeOptional(partition.report(), report -> report.writeTo(writer));
+          writer.writeVarLong(partition.reportActiveMillis());
+        });
+    if (!partitions.isEmpty()) {
+      writer.writeList(deletedTopicIds, writer::writeString);
+    }
   }
 
-  SourceCheckpoint getCheckpoint() {
-    return checkpoint;
+  public String getTopicId() {
+    return topicId;
   }
 
-  void updateCheckpoint(SourceCheckpoint next) {
-    if (next.version() == checkpoint.version() + 1) {
-      if (checkpoint.pendingBatchId() != null) {
-        cancelledBatchIds.add(checkpoint.pendingBatchId());
+  public List<Partition> listPartitions() {
+    return List.copyOf(partitions);
+  }
+
+  @Nullable Format1Checkpoint findFormat1Checkpoint() {
+    return format1Checkpoint;
+  }
+
+  @Nullable String findLastGap() {
+    return lastGap;
+  }
+
+  /** Returns the time before which no uncommitted message is expected. */
+  public long getWatermarkMillis() {
+    return watermarkMillis;
+  }
+
+  /** Returns whether every partition has had a report since the given active time. */
+  boolean isReportedSince(long activeMillis) {
+    return hasAllReports()
+        && partitions.stream().allMatch(each -> each.reportActiveMillis() >= activeMillis);
+  }
+
+  void applyFormat1(Format1Checkpoint next) {
+    if (next.version() == (format1Checkpoint == null ? 0 : format1Checkpoint.version()) + 1) {
+      restoreFormat1(next);
+    }
+  }
+
+  /** Adds the partitions that are new, which are all of them if the topic was created again. */
+  public void openTopic(String newTopicId, List<Long> startOffsets) {
+    if (deletedTopicIds.contains(newTopicId) || startOffsets.isEmpty()) {
+      return;
+    }
+    if (!newTopicId.equals(topicId)) {
+      deletedTopicIds.add(topicId);
+      topicId = newTopicId;
+      format1Checkpoint = null;
+      partitions.clear();
+    }
+    startOffsets.stream().skip(partitions.size()).forEach(this::addPartition);
+    updateWatermark();
+  }
+
+  public void applyReports(String readTopicId, List<SourceReport> reports, long activeMillis) {
+    if (readTopicId.equals(topicId)) {
+      for (SourceReport report : reports) {
+        int index = report.partitionIndex();
+        partitions.set(index, new Partition(getCheckpoint(index), report, activeMillis));
       }
-      checkpoint = next;
+      updateWatermark();
     }
   }
 
-  /** Applies the commit of any batch. Returns false if the ledger must ignore that commit. */
-  boolean acceptCommit(@Nullable Long batchId) {
-    if (batchId == null) {
-      return true;
-    }
-    if (batchId.equals(checkpoint.pendingBatchId())) {
-      checkpoint = checkpoint.completeBatch();
-    }
-    return !cancelledBatchIds.contains(batchId);
+  /** Returns whether {@code advance} starts at the current checkpoints. */
+  public boolean canAdvance(SourceAdvance advance) {
+    return advance.topicId().equals(topicId)
+        && advance.steps().stream()
+            .allMatch(
+                step -> getCheckpoint(step.partitionIndex()).version() == step.previousVersion());
   }
 
-  /** {@code isHolding} is whether the source limits the job's watermark. */
-  SourceStatus createStatus(boolean isHolding, long clockMillis) {
-    SourceSnapshot snapshot = checkpoint.snapshot();
-    if (snapshot == null) {
-      return new SourceStatus(null, null, null, null, null, checkpoint.lastGap());
+  /** Requires {@link #canAdvance}. */
+  public void applyAdvance(SourceAdvance advance) {
+    for (SourceAdvance.Step step : advance.steps()) {
+      Partition previous = partitions.get(step.partitionIndex());
+      partitions.set(
+          step.partitionIndex(),
+          new Partition(step.next(), previous.report(), previous.reportActiveMillis()));
     }
-    SourceSnapshot.Hold hold = isHolding ? snapshot.hold() : null;
-    long eventTimeMillis = snapshot.eventTimeMillis();
+    lastGap = advance.gap() == null ? lastGap : advance.gap();
+    format1Checkpoint = null;
+    updateWatermark();
+  }
+
+  /** Returns whether {@code advance} has set the current checkpoints. */
+  boolean hasAdvanced(SourceAdvance advance) {
+    return advance.topicId().equals(topicId)
+        && advance.steps().stream()
+            .allMatch(step -> getCheckpoint(step.partitionIndex()).equals(step.next()));
+  }
+
+  /**
+   * {@code isHolding} is whether the source limits the job's watermark. The source's event time
+   * counts as at least {@code minEventTimeMillis}.
+   */
+  public SourceStatus createStatus(boolean isHolding, long minEventTimeMillis, long clockMillis) {
+    if (!hasAllReports()) {
+      return new SourceStatus(null, null, null, null, null, lastGap);
+    }
+    long eventTimeMillis =
+        Math.max(minEventTimeMillis, watermarkMillis == 0 ? 0 : watermarkMillis + delayMillis);
+    SourceReport holder =
+        isHolding && clockMillis - eventTimeMillis > MIN_REPORTED_LAG_MILLIS ? findHolder() : null;
     return new SourceStatus(
-        hold == null ? null : hold.partitionIndex(),
-        hold == null ? null : hold.reason(),
-        hold == null ? null : Instant.ofEpochMilli(hold.sinceMillis()),
-        snapshot.unreadOffsetCount(),
+        holder == null ? null : holder.partitionIndex(),
+        holder == null
+            ? null
+            : holder.idleTime() == null ? holder.holdReason() : HoldReason.TOPIC_SILENT,
+        holder == null ? null : Instant.ofEpochMilli(holder.holdSinceMillis()),
+        partitions.stream()
+            .mapToLong(
+                each -> Math.max(0, getReport(each).endOffset() - each.checkpoint().offset()))
+            .sum(),
         eventTimeMillis == 0 ? null : Math.max(0, clockMillis - eventTimeMillis) / 1e3,
-        checkpoint.lastGap());
+        lastGap);
+  }
+
+  private void restoreFormat1(Format1Checkpoint checkpoint) {
+    format1Checkpoint = checkpoint;
+    topicId = checkpoint.topicId();
+    lastGap = checkpoint.lastGap();
+    partitions.clear();
+    checkpoint.ranges().forEach(range -> addPartition(range.startOffset()));
+    updateWatermark();
+  }
+
+  private void addPartition(long offset) {
+    partitions.add(new Partition(SourceCheckpoint.createInitial(offset), null, 0));
+  }
+
+  private SourceCheckpoint getCheckpoint(int index) {
+    return partitions.get(index).checkpoint();
+  }
+
+  private boolean hasAllReports() {
+    return !partitions.isEmpty() && partitions.stream().allMatch(each -> each.report() != null);
+  }
+
+  private void updateWatermark() {
+    // One reader may already have seen the end of the topic's silence.
+    boolean followsClock =
+        partitions.stream()
+            .map(SourceState::findIdleTime)
+            .allMatch(time -> time != null && time.isClock());
+    watermarkMillis =
+        format1Checkpoint != null
+            ? format1Checkpoint.watermarkMillis()
+            : partitions.stream()
+                .mapToLong(partition -> computeWatermark(partition, followsClock))
+                .min()
+                .orElse(0);
+  }
+
+  private long computeWatermark(Partition partition, boolean followsClock) {
+    long committedMillis = Math.max(0, partition.checkpoint().reachedMillis() - delayMillis);
+    SourceReport report = partition.report();
+    if (report == null) {
+      return committedMillis;
+    }
+    IdleTime idleTime = findIdleTime(partition);
+    long reportedMillis = report.computeWatermark(delayMillis);
+    if (idleTime == null || (idleTime.isClock() && !followsClock)) {
+      reportedMillis = Math.min(reportedMillis, report.times().reachedMillis() - delayMillis);
+    }
+    return Math.max(committedMillis, reportedMillis);
+  }
+
+  /** A commit of later messages ends the idleness, even if their report is lost. */
+  private static @Nullable IdleTime findIdleTime(Partition partition) {
+    SourceReport report = partition.report();
+    return report == null || report.nextOffset() < partition.checkpoint().offset()
+        ? null
+        : report.idleTime();
+  }
+
+  /** Returns the slowest partition that is not idle, or else the one with the last message. */
+  private @Nullable SourceReport findHolder() {
+    List<SourceReport> reports = partitions.stream().map(SourceState::getReport).toList();
+    return reports.stream()
+        .filter(report -> report.idleTime() == null)
+        .min(Comparator.comparingLong(report -> report.times().reachedMillis()))
+        .or(
+            () ->
+                reports.stream()
+                    .filter(report -> report.pattern() != WritePattern.NEVER)
+                    .min(Comparator.comparingLong(SourceReport::silentMillis)))
+        .orElse(null);
+  }
+
+  private static SourceReport getReport(Partition partition) {
+    return Objects.requireNonNull(partition.report());
   }
 }

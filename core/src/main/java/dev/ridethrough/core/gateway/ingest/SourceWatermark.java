@@ -1,121 +1,146 @@
 package dev.ridethrough.core.gateway.ingest;
 
 import dev.ridethrough.core.block.RowBatch;
-import dev.ridethrough.core.gateway.ingest.SourceSnapshot.Hold;
-import dev.ridethrough.core.gateway.ingest.SourceStatus.HoldReason;
-import dev.ridethrough.core.plan.SourcePlan;
-import java.util.ArrayDeque;
+import dev.ridethrough.core.gateway.ingest.SourceReport.IdleTime;
+import dev.ridethrough.core.plan.JobPlan;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
- * The watermark of a Kafka source: the lowest event time that its partitions have reached, less the
- * delay. An idle partition, which has no unread offset and has been silent for its timeout, follows
- * the event time of the whole topic instead, and the clock once the whole topic is idle. See {@code
- * journal/source-idleness.md}.
- *
- * <p>Each cycle of a reader calls {@link #addReads}, {@link #computeWatermark} and {@link
- * #completeReads}. If the cycle's batch is not committed, the reader discards this object.
+ * One reader's part of the watermark of a Kafka source, which is the lowest event time that the
+ * partitions have reached, less the delay. An idle partition, which has no unread offset and has
+ * been silent for its timeout, follows the event time of the whole topic instead, and the clock
+ * once the whole topic is idle. See {@code journal/source-idleness.md}.
  */
 public final class SourceWatermark {
+  /** A reader reports all its partitions at this interval, which shows that it is working. */
+  static final long REPORT_INTERVAL_MILLIS = 1_000;
+
   private static final long DEFAULT_IDLE_TIMEOUT_MILLIS = 600_000;
 
-  /** After a longer interval between two reads, the arrival times of its messages are unknown. */
-  private static final long OUTAGE_MILLIS = 10_000;
+  /**
+   * What a reader knew before it sent a fetch. A partition in which that fetch finds nothing has no
+   * message that precedes the messages behind {@code idleTime}.
+   */
+  public record Observation(
+      long clockMillis, long closingMillis, boolean isLive, IdleTime idleTime) {}
 
-  /** An interval between two reads counts as at most this much silence, so an outage does not. */
-  private static final long MAX_READ_INTERVAL_MILLIS = 1_000;
+  /** The parts of a report whose change may move a close. */
+  private record Significance(
+      long watermarkEndMillis,
+      long reachedEndMillis,
+      long leadingEndMillis,
+      boolean isIdle,
+      boolean followsClock) {}
 
-  /** A producer's backlog may reach one partition this much later than another. */
-  private static final long PARTITION_SKEW_MILLIS = 1_000;
-
-  /** No partition is reported as holding while the event time is this close to the clock. */
-  private static final long MIN_REPORTED_LAG_MILLIS = 2_000;
-
-  /** A recent read whose delayed messages advance the topic from {@code topicMillis}. */
-  private record BacklogRead(long observedMillis, long topicMillis) {}
-
-  private final SourcePlan source;
+  private final JobPlan plan;
+  private final long delayMillis;
   private final long idleTimeoutMillis;
-  private final List<SourcePartition> partitions = new ArrayList<>();
+  private final Map<Integer, SourcePartition> partitions = new TreeMap<>();
+  private final Map<Integer, Significance> sentSignificances = new HashMap<>();
+  private final SourceTopicTime topicTime = new SourceTopicTime();
+  private List<SourceReport> allReports = List.of();
+  private long reportClockMillis;
 
-  /** Lets the only messages of two partitions corroborate each other. */
-  private final EventTimeTracker topicTracker = new EventTimeTracker();
-
-  /** Oldest first. */
-  private final Deque<BacklogRead> backlogReads = new ArrayDeque<>();
-
-  private long topicMillis;
-  private long observedMillis;
-  private long clockMillis;
-  private long unreadOffsetCount;
-  private long eventTimeMillis;
-  private boolean isLive;
-
-  /** Without a {@code snapshot}, every partition starts at 0, which holds every open window. */
-  public SourceWatermark(SourcePlan source, @Nullable SourceSnapshot snapshot, long clockMillis) {
-    this.source = source;
-    this.clockMillis = clockMillis;
-    this.idleTimeoutMillis =
+  public SourceWatermark(JobPlan plan) {
+    this.plan = plan;
+    delayMillis = plan.source().watermarkDelayMillis();
+    idleTimeoutMillis =
         Objects.requireNonNullElse(
-            Objects.requireNonNull(source.kafka()).idleTimeoutMillis(),
-            Math.max(DEFAULT_IDLE_TIMEOUT_MILLIS, source.producerTimeoutMillis()));
-    if (snapshot != null) {
-      eventTimeMillis = snapshot.eventTimeMillis();
-      snapshot.partitions().forEach(stored -> addPartition().restoreSnapshot(stored, clockMillis));
-      if (snapshot.hold() != null) {
-        partitions.get(snapshot.hold().partitionIndex()).restoreHold(snapshot.hold());
+            Objects.requireNonNull(plan.source().kafka()).idleTimeoutMillis(),
+            Math.max(DEFAULT_IDLE_TIMEOUT_MILLIS, plan.source().producerTimeoutMillis()));
+  }
+
+  /** Starts to read a partition, or starts again, from its checkpoint in {@code progress}. */
+  public void addPartition(int index, SourceProgress progress) {
+    partitions.put(index, new SourcePartition(index, progress, idleTimeoutMillis));
+    sentSignificances.remove(index);
+  }
+
+  public void removePartition(int index) {
+    partitions.remove(index);
+  }
+
+  /** Combines this reader's partitions with the other readers' reports. Precedes each fetch. */
+  public Observation observeTopic(SourceProgress progress) {
+    long producerTimeoutMillis = plan.source().producerTimeoutMillis();
+    boolean wasSilent = !allReports.isEmpty() && topicTime.isSilentFor(producerTimeoutMillis);
+    allReports = new ArrayList<>();
+    for (int index = 0; index < progress.partitions().size(); index++) {
+      SourcePartition partition = partitions.get(index);
+      SourceReport report =
+          partition == null ? progress.partitions().get(index).report() : partition.createReport();
+      if (report != null) {
+        allReports.add(report);
       }
     }
-  }
-
-  /** Adds one read for each partition. {@code progress} was obtained before their end offsets. */
-  public void addReads(RowBatch rows, List<SourceRead> reads, SourceProgress progress) {
-    long intervalMillis = progress.clockMillis() - clockMillis;
-    if (intervalMillis > OUTAGE_MILLIS) {
-      partitions.forEach(SourcePartition::interruptObservation);
-    }
-    long elapsedMillis = Math.clamp(intervalMillis, 0, MAX_READ_INTERVAL_MILLIS);
-    observedMillis += elapsedMillis;
-    clockMillis = progress.clockMillis();
-    isLive = progress.isLive();
-    unreadOffsetCount = reads.stream().mapToLong(SourceRead::countUnreadOffsets).sum();
-    boolean wasBackfillPaused = !isLive && isTopicSilentFor(source.producerTimeoutMillis());
-    for (int index = 0; index < reads.size(); index++) {
-      SourcePartition partition =
-          index < partitions.size() ? partitions.get(index) : addPartition();
-      partition.addRead(rows, reads.get(index), clockMillis, elapsedMillis);
-    }
-    if (wasBackfillPaused && partitions.stream().anyMatch(SourcePartition::hasPendingMessages)) {
+    topicTime.addReports(allReports, progress.clockMillis());
+    if (!progress.isLive() && wasSilent && !topicTime.isSilentFor(producerTimeoutMillis)) {
       // A load that resumes a backfill reaches the partitions one after another.
-      partitions.forEach(partition -> partition.restartTimeoutIfIdle(isLive));
+      partitions.values().forEach(SourcePartition::restartTimeoutIfIdle);
     }
-    updateTopicTime(rows);
+    boolean followsClock = topicTime.isSilentFor(idleTimeoutMillis);
+    return new Observation(
+        progress.clockMillis(),
+        progress.closingMillis(),
+        progress.isLive(),
+        new IdleTime(
+            followsClock ? progress.clockMillis() : topicTime.getEventTimeMillis(), followsClock));
   }
 
-  /** Returns the watermark without the messages of the last {@link #addReads}. */
-  public long computeWatermark() {
-    return Math.max(0, computeEventTime() - source.watermarkDelayMillis());
+  /** {@code observation} precedes the fetch that made {@code read}. */
+  public void addRead(int index, RowBatch rows, SourceRead read, Observation observation) {
+    getPartition(index).addRead(rows, read, observation);
   }
 
-  /** Advances over the messages of the last {@link #addReads}, and returns the resulting state. */
-  public SourceSnapshot completeReads() {
-    for (SourcePartition partition : partitions) {
-      topicTracker.addSummary(partition.completeRead(clockMillis), clockMillis);
-    }
-    // A partition that stops being idle returns to its own time, but no window opens again.
-    eventTimeMillis = Math.max(isLive ? eventTimeMillis : 0, computeEventTime());
-    return new SourceSnapshot(
-        eventTimeMillis,
-        unreadOffsetCount,
-        clockMillis - eventTimeMillis > MIN_REPORTED_LAG_MILLIS ? findHold() : null,
-        partitions.stream().map(SourcePartition::createSnapshot).toList());
+  /**
+   * Starts the commit of a partition's rows so far, and returns the time that they have reached.
+   */
+  public long startCommit(int index) {
+    return getPartition(index).startCommit();
+  }
+
+  public void finishCommit(int index) {
+    getPartition(index).finishCommit();
+  }
+
+  /**
+   * Returns the reports to send now, if any are due: those that may move a close, or all at the
+   * report interval. A reader without partitions then sends an empty list.
+   */
+  public Optional<List<SourceReport>> takeReports(IntPredicate isReadable, long clockMillis) {
+    boolean isIntervalOver = Math.abs(clockMillis - reportClockMillis) >= REPORT_INTERVAL_MILLIS;
+    reportClockMillis = isIntervalOver ? clockMillis : reportClockMillis;
+    List<SourceReport> reports = new ArrayList<>();
+    partitions.forEach(
+        (index, partition) -> {
+          SourceReport report = isReadable.test(index) ? partition.createReport() : null;
+          if (report != null) {
+            Significance significance = computeSignificance(report);
+            if (!significance.equals(sentSignificances.put(index, significance))
+                || isIntervalOver) {
+              reports.add(report);
+            }
+          }
+        });
+    return reports.isEmpty() && !isIntervalOver ? Optional.empty() : Optional.of(reports);
+  }
+
+  /** Returns whether, by the last reports, a window could close but for uncommitted rows. */
+  public boolean isCloseAwaitingCommit() {
+    return partitions.keySet().stream()
+        .map(sentSignificances::get)
+        .anyMatch(sent -> sent != null && sent.watermarkEndMillis < sent.reachedEndMillis);
+  }
+
+  public boolean isTopicSilentFor(long durationMillis) {
+    return topicTime.isSilentFor(durationMillis);
   }
 
   /**
@@ -124,85 +149,32 @@ public final class SourceWatermark {
    */
   public List<Integer> listLeadingPartitions() {
     long slowestMillis =
-        findSlowestPartition().map(SourcePartition::getReachedMillis).orElse(Long.MAX_VALUE);
-    List<Integer> indexes = new ArrayList<>();
-    for (int index = 0; index < partitions.size(); index++) {
-      if (partitions.get(index).getReachedMillis() > slowestMillis) {
-        indexes.add(index);
-      }
-    }
-    return indexes;
+        allReports.stream()
+            .filter(report -> report.idleTime() == null)
+            .mapToLong(report -> report.times().reachedMillis())
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return allReports.stream()
+        .filter(report -> report.times().reachedMillis() > slowestMillis)
+        .map(SourceReport::partitionIndex)
+        .toList();
   }
 
-  private SourcePartition addPartition() {
-    partitions.add(new SourcePartition(source, idleTimeoutMillis, clockMillis));
-    return partitions.getLast();
+  private SourcePartition getPartition(int index) {
+    return Objects.requireNonNull(partitions.get(index));
   }
 
-  private void updateTopicTime(RowBatch rows) {
-    topicMillis =
-        partitions.stream()
-            .mapToLong(SourcePartition::getReachedMillis)
-            .reduce(topicTracker.getReachedMillis(), Math::max);
-    backlogReads.removeIf(read -> observedMillis - read.observedMillis >= PARTITION_SKEW_MILLIS);
-    long backlogEndMillis =
-        clockMillis - Math.max(source.watermarkDelayMillis(), PARTITION_SKEW_MILLIS);
-    if (IntStream.range(0, rows.getRowCount())
-        .filter(row -> !rows.isRejected(row))
-        .mapToLong(rows::getEventTimeMillis)
-        .anyMatch(timeMillis -> timeMillis > topicMillis && timeMillis < backlogEndMillis)) {
-      backlogReads.addLast(new BacklogRead(observedMillis, topicMillis));
-    }
+  private Significance computeSignificance(SourceReport report) {
+    IdleTime idleTime = report.idleTime();
+    return new Significance(
+        findWindowEnd(report.computeWatermark(delayMillis)),
+        findWindowEnd(report.times().reachedMillis() - delayMillis),
+        findWindowEnd(report.times().leadingMillis() - delayMillis),
+        idleTime != null,
+        idleTime != null && idleTime.isClock());
   }
 
-  private long computeEventTime() {
-    long idleMillis = computeIdlePartitionTime();
-    return partitions.stream()
-        .mapToLong(
-            partition ->
-                Math.max(partition.getReachedMillis(), partition.isIdle(isLive) ? idleMillis : 0))
-        .min()
-        .orElse(0);
-  }
-
-  /** Follows the topic's current messages at once, and its backlog after the partition skew. */
-  private long computeIdlePartitionTime() {
-    if (isTopicSilentFor(idleTimeoutMillis)) {
-      return clockMillis;
-    }
-    return Math.min(
-        clockMillis, backlogReads.isEmpty() ? topicMillis : backlogReads.getFirst().topicMillis);
-  }
-
-  /** A topic that has never had a valid message is silent for any duration. */
-  private boolean isTopicSilentFor(long durationMillis) {
-    return findLastWrittenPartition()
-        .map(partition -> partition.getSilentMillis() >= durationMillis)
-        .orElse(true);
-  }
-
-  private Optional<SourcePartition> findLastWrittenPartition() {
-    return partitions.stream()
-        .filter(SourcePartition::hasHadMessages)
-        .min(Comparator.comparingLong(SourcePartition::getSilentMillis));
-  }
-
-  private Optional<SourcePartition> findSlowestPartition() {
-    return partitions.stream()
-        .filter(partition -> !partition.isIdle(isLive))
-        .min(Comparator.comparingLong(SourcePartition::getReachedMillis));
-  }
-
-  private @Nullable Hold findHold() {
-    Optional<SourcePartition> slowest = findSlowestPartition();
-    return slowest
-        .or(this::findLastWrittenPartition)
-        .map(partition -> partition.createHold(partitions.indexOf(partition)))
-        .map(
-            hold ->
-                slowest.isPresent()
-                    ? hold
-                    : new Hold(hold.partitionIndex(), HoldReason.TOPIC_SILENT, hold.sinceMillis()))
-        .orElse(null);
+  private long findWindowEnd(long timeMillis) {
+    return plan.getLastWindowEnd(Math.max(0, timeMillis));
   }
 }

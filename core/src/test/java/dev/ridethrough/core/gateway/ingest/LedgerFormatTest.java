@@ -46,14 +46,8 @@ class LedgerFormatTest {
               new LedgerCommand.RemoveWriter(6),
               new LedgerCommand.SetEndpointError(EndpointRole.SINK, "c"),
               new LedgerCommand.UpdateSource(
-                  new SourceCheckpoint(
-                      1,
-                      2,
-                      "t",
-                      null,
-                      List.of(new SourceCheckpoint.OffsetRange(3, 4, null)),
-                      null,
-                      null))));
+                  new Format1Checkpoint(
+                      1, 2, "t", null, List.of(new Format1Checkpoint.OffsetRange(3, 4))))));
 
   @Test
   void readsTheEntrySample() {

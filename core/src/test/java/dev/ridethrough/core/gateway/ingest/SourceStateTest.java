@@ -4,75 +4,137 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
-import dev.ridethrough.core.gateway.ingest.SourceCheckpoint.OffsetRange;
-import dev.ridethrough.core.gateway.ingest.SourceSnapshot.WritePattern;
+import dev.ridethrough.core.gateway.ingest.Format1Checkpoint.OffsetRange;
+import dev.ridethrough.core.gateway.ingest.SourceReport.EventTimes;
+import dev.ridethrough.core.gateway.ingest.SourceReport.IdleTime;
+import dev.ridethrough.core.gateway.ingest.SourceReport.WritePattern;
 import dev.ridethrough.core.gateway.ingest.SourceStatus.HoldReason;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class SourceStateTest {
-  private static final long FIRST_BATCH_ID = -7;
-  private static final long SECOND_BATCH_ID = 8;
-  private static final SourceCheckpoint FIRST = createCheckpoint(1, FIRST_BATCH_ID);
-  private static final SourceCheckpoint REPLACEMENT = createCheckpoint(2, SECOND_BATCH_ID);
+  private static final long DELAY_MILLIS = 500;
+  private static final long ALL_COMMITTED = Long.MAX_VALUE;
 
-  private final SourceState state = new SourceState();
+  private SourceState state = new SourceState(DELAY_MILLIS);
 
   @BeforeEach
-  void addPendingBatch() {
-    state.updateCheckpoint(FIRST);
+  void openTopic() {
+    state.openTopic("topic", List.of(0L, 7L));
   }
 
   @Test
-  void refusesToReplaceACommittedBatch() {
-    assertThat(state.acceptCommit(FIRST_BATCH_ID)).isTrue();
-    state.updateCheckpoint(REPLACEMENT);
-    assertThat(state.getCheckpoint()).isEqualTo(FIRST.completeBatch());
-    assertThat(state.getCheckpoint().pendingBatchId()).isNull();
+  void acceptsOnlyTheFirstOfTwoOverlappingAdvances() {
+    SourceAdvance first = createAdvance(0, 11, 0, 1);
+    SourceAdvance second = createAdvance(0, 12, 1);
+    assertThat(state.canAdvance(second)).isTrue();
+    state.applyAdvance(first);
+    restoreSnapshot();
+
+    assertThat(state.canAdvance(second)).isFalse();
+    assertThat(state.canAdvance(first)).isFalse();
+    assertThat(state.hasAdvanced(first)).isTrue();
+    assertThat(state.hasAdvanced(second)).isFalse();
+    assertThat(state.canAdvance(createAdvance(11, 13, 1))).isTrue();
   }
 
   @Test
-  void ignoresTheCommitOfAReplacedBatchAfterASnapshot() {
-    state.updateCheckpoint(REPLACEMENT);
-    ByteWriter writer = new ByteWriter();
-    state.writeTo(writer);
-    SourceState restored = new SourceState();
-    restored.readFrom(new ByteReader(writer.toByteArray()), LedgerCodec.VERSION);
+  void keepsTheOffsetsOfKnownPartitionsAndIgnoresADeletedTopic() {
+    state.openTopic("topic", List.of(50L, 50L, 0L));
+    assertThat(listOffsets()).containsExactly(0L, 7L, 0L);
 
-    assertThat(restored.acceptCommit(FIRST_BATCH_ID)).isFalse();
-    assertThat(restored.getCheckpoint()).isEqualTo(REPLACEMENT);
-    assertThat(restored.acceptCommit(SECOND_BATCH_ID)).isTrue();
-    assertThat(restored.acceptCommit(FIRST_BATCH_ID)).isFalse();
+    state.openTopic("successor", List.of(1L));
+    restoreSnapshot();
+    state.openTopic("topic", List.of(0L, 0L));
+
+    assertThat(listOffsets()).containsExactly(1L);
+    assertThat(state.canAdvance(createAdvance(0, 11, 1))).isFalse();
   }
 
   @Test
-  void acceptsOtherBatchesWithoutAChange() {
-    assertThat(state.acceptCommit(null)).isTrue();
-    assertThat(state.acceptCommit(9L)).isTrue();
-    assertThat(state.getCheckpoint()).isEqualTo(FIRST);
+  void advancesTheWatermarkUpToUncommittedRows() {
+    applyReport(0, 20_000, ALL_COMMITTED, null);
+    assertThat(state.getWatermarkMillis()).isZero();
+
+    applyReport(1, 30_000, 15_000, null);
+    restoreSnapshot();
+    assertThat(state.getWatermarkMillis()).isEqualTo(15_000);
+
+    applyReport(1, 30_000, 29_000, null);
+    assertThat(state.getWatermarkMillis()).isEqualTo(19_500);
+  }
+
+  @Test
+  void followsTheClockOnlyWhileEveryPartitionDoes() {
+    IdleTime clock = new IdleTime(90_000, true);
+    applyReport(0, 0, ALL_COMMITTED, clock);
+    applyReport(1, 0, ALL_COMMITTED, clock);
+    assertThat(state.getWatermarkMillis()).isEqualTo(89_500);
+
+    state.applyAdvance(createAdvance(0, 11, 0));
+
+    assertThat(state.getWatermarkMillis()).isZero();
   }
 
   @Test
   void reportsTheHoldOnlyWhileTheSourceLimitsTheWatermark() {
-    assertThat(state.createStatus(true, 12_500))
-        .isEqualTo(
-            new SourceStatus(0, HoldReason.SILENT, Instant.ofEpochMilli(11_000), 6L, 2.5, "gap"));
-    assertThat(state.createStatus(false, 12_500))
-        .isEqualTo(new SourceStatus(null, null, null, 6L, 2.5, "gap"));
-    assertThat(new SourceState().createStatus(true, 12_500))
+    assertThat(state.createStatus(true, 0, 12_500))
         .isEqualTo(new SourceStatus(null, null, null, null, null, null));
+    applyReport(0, 10_000, ALL_COMMITTED, null);
+    applyReport(1, 12_000, ALL_COMMITTED, null);
+
+    assertThat(state.createStatus(true, 0, 12_500))
+        .isEqualTo(
+            new SourceStatus(0, HoldReason.SILENT, Instant.ofEpochMilli(11_000), 13L, 2.5, null));
+    assertThat(state.createStatus(false, 0, 12_500))
+        .isEqualTo(new SourceStatus(null, null, null, 13L, 2.5, null));
   }
 
-  private static SourceCheckpoint createCheckpoint(long version, long batchId) {
-    SourceSnapshot snapshot =
-        new SourceSnapshot(
-            10_000,
-            6,
-            new SourceSnapshot.Hold(0, HoldReason.SILENT, 11_000),
-            List.of(new SourceSnapshot.Partition(10_000, 1_500, WritePattern.BUSY)));
-    return new SourceCheckpoint(
-        version, 2, "topic", "gap", List.of(new OffsetRange(3, 4, 5)), batchId, snapshot);
+  @Test
+  void keepsAFormat1CheckpointUntilItsBatchIsRepeated() {
+    state = new SourceState(DELAY_MILLIS);
+    var checkpoint = new Format1Checkpoint(1, 8_000, "topic", null, List.of(new OffsetRange(3, 9)));
+    state.applyFormat1(checkpoint);
+    state.applyFormat1(new Format1Checkpoint(1, 0, "topic", null, List.of()));
+    restoreSnapshot();
+    assertThat(state.findFormat1Checkpoint()).isEqualTo(checkpoint);
+    assertThat(state.getWatermarkMillis()).isEqualTo(8_000);
+    assertThat(listOffsets()).containsExactly(3L);
+
+    state.applyAdvance(createAdvance(0, 11, 0));
+
+    assertThat(state.findFormat1Checkpoint()).isNull();
+  }
+
+  private void restoreSnapshot() {
+    ByteWriter writer = new ByteWriter();
+    state.writeTo(writer);
+    state = new SourceState(DELAY_MILLIS);
+    state.readFrom(new ByteReader(writer.toByteArray()), LedgerCodec.VERSION);
+  }
+
+  private List<Long> listOffsets() {
+    return state.listPartitions().stream().map(each -> each.checkpoint().offset()).toList();
+  }
+
+  private void applyReport(int index, long reachedMillis, long uncommittedMillis, IdleTime idle) {
+    EventTimes times = new EventTimes(reachedMillis, reachedMillis, 0, uncommittedMillis);
+    var report =
+        new SourceReport(
+            index, 10, 10, times, 0, WritePattern.BUSY, idle, HoldReason.SILENT, 11_000);
+    state.applyReports("topic", List.of(report), 0);
+  }
+
+  private static SourceAdvance createAdvance(long previousVersion, long version, int... indexes) {
+    SourceCheckpoint next = new SourceCheckpoint(version, 20, 5, 10_000);
+    return new SourceAdvance(
+        "topic",
+        null,
+        IntStream.of(indexes)
+            .mapToObj(index -> new SourceAdvance.Step(index, previousVersion, next))
+            .toList());
   }
 }

@@ -1,0 +1,231 @@
+package dev.ridethrough.formats;
+
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.formats.RecordTarget.Cell;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+import org.apache.avro.LogicalType;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.Schema;
+
+/**
+ * Compiles an Avro schema to readers that append the declared fields and skip the others. Avro's
+ * own reader would build every field as an object, and allocate whatever length a message claims.
+ */
+final class AvroReader {
+  private static final int MAX_DEPTH = 200;
+
+  /** A value of type null or of an empty record has no bytes, so a length does not bound a loop. */
+  private static final int MAX_VALUES_PER_BYTE = 64;
+
+  private final RecordTarget target;
+  private long remainingValueCount;
+
+  private interface ItemReader {
+    void readItem(ByteReader input, long index) throws InvalidRecordException;
+  }
+
+  private AvroReader(RecordTarget target) {
+    this.target = target;
+  }
+
+  static FieldReader compileSchema(Schema schema, RecordTarget target) {
+    AvroReader compiler = new AvroReader(target);
+    FieldReader fields = compiler.compileValue(schema, "");
+    return target.createRecordReader(
+        input -> {
+          compiler.remainingValueCount = MAX_VALUES_PER_BYTE * (input.getRemainingBytes() + 64L);
+          fields.readValue(input);
+          if (input.getRemainingBytes() > 0) {
+            throw new FormatException(input.getRemainingBytes() + " bytes follow the record");
+          }
+        });
+  }
+
+  private FieldReader compileValue(Schema schema, String path) {
+    if (!target.isDeclared(path)) {
+      target.bindColumn(path);
+      return input -> skipValue(schema, input, 0);
+    }
+    return switch (schema.getType()) {
+      case UNION -> {
+        List<FieldReader> branches =
+            schema.getTypes().stream().map(branch -> compileValue(branch, path)).toList();
+        yield input -> selectElement(branches, input).readValue(input);
+      }
+      case RECORD, ARRAY, MAP ->
+          target.isParent(path)
+              ? compileParent(schema, path)
+              : target.refuseCompound(path, schema.getType().getName());
+      default -> {
+        Cell cell = target.bindColumn(path);
+        yield cell == null ? input -> skipValue(schema, input, 0) : compileScalar(schema, cell);
+      }
+    };
+  }
+
+  private FieldReader compileParent(Schema schema, String path) {
+    if (schema.getType() == Schema.Type.RECORD) {
+      FieldReader[] fields =
+          schema.getFields().stream()
+              .map(field -> compileValue(field.schema(), selectPath(schema, field, path)))
+              .toArray(FieldReader[]::new);
+      return input -> {
+        for (FieldReader field : fields) {
+          field.readValue(input);
+        }
+      };
+    }
+    target.bindNestedColumns(path);
+    boolean isMap = schema.getType() == Schema.Type.MAP;
+    Schema itemSchema = isMap ? schema.getValueType() : schema.getElementType();
+    Map<String, FieldReader> readers = new HashMap<>();
+    return input ->
+        readItems(
+            input,
+            (item, index) -> {
+              String key = isMap ? readKey(item) : Long.toString(index);
+              String itemPath = RecordTarget.joinPath(path, key);
+              if (target.isDeclared(itemPath)) {
+                readers
+                    .computeIfAbsent(
+                        ColumnNames.normalizeName(key), _ -> compileValue(itemSchema, itemPath))
+                    .readValue(item);
+              } else {
+                skipValue(itemSchema, item, 0);
+              }
+            });
+  }
+
+  /** A renamed field still fills the column of its old name, which it lists as an alias. */
+  private String selectPath(Schema record, Schema.Field field, String parentPath) {
+    return Stream.concat(
+            Stream.of(field.name()),
+            field.aliases().stream().filter(alias -> record.getField(alias) == null))
+        .map(name -> RecordTarget.joinPath(parentPath, name))
+        .filter(target::isDeclared)
+        .findFirst()
+        .orElse(RecordTarget.joinPath(parentPath, field.name()));
+  }
+
+  private static FieldReader compileScalar(Schema schema, Cell cell) {
+    LogicalType logicalType = schema.getLogicalType();
+    return switch (schema.getType()) {
+      case BOOLEAN -> input -> cell.setBoolean(input.readBoolean());
+      case INT, LONG -> compileInteger(logicalType == null ? "" : logicalType.getName(), cell);
+      case FLOAT -> input -> cell.setFloat(Float.intBitsToFloat(input.readInt()), true);
+      case DOUBLE -> input -> cell.setFloat(Double.longBitsToDouble(input.readLong()), false);
+      case ENUM -> input -> cell.setText(selectElement(schema.getEnumSymbols(), input));
+      case STRING, BYTES, FIXED -> compileBytes(schema, cell);
+      default -> _ -> {};
+    };
+  }
+
+  private static FieldReader compileInteger(String logicalType, Cell cell) {
+    LongUnaryOperator toMillis =
+        switch (cell.isOfKind(ColumnType.Kind.TIMESTAMP) ? logicalType : "") {
+          case "date" -> TimeUnit.DAYS::toMillis;
+          case "timestamp-millis", "local-timestamp-millis" -> value -> value;
+          case "timestamp-micros", "local-timestamp-micros" -> value -> Math.floorDiv(value, 1_000);
+          case "timestamp-nanos", "local-timestamp-nanos" ->
+              value -> Math.floorDiv(value, 1_000_000);
+          default -> null;
+        };
+    boolean isLocal = !logicalType.startsWith("timestamp");
+    return toMillis == null
+        ? input -> cell.setInteger(input.readSignedVarLong(), true)
+        : input -> cell.setTime(toMillis.applyAsLong(input.readSignedVarLong()), isLocal);
+  }
+
+  private static FieldReader compileBytes(Schema schema, Cell cell) {
+    boolean isFixed = schema.getType() == Schema.Type.FIXED;
+    return switch (schema.getLogicalType()) {
+      case LogicalTypes.Decimal decimal ->
+          input -> cell.readDecimal(input, readByteCount(schema, input), decimal.getScale());
+      case LogicalTypes.BigDecimal _ ->
+          input -> {
+            ByteReader content = input.readSlice(readLength(input));
+            ByteReader unscaled = content.readSlice(readLength(content));
+            cell.readDecimal(unscaled, unscaled.getRemainingBytes(), content.readSignedVarLong());
+          };
+      case LogicalTypes.Uuid _ when isFixed ->
+          input -> {
+            long highBits = Long.reverseBytes(input.readLong());
+            cell.setText(new UUID(highBits, Long.reverseBytes(input.readLong())).toString());
+          };
+      case null, default -> input -> cell.readText(input, readByteCount(schema, input));
+    };
+  }
+
+  private void skipValue(Schema schema, ByteReader input, int depth) throws InvalidRecordException {
+    if (--remainingValueCount < 0 || depth > MAX_DEPTH) {
+      throw new FormatException("it has too many empty or nested values");
+    }
+    switch (schema.getType()) {
+      case NULL -> {}
+      case BOOLEAN -> input.skipBytes(1);
+      case INT, LONG, ENUM -> input.readVarLong();
+      case FLOAT -> input.skipBytes(Float.BYTES);
+      case DOUBLE -> input.skipBytes(Double.BYTES);
+      case STRING, BYTES, FIXED -> input.skipBytes(readByteCount(schema, input));
+      case UNION -> skipValue(selectElement(schema.getTypes(), input), input, depth + 1);
+      case RECORD -> {
+        for (Schema.Field field : schema.getFields()) {
+          skipValue(field.schema(), input, depth + 1);
+        }
+      }
+      case ARRAY ->
+          readItems(input, (item, _) -> skipValue(schema.getElementType(), item, depth + 1));
+      case MAP ->
+          readItems(
+              input,
+              (item, _) -> {
+                item.skipBytes(readLength(item));
+                skipValue(schema.getValueType(), item, depth + 1);
+              });
+    }
+  }
+
+  /** A negative count of a block is followed by the block's size. */
+  private static void readItems(ByteReader input, ItemReader reader) throws InvalidRecordException {
+    long index = 0;
+    for (long count; (count = input.readSignedVarLong()) != 0; ) {
+      if (count < 0) {
+        input.readVarLong();
+      }
+      for (long remainingCount = Math.abs(count); remainingCount != 0; remainingCount--) {
+        reader.readItem(input, index++);
+      }
+    }
+  }
+
+  private static String readKey(ByteReader input) {
+    int start = input.skipBytes(readLength(input));
+    return Utf8.decodeRecord(input.getBuffer(), start, input.getPosition());
+  }
+
+  private static int readByteCount(Schema schema, ByteReader input) {
+    return schema.getType() == Schema.Type.FIXED ? schema.getFixedSize() : readLength(input);
+  }
+
+  private static int readLength(ByteReader input) {
+    return Math.clamp(input.readSignedVarLong(), -1, Integer.MAX_VALUE);
+  }
+
+  /** Reads an index, and returns that element. */
+  static <T> T selectElement(List<T> elements, ByteReader input) {
+    long index = input.readSignedVarLong();
+    if (index < 0 || index >= elements.size()) {
+      throw new FormatException(
+          "index=%d is outside its %d choices".formatted(index, elements.size()));
+    }
+    return elements.get((int) index);
+  }
+}

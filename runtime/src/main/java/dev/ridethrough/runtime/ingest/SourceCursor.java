@@ -1,0 +1,137 @@
+package dev.ridethrough.runtime.ingest;
+
+import dev.ridethrough.core.gateway.ingest.SourceAdvance;
+import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
+import dev.ridethrough.runtime.kafka.SourcePosition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A reader's position in one partition of a Kafka source, and the rows up to it. */
+final class SourceCursor {
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final int partitionIndex;
+  private final List<SourceBatch.Part> pendingParts = new ArrayList<>();
+
+  /** The ledger's checkpoint, and its successor if a commit is in flight. */
+  private SourceCheckpoint checkpoint;
+
+  private @Nullable SourceCheckpoint committingCheckpoint;
+  private SourcePosition position;
+  private @Nullable String gap;
+  private @Nullable String failure;
+  private Duration retryDelay = MIN_RETRY_DELAY;
+  private long retryNanos = System.nanoTime();
+  private long progressNanos = System.nanoTime();
+
+  /** When the last fetch was sent, if it has reached the partition's end. */
+  private @Nullable Long caughtUpNanos;
+
+  SourceCursor(int partitionIndex, SourceCheckpoint checkpoint) {
+    this.partitionIndex = partitionIndex;
+    this.checkpoint = checkpoint;
+    position = new SourcePosition(checkpoint.offset(), checkpoint.leaderEpoch());
+  }
+
+  int getPartitionIndex() {
+    return partitionIndex;
+  }
+
+  SourcePosition getPosition() {
+    return position;
+  }
+
+  long getProgressNanos() {
+    return progressNanos;
+  }
+
+  /** Returns why the last fetch failed, if it did. */
+  @Nullable String findFailure() {
+    return failure;
+  }
+
+  /** Returns false if another reader has committed messages of this partition. */
+  boolean continuesCheckpoint(SourceCheckpoint stored) {
+    return stored.equals(checkpoint) || stored.equals(committingCheckpoint);
+  }
+
+  /** A partition without unread messages is fetched once in each aligned interval. */
+  boolean isFetchDue(long nowNanos, long intervalNanos) {
+    return nowNanos - retryNanos >= 0
+        && (caughtUpNanos == null
+            || Math.floorDiv(nowNanos, intervalNanos)
+                != Math.floorDiv(caughtUpNanos, intervalNanos));
+  }
+
+  void addRead(SourceBatch.Part part, SourcePosition next, @Nullable Long newCaughtUpNanos) {
+    if (part.rows().getRowCount() > 0) {
+      pendingParts.add(part);
+    }
+    if (next.offset() != position.offset()) {
+      progressNanos = System.nanoTime();
+      retryDelay = MIN_RETRY_DELAY;
+    }
+    position = next;
+    caughtUpNanos = newCaughtUpNanos;
+    failure = null;
+  }
+
+  void handleFetchFailure(String cause) {
+    failure = cause;
+    retryNanos = System.nanoTime() + MIN_RETRY_DELAY.toNanos();
+  }
+
+  /** Each retry transfers the messages again, so the delay grows. */
+  void handleDecodeFailure(String cause) {
+    failure = cause;
+    retryNanos = System.nanoTime() + retryDelay.toNanos();
+    retryDelay = Collections.min(List.of(retryDelay.multipliedBy(2), MAX_RETRY_DELAY));
+  }
+
+  /** Continues at {@code next}, because the partition no longer has the current position. */
+  void skipLostOffsets(String topic, SourcePosition next) {
+    boolean isEarliestStart = checkpoint.version() == 0 && position.offset() == 0;
+    if (!isEarliestStart && next.offset() != position.offset()) {
+      gap =
+          "partition=%s-%d has lost offset=%d, so messages may be missing; continued at offset=%d"
+              .formatted(topic, partitionIndex, position.offset(), next.offset());
+    }
+    position = next;
+  }
+
+  int countPendingRows() {
+    return pendingParts.stream().mapToInt(part -> part.rows().getRowCount()).sum();
+  }
+
+  /** Requires that no commit is in flight. */
+  boolean needsCommit() {
+    return position.offset() != checkpoint.offset() || !pendingParts.isEmpty() || gap != null;
+  }
+
+  /** Moves the pending rows and the position into {@code batch}. */
+  void startCommit(SourceBatch batch, long reachedMillis) {
+    committingCheckpoint =
+        new SourceCheckpoint(
+            batch.getVersion(), position.offset(), position.leaderEpoch(), reachedMillis);
+    batch.addPartition(
+        new SourceAdvance.Step(partitionIndex, checkpoint.version(), committingCheckpoint),
+        pendingParts,
+        gap);
+    pendingParts.clear();
+    gap = null;
+  }
+
+  boolean isCommitting() {
+    return committingCheckpoint != null;
+  }
+
+  void finishCommit() {
+    checkpoint = Objects.requireNonNull(committingCheckpoint);
+    committingCheckpoint = null;
+  }
+}

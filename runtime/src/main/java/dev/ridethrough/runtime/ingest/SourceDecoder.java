@@ -1,0 +1,185 @@
+package dev.ridethrough.runtime.ingest;
+
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.block.RowSlice;
+import dev.ridethrough.core.expression.DerivedColumnEvaluator;
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.formats.InputSchema;
+import dev.ridethrough.formats.MessageParser;
+import dev.ridethrough.formats.SchemaResolver;
+import dev.ridethrough.formats.SchemaUnavailableException;
+import dev.ridethrough.runtime.kafka.CommittedRecords;
+import dev.ridethrough.runtime.kafka.MessageCursor;
+import dev.ridethrough.runtime.kafka.SourceClient;
+import dev.ridethrough.runtime.kafka.SourcePosition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses the messages of one fetch, on several threads if they are many. It reserves memory as it
+ * goes, and stops at the first message of a partition that does not fit.
+ */
+final class SourceDecoder {
+  /** A task of this size takes about a millisecond. */
+  private static final int MIN_TASK_MESSAGE_COUNT = 5_000;
+
+  private static final int MAX_TASK_MESSAGE_COUNT = 250_000;
+  private static final int RESERVATION_STEP_BYTES = 256 << 10;
+
+  /** A value in the fetch's rows, in the batch's, and in a block. */
+  private static final int VALUE_COPY_COUNT = 3;
+
+  /** A row's sort indexes, or its rejection. */
+  private static final int ROW_BYTES = 80;
+
+  /** A large value, and what the JSON parser makes of one long string. */
+  private static final int LARGE_VALUE_COPY_COUNT = 4;
+
+  /** The messages of one partition, of which those before {@code endOffset} are read. */
+  record Input(int partitionIndex, CommittedRecords records, long endOffset) {}
+
+  /** {@code failure} is why the message at {@code next} cannot be read now. */
+  record Output(SourceBatch.Part part, SourcePosition next, @Nullable String failure) {}
+
+  private final JobPlan plan;
+  private final InputSchema schema;
+  private final @Nullable SchemaResolver registry;
+  private final Supplier<MemoryPool.Reservation> reservations;
+  private final long rowBytes;
+
+  SourceDecoder(
+      JobPlan plan,
+      @Nullable SchemaResolver registry,
+      Supplier<MemoryPool.Reservation> reservations) {
+    this.plan = plan;
+    this.schema = InputSchema.fromPlan(plan);
+    this.registry = registry;
+    this.reservations = reservations;
+    rowBytes = ROW_BYTES + (long) VALUE_COPY_COUNT * Long.BYTES * plan.listLogColumns().size();
+  }
+
+  /** Returns one output for each input, in order. {@code rowMemory} grows by the rows' needs. */
+  List<Output> decodeInputs(List<Input> inputs, MemoryPool.Reservation rowMemory) {
+    long taskMessageCount =
+        Math.max(
+            MIN_TASK_MESSAGE_COUNT,
+            countMessages(inputs) / (2 * Runtime.getRuntime().availableProcessors()));
+    List<List<Input>> groups = new ArrayList<>();
+    long messageCount = taskMessageCount;
+    for (Input input : inputs) {
+      if (messageCount >= taskMessageCount) {
+        groups.add(new ArrayList<>());
+        messageCount = 0;
+      }
+      groups.getLast().add(input);
+      messageCount += input.records.estimateMessageCount();
+    }
+    return groups.parallelStream()
+        .flatMap(group -> new Task(group, rowMemory).decodeGroup().stream())
+        .toList();
+  }
+
+  private static long countMessages(List<Input> inputs) {
+    return inputs.stream().mapToLong(input -> input.records.estimateMessageCount()).sum();
+  }
+
+  /** Parses some partitions into one batch of rows. */
+  private final class Task {
+    private record Stop(int toRow, SourcePosition next, @Nullable String failure) {}
+
+    private final List<Input> inputs;
+    private final MemoryPool.Reservation rowMemory;
+    private final MemoryPool.Reservation valueMemory = reservations.get();
+    private final MessageParser parser;
+    private long reservedBytes;
+
+    Task(List<Input> inputs, MemoryPool.Reservation rowMemory) {
+      this.inputs = inputs;
+      this.rowMemory = rowMemory;
+      int expectedCount = (int) Math.min(countMessages(inputs), MAX_TASK_MESSAGE_COUNT);
+      boolean isReserved = rowMemory.tryGrow(expectedCount * rowBytes);
+      reservedBytes = isReserved ? expectedCount * rowBytes : 0;
+      parser = new MessageParser(schema, isReserved ? expectedCount : 0, registry);
+    }
+
+    List<Output> decodeGroup() {
+      List<Stop> stops = new ArrayList<>();
+      try (valueMemory;
+          MessageCursor cursor = new MessageCursor()) {
+        inputs.forEach(input -> stops.add(decodePartition(input, cursor)));
+      }
+      RowBatch rows = parser.buildBatch();
+      new DerivedColumnEvaluator(plan).addDerivedColumns(rows);
+      List<Output> outputs = new ArrayList<>();
+      int fromRow = 0;
+      for (Input input : inputs) {
+        Stop stop = stops.get(outputs.size());
+        RowSlice slice = new RowSlice(rows, fromRow, stop.toRow);
+        SourceBatch.Part part = new SourceBatch.Part(input.partitionIndex, input.records, slice);
+        outputs.add(new Output(part, stop.next, stop.failure));
+        fromRow = stop.toRow;
+      }
+      return outputs;
+    }
+
+    private Stop decodePartition(Input input, MessageCursor cursor) {
+      int firstRow = parser.getRowCount();
+      cursor.openRecords(input.records);
+      while (cursor.advanceMessage() && cursor.getOffset() < input.endOffset) {
+        if (parser.getRowCount() == MAX_TASK_MESSAGE_COUNT || parser.isFull()) {
+          return createStop(cursor.getPosition(), null);
+        }
+        if (!reserveMemory(cursor.getValueLength())) {
+          String shortage =
+              SourceClient.describeMemoryShortage("a message", cursor.getValueLength());
+          return createStop(
+              cursor.getPosition(), parser.getRowCount() > firstRow ? null : shortage);
+        }
+        try {
+          parseMessage(cursor);
+        } catch (SchemaUnavailableException e) {
+          return createStop(cursor.getPosition(), e.getMessage());
+        }
+      }
+      SourcePosition end = input.records.end();
+      return createStop(
+          end.offset() > input.endOffset ? new SourcePosition(input.endOffset, null) : end, null);
+    }
+
+    private Stop createStop(SourcePosition next, @Nullable String failure) {
+      return new Stop(parser.getRowCount(), next, failure);
+    }
+
+    private void parseMessage(MessageCursor cursor) {
+      int length = cursor.getValueLength();
+      if (length > MessageCursor.MAX_VALUE_BYTES) {
+        parser.rejectMessage(
+            "the message has %d bytes, above the limit of %d"
+                .formatted(length, MessageCursor.MAX_VALUE_BYTES));
+      } else {
+        int start = cursor.loadValue(length);
+        parser.parseMessage(cursor.getBytes(), start, start + length);
+      }
+    }
+
+    private boolean reserveMemory(int valueLength) {
+      long missingBytes =
+          rowBytes * (parser.getRowCount() + 1)
+              + VALUE_COPY_COUNT * parser.countTextBytes()
+              - reservedBytes;
+      if (missingBytes > 0) {
+        if (!rowMemory.tryGrow(missingBytes + RESERVATION_STEP_BYTES)) {
+          return false;
+        }
+        reservedBytes += missingBytes + RESERVATION_STEP_BYTES;
+      }
+      return valueLength <= MessageCursor.WINDOW_BYTES
+          || valueLength > MessageCursor.MAX_VALUE_BYTES
+          || valueMemory.tryResize(
+              Math.max(valueMemory.getSizeBytes(), (long) LARGE_VALUE_COPY_COUNT * valueLength));
+    }
+  }
+}

@@ -1,0 +1,365 @@
+package dev.ridethrough.runtime.ingest;
+
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.block.RowSlice;
+import dev.ridethrough.core.gateway.ingest.Format1Checkpoint;
+import dev.ridethrough.core.gateway.ingest.SourceProgress;
+import dev.ridethrough.core.gateway.ingest.SourceRead;
+import dev.ridethrough.core.gateway.ingest.SourceReport;
+import dev.ridethrough.core.gateway.ingest.SourceWatermark;
+import dev.ridethrough.core.gateway.ingest.SourceWatermark.Observation;
+import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.formats.SchemaResolver;
+import dev.ridethrough.runtime.kafka.CommittedRecords;
+import dev.ridethrough.runtime.kafka.KafkaClientSettings;
+import dev.ridethrough.runtime.kafka.KafkaErrors;
+import dev.ridethrough.runtime.kafka.SourceClient;
+import dev.ridethrough.runtime.kafka.SourcePosition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One gateway's partitions of a Kafka source, for as long as the topic and the plan stay. */
+final class SourceSession implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SourceSession.class);
+  private static final Duration WARNING_INTERVAL = Duration.ofMinutes(1);
+  private static final int MAX_BATCH_ROW_COUNT = 1_000_000;
+  private static final int MIN_FETCH_BYTES = 16 << 10;
+
+  /** Parsed rows may need this many times the memory of their compressed messages. */
+  private static final int ROW_TO_FETCH_RATIO = 16;
+
+  private static final Duration FETCH_INTERVAL = Duration.ofMillis(50);
+  private static final Duration SILENT_FETCH_INTERVAL = Duration.ofMillis(100);
+  private static final long SILENCE_MILLIS = 2_000;
+
+  /** Applies while a close is due by the clock, and waits for the partitions' event times. */
+  private static final Duration CLOSE_FETCH_INTERVAL = Duration.ofMillis(5);
+
+  private static final long MAX_CLOSE_WAIT_MILLIS = 500;
+
+  /** What a fetch has asked for. */
+  record Fetch(
+      SourceSession session,
+      Map<SourceCursor, SourcePosition> positions,
+      Observation observation,
+      int maxBytes,
+      long sendNanos) {}
+
+  /** The parts of a reader that outlast a session. */
+  record Resources(
+      UUID jobId,
+      KafkaClientSettings settings,
+      SourceClient<Fetch> kafka,
+      SourceCommitter committer,
+      @Nullable SchemaResolver registry,
+      Supplier<MemoryPool.Reservation> reservations) {}
+
+  private final Resources resources;
+  private final JobPlan plan;
+  private final String topicName;
+  private final String topicId;
+  private final @Nullable Format1Checkpoint format1Checkpoint;
+  private final SourceWatermark watermark;
+  private final SourceDecoder decoder;
+  private final SourceFetchLimits limits = new SourceFetchLimits();
+  private final Map<Integer, SourceCursor> cursors = new TreeMap<>();
+
+  /** The partitions that have been read up to the end of the format 1 checkpoint's range. */
+  private final Set<SourceCursor> finishedCursors = new HashSet<>();
+
+  /** Covers the responses and the rows that await the next commit. */
+  private MemoryPool.Reservation pendingMemory;
+
+  private long nextWarningNanos = System.nanoTime();
+
+  SourceSession(Resources resources, SourceProgress progress) {
+    this.resources = resources;
+    plan = progress.plan();
+    topicName = Objects.requireNonNull(plan.source().kafka()).topic();
+    topicId = progress.topicId();
+    format1Checkpoint = progress.format1Checkpoint();
+    watermark = new SourceWatermark(plan);
+    decoder = new SourceDecoder(plan, resources.registry, resources.reservations);
+    pendingMemory = resources.reservations.get();
+  }
+
+  boolean appliesTo(SourceProgress progress) {
+    return progress.topicId().equals(topicId)
+        && progress.plan().equals(plan)
+        && Objects.equals(progress.format1Checkpoint(), format1Checkpoint);
+  }
+
+  /** Starts the fetches and the commit that are due, and returns the time until the next may be. */
+  Duration startRequests(SourceProgress progress, SourceClient.Topic topic) {
+    updateCursors(progress);
+    Observation observation = watermark.observeTopic(progress);
+    if (resources.committer.canStart(isBatchFull() || watermark.isCloseAwaitingCommit())) {
+      startCommit();
+    }
+    long intervalNanos = selectFetchInterval(progress).toNanos();
+    if (!progress.isPaused() && !isBatchFull()) {
+      sendFetches(progress, topic, observation, intervalNanos);
+    }
+    return Duration.ofNanos(intervalNanos - Math.floorMod(System.nanoTime(), intervalNanos));
+  }
+
+  void handleResponse(SourceClient.Response<Fetch> response) {
+    Fetch fetch = response.context();
+    limits.handleResponse(response, fetch.maxBytes);
+    String failure = response.failure();
+    if (failure != null) {
+      fetch.positions.keySet().forEach(cursor -> cursor.handleFetchFailure(failure));
+    }
+    pendingMemory.forceResize(pendingMemory.getSizeBytes() + response.sumRecordBytes());
+    Map<Integer, Long> lostOffsets = new HashMap<>();
+    List<PartitionData> readPartitions = new ArrayList<>();
+    for (PartitionData data : response.partitions()) {
+      SourceCursor cursor = cursors.get(data.partitionIndex());
+      Errors error = Errors.forCode(data.errorCode());
+      if (cursor == null || !cursor.getPosition().equals(fetch.positions.get(cursor))) {
+        continue;
+      }
+      long offset = cursor.getPosition().offset();
+      if (error == Errors.OFFSET_OUT_OF_RANGE) {
+        lostOffsets.put(data.partitionIndex(), offset);
+      } else if (error != Errors.NONE) {
+        cursor.handleFetchFailure(KafkaErrors.describeCauses(error.exception()));
+      } else if (FetchResponse.isDivergingEpoch(data)) {
+        long commonOffset = Math.min(offset, data.divergingEpoch().endOffset());
+        cursor.skipLostOffsets(
+            topicName, new SourcePosition(commonOffset, data.divergingEpoch().epoch()));
+      } else {
+        readPartitions.add(data);
+      }
+    }
+    readMessages(readPartitions, fetch, response.sumRecordBytes() > 0);
+    if (!lostOffsets.isEmpty()) {
+      try (SourceTopic topic = new SourceTopic(resources.settings, topicName)) {
+        topic
+            .fetchNearestOffsets(lostOffsets)
+            .forEach(
+                (index, offset) ->
+                    getCursor(index).skipLostOffsets(topicName, new SourcePosition(offset, null)));
+      }
+    }
+  }
+
+  /** After a failed commit, its partitions start again from the ledger's checkpoints. */
+  void finishCommit(boolean hasAdvanced) {
+    for (SourceCursor cursor : List.copyOf(cursors.values())) {
+      if (cursor.isCommitting() && hasAdvanced) {
+        cursor.finishCommit();
+        watermark.finishCommit(cursor.getPartitionIndex());
+      } else if (cursor.isCommitting()) {
+        removeCursor(cursor);
+      }
+    }
+  }
+
+  /** Returns the reports that are due. A partition that this gateway cannot read has none. */
+  Optional<List<SourceReport>> takeReports(long clockMillis) {
+    boolean canCommit = resources.committer.findFailure() == null;
+    return watermark.takeReports(
+        index -> canCommit && getCursor(index).findFailure() == null, clockMillis);
+  }
+
+  @Nullable String findFailure() {
+    return cursors.values().stream()
+        .flatMap(cursor -> Stream.ofNullable(cursor.findFailure()))
+        .findFirst()
+        .orElse(resources.committer.findFailure());
+  }
+
+  @Override
+  public void close() {
+    pendingMemory.close();
+  }
+
+  private void updateCursors(SourceProgress progress) {
+    Set<Integer> indexes = new HashSet<>(progress.assignedIndexes());
+    if (format1Checkpoint != null) {
+      // Its batch spans all partitions, so the reader of the first repeats it.
+      int count = indexes.contains(0) ? format1Checkpoint.ranges().size() : 0;
+      indexes = IntStream.range(0, count).boxed().collect(Collectors.toSet());
+    }
+    for (SourceCursor cursor : List.copyOf(cursors.values())) {
+      int index = cursor.getPartitionIndex();
+      if (!indexes.contains(index)
+          || !cursor.continuesCheckpoint(progress.partitions().get(index).checkpoint())) {
+        removeCursor(cursor);
+      }
+    }
+    for (int index : indexes) {
+      if (!cursors.containsKey(index)) {
+        cursors.put(index, new SourceCursor(index, progress.partitions().get(index).checkpoint()));
+        watermark.addPartition(index, progress);
+      }
+    }
+    if (countPendingRows() == 0) {
+      pendingMemory.close();
+    }
+  }
+
+  private void removeCursor(SourceCursor cursor) {
+    cursors.remove(cursor.getPartitionIndex());
+    finishedCursors.remove(cursor);
+    watermark.removePartition(cursor.getPartitionIndex());
+  }
+
+  private SourceCursor getCursor(int index) {
+    return Objects.requireNonNull(cursors.get(index));
+  }
+
+  private long countPendingRows() {
+    return cursors.values().stream().mapToLong(SourceCursor::countPendingRows).sum();
+  }
+
+  /** Leaves half of the memory to the batch that is read during the commit. */
+  private boolean isBatchFull() {
+    return format1Checkpoint == null
+        && (countPendingRows() >= MAX_BATCH_ROW_COUNT
+            || pendingMemory.getSizeBytes() > pendingMemory.getLimitBytes() / 2);
+  }
+
+  private Duration selectFetchInterval(SourceProgress progress) {
+    if (watermark.isTopicSilentFor(SILENCE_MILLIS)) {
+      return SILENT_FETCH_INTERVAL;
+    }
+    long closeDelayMillis = progress.computeCloseDelayMillis();
+    return closeDelayMillis >= 0 && closeDelayMillis < MAX_CLOSE_WAIT_MILLIS
+        ? CLOSE_FETCH_INTERVAL
+        : FETCH_INTERVAL;
+  }
+
+  private void startCommit() {
+    if (finishedCursors.size() < cursors.size() && format1Checkpoint != null) {
+      return;
+    }
+    List<SourceCursor> changedCursors =
+        cursors.values().stream()
+            .filter(cursor -> cursor.needsCommit() || format1Checkpoint != null)
+            .toList();
+    if (changedCursors.isEmpty()) {
+      return;
+    }
+    Long batchId =
+        format1Checkpoint == null ? null : format1Checkpoint.computeBatchId(resources.jobId);
+    SourceBatch batch = new SourceBatch(plan, topicId, batchId);
+    for (SourceCursor cursor : changedCursors) {
+      cursor.startCommit(batch, watermark.startCommit(cursor.getPartitionIndex()));
+    }
+    resources.committer.startCommit(batch, pendingMemory, resources.kafka::wakeUp);
+    pendingMemory = resources.reservations.get();
+  }
+
+  private void sendFetches(
+      SourceProgress progress,
+      SourceClient.Topic topic,
+      Observation observation,
+      long intervalNanos) {
+    long nowNanos = System.nanoTime();
+    Set<Integer> pausedIndexes =
+        progress.isLogNearLimit() && format1Checkpoint == null
+            ? Set.copyOf(watermark.listLeadingPartitions())
+            : Set.of();
+    Map<Node, List<SourceCursor>> cursorsByLeader = new HashMap<>();
+    for (SourceCursor cursor : cursors.values()) {
+      int index = cursor.getPartitionIndex();
+      if (cursor.isFetchDue(nowNanos, intervalNanos) && !pausedIndexes.contains(index)) {
+        Node leader = resources.kafka.findLeader(index);
+        if (leader == null) {
+          cursor.handleFetchFailure(
+              Objects.requireNonNullElse(
+                  cursor.findFailure(), "partition=%d has no reachable leader".formatted(index)));
+        } else if (resources.kafka.canSend(leader)) {
+          cursorsByLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(cursor);
+        }
+      }
+    }
+    long totalBytes =
+        Math.min(limits.getFetchBytes(), pendingMemory.getLimitBytes() / ROW_TO_FETCH_RATIO);
+    int maxBytes = (int) Math.max(MIN_FETCH_BYTES, totalBytes / topic.leaderCount());
+    cursorsByLeader.forEach(
+        (leader, dueCursors) -> {
+          dueCursors.sort(Comparator.comparingLong(cursor -> cursor.getProgressNanos() - nowNanos));
+          SequencedMap<Integer, SourcePosition> positions = new LinkedHashMap<>();
+          Fetch fetch = new Fetch(this, new HashMap<>(), observation, maxBytes, nowNanos);
+          for (SourceCursor cursor : dueCursors) {
+            positions.put(cursor.getPartitionIndex(), cursor.getPosition());
+            fetch.positions.put(cursor, cursor.getPosition());
+          }
+          resources.kafka.sendFetch(leader, topic, positions, maxBytes, limits.getTimeout(), fetch);
+        });
+  }
+
+  private void readMessages(List<PartitionData> partitions, Fetch fetch, boolean hasRecords) {
+    List<SourceDecoder.Input> inputs = new ArrayList<>();
+    for (PartitionData data : partitions) {
+      int index = data.partitionIndex();
+      CommittedRecords records =
+          CommittedRecords.fromResponse(data, getCursor(index).getPosition());
+      inputs.add(new SourceDecoder.Input(index, records, getEndOffset(index)));
+    }
+    Iterator<SourceDecoder.Output> outputs = decoder.decodeInputs(inputs, pendingMemory).iterator();
+    for (PartitionData data : partitions) {
+      SourceDecoder.Output output = outputs.next();
+      SourceCursor cursor = getCursor(data.partitionIndex());
+      long nextOffset = output.next().offset();
+      boolean isAtEnd =
+          nextOffset >= Math.min(data.lastStableOffset(), getEndOffset(data.partitionIndex()));
+      cursor.addRead(output.part(), output.next(), isAtEnd || !hasRecords ? fetch.sendNanos : null);
+      if (isAtEnd) {
+        finishedCursors.add(cursor);
+      }
+      if (output.failure() != null) {
+        cursor.handleDecodeFailure(output.failure());
+      }
+      RowSlice rows = output.part().rows();
+      SourceRead read =
+          new SourceRead(rows.fromRow(), rows.toRow(), nextOffset, data.highWatermark(), isAtEnd);
+      watermark.addRead(data.partitionIndex(), rows.batch(), read, fetch.observation);
+      logWarnings(rows.batch());
+    }
+  }
+
+  /** Returns the offset at which this session stops reading the partition. */
+  private long getEndOffset(int index) {
+    return format1Checkpoint == null
+        ? Long.MAX_VALUE
+        : Math.max(
+            format1Checkpoint.ranges().get(index).endOffset(),
+            getCursor(index).getPosition().offset());
+  }
+
+  private void logWarnings(RowBatch rows) {
+    if (!rows.listWarnings().isEmpty() && System.nanoTime() - nextWarningNanos >= 0) {
+      nextWarningNanos = System.nanoTime() + WARNING_INTERVAL.toNanos();
+      rows.listWarnings().forEach(warning -> LOGGER.warn("job={}: {}", plan.name(), warning));
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.ridethrough.runtime.kafka;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+
+/**
+ * The record batches of one partition in a fetch response, without control batches and aborted
+ * transactions. They are still compressed.
+ *
+ * @param start the position of the fetch, which may be inside the first batch
+ * @param end follows all batches of the response
+ */
+public record CommittedRecords(SourcePosition start, SourcePosition end, List<Batch> batches) {
+  /** A record batch and its bytes. */
+  record Batch(RecordBatch header, ByteBuffer bytes) {}
+
+  /** Throws {@link org.apache.kafka.common.KafkaException} if a batch is corrupt. */
+  public static CommittedRecords fromResponse(PartitionData data, SourcePosition start) {
+    Queue<AbortedTransaction> abortions =
+        new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
+    abortions.addAll(Objects.requireNonNullElse(data.abortedTransactions(), List.of()));
+    Set<Long> abortedProducerIds = new HashSet<>();
+    MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
+    ByteBuffer buffer = records.buffer();
+    List<Batch> batches = new ArrayList<>();
+    SourcePosition end = start;
+    int position = buffer.position();
+    for (RecordBatch batch : records.batches()) {
+      batch.ensureValid();
+      while (!abortions.isEmpty() && abortions.element().firstOffset() <= batch.lastOffset()) {
+        abortedProducerIds.add(abortions.remove().producerId());
+      }
+      if (batch.isControlBatch()) {
+        for (Record marker : batch) {
+          if (ControlRecordType.parse(marker.key()) == ControlRecordType.ABORT) {
+            abortedProducerIds.remove(batch.producerId());
+          }
+        }
+      } else if (!batch.isTransactional() || !abortedProducerIds.contains(batch.producerId())) {
+        batches.add(new Batch(batch, buffer.slice(position, batch.sizeInBytes())));
+      }
+      position += batch.sizeInBytes();
+      if (batch.nextOffset() > end.offset()) {
+        end = SourcePosition.fromEpoch(batch.nextOffset(), batch.partitionLeaderEpoch());
+      }
+    }
+    return new CommittedRecords(start, end, batches);
+  }
+
+  /** Returns the number of messages by the headers, which may exceed that after {@code start}. */
+  public long estimateMessageCount() {
+    return batches.stream()
+        .mapToLong(batch -> Objects.requireNonNullElse(batch.header.countOrNull(), 1))
+        .sum();
+  }
+}

@@ -1,0 +1,118 @@
+package dev.ridethrough.runtime.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/** The credentials and the HTTP client for a schema registry. Thread-safe. */
+final class RegistryConnection {
+  /** The properties have the names that Confluent's clients use. */
+  private static final String PREFIX = "schema.registry.";
+
+  private static final String URL_KEY = PREFIX + "url";
+  private static final String BASIC_KEY = "basic.auth.user.info";
+  private static final String BEARER_KEY = "bearer.auth.token";
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_RESPONSE_BYTES = 4 << 20;
+
+  private final List<String> urls;
+  private final @Nullable String authorization;
+  private final @Nullable SSLContext sslContext;
+  private @Nullable HttpClient client;
+
+  /** Takes the registry's settings, if any, from the properties of a Kafka client. */
+  RegistryConnection(Map<String, Object> properties) {
+    urls = properties.get(URL_KEY) instanceof String text ? parseUrls(text) : List.of();
+    if (properties.getOrDefault(PREFIX + BASIC_KEY, properties.get(BASIC_KEY))
+        instanceof String userInfo) {
+      authorization = "Basic " + Base64.getEncoder().encodeToString(userInfo.getBytes(UTF_8));
+    } else {
+      authorization =
+          properties.get(BEARER_KEY) instanceof String token ? "Bearer " + token.strip() : null;
+    }
+    // The HTTP client would quote an invalid header in its exception.
+    if (authorization != null && !authorization.matches("[ -~]*")) {
+      throw new ConfigException(BEARER_KEY + " has a character that is not printable ASCII");
+    }
+    sslContext = createSslContext(Utils.entriesWithPrefix(properties, PREFIX));
+    if (urls.isEmpty() && (authorization != null || sslContext != null)) {
+      throw new ConfigException(
+          "it has no %s; list the registries that may receive its credentials".formatted(URL_KEY));
+    }
+  }
+
+  static List<String> parseUrls(String text) {
+    return Arrays.stream(text.split(",")).map(url -> url.strip().replaceAll("/+$", "")).toList();
+  }
+
+  boolean appliesTo(List<String> jobUrls) {
+    return urls.containsAll(jobUrls);
+  }
+
+  /** Follows no redirect, so the credentials go to {@code uri} alone. */
+  HttpResponse<byte[]> sendRequest(URI uri) throws IOException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(uri)
+            .header("Accept", "application/vnd.schemaregistry.v1+json, application/json");
+    if (authorization != null) {
+      request.header("Authorization", authorization);
+    }
+    // The timeout of a request would not cover its body.
+    CompletableFuture<HttpResponse<byte[]>> response =
+        getClient()
+            .sendAsync(
+                request.build(),
+                HttpResponse.BodyHandlers.limiting(
+                    HttpResponse.BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES));
+    try {
+      return response.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException e) {
+      throw new IOException(String.valueOf(e.getCause()), e);
+    } catch (java.util.concurrent.TimeoutException e) {
+      response.cancel(true);
+      throw new IOException("no response in %d s".formatted(TIMEOUT.toSeconds()), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  private synchronized HttpClient getClient() {
+    if (client == null) {
+      HttpClient.Builder builder =
+          HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT);
+      client = (sslContext == null ? builder : builder.sslContext(sslContext)).build();
+    }
+    return client;
+  }
+
+  private static @Nullable SSLContext createSslContext(Map<String, Object> properties) {
+    if (properties.keySet().stream().noneMatch(key -> key.startsWith("ssl."))) {
+      return null;
+    }
+    DefaultSslEngineFactory factory = new DefaultSslEngineFactory();
+    factory.configure(
+        new AbstractConfig(new ConfigDef().withClientSslSupport(), properties, false).values());
+    return factory.sslContext();
+  }
+}

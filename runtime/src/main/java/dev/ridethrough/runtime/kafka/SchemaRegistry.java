@@ -1,0 +1,217 @@
+package dev.ridethrough.runtime.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ridethrough.formats.SchemaResolver;
+import dev.ridethrough.formats.SchemaUnavailableException;
+import dev.ridethrough.formats.WriterSchema;
+import dev.ridethrough.formats.WriterSchema.Document;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Fetches and caches schemas through the REST API of Confluent's Schema Registry. Thread-safe. */
+final class SchemaRegistry implements SchemaResolver {
+  /** A replica of the registry may lack a new schema for this long. */
+  static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(10);
+
+  /** After one ID has proved unknown, others are rejected at once for this long. */
+  private static final Duration UNKNOWN_ID_PERIOD = Duration.ofMinutes(1);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+  private static final int SCHEMA_NOT_FOUND_CODE = 40403;
+  private static final int MAX_DOCUMENT_COUNT = 200;
+  private static final int MAX_CACHED_COUNT = 1_000;
+
+  /** Limits the text of all cached schemas, and that of one schema with its references. */
+  private static final int MAX_CACHED_CHARACTERS = 4 << 20;
+
+  private final List<String> urls;
+  private final RegistryConnection connection;
+  private final LongSupplier nanoClock;
+  private final Map<Integer, WriterSchema> schemas = new ConcurrentHashMap<>();
+  private long cachedCharacterCount;
+
+  /** When the registry first and last answered that it has no schema with an ID. */
+  private record Absence(long firstNanos, long lastNanos) {}
+
+  private final Map<Integer, Absence> absences = new HashMap<>();
+  private long rejectionEndNanos;
+  private int preferredUrlIndex;
+  private String failure = "";
+  private long retryNanos;
+
+  SchemaRegistry(List<String> urls, RegistryConnection connection, LongSupplier nanoClock) {
+    this.urls = urls;
+    this.connection = connection;
+    this.nanoClock = nanoClock;
+    retryNanos = nanoClock.getAsLong();
+    rejectionEndNanos = retryNanos;
+  }
+
+  @Override
+  public @Nullable WriterSchema findSchema(int schemaId) {
+    WriterSchema schema = schemas.get(schemaId);
+    return schema != null ? schema : loadSchema(schemaId);
+  }
+
+  private synchronized @Nullable WriterSchema loadSchema(int schemaId) {
+    long nowNanos = nanoClock.getAsLong();
+    if (schemas.containsKey(schemaId)) {
+      return schemas.get(schemaId);
+    }
+    Absence absence = absences.get(schemaId);
+    if (absence != null && nowNanos - absence.lastNanos < RETRY_DELAY.toNanos()) {
+      return handleAbsence(schemaId, absence);
+    }
+    if (nowNanos - retryNanos < 0) {
+      throw new SchemaUnavailableException(failure);
+    }
+    try {
+      JsonNode response = fetchJson("/schemas/ids/" + schemaId);
+      if (response != null) {
+        return parseAndCache(schemaId, response);
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      failure =
+          "cannot get the schema with id=%d from schema_registry=%s: %s"
+              .formatted(schemaId, urls.get(preferredUrlIndex), e.getMessage());
+      retryNanos = nanoClock.getAsLong() + RETRY_DELAY.toNanos();
+      throw new SchemaUnavailableException(failure);
+    }
+    if (absences.size() == MAX_CACHED_COUNT) {
+      absences.clear();
+    }
+    absence = new Absence(absence == null ? nowNanos : absence.firstNanos, nowNanos);
+    absences.put(schemaId, absence);
+    return handleAbsence(schemaId, absence);
+  }
+
+  /** A message that merely starts with a zero byte must not stop the source for good. */
+  private @Nullable WriterSchema handleAbsence(int schemaId, Absence absence) {
+    if (absence.lastNanos - absence.firstNanos >= REPLICATION_TIMEOUT.toNanos()) {
+      rejectionEndNanos = absence.lastNanos + UNKNOWN_ID_PERIOD.toNanos();
+    }
+    if (absence.lastNanos - rejectionEndNanos < 0) {
+      return null;
+    }
+    throw new SchemaUnavailableException(
+        "schema_registry=%s has no schema with id=%d; its messages are rejected after %d s"
+            .formatted(urls.get(preferredUrlIndex), schemaId, REPLICATION_TIMEOUT.toSeconds()));
+  }
+
+  private WriterSchema parseAndCache(int schemaId, JsonNode response) throws IOException {
+    String type = response.path("schemaType").asString("AVRO");
+    List<Document> documents = new ArrayList<>();
+    if (!type.equals("JSON")) {
+      String query = type.equals("PROTOBUF") ? "?format=serialized" : "";
+      JsonNode root =
+          query.isEmpty() ? response : fetchExisting("/schemas/ids/" + schemaId + query);
+      addDocuments("schema-" + schemaId, root, query, new HashSet<>(), documents);
+    }
+    WriterSchema schema =
+        switch (type) {
+          case "AVRO" -> WriterSchema.parseAvro(documents);
+          case "PROTOBUF" -> WriterSchema.parseProtobuf(documents);
+          case "JSON" -> new WriterSchema.Json();
+          default -> throw new IOException("its type is not AVRO, PROTOBUF or JSON");
+        };
+    cachedCharacterCount += countCharacters(documents);
+    if (cachedCharacterCount > MAX_CACHED_CHARACTERS || schemas.size() == MAX_CACHED_COUNT) {
+      schemas.clear();
+      cachedCharacterCount = countCharacters(documents);
+    }
+    schemas.put(schemaId, schema);
+    return schema;
+  }
+
+  /** Adds the references of {@code schema}, depth first, and then the schema itself. */
+  private void addDocuments(
+      String name, JsonNode schema, String query, Set<String> names, List<Document> documents)
+      throws IOException {
+    for (JsonNode reference : schema.path("references")) {
+      String referenceName = reference.path("name").asString("");
+      if (names.add(referenceName) && names.size() <= MAX_DOCUMENT_COUNT) {
+        String subject = URLEncoder.encode(reference.path("subject").asString(""), UTF_8);
+        // A message stays readable after a soft deletion of what its schema refers to.
+        String path =
+            "/subjects/%s/versions/%d%sdeleted=true"
+                .formatted(
+                    subject.replace("+", "%20"),
+                    reference.path("version").asInt(-1),
+                    query.isEmpty() ? "?" : query + "&");
+        addDocuments(referenceName, fetchExisting(path), query, names, documents);
+      }
+    }
+    documents.add(new Document(name, schema.path("schema").asString("")));
+    if (names.size() > MAX_DOCUMENT_COUNT || countCharacters(documents) > MAX_CACHED_CHARACTERS) {
+      throw new IOException(
+          "it has more than %d references or %d characters"
+              .formatted(MAX_DOCUMENT_COUNT, MAX_CACHED_CHARACTERS));
+    }
+  }
+
+  private static long countCharacters(List<Document> documents) {
+    return documents.stream().mapToLong(document -> document.text().length()).sum();
+  }
+
+  private JsonNode fetchExisting(String path) throws IOException {
+    JsonNode response = fetchJson(path);
+    if (response == null) {
+      throw new IOException("GET %s has status=404".formatted(path));
+    }
+    return response;
+  }
+
+  /** Tries each URL once. Returns null if the registry answers that it has no such schema. */
+  private @Nullable JsonNode fetchJson(String path) throws IOException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        URI uri = URI.create(urls.get(preferredUrlIndex) + path);
+        return parseResponse(path, connection.sendRequest(uri));
+      } catch (IOException e) {
+        if (attemptCount == urls.size()) {
+          throw e;
+        }
+        preferredUrlIndex = (preferredUrlIndex + 1) % urls.size();
+      }
+    }
+  }
+
+  /** An error quotes nothing of the body, since a job file may name any server. */
+  private static @Nullable JsonNode parseResponse(String path, HttpResponse<byte[]> response)
+      throws IOException {
+    int status = response.statusCode();
+    JsonNode body;
+    try {
+      body = JsonMapper.shared().readTree(response.body());
+    } catch (JacksonException _) {
+      body = JsonMapper.shared().missingNode();
+    }
+    if (status == 200 && body.path("schema").isString()) {
+      return body;
+    }
+    if (status == 404 && body.path("error_code").asInt(0) == SCHEMA_NOT_FOUND_CODE) {
+      return null;
+    }
+    String advice =
+        status == 401 || status == 403
+            ? "; check the credentials and schema.registry.url in --external-kafka-config"
+            : "";
+    throw new IOException("GET %s has status=%d and no schema%s".formatted(path, status, advice));
+  }
+}

@@ -1,0 +1,275 @@
+package dev.ridethrough.runtime.kafka;
+
+import dev.ridethrough.core.node.MemoryPool;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.Cluster;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.ChannelBuilder;
+import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches the committed record batches of a user's topic, with one request in flight for each
+ * broker. Kafka's consumer cannot replace it: that allocates several objects for each message, and
+ * decompresses a message of any size. Single-threaded, except for {@link #wakeUp}.
+ *
+ * @param <T> what the caller attaches to a fetch
+ */
+public final class SourceClient<T> implements AutoCloseable {
+  /** A new partition holds no window until it is known. */
+  private static final int METADATA_MAX_AGE_MILLIS = 200;
+
+  /** {@code id} distinguishes the topic from an earlier one of the same name. */
+  public record Topic(String id, int partitionCount, int leaderCount) {}
+
+  /** The outcome of a fetch. It has no partitions if {@code failure} is set. */
+  public record Response<T>(
+      T context,
+      List<PartitionData> partitions,
+      @Nullable String failure,
+      boolean hasTimedOut,
+      Duration latency) {
+    public long sumRecordBytes() {
+      return partitions.stream().mapToLong(FetchResponse::recordsSize).sum();
+    }
+  }
+
+  private final String topicName;
+  private final ReplicaMetadata metadata;
+  private final NetworkClient client;
+  private final MemoryPool.Reservation reservation;
+  private final ResponseMemory responseMemory;
+  private final int minTimeoutMillis;
+  private final Map<String, T> contextsByBrokerId = new HashMap<>();
+  private final AtomicBoolean isWakeUpPending = new AtomicBoolean();
+
+  /** {@code reservation} covers each response until {@link #pollResponses} returns it. */
+  public SourceClient(
+      KafkaClientSettings settings, String topicName, MemoryPool.Reservation reservation) {
+    this.topicName = topicName;
+    this.reservation = reservation;
+    responseMemory = new ResponseMemory(reservation);
+    ConsumerConfig config =
+        new ConsumerConfig(
+            settings.createConsumerProperties(
+                Map.of(ConsumerConfig.METADATA_MAX_AGE_CONFIG, METADATA_MAX_AGE_MILLIS)));
+    minTimeoutMillis = config.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG);
+    List<String> bootstrapServers = config.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG);
+    metadata = new ReplicaMetadata(config);
+    metadata.setTopics(Set.of(topicName));
+    ClientUtils.maybeBootstrapMetadataSynchronously(config, bootstrapServers, metadata);
+    client = createClient(config, bootstrapServers);
+  }
+
+  public static String describeMemoryShortage(String subject, long byteCount) {
+    return ("%s of %d bytes needs more memory than the gateway has free for Kafka sources; give it"
+            + " a larger heap")
+        .formatted(subject, byteCount);
+  }
+
+  /** Returns whether any broker has sent its metadata. */
+  public boolean hasMetadata() {
+    Cluster cluster = metadata.fetch();
+    return !cluster.isBootstrapConfigured() && !cluster.nodes().isEmpty();
+  }
+
+  /** Returns null if the metadata does not have the topic. */
+  public @Nullable Topic findTopic() {
+    Cluster cluster = metadata.fetch();
+    List<PartitionInfo> partitions = cluster.partitionsForTopic(topicName);
+    return partitions.isEmpty()
+        ? null
+        : new Topic(
+            cluster.topicId(topicName).toString(),
+            partitions.stream().mapToInt(PartitionInfo::partition).max().orElseThrow() + 1,
+            (int) partitions.stream().map(PartitionInfo::leader).distinct().count());
+  }
+
+  /** Returns the partition's leader, or null if it has none or the last connection failed. */
+  public @Nullable Node findLeader(int partitionIndex) {
+    Node leader = getLeadership(partitionIndex).leader.orElse(null);
+    if (leader == null
+        || (!client.ready(leader, Time.SYSTEM.milliseconds()) && client.connectionFailed(leader))) {
+      metadata.requestUpdate(false);
+      return null;
+    }
+    return leader;
+  }
+
+  public boolean canSend(Node broker) {
+    return !contextsByBrokerId.containsKey(broker.idString())
+        && client.isReady(broker, Time.SYSTEM.milliseconds());
+  }
+
+  /** The broker responds at once, and fills its response in the order of {@code positions}. */
+  public void sendFetch(
+      Node broker,
+      Topic topic,
+      SequencedMap<Integer, SourcePosition> positions,
+      int maxBytes,
+      Duration timeout,
+      T context) {
+    Uuid topicId = Uuid.fromString(topic.id);
+    Map<TopicPartition, FetchRequest.PartitionData> partitions = new LinkedHashMap<>();
+    positions.forEach(
+        (index, position) ->
+            partitions.put(
+                new TopicPartition(topicName, index),
+                new FetchRequest.PartitionData(
+                    topicId,
+                    position.offset(),
+                    FetchRequest.INVALID_LOG_START_OFFSET,
+                    maxBytes / Math.min(positions.size(), 4),
+                    getLeadership(index).epoch,
+                    Optional.ofNullable(position.leaderEpoch()))));
+    short maxVersion =
+        topicId.equals(Uuid.ZERO_UUID)
+            ? FetchClient.MAX_FETCH_VERSION
+            : ApiKeys.FETCH.latestVersion(false);
+    FetchRequest.Builder request =
+        FetchRequest.Builder.forConsumer(maxVersion, 0, 0, partitions)
+            .isolationLevel(IsolationLevel.READ_COMMITTED)
+            .setMaxBytes(maxBytes);
+    long nowMillis = Time.SYSTEM.milliseconds();
+    int timeoutMillis = (int) Math.max(minTimeoutMillis, timeout.toMillis());
+    contextsByBrokerId.put(broker.idString(), context);
+    client.send(
+        client.newClientRequest(broker.idString(), request, nowMillis, true, timeoutMillis, null),
+        nowMillis);
+  }
+
+  /** Blocks until a response arrives, {@link #wakeUp} is called, or {@code timeout} expires. */
+  public List<Response<T>> pollResponses(Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    List<Response<T>> responses = new ArrayList<>();
+    do {
+      long remainingMillis =
+          Math.max(0, Math.ceilDiv(deadlineNanos - System.nanoTime(), 1_000_000));
+      for (ClientResponse response : client.poll(remainingMillis, Time.SYSTEM.milliseconds())) {
+        T context = contextsByBrokerId.remove(response.destination());
+        if (context != null) {
+          responses.add(convertResponse(context, response));
+        }
+      }
+      metadata.maybeThrowAnyException();
+    } while (responses.isEmpty()
+        && !isWakeUpPending.getAndSet(false)
+        && deadlineNanos - System.nanoTime() > 0);
+    long receivedBytes = responses.stream().mapToLong(Response::sumRecordBytes).sum();
+    reservation.forceResize(
+        contextsByBrokerId.isEmpty() ? 0 : Math.max(0, reservation.getSizeBytes() - receivedBytes));
+    return responses;
+  }
+
+  public void wakeUp() {
+    isWakeUpPending.set(true);
+    client.wakeup();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    reservation.close();
+  }
+
+  private Metadata.LeaderAndEpoch getLeadership(int partitionIndex) {
+    return metadata.currentLeader(new TopicPartition(topicName, partitionIndex));
+  }
+
+  private Response<T> convertResponse(T context, ClientResponse response) {
+    if (response.versionMismatch() != null) {
+      throw response.versionMismatch();
+    }
+    Duration latency = Duration.ofMillis(response.requestLatencyMs());
+    if (!(response.responseBody() instanceof FetchResponse fetch)) {
+      String failure =
+          response.wasTimedOut()
+              ? "brokerId=%s has not completed a fetch in %d ms"
+                  .formatted(response.destination(), latency.toMillis())
+              : Objects.requireNonNullElse(
+                  responseMemory.takeRefusal(),
+                  "the connection to brokerId=%s was closed".formatted(response.destination()));
+      return new Response<>(context, List.of(), failure, response.wasTimedOut(), latency);
+    }
+    List<PartitionData> partitions =
+        fetch.data().responses().stream().flatMap(topic -> topic.partitions().stream()).toList();
+    String failure = fetch.error() == Errors.NONE ? null : fetch.error().message();
+    return new Response<>(context, partitions, failure, false, latency);
+  }
+
+  /** Differs from {@link ClientUtils#createNetworkClient} in its memory pool. */
+  private NetworkClient createClient(ConsumerConfig config, List<String> bootstrapServers) {
+    LogContext logContext = new LogContext();
+    var bootstrap = ClientUtils.bootstrapConfiguration(config, bootstrapServers);
+    ChannelBuilder channels = ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext);
+    Selector selector =
+        new Selector(
+            Integer.MAX_VALUE,
+            config.getLong(ConsumerConfig.CONNECTIONS_MAX_IDLE_MS_CONFIG),
+            new Metrics(),
+            Time.SYSTEM,
+            "source",
+            Map.of(),
+            /* metricsPerConnection= */ false,
+            /* recordTimePerConnection= */ false,
+            channels,
+            responseMemory,
+            logContext);
+    return new NetworkClient(
+        /* metadataUpdater= */ null,
+        metadata,
+        selector,
+        config.getString(ConsumerConfig.CLIENT_ID_CONFIG),
+        /* maxInFlightRequestsPerConnection= */ 1,
+        config.getLong(ConsumerConfig.RECONNECT_BACKOFF_MS_CONFIG),
+        config.getLong(ConsumerConfig.RECONNECT_BACKOFF_MAX_MS_CONFIG),
+        config.getInt(ConsumerConfig.SEND_BUFFER_CONFIG),
+        config.getInt(ConsumerConfig.RECEIVE_BUFFER_CONFIG),
+        minTimeoutMillis,
+        config.getLong(ConsumerConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG),
+        config.getLong(ConsumerConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG),
+        Time.SYSTEM,
+        /* discoverBrokerVersions= */ true,
+        new ApiVersions(),
+        /* throttleTimeSensor= */ null,
+        logContext,
+        new DefaultHostResolver(),
+        /* clientTelemetrySender= */ null,
+        config.getLong(CommonClientConfigs.METADATA_RECOVERY_REBOOTSTRAP_TRIGGER_MS_CONFIG),
+        MetadataRecoveryStrategy.forName(
+            config.getString(CommonClientConfigs.METADATA_RECOVERY_STRATEGY_CONFIG)),
+        bootstrap,
+        config.getBoolean(CommonClientConfigs.METADATA_CLUSTER_CHECK_ENABLE_CONFIG));
+  }
+}
