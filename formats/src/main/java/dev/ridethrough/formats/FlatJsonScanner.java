@@ -20,6 +20,7 @@ final class FlatJsonScanner {
   private static final byte[] FALSE = "false".getBytes(US_ASCII);
 
   private final BatchBuilder builder;
+  private final JsonIntegerScanner integers;
   private final ColumnNames names;
   private final boolean multiLine;
   private final NumberScanner number = new NumberScanner();
@@ -33,6 +34,7 @@ final class FlatJsonScanner {
     this.multiLine = multiLine;
     this.builder = builder;
     this.names = names;
+    integers = new JsonIntegerScanner(builder);
   }
 
   /** Returns the index after the object that {@link #scanObject} accepted. */
@@ -76,8 +78,8 @@ final class FlatJsonScanner {
    * returns the index of the next field. It is the inner loop; see journal/text-parsers.md.
    */
   private int scanNumberFields(byte[] bytes, int limit, int firstField) {
-    int field = firstField;
-    int start = position;
+    int field = integers.scanFields(prefixes, firstField, bytes, position, limit);
+    int start = integers.getEnd();
     for (; field < prefixes.length; field++) {
       JsonFieldPrefix prefix = prefixes[field];
       int column = prefix.getColumn();

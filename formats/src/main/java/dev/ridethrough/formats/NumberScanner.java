@@ -6,7 +6,7 @@ package dev.ridethrough.formats;
  */
 final class NumberScanner {
   private static final int MAX_DIGIT_COUNT = 19;
-  private static final long ZERO_DIGITS = 0x3030_3030_3030_3030L;
+  static final long ZERO_DIGITS = 0x3030_3030_3030_3030L;
 
   private long unscaledValue;
   private int scale;
@@ -100,7 +100,7 @@ final class NumberScanner {
   }
 
   /** Sets the high bit of the lowest byte above 9; higher bytes may be marked too. */
-  private static long markNonDigits(long digits) {
+  static long markNonDigits(long digits) {
     return (digits + 0x7676_7676_7676_7676L | digits) & 0x8080_8080_8080_8080L;
   }
 

@@ -51,6 +51,10 @@ final class ValueParser {
     return column;
   }
 
+  ValueRange getVerbatimRange() {
+    return verbatimRange;
+  }
+
   NumberConverter getNumbers() {
     return numbers;
   }

@@ -79,6 +79,32 @@ class ParserPropertyTest {
         .isEqualTo(parseLatin1("{" + latin1Record + "\n{\t" + mutated));
   }
 
+  @Property(seed = "4", tries = 10_000)
+  void fastPathAgreesWithJacksonOnIntegersOfEveryLength(@ForAll long seed) {
+    Random random = new Random(seed);
+    String template = "\"id\":%s,\"count\":%s,\"ts\":%d,\"flag\":%d,\"%s\":%s,\"x\":\"%30s\"}\n";
+    String first = template.formatted(1, 2, TIME_MILLIS, 1, "price", 3, "");
+    String second =
+        template.formatted(
+            drawNumber(random, 26),
+            drawNumber(random, 11),
+            TIME_MILLIS,
+            random.nextInt(8) / 3,
+            random.nextInt(8) == 0 ? "id" : "price",
+            drawNumber(random, 3),
+            "");
+    assertThat(parseLatin1("{" + first + "{" + second + "{" + second))
+        .isEqualTo(parseLatin1("{" + first + "{\t" + second + "{\t" + second));
+  }
+
+  /** Returns up to {@code maxDigitCount} digits, which may start with 0 or have a suffix. */
+  private static String drawNumber(Random random, int maxDigitCount) {
+    StringBuilder text = new StringBuilder(random.nextBoolean() ? "-" : "");
+    random.ints(random.nextInt(maxDigitCount + 1), 0, 10).forEach(text::append);
+    List<String> suffixes = List.of(".0", ".", "e1", " ");
+    return text + (random.nextInt(8) == 0 ? suffixes.get(random.nextInt(suffixes.size())) : "");
+  }
+
   private static List<List<Object>> parseLatin1(String body) {
     return listValidRows(
         BatchParser.parseBatch(InputFormat.NDJSON, body.getBytes(ISO_8859_1), SCHEMA));
