@@ -1,10 +1,14 @@
 package dev.ridethrough.cli.node;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -22,6 +26,7 @@ final class CompilerPriority {
   private static final Logger LOGGER = LoggerFactory.getLogger(CompilerPriority.class);
   private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
   private static final int PRIO_PROCESS = 0;
+  private static final int SCHED_IDLE = 5;
   private static final int MAX_NICE = 19;
 
   /** Each step of the nice value divides a thread's weight by this. */
@@ -32,23 +37,27 @@ final class CompilerPriority {
   /**
    * Gives the existing threads together the weight of one with {@code niceValue}, unless that is 0.
    */
-  @SuppressWarnings("restricted") // The launcher enables native access.
   static void lowerPriority(int niceValue) {
     if (niceValue == 0 || !Files.isDirectory(THREAD_DIRECTORY)) {
       return;
     }
     try {
-      Linker linker = Linker.nativeLinker();
-      MethodHandle setPriority =
-          linker.downcallHandle(
-              linker.defaultLookup().findOrThrow("setpriority"),
-              FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
       List<Integer> threadIds = listCompilerThreadIds();
-      int stepCount = (int) (Math.log(Math.max(1, threadIds.size())) / Math.log(NICE_STEP_WEIGHT));
+      int threadNice =
+          niceValue + (int) (Math.log(Math.max(1, threadIds.size())) / Math.log(NICE_STEP_WEIGHT));
+      MethodHandle setPriority = linkFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
+      MethodHandle setScheduler = linkFunction("sched_setscheduler", JAVA_INT, JAVA_INT, ADDRESS);
+      MemorySegment zeroPriority = Arena.ofAuto().allocate(JAVA_INT);
+      // A call fails only if the thread has exited or already has a lower priority.
       for (int threadId : threadIds) {
-        // The call fails only if the thread has exited or already has a lower priority.
-        setPriority.invokeExact(PRIO_PROCESS, threadId, Math.min(MAX_NICE, niceValue + stepCount));
+        if (threadNice < MAX_NICE) {
+          setPriority.invokeExact(PRIO_PROCESS, threadId, threadNice);
+        } else {
+          // Only under this policy does a waking event loop treat the thread's core as free.
+          setScheduler.invokeExact(threadId, SCHED_IDLE, zeroPriority);
+        }
       }
+
     } catch (Throwable e) {
       LOGGER.warn("Cannot set nice={} for the compiler threads: {}", niceValue, e.toString());
     }
@@ -64,6 +73,13 @@ final class CompilerPriority {
       }
     }
     return threadIds;
+  }
+
+  @SuppressWarnings("restricted") // The launcher enables native access.
+  private static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.ofVoid(parameters));
   }
 
   private static boolean isCompilerThread(Path thread) {

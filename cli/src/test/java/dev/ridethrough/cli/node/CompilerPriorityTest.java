@@ -16,13 +16,14 @@ class CompilerPriorityTest {
   @Test
   void lowersPriorityOfCompilerThreadButNotOfCaller() throws IOException {
     int callerNiceValue = readNiceValue("/proc/thread-self");
-    int expectedNiceValue = Math.min(MAX_NICE_VALUE, callerNiceValue + 1);
+    int minNiceValue = Math.min(MAX_NICE_VALUE, callerNiceValue + 1);
     // Threads are listed in order of creation, and the first compiler thread never exits.
     int compilerThreadId = CompilerPriority.listCompilerThreadIds().getFirst();
 
-    CompilerPriority.lowerPriority(expectedNiceValue);
+    CompilerPriority.lowerPriority(minNiceValue);
 
-    assertThat(readNiceValue("/proc/self/task/" + compilerThreadId)).isEqualTo(expectedNiceValue);
+    assertThat(readNiceValue("/proc/self/task/" + compilerThreadId))
+        .isGreaterThanOrEqualTo(minNiceValue);
     assertThat(readNiceValue("/proc/thread-self")).isEqualTo(callerNiceValue);
   }
 

@@ -104,14 +104,18 @@ public final class AggregationState {
     if (keyCount < MIN_COMPACTION_KEY_COUNT || keyCount / 2 < workingSetSize) {
       return false;
     }
-    BitVector liveKeys = new BitVector();
-    for (Segment segment : liveSegments) {
-      segment.checkOwner(this);
-      segment.getSlots().collectKeyIds(liveKeys);
+    // This runs within a close, so it aggregates and expands nothing unless it may succeed.
+    if (collectKeys(liveSegments).countBits() > keyCount / 2) {
+      return false;
     }
+    for (Segment segment : liveSegments) {
+      segment.getSlots();
+    }
+    BitVector liveKeys = collectKeys(liveSegments);
     if (liveKeys.countBits() > getKeyCount() / 2) {
       return false;
     }
+
     retainKeys(liveKeys.listIndexes(), liveSegments);
     return true;
   }
@@ -218,6 +222,15 @@ public final class AggregationState {
     spareSlots = null;
     slots.ifPresent(KeySlots::clearSlots);
     return slots;
+  }
+
+  private BitVector collectKeys(List<Segment> segments) {
+    BitVector keys = new BitVector();
+    for (Segment segment : segments) {
+      segment.checkOwner(this);
+      segment.collectAggregatedKeys(keys);
+    }
+    return keys;
   }
 
   private void retainKeys(int[] keyIds, List<Segment> liveSegments) {

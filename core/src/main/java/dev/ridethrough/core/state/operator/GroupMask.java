@@ -4,7 +4,8 @@ import java.util.Arrays;
 
 /**
  * The members of the groups that must keep all their values in a backup. Finding them takes a pass
- * over all keys, and successive backups need nearly the same groups, so it is cached.
+ * over all keys, and backups at the same phase of a window need nearly the same groups, so it is
+ * cached.
  */
 final class GroupMask {
   /** The mask may cover this share of all groups without need. */

@@ -5,6 +5,8 @@ import dev.ridethrough.core.codec.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Maps an aggregation's keys to dense IDs. Groups have their own table; a member key is a group ID
@@ -26,7 +28,7 @@ final class KeyDictionary {
 
   private int countedMemberCount;
 
-  private GroupMask groupMask = new GroupMask();
+  private final Map<Integer, GroupMask> groupMasksByPhase = new HashMap<>();
 
   KeyDictionary(AggregationSchema schema) {
     this.schema = schema;
@@ -42,8 +44,8 @@ final class KeyDictionary {
     return members.getKeys();
   }
 
-  GroupMask getGroupMask() {
-    return groupMask;
+  GroupMask getGroupMask(int phase) {
+    return groupMasksByPhase.computeIfAbsent(phase, _ -> new GroupMask());
   }
 
   int getGroupCount() {
@@ -102,7 +104,7 @@ final class KeyDictionary {
       orderedGroups.clear();
       orderedMemberCount = 0;
     }
-    groupMask = new GroupMask();
+    groupMasksByPhase.clear();
     getKeyTable().truncateKeys(keyCount);
   }
 
@@ -127,6 +129,7 @@ final class KeyDictionary {
   long getRetainedBytes() {
     return groups.getRetainedBytes()
         + members.getRetainedBytes()
+        + (long) groupMasksByPhase.size() * getKeyCount() / Byte.SIZE
         + (long) Integer.BYTES * (orderedGroups.elements().length + groupSizes.length);
   }
 

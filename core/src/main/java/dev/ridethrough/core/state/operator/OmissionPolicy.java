@@ -157,7 +157,7 @@ final class OmissionPolicy {
         omittingCount < MIN_OMITTING_SHARE * cutOffs.length
             ? new BitVector()
             : lightSlots.subtractBits(
-                snapshot.dictionary().getGroupMask().findMembers(table, keptGroups));
+                snapshot.dictionary().getGroupMask(key.phase()).findMembers(table, keptGroups));
     return new RankingForecast(ranking, cutOffs, omittableSlots, limit);
   }
 

@@ -163,6 +163,13 @@ public final class Segment {
     return summary;
   }
 
+  void collectAggregatedKeys(BitVector keyIds) {
+    slots.collectKeyIds(keyIds);
+    if (summary != null) {
+      keyIds.addAll(summary.keys());
+    }
+  }
+
   BackupTracker getTracker() {
     if (tracker == null) {
       tracker = new BackupTracker();
