@@ -69,6 +69,7 @@
           <environmentVariables>
             <!-- No integration test checks the delay of a first result. -->
             <RIDETHROUGH_SKIP_WARM_UP>true</RIDETHROUGH_SKIP_WARM_UP>
+            <RIDETHROUGH_JAVA_OPTIONS>-Dridethrough.aggregation-warm-up-millis=0</RIDETHROUGH_JAVA_OPTIONS>
           </environmentVariables>
         </configuration>
       </plugin>

@@ -23,8 +23,11 @@ public record LaunchSettings(
     Map<String, String> javaOptions) {
   static final String LOOPBACK_HOST = "127.0.0.1";
 
-  public static final LaunchSettings LOOPBACK =
-      new LaunchSettings(LOOPBACK_HOST, LOOPBACK_HOST, null, null, null, Map.of());
+  public static final LaunchSettings LOOPBACK = createLoopback(Map.of());
+
+  public static LaunchSettings createLoopback(Map<String, String> javaOptions) {
+    return new LaunchSettings(LOOPBACK_HOST, LOOPBACK_HOST, null, null, null, javaOptions);
+  }
 
   String formatUrl(int port) {
     return (credentialsDir == null ? "http://" : "https://") + new Endpoint(host, port);

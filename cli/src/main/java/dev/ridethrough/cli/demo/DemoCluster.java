@@ -1,5 +1,6 @@
 package dev.ridethrough.cli.demo;
 
+import java.util.Map;
 import dev.ridethrough.cli.cluster.ClusterDescriptor;
 import dev.ridethrough.cli.cluster.ClusterDirectory;
 import dev.ridethrough.cli.cluster.ClusterLauncher;
@@ -88,8 +89,9 @@ final class DemoCluster {
   }
 
   private static ClusterDescriptor createLayout(int basePort) {
-    return new ClusterLayout(
-            ClusterLayout.createLocalCluster(3, 3, basePort, LaunchSettings.LOOPBACK))
+    LaunchSettings settings =
+        LaunchSettings.createLoopback(Map.of("worker", "-Dridethrough.aggregation-warm-up-millis=0"));
+    return new ClusterLayout(ClusterLayout.createLocalCluster(3, 3, basePort, settings))
         .growRole(NodeRole.GATEWAY, 2)
         .growRole(NodeRole.WORKER, 3)
         .buildDescriptor();

@@ -3,6 +3,7 @@ package dev.ridethrough.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.worker.AggregationWarmUp;
 import dev.ridethrough.core.worker.WarmUp;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
@@ -17,6 +18,7 @@ class NodeWarmUpTest {
   @Test
   void workerProducesResultsFromTheStoredPlan() {
     assertThat(new WarmUp(WorkerWarmUp.readPlan()).runQueries()).isGreaterThan(1_000);
+    assertThat(new AggregationWarmUp(WorkerWarmUp.readPlan()).runPanes()).isGreaterThan(100_000);
   }
 
   @Test
