@@ -80,17 +80,27 @@ final class ComparisonOptions {
     return new JobShape(PANE_MILLIS, liveLongWindow.toMillis(), ErrorBudget.DEFAULT);
   }
 
-  /** Starts one broker, one gateway and the workers, each worker in its own rack. */
+  /**
+   * Starts one broker, one gateway and the workers, each worker in its own rack. As Flink's JVMs
+   * do, the launcher sees only the engine's CPUs, from which it chooses the JVM options.
+   */
   LocalCluster startCluster(int workerCount, List<String> arguments) {
+    getEngineCpus().confineProcess(ProcessHandle.current().pid());
     return startCluster(workerCount, arguments, KafkaUse.NONE);
   }
 
-  LocalCluster startCluster(int workerCount, List<String> arguments, KafkaUse kafkaUse) {
+  /** Starts a cluster whose broker is Kafka, for Flink. */
+  LocalCluster startKafkaCluster() {
     releaseHarness();
+    return startCluster(1, List.of(), KafkaUse.LOG);
+  }
+
+  private LocalCluster startCluster(int workerCount, List<String> arguments, KafkaUse kafkaUse) {
     LocalCluster cluster =
         LocalCluster.startCluster(
             new ClusterOptions(
                 workerCount, workerCount, 1, 1, basePort, parentDirectory, arguments, kafkaUse));
+    releaseHarness();
     getSupportCpus().confineNodes(cluster.listNodes(Role.BROKER));
     getEngineCpus().confineNodes(cluster.listNodes(Role.GATEWAY));
     getEngineCpus().confineNodes(cluster.listNodes(Role.WORKER));

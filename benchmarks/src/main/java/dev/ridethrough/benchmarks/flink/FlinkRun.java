@@ -8,13 +8,11 @@ import dev.ridethrough.benchmarks.flink.FlinkOutput.Answer;
 import dev.ridethrough.benchmarks.support.KafkaTopic;
 import dev.ridethrough.benchmarks.support.Tasks;
 import dev.ridethrough.verification.Waits;
-import dev.ridethrough.verification.cluster.KafkaUse;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.cluster.Role;
 import dev.ridethrough.verification.job.JobShape;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -41,7 +39,7 @@ final class FlinkRun implements EngineRun {
     this.options = options;
     this.readings = readings;
     this.expected = expected;
-    broker = options.startCluster(1, List.of(), KafkaUse.LOG);
+    broker = options.startKafkaCluster();
     broker.killNodes(
         broker.listNodes().stream().filter(node -> node.role() != Role.BROKER).toList());
     input =

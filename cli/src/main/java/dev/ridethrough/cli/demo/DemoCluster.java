@@ -1,6 +1,5 @@
 package dev.ridethrough.cli.demo;
 
-import java.util.Map;
 import dev.ridethrough.cli.cluster.ClusterDescriptor;
 import dev.ridethrough.cli.cluster.ClusterDirectory;
 import dev.ridethrough.cli.cluster.ClusterLauncher;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +90,8 @@ final class DemoCluster {
 
   private static ClusterDescriptor createLayout(int basePort) {
     LaunchSettings settings =
-        LaunchSettings.createLoopback(Map.of("worker", "-Dridethrough.aggregation-warm-up-millis=0"));
+        LaunchSettings.createLoopback(
+            Map.of("worker", "-Dridethrough.aggregation-warm-up-millis=0"));
     return new ClusterLayout(ClusterLayout.createLocalCluster(3, 3, basePort, settings))
         .growRole(NodeRole.GATEWAY, 2)
         .growRole(NodeRole.WORKER, 3)
