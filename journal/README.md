@@ -94,6 +94,8 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [SQL front end: Calcite's parser, with our own binder](sql-front-end.md)
 - [Sharing aggregations between queries](shared-aggregations.md)
 - [Hopping windows share slices](hopping-windows.md)
+- [Window offsets and time zones](window-boundaries.md)
+- [Variance and standard deviation](variance.md)
 
 ## Verification
 
