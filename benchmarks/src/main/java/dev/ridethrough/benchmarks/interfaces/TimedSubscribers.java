@@ -5,6 +5,7 @@ import dev.ridethrough.verification.http.ApiClient;
 import dev.ridethrough.verification.http.Json;
 import dev.ridethrough.verification.job.Query;
 import dev.ridethrough.verification.job.QueryKind;
+import dev.ridethrough.verification.run.Progress;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -15,9 +16,11 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -76,6 +79,7 @@ final class TimedSubscribers {
   long checkEvents(Map<String, Long> figures) {
     LongStream.Builder delaysMillis = LongStream.builder();
     Map<Query, List<JsonNode>> wholeResults = new HashMap<>();
+    Map<Long, LongSummaryStatistics> delaysByEnd = new TreeMap<>();
     long mismatchCount = 0;
     for (Map.Entry<Event, Queue<Long>> entry : arrivalsMillis.entrySet()) {
       Selection selection = entry.getKey().selection();
@@ -88,13 +92,30 @@ final class TimedSubscribers {
         mismatchCount++;
       }
       long endMillis = Instant.parse(result.required("window_end").asString()).toEpochMilli();
-      entry.getValue().forEach(arrivalMillis -> delaysMillis.add(arrivalMillis - endMillis));
+      for (long arrivalMillis : entry.getValue()) {
+        delaysMillis.add(arrivalMillis - endMillis);
+        delaysByEnd
+            .computeIfAbsent(endMillis, _ -> new LongSummaryStatistics())
+            .accept(arrivalMillis - endMillis);
+      }
     }
     Distribution delays = Distribution.ofValues(delaysMillis.build());
     figures.put("event_count", (long) delays.count());
     figures.put("delay_p50_ms", Objects.requireNonNull(delays.median()));
     figures.put("delay_p99_ms", Objects.requireNonNull(delays.p99()));
     figures.put("delay_max_ms", Objects.requireNonNull(delays.max()));
+    // The first arrival shows the pipeline's delay, and the rest is the gateway's fan-out.
+    delaysByEnd.forEach(
+        (endMillis, window) ->
+            Progress.printLine(
+                "endMillis=%d: delays of %d to %d ms"
+                    .formatted(endMillis, window.getMin(), window.getMax())));
+    figures.put(
+        "fan_out_max_ms",
+        delaysByEnd.values().stream()
+            .mapToLong(window -> window.getMax() - window.getMin())
+            .max()
+            .orElseThrow());
     return mismatchCount + job.countViolations();
   }
 

@@ -62,14 +62,13 @@ public final class GatewayServer {
 
   private void startServer() {
     NodeRouting routing = new NodeRouting(config, this::checkReadiness, this::listGatewayUrls);
-    long capacityBytes = runtime.getEnvironment().memory().getCapacityBytes();
-    int maxConnectionCount = (int) (capacityBytes * CONNECTION_POOL_SHARE / getConnectionBytes());
+
     WebServer server =
         HttpServers.startServer(
             config,
             builder ->
                 routing.configureServer(
-                    builder.maxTcpConnections(maxConnectionCount), this::addRoutes));
+                    builder.maxTcpConnections(getMaxConnectionCount()), this::addRoutes));
     runtime.startAgent(gateway);
     new ResultSinks(endpointSettings, runtime, gateway).startSinks();
     NodeDrain.installShutdownHook(runtime, gateway.getMember(), server::stop);
@@ -79,7 +78,13 @@ public final class GatewayServer {
     IngestRoutes ingestRoutes =
         new IngestRoutes(runtime, endpointSettings, gateway.getIngestService());
     ResultRoutes resultRoutes =
-        new ResultRoutes(caller, gateway, runtime.getEnvironment().memory(), getConnectionBytes());
+        new ResultRoutes(
+            caller,
+            gateway,
+            runtime.getEnvironment().memory(),
+            getConnectionBytes(),
+            (int)
+                (getMaxConnectionCount() * ResultRoutes.STREAM_POOL_SHARE / CONNECTION_POOL_SHARE));
     PrometheusRegistry.defaultRegistry.register(
         new GatewayMetrics(
             caller, gateway, ingestRoutes.getCounters(), resultRoutes::getSubscriberCount));
@@ -92,6 +97,14 @@ public final class GatewayServer {
         .register("/v1/brokers", brokerRoutes)
         .get("/v1/cluster", this::sendCluster)
         .register(new StaticRoutes());
+  }
+
+  private int getMaxConnectionCount() {
+    long capacityBytes = runtime.getEnvironment().memory().getCapacityBytes();
+    return (int)
+        Math.min(
+            HttpServers.getConnectionLimit(),
+            capacityBytes * CONNECTION_POOL_SHARE / getConnectionBytes());
   }
 
   private long getConnectionBytes() {

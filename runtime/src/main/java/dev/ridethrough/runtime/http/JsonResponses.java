@@ -34,7 +34,7 @@ public final class JsonResponses {
   public static void streamJson(ServerResponse response, Status status, Object body)
       throws IOException {
     response.status(status).header(HeaderNames.CONTENT_TYPE, "application/json");
-    try (OutputStream output = new TimedOutputStream(response.outputStream())) {
+    try (OutputStream output = new TimedOutputStream(response)) {
       MAPPER.writeValue(output, body);
     }
   }

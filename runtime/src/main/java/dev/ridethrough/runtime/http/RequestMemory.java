@@ -4,13 +4,9 @@ import dev.ridethrough.core.node.MemoryPool;
 import io.helidon.http.HeaderValues;
 import io.helidon.http.Status;
 import io.helidon.webserver.http.Handler;
-import java.io.InterruptedIOException;
-import java.time.Duration;
 
 /** An owner in the memory pool whose requests each reserve {@code requestBytes}, or get 429. */
 public record RequestMemory(String owner, double poolShare, long requestBytes) {
-  private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
-
   /** Returns a handler that holds a reservation while {@code handler} runs. */
   public Handler wrapHandler(MemoryPool pool, Handler handler) {
     return (request, response) -> {
@@ -28,17 +24,13 @@ public record RequestMemory(String owner, double poolShare, long requestBytes) {
     };
   }
 
-  /** Blocks until it has reserved memory. Blocked holders are disconnected meanwhile. */
-  MemoryPool.Reservation awaitReservation(MemoryPool pool) throws InterruptedIOException {
+  /**
+   * Accounts for memory that a request cannot wait for. Blocked holders are disconnected instead.
+   */
+  MemoryPool.Reservation forceReservation(MemoryPool pool) {
     MemoryPool.Reservation memory = pool.createReservation(owner, poolShare);
-    try {
-      while (!memory.tryResize(requestBytes)) {
-        Thread.sleep(RETRY_INTERVAL);
-      }
-      return memory;
-    } catch (InterruptedException _) {
-      throw new InterruptedIOException("interrupted while waiting for memory of " + owner);
-    }
+    memory.forceResize(requestBytes);
+    return memory;
   }
 
   /** Returns whether the owner holds over three quarters of its limit. */

@@ -14,13 +14,13 @@ import dev.ridethrough.core.gateway.serving.Subscription;
 import dev.ridethrough.core.node.MemoryPool;
 import io.helidon.http.HeaderName;
 import io.helidon.http.HeaderNames;
+import io.helidon.http.HeaderValues;
 import io.helidon.http.Status;
 import io.helidon.webserver.CloseConnectionException;
 import io.helidon.webserver.http.HttpRules;
 import io.helidon.webserver.http.HttpService;
 import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -40,10 +40,14 @@ final class ResultRoutes implements HttpService {
   private static final int MAX_PAGE_RESULTS = 1_000;
   private static final Duration READ_TIMEOUT = RecordLoader.READ_TIMEOUT;
 
+  static final double STREAM_POOL_SHARE = 0.5;
+
   /**
-   * What a stream needs while it writes: one chunk, the server's copies, and a batch's versions.
+   * What a stream needs while it writes: one chunk, the server's copy, and a batch's versions. It
+   * is less than the stream's own reservation, so all streams can write at once.
    */
-  private static final long WRITE_BYTES = 64 << 10;
+  private static final RequestMemory STREAM_WRITES =
+      new RequestMemory("stream writes", 0.25, 24 << 10);
 
   /** The same with a page's versions, and the connection. */
   private static final RequestMemory READS = new RequestMemory("result reads", 0.25, 160 << 10);
@@ -59,15 +63,22 @@ final class ResultRoutes implements HttpService {
   private final ResultService results;
   private final MemoryPool pool;
   private final RequestMemory streams;
+  private final int maxStreamCount;
   private final ResultStreamer streamer;
 
   /** {@code connectionBytes} is the memory of a stream that waits for its next version. */
-  ResultRoutes(AgentCaller caller, GatewayNode gateway, MemoryPool pool, long connectionBytes) {
+  ResultRoutes(
+      AgentCaller caller,
+      GatewayNode gateway,
+      MemoryPool pool,
+      long connectionBytes,
+      int maxStreamCount) {
+    this.maxStreamCount = maxStreamCount;
     this.caller = caller;
     this.gateway = gateway;
     this.results = gateway.getResultService();
     this.pool = pool;
-    this.streams = new RequestMemory("result streams", 0.5, connectionBytes);
+    this.streams = new RequestMemory("result streams", STREAM_POOL_SHARE, connectionBytes);
     this.streamer = new ResultStreamer(pool, result -> new RecordLoader(caller, results, result));
   }
 
@@ -139,6 +150,13 @@ final class ResultRoutes implements HttpService {
   }
 
   private void sendStream(ServerRequest request, ServerResponse response) {
+    if (getSubscriberCount() > maxStreamCount) {
+      response.header(HeaderValues.CONNECTION_CLOSE);
+      throw new ProblemException(
+          Status.TOO_MANY_REQUESTS_429,
+          "the gateway has its limit of %d result streams; use another gateway, or raise its limit of open files"
+              .formatted(maxStreamCount));
+    }
     QueryHandle query = findQuery(request);
     QueryParameters parameters = QueryParameters.fromQuery(request.query());
     KeyFilter filter = new KeyFilter(query.getQuery(), parameters);
@@ -163,7 +181,7 @@ final class ResultRoutes implements HttpService {
     boolean isHead = HeadFilter.isHeadRequest(request);
     sendBody(
         response,
-        getWriteMemory(query),
+        STREAM_WRITES,
         "text/event-stream",
         isHead
             ? _ -> {}
@@ -212,7 +230,7 @@ final class ResultRoutes implements HttpService {
       writeText(output, KEEP_ALIVE);
       return batch.next();
     }
-    try (MemoryPool.Reservation _ = getWriteMemory(subscription.query()).awaitReservation(pool)) {
+    try (MemoryPool.Reservation _ = STREAM_WRITES.forceReservation(pool)) {
       for (ServedResult result : batch.results()) {
         String eventId = subscription.position().advanceTo(result.version()).formatEventId();
         writeText(output, "id: " + eventId + "\ndata: ");
@@ -233,11 +251,6 @@ final class ResultRoutes implements HttpService {
     }
   }
 
-  /** One owner for each job, so that its streams do not queue behind another job's. */
-  private static RequestMemory getWriteMemory(QueryHandle query) {
-    return new RequestMemory("stream writes of job=" + query.plan().name(), 0.25, WRITE_BYTES);
-  }
-
   private QueryHandle findQuery(ServerRequest request) {
     String jobName = request.path().pathParameters().get("job");
     String queryName = request.path().pathParameters().get("query");
@@ -247,9 +260,7 @@ final class ResultRoutes implements HttpService {
   private void sendBody(
       ServerResponse response, RequestMemory memory, String contentType, BodyWriter writer) {
     response.header(HeaderNames.CONTENT_TYPE, contentType);
-    OutputStream output =
-        new BufferedOutputStream(
-            new TimedOutputStream(response.outputStream(), () -> memory.isNearLimit(pool)));
+    OutputStream output = new TimedOutputStream(response, () -> memory.isNearLimit(pool));
     try {
       writer.writeBody(output);
       output.close();
