@@ -85,6 +85,7 @@ export function renderQueryTabs(job, selectedName, nowMillis, selectQuery) {
     status: getQueryStatus(job, query, nowMillis),
     window: formatDuration(query.window_size_millis) +
       (query.window_slide_millis === query.window_size_millis ? "" : ` by ${formatDuration(query.window_slide_millis)}`) +
+      (query.window_offset_millis ? ` from ${formatDuration(query.window_offset_millis)}` : "") +
       (query.time_zone ? ` in ${query.time_zone}` : ""),
   }));
   renderChildren("queries", tabs, () =>
@@ -96,7 +97,7 @@ export function renderQueryTabs(job, selectedName, nowMillis, selectQuery) {
         createElement(
           "div",
           {},
-          createElement("span", { class: "muted" }, tab.window),
+          createElement("span", { class: "muted truncate", title: tab.window }, tab.window),
           tab.status === "neutral" ? createLabel("neutral", "no result yet") : createLabel(tab.status),
         ),
       )));

@@ -4,6 +4,7 @@ import { getGroupId } from "./result-feed.js";
 
 const ROW_HEIGHT_PIXELS = 26;
 const OVERSCAN_ROW_COUNT = 6;
+const MIN_TEXT_CHARACTERS = 10;
 const MAX_COLUMN_CHARACTERS = 48;
 
 const holdsNumbers = (column) => /^(INT|BIGINT|DECIMAL)/.test(column.type);
@@ -110,7 +111,8 @@ function measureColumns(query, columns, rows) {
 /** Text may be truncated, but a number never is. */
 function createCells(query, columns, widths, getText) {
   return columns.map((column) => {
-    const style = { flex: `1 ${holdsNumbers(column) ? 0 : 1} ${widths.get(column.name) + 1}ch` };
+    const width = widths.get(column.name) + 1;
+    const style = { flex: `1 ${holdsNumbers(column) ? 0 : 1} ${width}ch`, "min-width": `${Math.min(width, MIN_TEXT_CHARACTERS)}ch` };
     const attributes = { class: `truncate ${isMeasure(query, column) ? "number" : ""}`, style, title: getText(column) };
     return createElement("span", attributes, getText(column));
   });

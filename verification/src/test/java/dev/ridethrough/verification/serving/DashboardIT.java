@@ -63,6 +63,9 @@ class DashboardIT {
       assertThat(browser.getText("#group-rows .table-row"))
           .contains(shop, "9007199254740993", "9,223,372,036,854,775,807", "exact");
       assertThat(browser.countElements("#injected")).isZero();
+      // The long numbers must not squeeze out the text key.
+      browser.setWidth(1180);
+      assertThat(browser.findElement("#group-header span").getSize().getWidth()).isGreaterThan(30);
       assertThat(browser.countElements("#group-rows .table-row")).isLessThan(50);
       browser.runScript("document.getElementById('group-viewport').scrollTop = 1e6");
       browser.waitForText("#group-rows", "5998");
