@@ -5,6 +5,7 @@ import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.MassRecovery;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.StepDeadline;
@@ -86,6 +87,7 @@ final class JobRunner {
   private JobPlan plan;
   private List<OperatorPlan> operators;
   private List<OperatorPlan> runningOperators = List.of();
+  private final ReplayDeferral replayDeferral = new ReplayDeferral();
   private ReplayPause replayPause;
   private FinishedWindows finished;
   private long nextMaintenanceMillis = Long.MIN_VALUE;
@@ -194,6 +196,12 @@ final class JobRunner {
     }
     nextMaintenanceMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
     host.restartStalledPartitions(job, job.isLive() && findLivePauseTimeMillis() == Long.MAX_VALUE);
+    replayDeferral.updateState(
+        job.isLive() && getPartitionCount() > 0 && MassRecovery.isInProgress(job),
+        job.getPlan().paneMillis(),
+        job.getClosedTimeMillis(),
+        finished.endsByOperator(),
+        nowMillis);
     reportReadyPartitions();
     lossReporter.reportChanges(job, host.listPartitions());
     inputStalled = host.isAnyAwaitingSeal(job, live.takeIdleAssemblers());
@@ -443,7 +451,7 @@ final class JobRunner {
                 job.getClosedTimeMillis(),
                 live.isCatchingUp(),
                 host::findMissingPanes);
-    if (replayPaused) {
+    if (replayPaused || replayDeferral.isActive(environment.clock().getMonotonicMillis())) {
       return 0;
     }
     long pauseTimeMillis = findBacklogPauseTimeMillis();
