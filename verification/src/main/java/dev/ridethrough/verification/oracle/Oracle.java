@@ -7,15 +7,19 @@ import dev.ridethrough.generator.Workload;
 import dev.ridethrough.verification.job.JobShape;
 import dev.ridethrough.verification.job.Query;
 import dev.ridethrough.verification.job.QueryKind;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 
-/** Computes the true result of each window by regenerating the batches. Single-threaded. */
+/** Computes the true result of each window by regenerating the batches. Not thread-safe. */
 public final class Oracle {
   /** Finds the answer to a batch that had rejected rows. All other batches count whole. */
   public interface RejectionLookup {
@@ -35,7 +39,7 @@ public final class Oracle {
   private final JobShape shape;
   private final RejectionLookup rejections;
   private final Listener listener;
-  private final ReadingBatch batch = new ReadingBatch();
+  private final List<ReadingBatch> buffers = Stream.generate(ReadingBatch::new).limit(4).toList();
   private final WindowTable shortTable;
   private final WindowTable longTable;
   private long nextEndMillis;
@@ -67,11 +71,7 @@ public final class Oracle {
   public void computeNextWindow(long loadEndMillis) {
     long batchCount = countRequiredBatches(loadEndMillis);
     long startMillis = nextEndMillis - shape.shortWindowMillis();
-    for (long sequence = findFirstSequence(startMillis); sequence < batchCount; sequence++) {
-      for (int producerIndex = 0; producerIndex < workload.producerCount(); producerIndex++) {
-        addAcknowledgedRows(producerIndex, sequence, startMillis);
-      }
-    }
+    addAcknowledgedBatches(startMillis, batchCount);
     reportWindow(shortTable, shape.shortWindowMillis(), batchCount);
     longTable.addTable(shortTable);
     shortTable.clearTable();
@@ -86,8 +86,35 @@ public final class Oracle {
     return Math.max(0, workload.countBatchesBefore(startMillis) - 1);
   }
 
-  private void addAcknowledgedRows(int producerIndex, long sequence, long startMillis) {
-    source.fillBatch(producerIndex, sequence, batch);
+  /** Other threads regenerate the next batches, as one thread could not keep up with 24M rows/s. */
+  private void addAcknowledgedBatches(long startMillis, long batchCount) {
+    Queue<Runnable> additions = new ArrayDeque<>();
+    int bufferIndex = 0;
+    for (long sequence = findFirstSequence(startMillis); sequence < batchCount; sequence++) {
+      for (int producerIndex = 0; producerIndex < workload.producerCount(); producerIndex++) {
+        if (additions.size() == buffers.size()) {
+          additions.remove().run();
+        }
+        ReadingBatch buffer = buffers.get(bufferIndex++ % buffers.size());
+        additions.add(startBatch(producerIndex, sequence, buffer, startMillis));
+      }
+    }
+    additions.forEach(Runnable::run);
+  }
+
+  /** Starts to fill {@code batch}, and returns the action that awaits and adds it. */
+  private Runnable startBatch(
+      int producerIndex, long sequence, ReadingBatch batch, long startMillis) {
+    CompletableFuture<Void> filling =
+        CompletableFuture.runAsync(() -> source.fillBatch(producerIndex, sequence, batch));
+    return () -> {
+      filling.join();
+      addAcknowledgedRows(producerIndex, sequence, batch, startMillis);
+    };
+  }
+
+  private void addAcknowledgedRows(
+      int producerIndex, long sequence, ReadingBatch batch, long startMillis) {
     BitSet rejectedRows =
         rejections
             .findRejection(producerIndex, sequence)
@@ -97,7 +124,7 @@ public final class Oracle {
       if (row % PREFETCH_ROW_COUNT == 0) {
         shortTable.prefetchRows(batch, row, Math.min(batch.rowCount, row + PREFETCH_ROW_COUNT));
       }
-      if (isInWindow(row, startMillis) && !rejectedRows.get(row)) {
+      if (isInWindow(batch, row, startMillis) && !rejectedRows.get(row)) {
         shortTable.addRow(batch, row, batch.energiesWh[row]);
       }
     }
@@ -143,15 +170,16 @@ public final class Oracle {
 
   private void visitRejectedRows(
       List<BatchOutcome> outcomes, long startMillis, ObjIntConsumer<ReadingBatch> visitor) {
+    ReadingBatch batch = buffers.getFirst();
     for (BatchOutcome outcome : outcomes) {
       source.fillBatch(outcome.producerIndex(), outcome.sequence(), batch);
       outcome.rejectedRows().stream()
-          .filter(row -> row < batch.rowCount && isInWindow(row, startMillis))
+          .filter(row -> row < batch.rowCount && isInWindow(batch, row, startMillis))
           .forEach(row -> visitor.accept(batch, row));
     }
   }
 
-  private boolean isInWindow(int row, long startMillis) {
+  private boolean isInWindow(ReadingBatch batch, int row, long startMillis) {
     return batch.timesMillis[row] >= startMillis && batch.timesMillis[row] < nextEndMillis;
   }
 }
