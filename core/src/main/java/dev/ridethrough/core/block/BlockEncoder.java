@@ -133,6 +133,10 @@ public final class BlockEncoder {
       rejectOversizedRows(times);
       admitsAllRows = batch.computeEventTimeRange().maximum() <= admittedUntilMillis;
       order = RowOrder.sortRows(plan, batch, late);
+      if (fitsInCache()) {
+        // The request has waited for its admission, and has probably moved to another core.
+        columns.forEach(ColumnVector::prefetchValues);
+      }
       writer = new BlockWriter(columns, order.partitions(), epoch.planVersion());
     }
 
@@ -206,9 +210,13 @@ public final class BlockEncoder {
       }
       if (pendingRowCount >= MAX_PENDING_ROW_COUNT
           || parts.size() >= MAX_PENDING_PART_COUNT
-          || batch.getRowCount() * maxRowBytes <= CACHED_BATCH_BYTES) {
+          || fitsInCache()) {
         writeParts();
       }
+    }
+
+    private boolean fitsInCache() {
+      return batch.getRowCount() * maxRowBytes <= CACHED_BATCH_BYTES;
     }
 
     private void writeParts() {

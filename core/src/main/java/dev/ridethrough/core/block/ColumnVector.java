@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The values of one column, appended row by row. Not thread-safe. */
 public final class ColumnVector {
+  static final int CACHE_LINE_BYTES = 64;
   private static final int MAX_PRESIZED_TEXT_BYTES = 1 << 18;
 
   private final ColumnType type;
@@ -28,6 +29,11 @@ public final class ColumnVector {
   private ValueRange range = ValueRange.EMPTY;
 
   private int rangeRowCount;
+
+  /** Keeps the compiler from removing the loads of {@link #prefetchValues}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchChecksum;
+
   private byte[] textBytes = new byte[0];
   private int rowCount;
 
@@ -203,6 +209,15 @@ public final class ColumnVector {
     return view == null
         ? ValueRange.fromValues(values, firstRow, rowCount)
         : view.computeRange(firstRow, rowCount);
+  }
+
+  /** Reads the values in order, which fills the cache much faster than a gather would. */
+  void prefetchValues() {
+    long sum = view == null ? 0 : view.loadCacheLines(rowCount);
+    for (int row = 0; view == null && row < rowCount; row += CACHE_LINE_BYTES / Long.BYTES) {
+      sum += values[row];
+    }
+    prefetchChecksum = sum;
   }
 
   /** Stores {@link #getLong} of {@code rows[0..count)} in {@code target}. */

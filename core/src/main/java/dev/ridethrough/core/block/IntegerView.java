@@ -36,6 +36,15 @@ record IntegerView(byte[] bytes, int offset, int valueBytes) {
     }
   }
 
+  /** Returns a sum of one byte in each cache line of the first {@code count} values. */
+  long loadCacheLines(int count) {
+    long sum = 0;
+    for (int index = 0; index < count * valueBytes; index += ColumnVector.CACHE_LINE_BYTES) {
+      sum += bytes[offset + index];
+    }
+    return sum;
+  }
+
   ValueRange computeRange(int fromIndex, int toIndex) {
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;

@@ -155,6 +155,12 @@ final class FailureDetector implements Agent, Transport.Handler {
     }
   }
 
+  /** Heartbeats are most of an idle worker's messages, and only timers read what they change. */
+  @Override
+  public boolean requiresStep() {
+    return false;
+  }
+
   @Override
   public void handleDisconnect(String address) {
     peerMonitor.handleDisconnect(address);

@@ -43,6 +43,11 @@ public interface Transport {
 
     /** Reports that a connection with {@code address} was closed by the peer or refused. */
     default void handleDisconnect(String address) {}
+
+    /** Returns false if the agent's next step may wait for its idle interval after a message. */
+    default boolean requiresStep() {
+      return true;
+    }
   }
 
   void setHandler(Channel channel, Handler handler);

@@ -13,6 +13,7 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.status.PartitionStatus;
+import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.WorkScheduler.Priority;
 import dev.ridethrough.core.worker.backup.BackupMessage;
 import dev.ridethrough.core.worker.backup.BackupScheduler;
@@ -54,6 +55,11 @@ final class JobRunner {
   /** Memory is measured again after this much work, or later if it cannot have run out. */
   private static final long MEMORY_INTERVAL_NANOS = 2_000_000;
 
+  /** With this much free memory, the periodic measurement is rarer. */
+  private static final long AMPLE_FREE_BYTES = 1L << 30;
+
+  private static final long AMPLE_MEMORY_INTERVAL_MILLIS = 1_000;
+
   private static final long MAX_GROWTH_BYTES_PER_NANO = 16;
 
   /** Beyond this many bytes of unfinished partials, only the oldest window's input is read. */
@@ -91,8 +97,10 @@ final class JobRunner {
   private ReplayPause replayPause;
   private FinishedWindows finished;
   private long nextMaintenanceMillis = Long.MIN_VALUE;
+  private long nextMeasurementMillis = Long.MIN_VALUE;
   private long nextHedgeMillis = Long.MIN_VALUE;
   private long firstUnfinishedEndMillis;
+  private long completeUntilMillis = Long.MIN_VALUE;
   private long hedgeFreeAtMillis;
   private long onTimeAtMillis;
   private long overdueMillis;
@@ -208,7 +216,10 @@ final class JobRunner {
     replayIdleAtMillis = replay.isRecovering() ? replayIdleAtMillis : nowMillis;
     replayOverdue = nowMillis - replayIdleAtMillis > OVERDUE_REPLAY_MILLIS;
     revisions.limitCaches();
-    measureMemory();
+    if (nowMillis >= nextMeasurementMillis || !memory.hasRoom(AMPLE_FREE_BYTES)) {
+      nextMeasurementMillis = nowMillis + AMPLE_MEMORY_INTERVAL_MILLIS;
+      measureMemory();
+    }
   }
 
   void close() {
@@ -438,10 +449,25 @@ final class JobRunner {
     return mergeService.getRetainedBytes() > limitBytes ? firstUnfinishedEndMillis : Long.MAX_VALUE;
   }
 
+  /** Every step near a close asks, so the answer that none is missing is reused for a moment. */
+  private TimeRanges findMissingPanes() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (nowMillis < completeUntilMillis
+        && !replay.isActive()
+        && !host.hasHedges()
+        && !live.isCatchingUp()) {
+      return TimeRanges.EMPTY;
+    }
+    TimeRanges panes = host.findMissingPanes();
+    completeUntilMillis = panes.hasAny() ? Long.MIN_VALUE : nowMillis + MAINTENANCE_INTERVAL_MILLIS;
+    return panes;
+  }
+
   private int runReplayStep() {
     if (live.isSealing()) {
       // A restored pane that omits light keys becomes missing for longer windows at its seal.
       replay.requestPlanning();
+      completeUntilMillis = Long.MIN_VALUE;
       return 0;
     }
     replayPaused =
@@ -450,7 +476,7 @@ final class JobRunner {
                 environment.clock(),
                 job.getClosedTimeMillis(),
                 live.isCatchingUp(),
-                host::findMissingPanes);
+                this::findMissingPanes);
     if (replayPaused || replayDeferral.isActive(environment.clock().getMonotonicMillis())) {
       return 0;
     }

@@ -2,6 +2,7 @@ package dev.ridethrough.runtime.node;
 
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.runtime.transport.IoLoop;
+import dev.ridethrough.runtime.transport.PassiveTask;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -80,14 +81,16 @@ public final class EventLoop implements Executor {
     ioLoop.flushMessages();
   }
 
-  /** Returns whether there was a task. */
+  /** Returns whether a task requires a step. */
   private boolean runTasks() {
+    boolean requiresStep = false;
     for (int taskCount = 0; taskCount < MAX_TASKS_PER_CYCLE; taskCount++) {
       Runnable task = tasks.poll();
       if (task == null) {
-        return taskCount > 0;
+        return requiresStep;
       }
       task.run();
+      requiresStep |= !(task instanceof PassiveTask);
     }
     return true;
   }

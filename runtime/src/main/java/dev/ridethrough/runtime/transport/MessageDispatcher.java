@@ -49,13 +49,12 @@ final class MessageDispatcher {
       Channel channel, String senderAddress, byte[] message, Runnable dequeueListener) {
     Receiver receiver = getReceiver(channel);
     receiver.receivedBytes().inc(message.length);
-    receiver
-        .executor()
-        .execute(
-            () -> {
-              dequeueListener.run();
-              receiver.handler().handleMessage(senderAddress, message);
-            });
+    Runnable task =
+        () -> {
+          dequeueListener.run();
+          receiver.handler().handleMessage(senderAddress, message);
+        };
+    receiver.executor().execute(receiver.handler().requiresStep() ? task : new PassiveTask(task));
   }
 
   void dispatchDisconnect(Channel channel, String address) {

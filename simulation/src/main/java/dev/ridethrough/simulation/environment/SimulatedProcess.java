@@ -188,8 +188,7 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
     if (handler == null) {
       return;
     }
-    // Most messages are heartbeats, and a step after each would triple the cost of a simulation.
-    if (channel == Channel.HEARTBEAT && isRunning() && clock.getRemainingWorkMicros() == 0) {
+    if (!handler.requiresStep() && isRunning() && clock.getRemainingWorkMicros() == 0) {
       handler.handleMessage(senderAddress, message);
     } else {
       submitTask(

@@ -35,6 +35,9 @@ final class JobIngest implements LedgerReader.Listener {
   /** Appends linger for this long after two requests have overlapped. */
   private static final long BATCHING_MILLIS = 50;
 
+  /** An own entry that has not been read back by then may be behind a failed broker. */
+  private static final long OVERDUE_MILLIS = 15;
+
   private static final long SLOW_CHECK_INTERVAL_MILLIS = 100;
 
   /** How often a batch is stored, if trims keep passing its blocks before their commit. */
@@ -129,7 +132,16 @@ final class JobIngest implements LedgerReader.Listener {
       writer.sendEntry(admissions.isAdmitting(), admissions.computeDrainedMillis());
       workCount++;
     }
+    reader.setDelayTolerant(!isEntryAwaited(nowMillis));
     return workCount;
+  }
+
+  /** Between commits the ledger is idle, and a reader that hedged would triple its messages. */
+  private boolean isEntryAwaited(long nowMillis) {
+    return !getState().getWatermark().isLive()
+        || silentGateways.isCloseNear()
+        || getState().getClosedMillis() < getState().getClosingMillis()
+        || (writer.hasUnappliedEntry() && nowMillis - writer.getSendTimeMillis() >= OVERDUE_MILLIS);
   }
 
   @Override

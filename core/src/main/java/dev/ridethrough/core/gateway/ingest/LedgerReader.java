@@ -67,6 +67,10 @@ final class LedgerReader implements StateMachine<LedgerState> {
     return state;
   }
 
+  void setDelayTolerant(boolean isTolerant) {
+    follower.setDelayTolerant(isTolerant);
+  }
+
   int applyRecords() {
     return follower.applyRecords(MAX_RECORDS_PER_STEP);
   }

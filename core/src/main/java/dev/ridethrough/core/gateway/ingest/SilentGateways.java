@@ -28,6 +28,7 @@ final class SilentGateways {
   private final Map<Long, Long> recentEntryTimesMillis = new HashMap<>();
 
   private List<NodeIdentity> silentGateways = List.of();
+  private boolean isCloseNear;
 
   SilentGateways(Clock clock, PeerMonitor peers, JobState job) {
     this.clock = clock;
@@ -45,10 +46,13 @@ final class SilentGateways {
     recentEntryTimesMillis.values().removeIf(timeMillis -> timeMillis <= expiryMillis);
     long watermarkMillis =
         ledgerClockMillis + PROBE_LEAD_MILLIS - job.getPlan().source().watermarkDelayMillis();
-    silentGateways =
-        isLive && job.getPlan().getLastWindowEnd(watermarkMillis) > job.getClosedTimeMillis()
-            ? gateways.stream().filter(peers::isSilent).toList()
-            : List.of();
+    isCloseNear =
+        isLive && job.getPlan().getLastWindowEnd(watermarkMillis) > job.getClosedTimeMillis();
+    silentGateways = isCloseNear ? gateways.stream().filter(peers::isSilent).toList() : List.of();
+  }
+
+  boolean isCloseNear() {
+    return isCloseNear;
   }
 
   boolean hasAny() {
