@@ -88,6 +88,7 @@ final class JobRunner {
   private final RevisionScheduler revisions;
   private final HedgePolicy hedges;
   private final TakeoverTimeline timeline;
+  private final EarlyCloser earlyCloser;
   private final List<WorkScheduler.Task> tasks;
   private JobState job;
   private JobPlan plan;
@@ -139,6 +140,7 @@ final class JobRunner {
     replayIdleAtMillis = environment.clock().getMonotonicMillis();
     revisions = new RevisionScheduler(host, mergeService, memory);
     timeline = new TakeoverTimeline(environment.clock());
+    earlyCloser = new EarlyCloser(environment.clock());
     hedges = new HedgePolicy(environment, context.peerMonitor(), speed);
     onTimeAtMillis = replayIdleAtMillis;
     tasks =
@@ -415,6 +417,14 @@ final class JobRunner {
       long startNanos = environment.clock().getNanos();
       workCount += backups.doWork(job, live.getCounters()::getTotals);
       counters.addBackupCost(backups.takeSentBytes(), environment.clock().getNanos() - startNanos);
+    }
+    if (job.isLive()) {
+      earlyCloser.observeInput(job, host.listPartitions());
+      // Early partials bypass the flow control, and can be as large as the state.
+      if (workCount == 0 && memory.hasRoom(memory.getReservedBytes())) {
+        workCount =
+            measureAggregation(true, () -> earlyCloser.closeEarly(job, host.listPartitions()));
+      }
     }
     return workCount;
   }

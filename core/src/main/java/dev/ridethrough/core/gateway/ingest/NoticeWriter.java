@@ -23,6 +23,12 @@ final class NoticeWriter {
 
   private static final long MAX_DELAY_MILLIS = 250;
 
+  /**
+   * Rows of a pane that ended this recently are announced at once, so that workers can close it
+   * early.
+   */
+  private static final long CLOSING_PANE_MILLIS = 1_000;
+
   /** Bounds the size of a notice; the manifest lists the series that are left out. */
   private static final int MAX_SERIES_COUNT = 4_096;
 
@@ -30,6 +36,7 @@ final class NoticeWriter {
   private final UUID jobId;
   private final Map<Integer, Set<Series>> changedSeries = new TreeMap<>();
   private long firstChangeMillis;
+  private boolean isUrgent;
 
   NoticeWriter(NodeEnvironment environment, UUID jobId) {
     this.environment = environment;
@@ -39,16 +46,22 @@ final class NoticeWriter {
   void addCommit(BlockRanges blocks) {
     blocks
         .rangesBySeries()
-        .forEach((series, ranges) -> ranges.keySet().forEach(index -> addChange(index, series)));
+        .forEach(
+            (series, ranges) -> {
+              ranges.keySet().forEach(index -> addChange(index, series));
+              long ageMillis = environment.clock().getEpochMillis() - series.endMillis();
+              isUrgent |= ageMillis >= 0 && ageMillis < CLOSING_PANE_MILLIS;
+            });
   }
 
   /** {@code precedesBatch} tells that a batch's blocks are appended in the same step. */
   void appendIfDue(LedgerState state, boolean precedesBatch) {
-    long delayMillis = precedesBatch ? SHARED_INTERVAL_MILLIS : MAX_DELAY_MILLIS;
+    long delayMillis = isUrgent ? 0 : precedesBatch ? SHARED_INTERVAL_MILLIS : MAX_DELAY_MILLIS;
     if (!changedSeries.isEmpty()
         && environment.clock().getMonotonicMillis() - firstChangeMillis >= delayMillis) {
       changedSeries.forEach((logPartition, series) -> appendNotice(state, logPartition, series));
       changedSeries.clear();
+      isUrgent = false;
     }
   }
 

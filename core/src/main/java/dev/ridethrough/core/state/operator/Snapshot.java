@@ -19,6 +19,7 @@ record Snapshot(
 
   static Snapshot fromSegments(AggregationState state, List<Segment> parts) {
     Segment sum = addSegments(state, parts);
+    Segment oldestPart = parts.stream().filter(part -> !part.isEmpty()).findFirst().orElse(sum);
     KeySlots slots = sum.getSlots();
     KeyDictionary dictionary = state.getDictionary();
     RowSet memberKeys = dictionary.getMemberKeys();
@@ -34,7 +35,7 @@ record Snapshot(
             memberKeys,
             keyIds);
     return new Snapshot(
-        state.getSchema(), dictionary, table, groups, sum.getTracker(), sum.isExact());
+        state.getSchema(), dictionary, table, groups, oldestPart.getTracker(), sum.isExact());
   }
 
   /** Returns the sum of {@code parts}, or nothing if none of them has a summary. */

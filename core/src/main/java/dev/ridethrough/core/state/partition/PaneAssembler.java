@@ -93,6 +93,10 @@ public final class PaneAssembler {
     return openPanes.values();
   }
 
+  public @Nullable Pane findOpenPane(long startMillis) {
+    return openPanes.get(startMillis);
+  }
+
   public long countOpenRows() {
     return openPanes.values().stream().mapToLong(Pane::getRowCount).sum();
   }

@@ -231,6 +231,16 @@ public final class PartitionState {
     return false;
   }
 
+  /**
+   * Runs one step of the close of the live pane at {@code startMillis} in advance, or returns
+   * false.
+   */
+  public boolean closeEarly(long startMillis) {
+    Pane pane = live.findOpenPane(startMillis);
+    return pane != null
+        && operators.stream().anyMatch(operator -> operator.computeEarlyPartials(pane));
+  }
+
   public void dropFinishedWindows(List<TimeRanges> finishedEndsByOperator) {
     operators.forEach(op -> op.dropWindows(finishedEndsByOperator.get(op.getPlan().index())));
   }

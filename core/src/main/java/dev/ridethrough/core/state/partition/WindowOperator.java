@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One operator in one partition. It adds each sealed pane to one {@link Slice}, which all windows
@@ -27,6 +28,9 @@ import java.util.stream.Stream;
  */
 public final class WindowOperator {
 
+  /** The partials of the window that ends with {@code pane}, as of {@code rowCount} of its rows. */
+  private record EarlyPartials(Pane pane, long rowCount, List<byte[]> partials) {}
+
   private final WindowSpec window;
   private final AggregationState aggregation;
   private final int partition;
@@ -34,11 +38,15 @@ public final class WindowOperator {
   private final SliceTree tree;
   private final LateSlices lateSlices;
 
-  /** Partials of exact one-pane windows, which need no slice, until their emission. */
+  /**
+   * Exact partials that were computed without adding the last pane to a slice, until their
+   * emission.
+   */
   private final NavigableMap<Long, List<byte[]>> readyPartials = new TreeMap<>();
 
   private OperatorPlan plan;
   private PaneLayout paneLayout;
+  private @Nullable EarlyPartials early;
 
   /** The panes that were read, or restored from an exact backup. */
   private TimeRanges exactPanes = TimeRanges.EMPTY;
@@ -142,6 +150,33 @@ public final class WindowOperator {
     return findNeededPanes(firstEndMillis, timeMillis).subtractRanges(knownPanes);
   }
 
+  /**
+   * Computes the exact partials of a tumbling window that ends with the open {@code pane}, once.
+   * They are used if no row follows. Returns whether it did. The job must take no late rows.
+   */
+  boolean computeEarlyPartials(Pane pane) {
+    long startMillis = pane.getStartMillis();
+    long sliceStartMillis = window.getSliceStart(startMillis);
+    Segment segment = pane.getSegment(plan.aggregationIndex());
+    if ((early != null && early.pane == pane)
+        || window.getSliceCount() > 1
+        || window.getFirstEnd(startMillis) != paneLayout.getPaneEnd(startMillis)
+        || segment.isEmpty()
+        || !segment.isExact()
+        || !isNeeded(startMillis)
+        || !exactPanes.containsAll(TimeRanges.of(sliceStartMillis, startMillis))
+        || knownPanes.containsTime(startMillis)) {
+      return false;
+    }
+    Slice slice = tree.getSlices().get(sliceStartMillis);
+    List<Segment> parts = new ArrayList<>(slice == null ? List.of() : slice.listValueSegments());
+    parts.add(segment);
+    early =
+        new EarlyPartials(
+            pane, pane.getRowCount(), aggregation.encodePartials(plan.reductions(), parts));
+    return true;
+  }
+
   /** Adds the sealed panes {@code range}, of which {@code panes} are those with rows. */
   void addPanes(TimeRanges range, List<Pane> panes) {
     if (window.getSliceCount() > 1) {
@@ -152,6 +187,10 @@ public final class WindowOperator {
       long startMillis = pane.getStartMillis();
       Segment segment = pane.getSegment(plan.aggregationIndex());
       if (!newPanes.containsTime(startMillis)) {
+        continue;
+      }
+      if (early != null && early.pane == pane && early.rowCount == pane.getRowCount()) {
+        readyPartials.put(paneLayout.getPaneEnd(startMillis), early.partials);
         continue;
       }
       List<Segment> segments = pane.listSliceSegments(plan.aggregationIndex(), window);
@@ -169,6 +208,9 @@ public final class WindowOperator {
         }
         restoreSlice(window.getLastEnd(startMillis), lossyPane, restored, pane.getLossCount());
       }
+    }
+    if (early != null && range.containsTime(early.pane.getStartMillis())) {
+      early = null;
     }
     exactPanes = exactPanes.addRanges(newPanes);
     for (TimeRange repaired : newPanes.intersectRanges(knownPanes).ranges()) {

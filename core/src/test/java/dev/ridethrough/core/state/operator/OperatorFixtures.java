@@ -74,9 +74,13 @@ public final class OperatorFixtures {
   }
 
   public static List<Block> encodeBlocks(JobPlan plan, List<List<Object>> rows) {
+    return encodeBlocks(plan, rows, 1);
+  }
+
+  public static List<Block> encodeBlocks(JobPlan plan, List<List<Object>> rows, long batchId) {
     InputRecordCodec codec = new InputRecordCodec(plan);
     return new BlockEncoder(plan)
-        .encodeBlocks(RowBatch.fromRows(plan, rows), 1, Long.MAX_VALUE).stream()
+        .encodeBlocks(RowBatch.fromRows(plan, rows), batchId, Long.MAX_VALUE).stream()
             .map(block -> (Block) codec.decodeRecord(block.bytes()))
             .toList();
   }

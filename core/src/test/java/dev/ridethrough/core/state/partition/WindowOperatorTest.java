@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,6 +73,32 @@ class WindowOperatorTest {
       }
     }
     assertThat(approximateCount).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,false", "1,true", "4,false", "4,true"})
+  void usesEarlyPartialsOnlyIfNoRowFollows(int sizePanes, boolean hasFurtherRows) {
+    long endMillis = sizePanes * PANE_MILLIS;
+    long lastStartMillis = endMillis - PANE_MILLIS;
+    LongStream.range(0, sizePanes).forEach(index -> generatePane(index * PANE_MILLIS, 200));
+    Instance instance = new Instance(new WindowSpec(endMillis, endMillis));
+    instance.readPanes(0, lastStartMillis);
+    List<List<Object>> rows = rowsByPane.get(lastStartMillis);
+    int earlyCount = hasFurtherRows ? 100 : rows.size();
+    Pane pane =
+        new Pane(lastStartMillis, List.of(instance.aggregation.createSegment()), 0, 0, false);
+    List<TimeRanges> times = List.of(ALL_ENDS);
+    encodeBlocks(PLAN, rows.subList(0, earlyCount))
+        .forEach(block -> pane.addBlock(block, 0, times));
+
+    assertThat(instance.operator.computeEarlyPartials(pane)).isTrue();
+    assertThat(instance.operator.computeEarlyPartials(pane)).isFalse();
+    encodeBlocks(PLAN, rows.subList(earlyCount, rows.size()), 2)
+        .forEach(block -> pane.addBlock(block, 0, times));
+    instance.operator.addPanes(TimeRanges.of(lastStartMillis, endMillis), List.of(pane));
+    instance.emitWindows(Long.MAX_VALUE);
+
+    instance.checkBatches(endMillis);
   }
 
   @Test
