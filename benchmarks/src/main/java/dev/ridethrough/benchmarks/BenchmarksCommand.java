@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
       StragglersScenario.class,
       GrayFailuresScenario.class,
       SurgeScenario.class,
+      LatenessScenario.class,
       FanInScenario.class,
       LongReplayScenario.class,
       TradeScenario.class,

@@ -105,7 +105,8 @@ public final class LoadGenerator implements Load {
     }
   }
 
-  private static boolean isBackfill(long timeMillis) {
+  /** Returns whether the time is too old for the clock to close its windows. */
+  public static boolean isBackfill(long timeMillis) {
     return timeMillis < System.currentTimeMillis() - BACKFILL_AGE_MILLIS;
   }
 

@@ -4,6 +4,9 @@ package dev.ridethrough.generator;
 public final class ReadingBatch {
   public int rowCount;
 
+  /** The index of the first late reading. The others follow it. */
+  public int firstLateRow;
+
   /** The dense index behind each meter ID. It is never sent. */
   public int[] meterIndexes = {};
 
@@ -16,6 +19,7 @@ public final class ReadingBatch {
   /** Sets the row count and leaves the contents undefined. */
   public void resizeColumns(int newRowCount) {
     rowCount = newRowCount;
+    firstLateRow = newRowCount;
     if (newRowCount > meterIds.length) {
       int capacity = newRowCount + newRowCount / 4;
       meterIndexes = new int[capacity];

@@ -44,6 +44,15 @@ public final class ReadingSource {
 
   /** Overwrites {@code batch} with the readings of one batch. */
   public void fillBatch(int producerIndex, long sequence, ReadingBatch batch) {
+    fillRows(producerIndex, sequence, false, batch);
+  }
+
+  /** Like {@link #fillBatch}, but leaves the rows before {@code firstLateRow} undefined. */
+  public void fillLateRows(int producerIndex, long sequence, ReadingBatch batch) {
+    fillRows(producerIndex, sequence, true, batch);
+  }
+
+  private void fillRows(int producerIndex, long sequence, boolean lateOnly, ReadingBatch batch) {
     Population population = workload.population();
     long state = mixBits(mixBits(mixBits(population.seed()) + producerIndex) + sequence);
     long startMillis = workload.getIntervalStartMillis(sequence);
@@ -54,8 +63,14 @@ public final class ReadingSource {
             / 1000
             / workload.producerCount();
     batch.resizeColumns((int) (meanRowCount + (state >>> 11) * 0x1p-53));
+    double meanLateCount = batch.rowCount * workload.lateReadings().percent() / 100;
+    batch.firstLateRow -= (int) (meanLateCount + (mixBits(state) >>> 11) * 0x1p-53);
+    long maxDelayMillis =
+        Math.min(workload.lateReadings().maxDelayMillis(), startMillis - workload.startMillis());
+    int firstRow = lateOnly ? batch.firstLateRow : 0;
+    state += firstRow * RANDOM_INCREMENT;
     int busyMeterCount = Math.min(BUSY_METER_COUNT, population.meterCount());
-    for (int row = 0; row < batch.rowCount; row++) {
+    for (int row = firstRow; row < batch.rowCount; row++) {
       state += RANDOM_INCREMENT;
       long draw = mixBits(state);
       // One reading in 128 comes from a busy meter, and another one in 128 is delayed.
@@ -63,7 +78,9 @@ public final class ReadingSource {
       long candidateCount = lane == 0 ? busyMeterCount : population.meterCount();
       int meterIndex = (int) (((draw >>> 32) * candidateCount) >>> 32);
       long timeMillis = startMillis + (((draw >>> 16 & 0xFFFF) * intervalMillis) >>> 16);
-      if (lane == 1) {
+      if (row >= batch.firstLateRow) {
+        timeMillis -= Math.floorMod(mixBits(draw), maxDelayMillis + 1);
+      } else if (lane == 1) {
         timeMillis = Math.max(workload.startMillis(), timeMillis - Workload.JITTER_MILLIS);
       }
       long meterId = population.getMeterId(meterIndex);

@@ -9,7 +9,8 @@ public record Workload(
     RateProfile rateProfile,
     int producerCount,
     long startMillis,
-    int batchIntervalMillis) {
+    int batchIntervalMillis,
+    LateReadings lateReadings) {
   public static final int JITTER_MILLIS = 100;
 
   /** Keeps the longest text encoding of a batch below the limit of 64 MiB for a request. */
@@ -29,12 +30,35 @@ public record Workload(
     }
   }
 
+  /** Creates a workload without late readings. */
+  public Workload(
+      Population population,
+      RateProfile rateProfile,
+      int producerCount,
+      long startMillis,
+      int batchIntervalMillis) {
+    this(
+        population,
+        rateProfile,
+        producerCount,
+        startMillis,
+        batchIntervalMillis,
+        LateReadings.NONE);
+  }
+
+  /** Returns by how much a reading's time can precede its batch's interval. */
+  public long getMaxDelayMillis() {
+    return Math.max(JITTER_MILLIS, lateReadings.maxDelayMillis());
+  }
+
   /** Returns the start of the batch's interval, which is the end of the previous batch's. */
   public long getIntervalStartMillis(long sequence) {
     return startMillis + sequence * batchIntervalMillis;
   }
 
-  /** Returns a lower bound on the event times of this batch and all later ones. */
+  /**
+   * Returns a lower bound on the event times of this batch and all later ones, late readings apart.
+   */
   public long getEarliestTimeMillis(long sequence) {
     return Math.max(startMillis, getIntervalStartMillis(sequence) - JITTER_MILLIS);
   }

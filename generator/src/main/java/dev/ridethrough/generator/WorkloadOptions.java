@@ -26,6 +26,17 @@ public final class WorkloadOptions {
   @Option(names = "--solar-percent", description = "Share of meters that can export.")
   public int solarPercent = 15;
 
+  @Option(
+      names = "--late-percent",
+      description = "Share of readings that are sent late. The job needs source.allowed_lateness.")
+  public double latePercent;
+
+  @Option(
+      names = "--max-lateness",
+      converter = DurationConverter.class,
+      description = "Longest delay of a late reading.")
+  public Duration maxLateness = Duration.ofMinutes(2);
+
   @Option(names = "--rate", description = "Readings per second.")
   public long rate = 2_000_000;
 
@@ -58,6 +69,9 @@ public final class WorkloadOptions {
         rateProfile,
         producerCount,
         startMillis,
-        Math.toIntExact(batchInterval.toMillis()));
+        Math.toIntExact(batchInterval.toMillis()),
+        latePercent == 0
+            ? LateReadings.NONE
+            : new LateReadings(latePercent, maxLateness.toMillis()));
   }
 }

@@ -45,6 +45,31 @@ class ReadingSourceTest {
   }
 
   @Test
+  void delaysGivenShareOfReadingsByUpToMaxDelay() {
+    Workload workload =
+        new Workload(
+            WORKLOAD.population(),
+            WORKLOAD.rateProfile(),
+            2,
+            1_000_000,
+            100,
+            new LateReadings(3, 60_000));
+    ReadingBatch batch = new ReadingBatch();
+    new ReadingSource(workload).fillBatch(0, 1_000, batch);
+
+    assertThat(batch.firstLateRow).isEqualTo(970);
+    assertThat(Arrays.copyOf(batch.timesMillis, 970))
+        .isEqualTo(Arrays.copyOf(createBatch(0, 1_000).timesMillis, 970));
+    long[] delaysMillis =
+        Arrays.stream(batch.timesMillis, 970, 1_000)
+            .map(timeMillis -> workload.getIntervalStartMillis(1_000) - timeMillis)
+            .sorted()
+            .toArray();
+    assertThat(delaysMillis[0]).isLessThan(10_000);
+    assertThat(delaysMillis[29]).isBetween(50_000L, 60_000L);
+  }
+
+  @Test
   void generatesExportsBusyMetersFeederChangesAndBalancedFeeder() {
     Map<Long, Set<Integer>> feedersByMeter = new HashMap<>();
     int[] readingCounts = new int[20_000];

@@ -1,6 +1,7 @@
 package dev.ridethrough.verification.history;
 
 import dev.ridethrough.generator.BatchOutcome;
+import dev.ridethrough.verification.oracle.Oracle;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -9,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Records the answers that producers receive, and checks them. Thread-safe. */
-public final class IngestHistory {
+public final class IngestHistory implements Oracle.RejectionLookup {
   private record BatchId(int producerIndex, long sequence) {}
 
   /** The job's source.producer_timeout of 10 s, less one second for this class's resolution. */
@@ -17,6 +18,7 @@ public final class IngestHistory {
 
   private static final class ProducerProgress {
     private final BitSet answeredSequences = new BitSet();
+    private final BitSet unheldSequences = new BitSet();
 
     /** The second at which the run of answered sequences, and so the watermark, last advanced. */
     private int advancedSecond;
@@ -63,9 +65,13 @@ public final class IngestHistory {
       latenciesMillis.add(outcome.answeredAtMillis() - outcome.sentAtMillis());
     }
     ProducerProgress producer = advanceProducer(outcome);
+    if (outcome.producerIndex() >= namedProducerCount
+        || outcome.sentAtMillis() < producer.timedOutUntilMillis) {
+      producer.unheldSequences.set(Math.toIntExact(outcome.sequence()));
+    }
     if (rejectedRowCount > 0) {
       rejections.put(new BatchId(outcome.producerIndex(), outcome.sequence()), outcome);
-      checkReasons(outcome, producer);
+      checkReasons(outcome);
     }
   }
 
@@ -74,6 +80,12 @@ public final class IngestHistory {
     clockFaultInjected = injected;
   }
 
+  @Override
+  public synchronized boolean isUnheld(int producerIndex, long sequence) {
+    return getProducer(producerIndex).unheldSequences.get(Math.toIntExact(sequence));
+  }
+
+  @Override
   public synchronized Optional<BatchOutcome> findRejection(int producerIndex, long sequence) {
     return Optional.ofNullable(rejections.get(new BatchId(producerIndex, sequence)));
   }
@@ -122,11 +134,10 @@ public final class IngestHistory {
     return producer;
   }
 
-  private void checkReasons(BatchOutcome outcome, ProducerProgress producer) {
+  private void checkReasons(BatchOutcome outcome) {
     for (String reason : outcome.rejectionReasons()) {
       if (reason.equals("late")) {
-        if (outcome.producerIndex() < namedProducerCount
-            && outcome.sentAtMillis() >= producer.timedOutUntilMillis) {
+        if (!isUnheld(outcome.producerIndex(), outcome.sequence())) {
           reportViolation(Promise.HELD_RECORD_IS_ON_TIME, outcome);
         }
       } else if (!reason.equals(BatchOutcome.UNKNOWN_REASON)

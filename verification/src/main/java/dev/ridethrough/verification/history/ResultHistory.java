@@ -141,6 +141,9 @@ public final class ResultHistory {
           Promise.WINDOW_CLOSES_AFTER_ITS_END,
           result + " closed_at=" + Instant.ofEpochMilli(result.closedAtMillis()));
     }
+    if (result.revision() > 0 && !result.isFinal()) {
+      return;
+    }
     if (result.query().kind() == QueryKind.DISTRICT_TOP20
         || result.status() != Status.EXACT
         || receivedAtMillis - result.closedAtMillis() > 1_000) {

@@ -39,11 +39,18 @@ final class ResultParser {
     requireRule(
         status != Status.UNAVAILABLE || json.hasNonNull("reason"),
         "an unavailable window has no reason");
+    long revision = parseLong(json.required("revision"));
+    boolean isFinal = json.required("final").asBoolean();
+    requireRule(
+        status == Status.EXACT || (revision == 0 && !isFinal),
+        "a revised or final version is not exact");
     return new ResultVersion(
         query,
         endMillis,
         parseLong(json.required("version")),
         status,
+        revision,
+        isFinal,
         parseTime(json, "closed_at"),
         groups);
   }

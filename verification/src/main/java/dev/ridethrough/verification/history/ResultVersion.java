@@ -11,6 +11,8 @@ public record ResultVersion(
     long endMillis,
     long version,
     Status status,
+    long revision,
+    boolean isFinal,
     long closedAtMillis,
     Map<Long, Group> groups) {
 
@@ -34,7 +36,8 @@ public record ResultVersion(
 
   @Override
   public String toString() {
-    return "query=%s window_end=%s version=%d status=%s"
-        .formatted(query.getName(), Instant.ofEpochMilli(endMillis), version, status);
+    return "query=%s window_end=%s version=%d status=%s revision=%d final=%s"
+        .formatted(
+            query.getName(), Instant.ofEpochMilli(endMillis), version, status, revision, isFinal);
   }
 }

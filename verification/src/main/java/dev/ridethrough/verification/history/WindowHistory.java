@@ -52,7 +52,7 @@ final class WindowHistory {
     }
     observations.put(result.version(), new Observation(result, tick, receivedAtMillis));
     if (expected != null) {
-      new ValueChecker(result, expected, budget, violations).checkValues();
+      checkVersion(result, expected);
     }
     return true;
   }
@@ -60,7 +60,7 @@ final class WindowHistory {
   void setExpectedResult(ExpectedResult newExpected) {
     expected = newExpected;
     for (Observation observation : observations.values()) {
-      new ValueChecker(observation.result(), newExpected, budget, violations).checkValues();
+      checkVersion(observation.result(), newExpected);
     }
   }
 
@@ -87,7 +87,7 @@ final class WindowHistory {
   /** Returns empty unless the window is known to have records. */
   Optional<WindowTiming> computeTiming(Query query, long endMillis) {
     ExpectedResult truth = expected;
-    if (truth == null || truth.lower().isEmpty()) {
+    if (truth == null || truth.selectRange(false).lower().isEmpty()) {
       return Optional.empty();
     }
     // Statuses only improve, so the oldest version withholds the most groups.
@@ -95,7 +95,8 @@ final class WindowHistory {
         observations.isEmpty()
             ? List.of()
             : listUnavailableKeys(
-                observations.firstEntry().getValue().result(), truth.lower().keySet());
+                observations.firstEntry().getValue().result(),
+                truth.selectRange(false).lower().keySet());
     return Optional.of(
         new WindowTiming(
             query,
@@ -103,6 +104,8 @@ final class WindowHistory {
             findFirstReceipt(_ -> true),
             findFirstReceipt(ResultVersion::isUsable),
             findFirstReceipt(result -> result.status() == Status.EXACT),
+            findFirstReceipt(ResultVersion::isFinal),
+            observations.isEmpty() ? 0 : observations.lastEntry().getValue().result().revision(),
             findFirstReceipt(result -> result.status() == Status.APPROXIMATE).isPresent(),
             unavailableKeys.size(),
             unavailableKeys.stream().filter(truth.nearZeroGroups()::contains).count()));
@@ -124,9 +127,28 @@ final class WindowHistory {
         .min();
   }
 
+  private void checkVersion(ResultVersion result, ExpectedResult truth) {
+    new ValueChecker(result, truth.selectRange(result.isFinal()), budget, violations).checkValues();
+    if (truth.beforeFinal() == null
+        && result.status() == Status.EXACT
+        && (result.revision() > 0 || !result.isFinal())) {
+      violations.addViolation(
+          Promise.REVISION_ONLY_ADVANCES, result + " is of a job without lateness");
+    }
+  }
+
   private void checkSuccession(ResultVersion older, ResultVersion newer) {
+    if (older.revision() != newer.revision()) {
+      if (older.revision() > newer.revision() || older.isFinal()) {
+        violations.addViolation(Promise.REVISION_ONLY_ADVANCES, newer + " follows " + older);
+      }
+      return;
+    }
+    boolean onlyFinalizes =
+        !older.isFinal() && newer.isFinal() && older.groups().equals(newer.groups());
     boolean regressed =
-        newer.status().compareTo(older.status()) < 0 || older.status() == Status.EXACT;
+        newer.status().compareTo(older.status()) < 0
+            || (older.status() == Status.EXACT && !onlyFinalizes);
     for (Map.Entry<Long, Group> group : older.groups().entrySet()) {
       regressed |= getGroupStatus(newer, group.getKey()).compareTo(group.getValue().status()) < 0;
     }

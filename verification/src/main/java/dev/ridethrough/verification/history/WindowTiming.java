@@ -16,6 +16,8 @@ public record WindowTiming(
     OptionalLong publishedAtMillis,
     OptionalLong usableAtMillis,
     OptionalLong exactAtMillis,
+    OptionalLong finalAtMillis,
+    long lastRevision,
     boolean hadApproximateVersion,
     long unavailableGroupCount,
     long nearZeroUnavailableGroupCount) {

@@ -28,6 +28,13 @@ public final class JobOptions {
   @Option(names = "--absolute-error", description = "Absolute error budget.")
   public long absoluteError;
 
+  @Option(
+      names = "--allowed-lateness",
+      converter = DurationConverter.class,
+      description =
+          "The job's source.allowed_lateness, at least --max-lateness if readings are late.")
+  public Duration allowedLateness = Duration.ZERO;
+
   /** Job file settings by dotted name. They take precedence over {@link #defaultSettings}. */
   @Option(
       names = "--set",
@@ -41,7 +48,8 @@ public final class JobOptions {
     return new JobShape(
         shortWindow.toMillis(),
         longWindow.toMillis(),
-        new ErrorBudget(relativeErrorPercent, absoluteError));
+        new ErrorBudget(relativeErrorPercent, absoluteError),
+        allowedLateness.toMillis());
   }
 
   /** Adds a query to the six that the window lengths imply. */
@@ -60,6 +68,9 @@ public final class JobOptions {
     allSettings.put("source.partition_key", "meter_id");
     allSettings.put("source.event_time", "ts");
     allSettings.put("source.watermark_delay", "500ms");
+    if (allowedLateness.isPositive()) {
+      allSettings.put("source.allowed_lateness", allowedLateness.toMillis() + "ms");
+    }
     shape.listQueries().forEach(query -> putQuery(allSettings, query));
     allSettings.putAll(defaultSettings);
     allSettings.putAll(settings);

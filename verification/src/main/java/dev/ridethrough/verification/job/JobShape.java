@@ -3,8 +3,9 @@ package dev.ridethrough.verification.job;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** What the checker must know of a job: its two window lengths and its budget. */
-public record JobShape(long shortWindowMillis, long longWindowMillis, ErrorBudget budget) {
+/** What the checker must know of a job: its two window lengths, its budget and its lateness. */
+public record JobShape(
+    long shortWindowMillis, long longWindowMillis, ErrorBudget budget, long allowedLatenessMillis) {
   public JobShape {
     if (shortWindowMillis < 1_000
         || shortWindowMillis % 1_000 != 0
@@ -14,6 +15,10 @@ public record JobShape(long shortWindowMillis, long longWindowMillis, ErrorBudge
           "shortWindowMillis=%d must be whole seconds, and longWindowMillis=%d a larger multiple of it"
               .formatted(shortWindowMillis, longWindowMillis));
     }
+  }
+
+  public JobShape(long shortWindowMillis, long longWindowMillis, ErrorBudget budget) {
+    this(shortWindowMillis, longWindowMillis, budget, 0);
   }
 
   public List<Query> listQueries() {

@@ -11,7 +11,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -24,6 +23,11 @@ public final class Oracle {
   /** Finds the answer to a batch that had rejected rows. All other batches count whole. */
   public interface RejectionLookup {
     Optional<BatchOutcome> findRejection(int producerIndex, long sequence);
+
+    /** Returns whether no watermark held the batch's windows open, so that any row may be late. */
+    default boolean isUnheld(int producerIndex, long sequence) {
+      return false;
+    }
   }
 
   /** Receives the expected result of one window of one query. */
@@ -40,7 +44,10 @@ public final class Oracle {
   private final RejectionLookup rejections;
   private final Listener listener;
   private final List<ReadingBatch> buffers = Stream.generate(ReadingBatch::new).limit(4).toList();
+
+  /** The rows that every version counts. */
   private final WindowTable shortTable;
+
   private final WindowTable longTable;
   private long nextEndMillis;
 
@@ -51,6 +58,11 @@ public final class Oracle {
     this.rejections = rejections;
     this.listener = listener;
     workload = source.getWorkload();
+    if (workload.lateReadings().maxDelayMillis() > shape.allowedLatenessMillis()) {
+      throw new IllegalArgumentException(
+          "maxDelayMillis=%d exceeds allowedLatenessMillis=%d"
+              .formatted(workload.lateReadings().maxDelayMillis(), shape.allowedLatenessMillis()));
+    }
     shortTable = new WindowTable(workload.population());
     longTable = new WindowTable(workload.population());
     nextEndMillis = shape.findShortWindowEnd(workload.startMillis() + 1);
@@ -64,14 +76,15 @@ public final class Oracle {
   /** Returns how many batches of each producer must have been answered before the next window. */
   public long countRequiredBatches(long loadEndMillis) {
     return workload.countBatchesBefore(
-        Math.min(nextEndMillis + Workload.JITTER_MILLIS, loadEndMillis));
+        Math.min(nextEndMillis + workload.getMaxDelayMillis(), loadEndMillis));
   }
 
   /** Reports the next short window, and the long one if it ends at the same time. */
   public void computeNextWindow(long loadEndMillis) {
     long batchCount = countRequiredBatches(loadEndMillis);
     long startMillis = nextEndMillis - shape.shortWindowMillis();
-    addAcknowledgedBatches(startMillis, batchCount);
+    addAcknowledgedBatches(startMillis, Math.min(batchCount, countOnTimeBatches()));
+
     reportWindow(shortTable, shape.shortWindowMillis(), batchCount);
     longTable.addTable(shortTable);
     shortTable.clearTable();
@@ -113,14 +126,30 @@ public final class Oracle {
     };
   }
 
+  /** Returns the number of batches after which a window's rows are all late readings. */
+  private long countOnTimeBatches() {
+    return workload.countBatchesBefore(nextEndMillis + Workload.JITTER_MILLIS);
+  }
+
+  private boolean mayBeLate(int producerIndex, long sequence) {
+    return shape.allowedLatenessMillis() > 0 && rejections.isUnheld(producerIndex, sequence);
+  }
+
+  private BitSet findRejectedRows(int producerIndex, long sequence) {
+    return rejections
+        .findRejection(producerIndex, sequence)
+        .map(BatchOutcome::rejectedRows)
+        .orElse(NO_ROWS);
+  }
+
   private void addAcknowledgedRows(
       int producerIndex, long sequence, ReadingBatch batch, long startMillis) {
-    BitSet rejectedRows =
-        rejections
-            .findRejection(producerIndex, sequence)
-            .map(BatchOutcome::rejectedRows)
-            .orElse(NO_ROWS);
-    for (int row = 0; row < batch.rowCount; row++) {
+    if (mayBeLate(producerIndex, sequence)) {
+      return;
+    }
+    BitSet rejectedRows = findRejectedRows(producerIndex, sequence);
+    for (int row = 0; row < batch.firstLateRow; row++) {
+
       if (row % PREFETCH_ROW_COUNT == 0) {
         shortTable.prefetchRows(batch, row, Math.min(batch.rowCount, row + PREFETCH_ROW_COUNT));
       }
@@ -130,27 +159,63 @@ public final class Oracle {
     }
   }
 
-  private void reportWindow(WindowTable table, long windowMillis, long batchCount) {
+  private void reportWindow(WindowTable onTimeTable, long windowMillis, long batchCount) {
     long startMillis = nextEndMillis - windowMillis;
     List<BatchOutcome> unknownBatches = listUnknownBatches(startMillis, batchCount);
-    boolean certain = unknownBatches.isEmpty();
-    WindowTable lower = certain ? table : table.copyTable();
-    WindowTable upper = certain ? table : table.copyTable();
-    visitRejectedRows(unknownBatches, startMillis, lower::lowerPresentSums);
-    visitRejectedRows(
-        unknownBatches,
-        startMillis,
-        (rows, row) -> upper.addRow(rows, row, Math.max(0, rows.energiesWh[row])));
+    WindowTable table = onTimeTable;
+    TableRange beforeFinal = null;
+    if (shape.allowedLatenessMillis() > 0) {
+      WindowTable finalTable = onTimeTable.copyTable();
+      TableRange range = TableRange.copyTable(onTimeTable);
+      visitLateRows(
+          startMillis,
+          batchCount,
+          (rows, row) -> {
+            finalTable.addRow(rows, row, rows.energiesWh[row]);
+            range.addOptionalRow(rows, row);
+          });
+      visitRejectedRows(unknownBatches, startMillis, range::addOptionalRow);
+      table = finalTable;
+      beforeFinal = range;
+    }
+    TableRange range =
+        unknownBatches.isEmpty() ? new TableRange(table, table) : TableRange.copyTable(table);
+    visitRejectedRows(unknownBatches, startMillis, range::addOptionalRow);
     for (QueryKind kind : QueryKind.values()) {
-      Map<Long, List<ExpectedRow>> lowerRows = lower.computeRows(kind, shape.budget());
+      Set<Long> nearZeroGroups =
+          kind == QueryKind.FEEDER_LOAD ? table.findNearZeroFeeders() : Set.of();
       listener.acceptExpectedResult(
           new Query(kind, windowMillis),
           nextEndMillis,
-          new ExpectedResult(
-              lowerRows,
-              certain ? lowerRows : upper.computeRows(kind, shape.budget()),
-              certain,
-              kind == QueryKind.FEEDER_LOAD ? table.findNearZeroFeeders() : Set.of()));
+          range.computeResult(
+              kind,
+              shape.budget(),
+              nearZeroGroups,
+              beforeFinal == null
+                  ? null
+                  : beforeFinal.computeResult(kind, shape.budget(), nearZeroGroups, null)));
+    }
+  }
+
+  /** Visits the window's acknowledged rows that only its final version must count. */
+  private void visitLateRows(
+      long startMillis, long batchCount, ObjIntConsumer<ReadingBatch> visitor) {
+    ReadingBatch batch = buffers.getFirst();
+    for (long sequence = findFirstSequence(startMillis); sequence < batchCount; sequence++) {
+      for (int producerIndex = 0; producerIndex < workload.producerCount(); producerIndex++) {
+        boolean includesAll = sequence < countOnTimeBatches() && mayBeLate(producerIndex, sequence);
+        if (includesAll) {
+          source.fillBatch(producerIndex, sequence, batch);
+        } else {
+          source.fillLateRows(producerIndex, sequence, batch);
+        }
+        BitSet rejectedRows = findRejectedRows(producerIndex, sequence);
+        for (int row = includesAll ? 0 : batch.firstLateRow; row < batch.rowCount; row++) {
+          if (isInWindow(batch, row, startMillis) && !rejectedRows.get(row)) {
+            visitor.accept(batch, row);
+          }
+        }
+      }
     }
   }
 

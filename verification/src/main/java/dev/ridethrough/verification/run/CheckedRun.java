@@ -85,8 +85,7 @@ public final class CheckedRun implements AutoCloseable {
       setLoadEnd(endMillis);
     }
     startReaders(pollInterval);
-    Oracle oracle =
-        new Oracle(source, shape, ingestHistory::findRejection, resultHistory::setExpectedResult);
+    Oracle oracle = new Oracle(source, shape, ingestHistory, resultHistory::setExpectedResult);
     startTask(() -> runOracle(oracle));
     loadCompletion = generator.startProducers();
     loadCompletion.exceptionally(
@@ -203,6 +202,9 @@ public final class CheckedRun implements AutoCloseable {
                   violations.addViolation(
                       Promise.EXACT_RESULT_FOLLOWS, timing.formatWindow() + " is not exact"));
     }
+    if (exactTimeout.isPositive()) {
+      waitForFinalResults(exactTimeout);
+    }
     readAllResults();
     if (usesKafkaSource) {
       checkNoRejections();
@@ -299,6 +301,26 @@ public final class CheckedRun implements AutoCloseable {
         oracle.computeNextWindow(loadEndMillis);
         computedEndMillis = endMillis;
       }
+    }
+  }
+
+  /** After a backfill no clock advances the watermark, so its last windows never become final. */
+  private void waitForFinalResults(Duration timeout) {
+    long latenessMillis = shape.allowedLatenessMillis();
+    long endMillis =
+        LoadGenerator.isBackfill(loadEndMillis)
+            ? computedEndMillis - latenessMillis
+            : computedEndMillis;
+    if (latenessMillis > 0
+        && !Waits.pollCondition(
+            timeout.plusMillis(latenessMillis),
+            () -> isReceivedThrough(endMillis, timing -> timing.finalAtMillis().isPresent()))) {
+      resultHistory.listTimings().stream()
+          .filter(timing -> timing.endMillis() <= endMillis && timing.finalAtMillis().isEmpty())
+          .forEach(
+              timing ->
+                  violations.addViolation(
+                      Promise.FINAL_RESULT_FOLLOWS, timing.formatWindow() + " is not final"));
     }
   }
 

@@ -42,6 +42,19 @@ public record RunReport(
     fields.put(
         "never_usable_window_count",
         timings.stream().filter(timing -> timing.usableAtMillis().isEmpty()).count());
+    long revisionCount = timings.stream().mapToLong(WindowTiming::lastRevision).sum();
+    if (revisionCount > 0) {
+      fields.put("revision_count", revisionCount);
+      fields.put(
+          "final_delay_max_ms",
+          Distribution.ofValues(
+                  timings.stream()
+                      .flatMapToLong(
+                          timing ->
+                              timing.finalAtMillis().stream()
+                                  .map(atMillis -> atMillis - timing.endMillis())))
+              .max());
+    }
     fields.put("uncertain_window_count", results.countUncertainWindows());
     fields.put("checked_version_count", results.countCheckedVersions());
     fields.put("receipt_count", results.getReceiptCount());

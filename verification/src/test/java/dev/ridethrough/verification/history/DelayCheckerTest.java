@@ -53,6 +53,8 @@ class DelayCheckerTest {
             firstAtMillis,
             firstAtMillis,
             OptionalLong.of(END_MILLIS + exactDelayMillis),
+            OptionalLong.empty(),
+            0,
             false,
             0,
             0);

@@ -14,6 +14,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Feeds the checker one faulty history per rule. Feeder 1 sums to 10,000 and feeder 2 to -50. */
 class ResultHistoryTest {
@@ -188,6 +191,63 @@ class ResultHistoryTest {
     assertViolations(Promise.RANKING_COVERS_UNLISTED_KEYS);
   }
 
+  @Test
+  void acceptsRevisionsThatEndInTrueValue() {
+    recordRevision(1, 0, false, 9_000);
+    recordRevision(2, 1, false, 9_500);
+    recordRevision(3, 2, false, 10_000);
+    recordRevision(4, 2, true, 10_000);
+    assertViolationsWithLateness();
+  }
+
+  @Test
+  void detectsFinalVersionWithoutLateRecords() {
+    recordRevision(1, 0, true, 9_000);
+    assertViolationsWithLateness(Promise.EXACT_VALUE_IS_TRUE);
+  }
+
+  @Test
+  void detectsRevisionThatCountsLateRecordsTwice() {
+    recordRevision(1, 1, false, 11_000);
+    assertViolationsWithLateness(Promise.EXACT_VALUE_IS_TRUE);
+  }
+
+  @Test
+  void detectsChangeWithinRevision() {
+    recordRevision(1, 1, false, 9_500);
+    recordRevision(2, 1, true, 10_000);
+    assertViolationsWithLateness(Promise.STATUS_ONLY_IMPROVES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,false,1", "1,true,2"})
+  void detectsRevisionThatFallsOrFollowsFinalVersion(
+      long revision, boolean isFinal, long nextRevision) {
+    recordRevision(1, revision, isFinal, 10_000);
+    recordRevision(2, nextRevision, true, 10_000);
+    assertViolationsWithLateness(Promise.REVISION_ONLY_ADVANCES);
+  }
+
+  /** The on-time records sum to 9,000, and the late ones to 1,000. */
+  private void assertViolationsWithLateness(Promise... expectedPromises) {
+    Map<Long, List<ExpectedRow>> onTime = Map.of(1L, List.of(new ExpectedRow(0, 9_000)));
+    Map<Long, List<ExpectedRow>> all = Map.of(1L, List.of(new ExpectedRow(0, 10_000)));
+    ExpectedResult beforeFinal = new ExpectedResult(onTime, all, false, Set.of());
+    history.setExpectedResult(
+        SUM, 10_000, new ExpectedResult(all, all, true, Set.of(), beforeFinal));
+    assertThat(violations.getCounts().keySet()).containsExactlyInAnyOrder(expectedPromises);
+  }
+
+  private void recordRevision(long version, long revision, boolean isFinal, long value) {
+    ObjectNode result =
+        (ObjectNode)
+            Json.MAPPER.readTree(formatResult(SUM, version, "exact", formatFeeder(1, value)));
+    history.recordResult(
+        history.beginRead("read", SUM),
+        result.put("revision", revision).put("final", isFinal),
+        11_000);
+  }
+
   private void assertViolations(Promise... expectedPromises) {
     setTruth(
         SUM, Map.of(1L, List.of(new ExpectedRow(0, 10_000)), 2L, List.of(new ExpectedRow(0, -50))));
@@ -231,9 +291,9 @@ class ResultHistoryTest {
     return """
     {'query': '%s', 'window_start': '1970-01-01T00:00:00Z', 'window_end': '1970-01-01T00:00:10Z',
      'closed_at': '1970-01-01T00:00:10.500Z', 'version': %d, 'status': '%s', 'reason': 'test',
-     'groups': %s}\
+     'revision': 0, 'final': %s, 'groups': %s}\
     """
-        .formatted(query.getName(), version, status, List.of(groups))
+        .formatted(query.getName(), version, status, status.equals("exact"), List.of(groups))
         .replace('\'', '"');
   }
 

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.summingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.generator.BatchOutcome;
+import dev.ridethrough.generator.LateReadings;
 import dev.ridethrough.generator.Population;
 import dev.ridethrough.generator.RateProfile;
 import dev.ridethrough.generator.ReadingBatch;
@@ -27,11 +28,17 @@ import org.junit.jupiter.api.Test;
 /** Compares the oracle with a direct evaluation over a list of readings. */
 class OracleTest {
   private record Reading(
-      long meterId, long feederId, long districtId, long timeMillis, long energyWh) {}
+      long meterId,
+      long feederId,
+      long districtId,
+      long timeMillis,
+      long energyWh,
+      boolean isLate) {}
 
   private record Window(Query query, long endMillis) {}
 
   private static final long END_MILLIS = 80_000;
+  private static final long LATENESS_MILLIS = 25_000;
   private static final long REJECTED_SEQUENCE = 150;
   private static final ReadingSource SOURCE =
       new ReadingSource(
@@ -40,7 +47,8 @@ class OracleTest {
               RateProfile.ofConstantRate(2_000),
               2,
               1_500,
-              100));
+              100,
+              new LateReadings(5, LATENESS_MILLIS)));
 
   @Test
   void matchesDirectEvaluationWithoutRejectedBatch() {
@@ -62,12 +70,28 @@ class OracleTest {
   @Test
   void bracketsBothOutcomesOfUnknownBatch() {
     Map<Window, ExpectedResult> results = runOracle(true);
-    assertThat(results.values().stream().filter(expected -> !expected.certain())).hasSize(6);
+    assertThat(results.values().stream().filter(expected -> !expected.certain())).hasSize(9);
     for (List<Reading> readings : List.of(listReadings(false), listReadings(true))) {
       results.forEach(
           (window, expected) ->
               evaluateQuery(window, readings)
                   .forEach((key, rows) -> assertWithinRange(expected, key, rows)));
+    }
+  }
+
+  @Test
+  void bracketsAnyShareOfLateReadingsBeforeFinalVersion() {
+    Map<Window, ExpectedResult> results = runOracle(false);
+    for (int percent : new int[] {0, 50, 100}) {
+      List<Reading> readings =
+          listReadings(false).stream()
+              .filter(reading -> !reading.isLate() || reading.timeMillis() % 100 < percent)
+              .toList();
+      results.forEach(
+          (window, expected) ->
+              evaluateQuery(window, readings)
+                  .forEach(
+                      (key, rows) -> assertWithinRange(expected.selectRange(false), key, rows)));
     }
   }
 
@@ -91,7 +115,7 @@ class OracleTest {
     Oracle oracle =
         new Oracle(
             SOURCE,
-            new JobShape(10_000, 40_000, ErrorBudget.DEFAULT),
+            new JobShape(10_000, 40_000, ErrorBudget.DEFAULT, LATENESS_MILLIS),
             (producerIndex, sequence) ->
                 Optional.of(rejection)
                     .filter(_ -> producerIndex == 0 && sequence == REJECTED_SEQUENCE),
@@ -119,7 +143,8 @@ class OracleTest {
                   batch.feederIds[row],
                   batch.districtIds[row],
                   batch.timesMillis[row],
-                  batch.energiesWh[row]));
+                  batch.energiesWh[row],
+                  row >= batch.firstLateRow));
         }
       }
     }
