@@ -8,6 +8,7 @@ import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobLifetime;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.PartitionLayout;
 import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
@@ -124,6 +125,19 @@ class JobFileTest {
     assertThat(plan.resultSink()).isEqualTo(new KafkaEndpoint("output", null));
   }
 
+  @ParameterizedTest
+  @CsvSource({"2s, 2000, 1000", "2m, 120000, 30000", "1h, 3600000, 60000"})
+  void derivesRevisionIntervalFromLateness(String lateness, long millis, long intervalMillis) {
+    assertThat(planFile(addSourceSettings("allowed_lateness: " + lateness)).source().lateness())
+        .isEqualTo(new LatenessPlan(millis, intervalMillis));
+  }
+
+  @Test
+  void plansZeroLatenessLikeNone() {
+    assertThat(planFile(addSourceSettings("allowed_lateness: 0s")))
+        .isEqualTo(planFile(MINIMAL_FILE));
+  }
+
   @Test
   void keepsDelayTargetAboveWatermarkDelay() {
     RecoveryPlan defaults = planFile(MINIMAL_FILE).recovery();
@@ -163,6 +177,8 @@ class JobFileTest {
       delimiter = '|',
       textBlock =
           """
+          allowed_lateness: 30d     | use longer windows or slides
+          revision_interval: 5s     | needs an allowed_lateness
           partition: 3              | source.partition: unknown key
           partitions: 0             | not an integer from 1 to 4096
           log_partitions: 49        | not an integer from 1 to 48

@@ -1,7 +1,6 @@
 package dev.ridethrough.core.worker;
 
 import dev.ridethrough.core.block.InputRecordCodec;
-import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
@@ -27,7 +26,6 @@ import dev.ridethrough.core.worker.merge.MergeMessage;
 import dev.ridethrough.core.worker.merge.MergeRelay;
 import dev.ridethrough.core.worker.merge.MergeService;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.IntSupplier;
@@ -529,20 +527,6 @@ final class JobRunner {
   }
 
   List<PartitionStatus> describePartitions() {
-    List<PartitionStatus> statuses = new ArrayList<>();
-    for (PartitionState state : host.listPartitions()) {
-      Assignment assignment = job.getAssignment(state.getPartition());
-      if (environment.identity().equals(assignment.primary())) {
-        statuses.add(
-            new PartitionStatus(
-                state.getPartition(),
-                environment.identity().id(),
-                assignment.standby() == null ? null : assignment.standby().id(),
-                state.getLiveAssembler().getSealedTimeMillis(),
-                state.findUnreadPanes().sumLengths(),
-                backups.describeOperators(state.getPartition())));
-      }
-    }
-    return statuses;
+    return host.describePartitions(job);
   }
 }

@@ -9,6 +9,7 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.partition.PaneAssembler;
 import dev.ridethrough.core.state.partition.PartitionState;
+import dev.ridethrough.core.status.PartitionStatus;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.backup.BackupScheduler;
 import dev.ridethrough.core.worker.backup.PartitionRestore;
@@ -148,6 +149,24 @@ final class PartitionHost {
     }
     List.copyOf(lostPartitions).forEach(partition -> releasePartition(job, partition));
     partitions.values().forEach(state -> state.dropFinishedWindows(finished.endsByOperator()));
+  }
+
+  List<PartitionStatus> describePartitions(JobState job) {
+    List<PartitionStatus> statuses = new ArrayList<>();
+    for (PartitionState state : listPartitions()) {
+      Assignment assignment = job.getAssignment(state.getPartition());
+      if (environment.identity().equals(assignment.primary())) {
+        statuses.add(
+            new PartitionStatus(
+                state.getPartition(),
+                environment.identity().id(),
+                assignment.standby() == null ? null : assignment.standby().id(),
+                state.getLiveAssembler().getSealedTimeMillis(),
+                state.findUnreadPanes().sumLengths(),
+                backups.describeOperators(state.getPartition())));
+      }
+    }
+    return statuses;
   }
 
   private void applyAssignments(JobState job) {

@@ -80,6 +80,26 @@ class DashboardIT {
   }
 
   @Test
+  void showsRevisionAndFinality() {
+    ApiClient gateway = SharedCluster.getCluster().getGateway(0);
+    String name = SharedCluster.createJobName("revision");
+    String lateness = "source:\n  allowed_lateness: 1h\n  revision_interval: 1s\n";
+    gateway
+        .submitJob(SalesJob.formatYaml(name, "").replace("source:\n", lateness))
+        .requireStatus(201);
+    try (SalesJob job = new SalesJob(gateway, name);
+        Browser browser = new Browser(gateway.getBaseUrl() + "/#job=" + name)) {
+      job.publishWindow(0, 1);
+      browser.waitForText("body", "not final");
+      job.postLines(SalesJob.formatItems(SalesJob.HISTORY_MILLIS, 2));
+
+      browser.waitForText("body", "revision 1");
+      browser.waitForText("#group-count", "2 groups");
+      assertThat(browser.listScriptErrors()).isEmpty();
+    }
+  }
+
+  @Test
   void preservesTheSelectionAndReportsInvalidLinks() {
     ApiClient gateway = SharedCluster.getCluster().getGateway(0);
     String jobName = SharedCluster.createJobName("selection");

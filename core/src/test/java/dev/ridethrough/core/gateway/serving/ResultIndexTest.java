@@ -10,6 +10,7 @@ import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.OutputPlan;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.SourcePlan;
@@ -42,19 +43,8 @@ class ResultIndexTest {
           ErrorBudget.ZERO,
           List.of(),
           new OutputPlan(List.of(), List.of()));
-  private static final JobPlan PLAN =
-      new JobPlan(
-          "job",
-          new SourcePlan("events", List.of(), 0, 0, 0, 0, 0, TextFormat.DEFAULT, null),
-          List.of(),
-          null,
-          10_000,
-          List.of(),
-          List.of(QUERY),
-          null,
-          RETENTION_MILLIS,
-          null,
-          null);
+  private static final JobPlan PLAN = createPlan(null);
+  private static final JobPlan LATE_PLAN = createPlan(new LatenessPlan(600_000, 60_000));
 
   private final ResultRecordCodec codec = new ResultRecordCodec(PLAN);
   private final Random random = new Random(1);
@@ -206,12 +196,57 @@ class ResultIndexTest {
   }
 
   @Test
+  void neverReturnsToEarlierRoundOrLeavesFinalVersion() {
+    resultIndex = new ResultIndex(LATE_PLAN);
+    appendRevision(0, createResult(APPROXIMATE, APPROXIMATE));
+    appendRevision(0, createResult(EXACT, EXACT));
+    appendRevision(5, createResult(EXACT, EXACT, EXACT));
+    appendRevision(5, createResult(EXACT, EXACT, EXACT));
+    appendRevision(3, createResult(EXACT, EXACT));
+    appendRevision(0, createResult(EXACT, EXACT));
+    resultIndex = ResultIndex.decodeSnapshot(LATE_PLAN, resultIndex.captureSnapshot().get());
+    assertThat(getVersion().version()).isEqualTo(2);
+    assertThat(getVersion().revision()).isEqualTo(new Revision(5, 1, false));
+
+    appendRecord(ResultRecordCodec.encodeFinalization(List.of(TimeRanges.of(0, END_MILLIS + 1))));
+    appendRevision(9, createResult(EXACT, EXACT));
+
+    assertThat(getVersion().revision()).isEqualTo(new Revision(5, 1, true));
+    assertThat(readWindow()).isEqualTo(createResult(EXACT, EXACT, EXACT));
+  }
+
+  @Test
+  void retainsExactWindowThatIsNotFinalBeyondTheRetention() {
+    resultIndex = new ResultIndex(LATE_PLAN);
+    appendRevision(0, createResult(EXACT, EXACT));
+    appendTimeMillis += 2 * RETENTION_MILLIS;
+    appendRecord(codec.encodeBarrier(appendTimeMillis));
+
+    assertThat(getVersion().revision().isFinal()).isFalse();
+  }
+
+  @Test
   void rejectsEveryTruncatedRecord() {
     byte[] record = codec.encodeCandidate(createResult(APPROXIMATE, APPROXIMATE), 1).getFirst();
     for (int length = 0; length < record.length; length++) {
       byte[] prefix = Arrays.copyOf(record, length);
       assertThatThrownBy(() -> codec.decodeRecord(prefix)).isInstanceOf(FormatException.class);
     }
+  }
+
+  private static JobPlan createPlan(LatenessPlan lateness) {
+    return new JobPlan(
+        "job",
+        new SourcePlan("events", List.of(), 0, 0, 0, 0, 0, TextFormat.DEFAULT, null, lateness),
+        List.of(),
+        null,
+        10_000,
+        List.of(),
+        List.of(QUERY),
+        null,
+        RETENTION_MILLIS,
+        null,
+        null);
   }
 
   private static WindowResult createResult(ResultStatus status, ResultStatus... groupStatuses) {
@@ -227,6 +262,12 @@ class ResultIndexTest {
 
   private void appendCandidate(WindowResult result) {
     codec.encodeCandidate(result, random.nextLong()).forEach(this::appendRecord);
+  }
+
+  private void appendRevision(long round, WindowResult result) {
+    new ResultRecordCodec(LATE_PLAN)
+        .encodeCandidate(result, random.nextLong(), round, false)
+        .forEach(this::appendRecord);
   }
 
   private void appendRecord(byte[] record) {

@@ -1,0 +1,218 @@
+package dev.ridethrough.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.block.Rejection;
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.gateway.ingest.BatchRequest;
+import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
+import dev.ridethrough.core.gateway.serving.QueryHandle;
+import dev.ridethrough.core.gateway.serving.Revision;
+import dev.ridethrough.core.gateway.serving.ServedResult;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.worker.WorkerNode;
+import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.simulation.environment.SimulatedProcess;
+import dev.ridethrough.sql.ClusterSize;
+import dev.ridethrough.sql.JobPlanner;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Late rows in a backfill with a short, a hopping and a daily window. Times are in seconds. */
+class LatenessTest {
+  private record Version(long rowCount, long revision, boolean isFinal) {}
+
+  private static final int SHORT_QUERY = 0;
+  private static final int HOPPING_QUERY = 1;
+  private static final int DAILY_QUERY = 2;
+  private static final long DAY_SECONDS = 86_400;
+  private static final String JOB_FILE =
+      """
+      name: job
+      source:
+        name: events
+        columns: {item: BIGINT, ts: TIMESTAMP}
+        partition_key: item
+        event_time: ts
+        watermark_delay: 0s
+        allowed_lateness: 1h
+        revision_interval: 1s
+        partitions: 2
+      queries:
+        short:
+          sql: >
+            SELECT window_end, COUNT(*) AS row_count
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND))
+            GROUP BY window_end
+        hopping:
+          sql: >
+            SELECT window_end, COUNT(*) AS row_count
+            FROM TABLE(HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND, INTERVAL '30' SECOND))
+            GROUP BY window_end
+        daily:
+          sql: >
+            SELECT window_end, COUNT(*) AS row_count
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' DAY))
+            GROUP BY window_end
+      """;
+
+  private final SimulatedCluster cluster = new SimulatedCluster(1);
+  private final Scheduler scheduler = cluster.getScheduler();
+  private final GatewayNode gateway =
+      cluster.startProcess("gateway", Role.GATEWAY, "rack-0", GatewayNode::new).getAgent();
+  private SimulatedProcess<WorkerNode> worker = startWorker();
+  private final JobState job = submitJob();
+  private long nextItem;
+
+  @Test
+  void revisesClosedWindowsAndCountsRowOnTimeInOpenOnes() {
+    postRows(null, 101);
+    closeWindows(120);
+    assertThat(readVersion(SHORT_QUERY, 110)).isEqualTo(new Version(1, 0, false));
+
+    assertThat(postRows(null, 102, 103).acceptedCount()).isEqualTo(2);
+
+    assertThat(readVersion(SHORT_QUERY, 110)).isEqualTo(new Version(3, 1, false));
+    assertThat(readVersion(HOPPING_QUERY, 110)).isEqualTo(new Version(3, 1, false));
+    assertThat(readVersion(HOPPING_QUERY, 120)).isEqualTo(new Version(3, 1, false));
+    closeWindows(DAY_SECONDS);
+    assertThat(readVersion(SHORT_QUERY, 110)).isEqualTo(new Version(3, 1, true));
+    assertThat(readVersion(HOPPING_QUERY, 130)).isEqualTo(new Version(3, 0, true));
+    assertThat(readVersion(DAILY_QUERY, DAY_SECONDS)).isEqualTo(new Version(3, 0, false));
+  }
+
+  @Test
+  void publishesWindowThatWasEmptyAtItsClose() {
+    postRows(null, 101);
+    closeWindows(200);
+
+    postRows(null, 151);
+
+    assertThat(readVersion(SHORT_QUERY, 160).rowCount()).isOne();
+  }
+
+  @Test
+  void rejectsRowOnceItsShortestWindowIsFinal() {
+    postRows(null, 101, 111);
+    closeWindows(110 + 3_600);
+
+    IngestReply reply = postRows(null, 109, 110);
+
+    assertThat(reply.rejections())
+        .extracting(Rejection::reason)
+        .containsExactly(Rejection.Reason.LATE);
+    assertThat(readVersion(SHORT_QUERY, 110)).isEqualTo(new Version(1, 0, true));
+    assertThat(readVersion(SHORT_QUERY, 120)).isEqualTo(new Version(2, 1, false));
+  }
+
+  @Test
+  void countsRetryOnceAfterTheUsualRetentionOfAnswers() {
+    ProducerHeaders headers = new ProducerHeaders("producer", 0L, null);
+    postRows(headers, 101);
+    closeWindows(120);
+    scheduler.runFor(15 * 60_000);
+    nextItem = 0;
+
+    assertThat(postRows(headers, 101).acceptedCount()).isOne();
+
+    closeWindows(DAY_SECONDS);
+    assertThat(readVersion(SHORT_QUERY, 110)).isEqualTo(new Version(1, 0, true));
+  }
+
+  @Test
+  void keepsInputForRevisionsOnNewWorkerUntilDailyWindowIsFinal() {
+    postRows(null, 1, 40_000, DAY_SECONDS - 1);
+    closeWindows(DAY_SECONDS + 600);
+    postRows(null, DAY_SECONDS - 2);
+    scheduler.runFor(120_000);
+    assertThat(getInputStartOffset()).isZero();
+    worker.killProcess();
+    worker = startWorker();
+
+    postRows(null, DAY_SECONDS - 3);
+    scheduler.runFor(10_000);
+
+    assertThat(readVersion(DAILY_QUERY, DAY_SECONDS)).isEqualTo(new Version(5, 2, false));
+    closeWindows(DAY_SECONDS + 7_200);
+    assertThat(readVersion(DAILY_QUERY, DAY_SECONDS)).isEqualTo(new Version(5, 2, true));
+    assertThat(scheduler.runUntil(() -> getInputStartOffset() > 0, 120_000)).isTrue();
+  }
+
+  private SimulatedProcess<WorkerNode> startWorker() {
+    return cluster.startProcess("worker", Role.WORKER, "rack-1", WorkerNode::new);
+  }
+
+  private JobState submitJob() {
+    scheduler.runFor(500);
+    gateway.submitJob(
+        JOB_FILE, JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1)), Callback.ignoreOutcome());
+    scheduler.runFor(3_000);
+    return gateway.getMember().getControlClient().getState().findJob("job");
+  }
+
+  /** Returns after the rows' revisions are due. */
+  private IngestReply postRows(@Nullable ProducerHeaders producer, long... timesSeconds) {
+    BatchRequest request = new BatchRequest(producer, nextItem);
+    RowBatch rows =
+        RowBatch.fromRows(
+            job.getPlan(),
+            LongStream.of(timesSeconds)
+                .mapToObj(seconds -> List.of(nextItem++, seconds * 1_000))
+                .toList());
+    IngestReply reply =
+        waitForResult(
+            callback ->
+                gateway.getIngestService().ingestBatch(job.getId(), request, rows, callback));
+    scheduler.runFor(5_000);
+    return reply;
+  }
+
+  private void closeWindows(long timeSeconds) {
+    gateway
+        .getIngestService()
+        .closeWindows(job.getId(), timeSeconds * 1_000, Callback.ignoreOutcome());
+    scheduler.runFor(10_000);
+  }
+
+  private Version readVersion(int queryIndex, long endSeconds) {
+    QueryHandle query = new QueryHandle(job.getId(), job.getPlan(), queryIndex);
+    List<ServedResult> results =
+        waitForResult(
+            callback -> gateway.getResultService().listLatestResults(query, 1_000, callback));
+    ServedResult result =
+        results.stream()
+            .filter(each -> each.version().windowEndMillis() == endSeconds * 1_000)
+            .findFirst()
+            .orElseThrow();
+    BigDecimal rowCount =
+        (BigDecimal) result.decodeResult().groups().getFirst().rows().getFirst().values().getLast();
+    Revision revision = result.version().revision();
+    return new Version(rowCount.longValueExact(), revision.number(), revision.isFinal());
+  }
+
+  private long getInputStartOffset() {
+    return cluster
+        .getBroker()
+        .findPartition(Topics.getInput(job.getId(), 0))
+        .getOffsetRange()
+        .startOffset();
+  }
+
+  private <T> T waitForResult(Consumer<Callback<T>> call) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    call.accept(Callback.of(future::complete, future::completeExceptionally));
+    assertThat(scheduler.runUntil(future::isDone, 10_000)).isTrue();
+    return future.join();
+  }
+}
