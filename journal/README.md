@@ -78,6 +78,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Draining a backlog](append-backlog.md)
 - [Where a producer's sequences start](first-sequence.md)
 - [Event time that one wrong clock cannot move](wrong-clocks.md)
+- [Late records and revisions](late-records.md)
 - [Counting rejected records](rejection-counts.md)
 - [Parsers: libraries, or our own](text-parsers.md)
 - [Ambiguous input is rejected, not guessed](ambiguous-input.md)

@@ -22,7 +22,7 @@ so a leaderless store can replace Kafka.
 | Finding a pane | Time index; binary search; offsets in `JobClosed` | Offsets, as hints. A wrong hint costs a second read. |
 | Trimming | By the oldest committed offset alone; or fenced in the ledger | Fenced. A paused gateway can commit a block that it appended before the trim, so the ledger fixes the trim offsets first, and voids such a commit. The gateway then stores the batch again. |
 | Version 1 input | Use the Kafka offset as the sequence; or copy the needed blocks with labels | Copy. An offset is the very field that the flipped bit corrupts, and workers need no old code path. |
-| A revision number | Store a constant now; or add it with late records | Left to late records: the format is versioned, and nothing would read it. |
+| A revision number | Store a constant now; or add it with late records | Neither. [Late records](late-records.md) go into the manifest of the pane in which they arrive. |
 
 ## Failures on the way
 

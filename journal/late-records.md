@@ -1,0 +1,31 @@
+# Late records and revisions
+
+## Problem
+
+A record behind a closed window was rejected, also for the open daily window that held it. A producer with 3% of its readings up to 2 minutes late could lose them, or
+raise `watermark_delay` and delay every result by 2 minutes.
+
+## Design
+
+[The ledger](../docs/ledger.md#late-records) describes the protocol.
+
+| question | options | choice and reason |
+| --- | --- | --- |
+| Where a late row is stored | In its event pane, with a revised manifest; or in the pane in which it arrives | The arrival pane. By event pane, a request of the main job would append 12 more blocks to each log partition, and thousands with a lateness of hours. Closed manifests stay immutable, and open windows count the row on time with no further mechanism. |
+| What defines a revision | A manifest revision number; or a position in arrival order | A position, which is one number for all panes and partitions. Partials carry their round, so a merge never mixes revisions. |
+| How a revision is computed | Replay the window each time; or cache its exact state and add late rows | The cache, with replay as the fallback. Replay would read each row 4 times for the 10 s windows and again for the 5-minute ones, and a whole day for each revision of a daily window. The cache is not backed up, and is the first memory to be freed. |
+| When a revision starts | At closes only; or also by the clock | Also by the clock, or a backfill that rests would never show its late rows. Where closes are frequent, the nearest one ends the interval. |
+| Ending a position | In one ledger entry; or drained like a close | Drained. One entry would void the commits in flight at every interval. |
+| Revisions under overload | Queue them; or skip | Skip. A window joins a round only after its previous exact result is durable. |
+| Approximate revisions | Publish them; or exact ones only | Exact only. An exact earlier revision is already served, and bounds would need a backup of the cache. |
+| Retries | Deduplicate by block ID in the workers; or keep the answers in the ledger until the rows are final | The ledger. After a takeover, a worker would have to read the lateness' whole input before an on-time result. |
+| The default for a Kafka source | Some minutes; or 0 | 0. Otherwise `exact` would stop meaning final for the consumers of today's sinks, and every such job would pay the memory. Rejections are counted and listed. |
+
+## Failures on the way
+
+- Late rows that had been merged for later revisions leaked into revision 0 of a tumbling window (simulation seeds 58, 70, 172 and 298).
+
+## Left
+
+- A hopping window's slice that holds late rows of an earlier slice is not backed up, because a backup has one segment for each slice. It recovers by replay.
+- A revision is a whole result, so a large one costs its size again in the results topic and in every stream.
