@@ -61,8 +61,7 @@ class LatenessIT {
       }
       assertThat(takeVersion(subscriber)).isEqualTo("amount=11 revision=1 final=false");
       assertThat(runCli("results", job, SampleJob.QUERY, "--format=csv"))
-          .contains("revision,final", ",11.00,exact,")
-          .endsWith(",1,false\n");
+          .contains("status,revision,final", ",11.00,exact,1,false,");
 
       gateway.postWatermark(job, START_MILLIS + 70_000).requireStatus(200);
       assertThat(takeVersion(subscriber)).isEqualTo("amount=11 revision=1 final=true");
