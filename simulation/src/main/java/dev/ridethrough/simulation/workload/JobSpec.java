@@ -73,15 +73,8 @@ public record JobSpec(
     int producerTimeoutSeconds = Draws.drawElement(random, 1, 3, 10);
     int backupIntervalMillis =
         favorsApproximation ? 250 : Draws.drawElement(random, 200, 1_000, 3_000);
-    String backupMode =
-        favorsApproximation
-            ? Draws.drawElement(random, "adaptive", "fixed_interval")
-            : drawBackupMode(random);
-    // Without these inputs the controller backs up a small job as often as a large one.
-    String ignoredInputs =
-        favorsApproximation
-            ? Draws.drawElement(random, "", "replay_speed", "replay_speed, rate_ratio")
-            : "";
+    String backupMode = drawBackupMode(favorsApproximation, random);
+    String ignoredInputs = favorsApproximation ? drawIgnoredInputs(random) : "";
     int fanIn = workerCount > 100 ? 64 : Draws.drawElement(random, 2, 3, 64, 64);
     StringBuilder yaml =
         new StringBuilder(
@@ -153,10 +146,18 @@ public record JobSpec(
     return latenessMillis;
   }
 
-  private static String drawBackupMode(RandomGenerator random) {
+  private static String drawBackupMode(boolean favorsApproximation, RandomGenerator random) {
+    if (favorsApproximation) {
+      return Draws.drawElement(random, "adaptive", "fixed_interval");
+    }
     return random.nextBoolean()
         ? "adaptive"
         : Draws.drawElement(random, "full", "none", "fixed_interval", "fixed_divergence");
+  }
+
+  /** Without these inputs the controller backs up a small job as often as a large one. */
+  private static String drawIgnoredInputs(RandomGenerator random) {
+    return Draws.drawElement(random, "", "replay_speed", "replay_speed, rate_ratio");
   }
 
   private static QuerySpec drawQuery(WindowShape window, RandomGenerator random) {
