@@ -16,6 +16,13 @@ final class MergerCandidates {
           .thenComparingInt(worker -> worker.mergerCount)
           .thenComparingInt(WorkerLoad::getTotalPartitionCount);
 
+  /**
+   * Spreads consecutive choices around the ring. A merger's alternates are its neighbors there, and
+   * must not be busy with mergers of their own.
+   */
+  private static final Comparator<WorkerLoad> RING_ORDER =
+      Comparator.comparingInt(worker -> Integer.reverse(worker.ringIndex) >>> 1);
+
   private final LoadTable table;
   private final int[] mergerCountsByRack;
 
@@ -34,7 +41,7 @@ final class MergerCandidates {
   WorkerLoad getBestWorker() {
     if (workersByRack.isEmpty()) {
       for (int rackIndex = 0; rackIndex < mergerCountsByRack.length; rackIndex++) {
-        workersByRack.add(new TreeSet<>(LOAD_ORDER.thenComparingInt(worker -> worker.ringIndex)));
+        workersByRack.add(new TreeSet<>(LOAD_ORDER.thenComparing(RING_ORDER)));
       }
       table
           .listEligibleWorkers()
@@ -46,7 +53,7 @@ final class MergerCandidates {
         .min(
             LOAD_ORDER
                 .thenComparingInt(worker -> mergerCountsByRack[worker.rackIndex])
-                .thenComparingInt(worker -> worker.ringIndex))
+                .thenComparing(RING_ORDER))
         .orElseThrow();
   }
 

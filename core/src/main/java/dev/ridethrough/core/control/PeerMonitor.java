@@ -83,6 +83,11 @@ public final class PeerMonitor {
     return peer == null ? 0 : peer.overdueMillis;
   }
 
+  /** Returns the factor by which a large fleet stretches the intervals and timeouts of hedging. */
+  public int getIntervalFactor() {
+    return intervalFactor;
+  }
+
   /** Stretches the probe intervals, and the silence with them. */
   void setIntervalFactor(int factor) {
     intervalFactor = factor;

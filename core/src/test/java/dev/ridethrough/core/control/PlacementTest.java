@@ -72,7 +72,7 @@ class PlacementTest {
   }
 
   @Test
-  void placesEachMergerInItsOwnRack() {
+  void placesMergersInDistinctRacksAndApartFromAlternates() {
     topic.joinWorkers(600, 30);
     JobState job = topic.submitJob("job", 600, 120);
 
@@ -82,6 +82,11 @@ class PlacementTest {
                 .map(merger -> job.getMergerAssignment(merger).primary().rack())
                 .distinct())
         .hasSize(Math.min(30, mergers.size()));
+    List<NodeIdentity> workers =
+        mergers.stream().map(merger -> job.getMergerAssignment(merger).primary()).toList();
+    MergerAlternates alternates = new MergerAlternates(topic.state);
+    assertThat(workers)
+        .noneMatch(worker -> workers.contains(alternates.listAlternates(worker).getFirst()));
   }
 
   @ParameterizedTest

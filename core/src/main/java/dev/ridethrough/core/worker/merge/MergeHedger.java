@@ -125,8 +125,8 @@ final class MergeHedger {
     }
     boolean isLate =
         answered
-            ? batch.exact() && ageMillis >= FINISH_TIMEOUT_MILLIS
-            : ageMillis >= ANSWER_TIMEOUT_MILLIS;
+            ? batch.exact() && ageMillis >= peers.getIntervalFactor() * FINISH_TIMEOUT_MILLIS
+            : ageMillis >= peers.getIntervalFactor() * ANSWER_TIMEOUT_MILLIS;
     return peers.getSilenceMillis(primary) >= FAILOVER_SILENCE_MILLIS
         || (peers.isSilent(primary) && silenceBudget.requestHedge(batch.getLastEndMillis()))
         || (isLate && latenessBudget.requestHedge(batch.getLastEndMillis()));
@@ -149,7 +149,7 @@ final class MergeHedger {
     MergeRelay.sendMessage(
         environment,
         new MergeRelay.Route(worker.address(), null),
-        new MergeMessage.KeepAlive(job.getId()));
+        new MergeMessage.KeepAlive(job.getId(), false));
   }
 
   private void updateDownstreamWorkers(JobState job) {

@@ -52,8 +52,8 @@ public sealed interface MergeMessage {
   /** Confirms that the record of a request is durable. A failed append has no response. */
   record AppendResponse(UUID jobId, long sequence) implements MergeMessage {}
 
-  /** Opens a connection or keeps it open. The receiver ignores it. */
-  record KeepAlive(UUID jobId) implements MergeMessage {}
+  /** Opens a connection or keeps it open. Its reply does the same for acknowledgements. */
+  record KeepAlive(UUID jobId, boolean isReply) implements MergeMessage {}
 
   static MergeMessage decodeMessage(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
@@ -87,7 +87,7 @@ public sealed interface MergeMessage {
               jobId, reader.readString(), reader.readString(), decodeMessage(reader.readBytes()));
       case 4 -> new AppendRequest(jobId, reader.readLong(), reader.readBytes());
       case 5 -> new AppendResponse(jobId, reader.readLong());
-      case 6 -> new KeepAlive(jobId);
+      case 6 -> new KeepAlive(jobId, reader.readBoolean());
       default -> throw new FormatException("merge message has unknown kind=" + kind);
     };
   }
@@ -124,7 +124,7 @@ public sealed interface MergeMessage {
       case AppendRequest request ->
           writer.writeByte(4).writeLong(request.sequence()).writeBytes(request.record());
       case AppendResponse response -> writer.writeByte(5).writeLong(response.sequence());
-      case KeepAlive _ -> writer.writeByte(6);
+      case KeepAlive keepAlive -> writer.writeByte(6).writeBoolean(keepAlive.isReply());
     }
     return writer.toByteArray();
   }

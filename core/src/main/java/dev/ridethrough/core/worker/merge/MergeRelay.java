@@ -29,6 +29,11 @@ public final class MergeRelay {
           MergeMessage message = MergeMessage.decodeMessage(bytes);
           if (message instanceof MergeMessage.AppendRequest request) {
             appendForRoot(environment, new Route(senderAddress, null), request);
+          } else if (message instanceof MergeMessage.KeepAlive keepAlive && !keepAlive.isReply()) {
+            sendMessage(
+                environment,
+                new Route(senderAddress, null),
+                new MergeMessage.KeepAlive(keepAlive.jobId(), true));
           } else if (!(message instanceof MergeMessage.Relayed relayed)) {
             handler.accept(new Route(senderAddress, null), message);
           } else if (relayed.targetAddress().equals(environment.identity().address())) {
