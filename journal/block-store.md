@@ -72,3 +72,12 @@ empty disk, 62 with a full one, 64 with 20% loss and 72 with a broken link. Appe
 A segment whose write failed was sealed with an index of its synced entries. A later scan, after a read error, synced and adopted the failed
 entries too, so their retries were acknowledged without a write. The next start trusted the index and lacked them on that store.
 `StoreDurabilityTest` showed it in 2 of 400 seeds. Syncing every loaded segment was a wrong guess. Such a segment now gets no index, and no seed fails.
+
+## Late closes on small machines
+
+`surge --modes adaptive --long-window 90s` on an 8-core VM, with the free disk space and the run queue sampled every 2 s, had two kinds:
+
+- **Up to 10 s, as workers returned.** No core was idle, 40 to 50 threads were runnable, and the disk received two thirds of the offered input. `rack-loss-all-roles` at 8M readings/s
+  showed the same in its one late return of 12, at 6.2 s: the machine is 70% busy without a fault, and four new JVMs, a refill and the moves need more than the rest. On 32 cores no return took over 788 ms.
+- **Up to 34 s, from a full disk.** Three brokers had written 23 of its 24 GB. They shared it, so they overshot the gateways' reserve, and 187 MB remained. The stores then refused
+  manifests too, and a window that closed on time had its result 27 s later. Only a finished window frees space, so that could have lasted for ever. Small appends may now use half of the store's reserve.

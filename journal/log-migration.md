@@ -26,11 +26,23 @@ deleted logs for ever.
 
 The history checker sent 100,000 readings/s to a cluster of 312b88b, with windows of 2 and 60 s, and kept running through the upgrade. Each broker
 held 65 MB. All brokers were killed three times: as they joined, after 7 partitions, and at the cut-over. All 13,100,000 acknowledged readings were in the
-207 exact windows, with no violation. The last copy took 13 s, at a load average near 100 on 32 cores. A log of gigabytes was not tried; the copy is sequential.
+207 exact windows, with no violation. The last copy took 13 s, at a load average near 100 on 32 cores.
 
 Three directories of `cluster join` with TLS also migrated, with an open window, after one had refused to start beside old brokers.
 
 Kafka 4.4.0 served the first cluster's old directories without formatting, in plaintext. A source continued at its offsets (1,000 messages from before and 1,000 from after, each counted once), and so did a sink.
+
+## Gigabytes
+
+On an 8-core VM, the history checker sent a backfill of 240M readings in one 5-minute window, and the upgrade came when each broker held 2.9 GB. One run each.
+
+| copy | ingest stopped for | `cluster start` |
+| --- | --- | --- |
+| one partition at a time | 204 s | failed after its 180 s, while the copy went on |
+| six at a time | 105 s | now waits for the migration |
+
+Blocks of 21 KB pass through Raft, one commit for each 64 KiB. The gateways then took about 40 s to label the input, and each broker's disk peaked at twice the old log.
+All 93 windows were exact and right in both runs. The checker's only complaint was that batches stayed unanswered during the stop.
 
 ## Topics of deleted jobs
 

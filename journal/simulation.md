@@ -85,3 +85,20 @@ The lowest seed that failed, in runs that stopped at the first failures:
 A seed simulates about 22 s. The profile is flat: the workers' jobs take 37%, the gateways 17%, membership 14% and the oracle 10%.
 Planning does not appear among the top 70 methods, so plans are not cached. Heartbeats are answered without a step of the event loop,
 because they are most of the messages.
+
+## The production brokers
+
+The model of the log gives each append its own offset, and so hid a bug that needs the block store's constant one. Every fourth seed now runs `BrokerLog`, Raft and the
+stores. The choice follows from the seed's number, so the other seeds kept their traces.
+
+The checks read blocks and manifests from the model. Decoding the simulated disks instead would trust the code under test, so each append is copied to the model as it is submitted.
+That makes "an acknowledged row is in the log" trivial on these seeds; a loss shows as a window that never becomes exact.
+
+| seeds | outcome |
+| --- | --- |
+| 6,000 | 11 failed through a fault of the workload, a future row in a daily window. One, with 1,000 workers, was late because a broker was charged a worker's 20 ns for each byte. It is now charged the measured 2 ns. |
+| 24,000 | One [deadlock of pre-votes](voter-recovery.md#a-deadlock-of-pre-votes) |
+| 12,000, a fifth of them with overlapping faults of brokers | 0 violations in 104,651 faults of brokers |
+| 6,000, with the offset bug put back and `ResetOffsets` disabled | One seed caught it |
+
+An 8-core VM runs about 20 such seeds a second.

@@ -24,6 +24,13 @@ final class SegmentWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentWriter.class);
   private static final long MAX_QUEUED_BYTES = 256 << 20;
   private static final int MAX_BATCH_BYTES = 16 << 20;
+
+  /**
+   * A batch up to this size may use half of the disk's reserve: without manifests, no window
+   * finishes and frees space.
+   */
+  private static final int SMALL_BATCH_BYTES = 256 << 10;
+
   private static final int MAX_SEGMENT_ENTRY_COUNT = 16_384;
   private static final double MEMORY_SHARE = 0.4;
   private static final long SPACE_CHECK_INTERVAL_MILLIS = 500;
@@ -74,7 +81,11 @@ final class SegmentWriter {
   }
 
   long getUsableBytes() {
-    return Math.max(0, diskUsableBytes - reservation.getSizeBytes() - config.reservedDiskBytes());
+    return getBytesAbove(config.reservedDiskBytes());
+  }
+
+  private long getBytesAbove(long reservedBytes) {
+    return Math.max(0, diskUsableBytes - reservation.getSizeBytes() - reservedBytes);
   }
 
   List<StoredEntry> listUnsyncedEntries() {
@@ -91,8 +102,11 @@ final class SegmentWriter {
    * @param arrivalOffset the store's {@link OffsetClock}, or 0 for copies from a peer
    */
   void appendEntries(List<Entry> entries, long arrivalOffset, Consumer<Boolean> handler) {
-    Batch batch =
-        index.exceedsMemoryShare(1) ? null : openBatch(entries, getUsableBytes(), handler);
+    long usableBytes =
+        Entry.sumBytes(entries) <= SMALL_BATCH_BYTES
+            ? getBytesAbove(config.reservedDiskBytes() / 2)
+            : getUsableBytes();
+    Batch batch = index.exceedsMemoryShare(1) ? null : openBatch(entries, usableBytes, handler);
     if (batch == null) {
       handler.accept(false);
       return;
