@@ -25,12 +25,14 @@ final class ColumnNames {
   private static final int MAX_LISTED_FIELDS = 20;
   private static final int MAX_CACHED_NAMES = 1024;
   private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}]+");
+  private static final Pattern INDEX = Pattern.compile("\\.\\d+(\\.|$)");
   private static final Pattern CAMEL_CASE_BOUNDARY = Pattern.compile("(?<=\\p{Ll})(?=\\p{Lu})");
 
   private final List<String> names;
   private final Map<String, Integer> indexes = new HashMap<>();
   private final Map<String, Integer> cachedIndexes = new HashMap<>();
   private final Set<String> parentPaths = new HashSet<>();
+  private final Set<String> arrayPaths = new HashSet<>();
 
   ColumnNames(SourcePlan source) {
     names = source.columns().stream().map(Column::name).toList();
@@ -39,6 +41,9 @@ final class ColumnNames {
       indexes.put(name, index);
       for (int dot = name.indexOf('.'); dot >= 0; dot = name.indexOf('.', dot + 1)) {
         parentPaths.add(name.substring(0, dot));
+        if (INDEX.matcher(name).region(dot, name.length()).lookingAt()) {
+          arrayPaths.add(name.substring(0, dot));
+        }
       }
     }
   }
@@ -102,9 +107,11 @@ final class ColumnNames {
   /** Returns whether an undeclared field may be a misspelling of {@code column}. */
   boolean resemblesColumn(String fieldName, int column) {
     String name = names.get(column);
-    int parentLength = name.lastIndexOf('.') + 1;
     // Fields of one nested object share its path, which is no sign of a misspelling.
-    int start = name.regionMatches(true, 0, fieldName, 0, parentLength) ? parentLength : 0;
+    int start = name.lastIndexOf('.') + 1;
+    while (!name.regionMatches(true, 0, fieldName, 0, start)) {
+      start = name.lastIndexOf('.', start - 2) + 1;
+    }
     return extractPrefix(fieldName.substring(start)).equals(extractPrefix(name.substring(start)));
   }
 
@@ -113,6 +120,11 @@ final class ColumnNames {
    */
   boolean isParentPath(String path) {
     return !parentPaths.isEmpty() && parentPaths.contains(normalizeName(path));
+  }
+
+  /** Returns whether a column's name continues {@code path} with an index, as {@code kw.0} does. */
+  boolean isArrayPath(String path) {
+    return arrayPaths.contains(normalizeName(path));
   }
 
   /** Returns the columns whose name continues {@code path}, which are all if it is empty. */

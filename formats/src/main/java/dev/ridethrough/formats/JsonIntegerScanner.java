@@ -50,8 +50,8 @@ final class JsonIntegerScanner {
       JsonFieldPrefix prefix = prefixes[field];
       int position = fieldStart + prefix.getLength();
       if (prefix.getColumn() == ColumnNames.UNDECLARED
-          || position > limit - MAX_VALUE_BYTES
-          || !prefix.isAt(bytes, fieldStart, limit)) {
+          || position > bytes.length - MAX_VALUE_BYTES
+          || !prefix.isAt(bytes, fieldStart, bytes.length)) {
         break;
       }
       long sign = 0;
@@ -89,14 +89,17 @@ final class JsonIntegerScanner {
       }
       long value = (magnitude ^ sign) - sign;
       Target target = targets[prefix.getColumn()];
-      if ((byte) (digits >>> bitCount) == DECIMAL_POINT
+      // Words are loaded beyond the limit, so that the last fields of a Kafka message qualify too.
+      int fieldEnd = position + (bitCount >>> 3);
+      if (fieldEnd >= limit
+          || (byte) (digits >>> bitCount) == DECIMAL_POINT
           || value < target.minimum
           || value > target.maximum
           || target.vector.getRowCount() > rowCount) {
         break;
       }
       target.vector.appendLong(value);
-      fieldStart = position + (bitCount >>> 3);
+      fieldStart = fieldEnd;
     }
     end = fieldStart;
     return field;

@@ -175,7 +175,7 @@ final class JsonRecordParser {
         readFields(parser, path + ".");
         return;
       }
-      if (token == JsonToken.START_ARRAY) {
+      if (token == JsonToken.START_ARRAY && names.isArrayPath(path)) {
         for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
           readField(parser, path + ".", Integer.toString(index));
         }

@@ -11,8 +11,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,14 +45,18 @@ final class KafkaLoad implements Load {
   /** Enough for the longest fault. */
   private static final Duration RETENTION = Duration.ofMinutes(2);
 
+  /** At a high rate, a batch takes longer to encode than its interval. */
+  private static final int ENCODED_BATCH_COUNT = 4;
+
+  private record EncodedBatch(int rowCount, List<ByteBuffer> requests) {}
+
   private final ReadingSource source;
   private final Workload workload;
   private final String servers;
   private final String topic;
   private final Consumer<BatchOutcome> listener;
   private final ExecutorService executor =
-      Executors.newThreadPerTaskExecutor(
-          Thread.ofPlatform().daemon().name("producer-", 0).factory());
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("producer-", 0).factory());
   private volatile long endMillis = Long.MAX_VALUE / 2;
 
   KafkaLoad(ReadingSource source, String servers, String topic, Consumer<BatchOutcome> listener) {
@@ -97,18 +103,23 @@ final class KafkaLoad implements Load {
   }
 
   private void runProducer(int producerIndex) {
-    ReadingBatch batch = new ReadingBatch();
+    Deque<CompletableFuture<EncodedBatch>> encodings = new ArrayDeque<>();
     try (ProduceConnection connection = new ProduceConnection(servers, topic)) {
       for (long sequence = 0;
           workload.getIntervalStartMillis(sequence) < endMillis + TRAILER_MILLIS;
           sequence++) {
-        source.fillBatch(producerIndex, sequence, batch);
-        List<ByteBuffer> requests = encodeRequests(connection, producerIndex, sequence, batch);
+        while (encodings.size() < ENCODED_BATCH_COUNT) {
+          long nextSequence = sequence + encodings.size();
+          encodings.addLast(
+              CompletableFuture.supplyAsync(
+                  () -> encodeBatch(connection, producerIndex, nextSequence), executor));
+        }
+        EncodedBatch batch = encodings.removeFirst().join();
         long dueMillis = workload.getIntervalStartMillis(sequence + 1);
         Waits.sleepUntil(dueMillis);
         boolean isTrailer = sequence >= workload.countBatchesBefore(endMillis);
         if (!isTrailer || workload.getEarliestTimeMillis(sequence) >= endMillis) {
-          connection.sendRequests(requests);
+          connection.sendRequests(batch.requests);
         }
         if (!isTrailer) {
           listener.accept(
@@ -131,8 +142,9 @@ final class KafkaLoad implements Load {
   }
 
   /** Gives each of the producer's partitions an equal part of the readings. */
-  private List<ByteBuffer> encodeRequests(
-      ProduceConnection connection, int producerIndex, long sequence, ReadingBatch batch) {
+  private EncodedBatch encodeBatch(ProduceConnection connection, int producerIndex, long sequence) {
+    ReadingBatch batch = new ReadingBatch();
+    source.fillBatch(producerIndex, sequence, batch);
     byte[] lines = BatchFormat.NDJSON.encodeBatch(batch, workload.population().stringIds());
     int partCount =
         PARTITIONS_PER_PRODUCER
@@ -161,6 +173,6 @@ final class KafkaLoad implements Load {
         requests.add(connection.encodeRequest(partition, records.build()));
       }
     }
-    return requests;
+    return new EncodedBatch(batch.rowCount, requests);
   }
 }

@@ -156,7 +156,12 @@ class KafkaMessagesIT {
   }
 
   private static void createTopic(String topic) throws Exception {
-    admin.createTopics(List.of(new NewTopic(topic, 2, (short) 1))).all().get();
+    // Retention would delete the messages for their old timestamps.
+    admin
+        .createTopics(
+            List.of(new NewTopic(topic, 2, (short) 1).configs(Map.of("retention.ms", "-1"))))
+        .all()
+        .get();
   }
 
   private static CountingJob submitJob(String topic, String kafkaSetting) {

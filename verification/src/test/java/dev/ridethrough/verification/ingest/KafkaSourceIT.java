@@ -154,8 +154,9 @@ class KafkaSourceIT {
         channel.truncate(retainedBytes);
       }
       cluster.startNodes(brokers);
-      if (regrownCount > 0) {
-        produceMessages(job.name(), 0, createHistory(regrownCount));
+      try (var producer = createProducer(Map.of())) {
+        createHistory(regrownCount)
+            .forEach(message -> producer.send(new ProducerRecord<>(job.name(), 0, null, message)));
       }
       cluster.startNodes(gateways);
 
