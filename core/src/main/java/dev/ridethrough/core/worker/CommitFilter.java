@@ -60,9 +60,12 @@ final class CommitFilter {
   private final BlockSet committed = new BlockSet();
   private final Deque<PendingBlock> pendingBlocks = new ArrayDeque<>();
   private final Deque<PendingBlock> committedBlocks = new ArrayDeque<>();
+  private final Deque<PendingBlock> postponedBlocks = new ArrayDeque<>();
   private final NavigableMap<Long, Manifest> manifestsByEnd = new TreeMap<>();
   private @Nullable RevisionManifest revisionManifest;
   private long pendingBytes;
+  private long postponedBytes;
+  private long postponementMillis = Long.MAX_VALUE;
   private boolean hasLoggedDamage;
 
   /** A record that needs {@code requiredPlanVersion}, which the control topic is about to bring. */
@@ -137,13 +140,31 @@ final class CommitFilter {
   }
 
   long getPendingBytes() {
-    return pendingBytes;
+    return pendingBytes + postponedBytes;
   }
 
-  /** Returns the next block that is known to be committed, or null. */
-  @Nullable Block pollBlock() {
-    PendingBlock next = committedBlocks.pollFirst();
-    return next == null ? null : next.block;
+  /**
+   * Returns the next block that is known to be committed, or null. Those of panes from {@code
+   * endMillis} on are postponed while the memory allows.
+   */
+  @Nullable Block pollBlock(long endMillis) {
+    if (endMillis != postponementMillis) {
+      postponedBlocks.reversed().forEach(committedBlocks::addFirst);
+      postponedBlocks.clear();
+      postponedBytes = 0;
+      postponementMillis = endMillis;
+    }
+    for (PendingBlock next = committedBlocks.pollFirst();
+        next != null;
+        next = committedBlocks.pollFirst()) {
+      if (next.block.getSeries().startMillis() < endMillis
+          || pendingBytes + postponedBytes > getMaxPendingBytes()) {
+        return next.block;
+      }
+      postponedBlocks.addLast(next);
+      postponedBytes += next.record.byteCount();
+    }
+    return null;
   }
 
   /** Returns a manifest of the pane at {@code timeMillis}, or else the next later one, or null. */
@@ -160,8 +181,8 @@ final class CommitFilter {
    * Returns the offset from which a new scan gets the blocks that are held back, stale ones apart.
    */
   long findResumeOffset(long nextOffset) {
-    long offset =
-        committedBlocks.isEmpty() ? nextOffset : committedBlocks.getFirst().record.offset();
+    Deque<PendingBlock> oldest = postponedBlocks.isEmpty() ? committedBlocks : postponedBlocks;
+    long offset = oldest.isEmpty() ? nextOffset : oldest.getFirst().record.offset();
     for (PendingBlock pending : pendingBlocks) {
       if (pending.omissionCount < STALE_OMISSION_COUNT) {
         return Math.min(offset, pending.record.offset());
@@ -196,10 +217,13 @@ final class CommitFilter {
     }
     pendingBlocks.addLast(pending);
     pendingBytes += pending.record.byteCount();
-    while (pendingBytes
-        > Math.min(MAX_PENDING_BYTES, (long) (MAX_POOL_SHARE * memory.getCapacityBytes()))) {
+    while (pendingBytes > getMaxPendingBytes()) {
       removeOldestBlock();
     }
+  }
+
+  private long getMaxPendingBytes() {
+    return Math.min(MAX_PENDING_BYTES, (long) (MAX_POOL_SHARE * memory.getCapacityBytes()));
   }
 
   private void addCommitted(BlockSet blocks) {

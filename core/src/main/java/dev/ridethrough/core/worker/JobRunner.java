@@ -418,8 +418,8 @@ final class JobRunner {
     }
     if (job.isLive()) {
       earlyCloser.observeInput(job, host.listPartitions());
-      // Early partials bypass the flow control, and can be as large as the state.
-      if (workCount == 0 && memory.hasRoom(memory.getReservedBytes())) {
+      // Early partials bypass the flow control, and can take half as much as the state.
+      if (workCount == 0 && memory.hasRoom(memory.getReservedBytes() / 2)) {
         workCount =
             measureAggregation(true, () -> earlyCloser.closeEarly(job, host.listPartitions()));
       }

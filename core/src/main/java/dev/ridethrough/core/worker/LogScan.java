@@ -198,7 +198,7 @@ final class LogScan {
   }
 
   private boolean applyBlock() {
-    Block block = filter.pollBlock();
+    Block block = filter.pollBlock(findDueEndMillis());
     if (block == null) {
       return false;
     }
@@ -210,6 +210,19 @@ final class LogScan {
         rowCount, (long) block.getByteCount() * rowCount / Math.max(1, block.getRowCount()));
     isSealCheckDue |= isIncomplete;
     return true;
+  }
+
+  /**
+   * Returns the end of the closed panes, whose seal a takeover reaches before it reads later rows.
+   */
+  private long findDueEndMillis() {
+    if (caughtUp || isIncomplete || readClass != Log.ReadClass.LIVE || !job.isLive()) {
+      return Long.MAX_VALUE;
+    }
+    long nextPaneMillis = findNextPaneMillis();
+    Manifest manifest = filter.findManifest(nextPaneMillis);
+    long endMillis = manifest == null ? job.getClosedTimeMillis() : manifest.getEndMillis();
+    return nextPaneMillis < endMillis ? endMillis : Long.MAX_VALUE;
   }
 
   /** Runs one step of the seal in one assembler, as a seal takes far longer than a block. */

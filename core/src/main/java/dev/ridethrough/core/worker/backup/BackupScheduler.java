@@ -194,10 +194,15 @@ public final class BackupScheduler {
   }
 
   private void planTasks(JobState job) {
+    List<PartitionBackups> primaries =
+        partitions.keySet().stream()
+            .filter(index -> environment.identity().equals(job.getAssignment(index).primary()))
+            .map(partitions::get)
+            .toList();
     cap.updateCap(
         input.byteCount(),
-        partitions.values().stream().mapToLong(PartitionBackups::countKeys).sum(),
-        (double) partitions.size() / job.getPlan().layout().partitionCount(),
+        primaries.stream().mapToLong(PartitionBackups::countKeys).sum(),
+        (double) primaries.size() / job.getPlan().layout().partitionCount(),
         speed.getBusyFraction());
     tasks.clear();
     partitions.entrySet().stream()

@@ -1,15 +1,24 @@
 package dev.ridethrough.core.worker.backup;
 
+import dev.ridethrough.core.gateway.serving.ResultRecordCodec;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.result.ReducedTable;
+import dev.ridethrough.core.result.ResultBuilder;
+import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.state.operator.PartialMerger;
 import dev.ridethrough.core.state.operator.Segment;
 import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.state.partition.WindowOperator;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +32,9 @@ public final class TakeoverRehearsal {
 
   /** A smaller copy is restored quickly even by the interpreter. */
   private static final long MIN_COPY_BYTES = 1 << 20;
+
+  /** A larger partial's result would take too long for one step. */
+  private static final int MAX_PARTIAL_BYTES = 128 << 10;
 
   private static final long INTERVAL_MILLIS = 250;
 
@@ -79,8 +91,32 @@ public final class TakeoverRehearsal {
               .limit(1)
               .map(pane -> pane.getSegment(index));
       List<Segment> parts = Stream.concat(operator.streamSegments().limit(2), panes).toList();
-      state.listAggregations().get(index).encodePartials(operator.getPlan().reductions(), parts);
+      List<Reduction> reductions = operator.getPlan().reductions();
+      List<byte[]> partials = state.listAggregations().get(index).encodePartials(reductions, parts);
+      for (int queryIndex : operator.getPlan().queryIndexes()) {
+        List<Reduction> queryReductions = plan.queries().get(queryIndex).reductions();
+        if (reductions.containsAll(queryReductions)
+            && partials.stream().allMatch(partial -> partial.length <= MAX_PARTIAL_BYTES)) {
+          buildResult(plan, queryIndex, reduction -> partials.get(reductions.indexOf(reduction)));
+        }
+      }
     }
     store.reclaimKeys(state);
+  }
+
+  /** Any worker may become the root, and the root may never have built an approximate result. */
+  private static void buildResult(
+      JobPlan plan, int queryIndex, Function<Reduction, byte[]> partials) {
+    QueryPlan query = plan.queries().get(queryIndex);
+    List<ReducedTable> tables = new ArrayList<>();
+    for (Reduction reduction : query.reductions()) {
+      PartialMerger merger = new PartialMerger(plan, reduction);
+      merger.addPartial(partials.apply(reduction));
+      tables.add(merger.buildTable());
+    }
+    WindowResult result =
+        new ResultBuilder(plan, queryIndex)
+            .buildResult(query.window().getLastEnd(0), 0, false, tables);
+    new ResultRecordCodec(plan).encodeCandidate(result, 0);
   }
 }
