@@ -4,15 +4,12 @@ import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.control.MassRecovery;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.RecoveryPlan;
-import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.status.PartitionStatus;
-import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.WorkScheduler.Priority;
 import dev.ridethrough.core.worker.backup.BackupMessage;
 import dev.ridethrough.core.worker.backup.BackupScheduler;
@@ -42,11 +39,6 @@ final class JobRunner {
   /** From this long before a window's end until it is finished, timers must be precise. */
   private static final long CLOSE_LEAD_MILLIS = 500;
 
-  /** Most hedges end sooner, so they replay at once only if a window of several panes ends soon. */
-  private static final long HEDGE_REPLAY_DELAY_MILLIS = 600;
-
-  private static final long DUE_MARGIN_MILLIS = 5_000;
-
   /** Standby copies are decoded only while this share of the memory pool is free. */
   private static final double MIN_FREE_SHARE_FOR_DECODING = 0.3;
 
@@ -66,9 +58,6 @@ final class JobRunner {
   /** A close has priority over the next pane's input for the pane's length divided by this. */
   private static final int CLOSE_PRIORITY_DIVISOR = 4;
 
-  /** After this long, replay has the weight of live work, to meet its five-minute deadline. */
-  private static final long OVERDUE_REPLAY_MILLIS = 60_000;
-
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
   private final JobMemory memory;
@@ -83,6 +72,7 @@ final class JobRunner {
   private final LossReporter lossReporter;
   private final ReplayScheduler replay;
   private final PartitionHost host;
+  private final ReplayPolicy replayPolicy;
   private final RevisionScheduler revisions;
   private final HedgePolicy hedges;
   private final TakeoverTimeline timeline;
@@ -92,25 +82,22 @@ final class JobRunner {
   private JobPlan plan;
   private List<OperatorPlan> operators;
   private List<OperatorPlan> runningOperators = List.of();
-  private final ReplayDeferral replayDeferral = new ReplayDeferral();
-  private ReplayPause replayPause;
+
   private FinishedWindows finished;
   private long nextMaintenanceMillis = Long.MIN_VALUE;
   private long nextMeasurementMillis = Long.MIN_VALUE;
   private long nextHedgeMillis = Long.MIN_VALUE;
   private long firstUnfinishedEndMillis;
-  private long completeUntilMillis = Long.MIN_VALUE;
-  private long hedgeFreeAtMillis;
+
   private long onTimeAtMillis;
   private long overdueMillis;
   private long sealMillis;
   private long unmeasuredNanos;
   private long closedTimeMillis;
   private long closePriorityEndMillis = Long.MIN_VALUE;
-  private long replayIdleAtMillis;
+
   private boolean readyReportInFlight;
-  private boolean replayPaused;
-  private boolean replayOverdue;
+
   private boolean inputStalled;
 
   JobRunner(WorkerContext context, WorkerSpeed speed, WorkCounters counters, JobState job) {
@@ -133,14 +120,14 @@ final class JobRunner {
     lossReporter = new LossReporter(environment.identity(), controlClient);
     live = new LiveReader(environment, job, codec);
     replay = new ReplayScheduler(environment, job, codec, speed);
-    replayPause = createReplayPause(plan, operators);
+
     host = new PartitionHost(environment, mergeService, standbyStore, backups, live, replay);
-    replayIdleAtMillis = environment.clock().getMonotonicMillis();
+    replayPolicy = new ReplayPolicy(environment.clock(), plan, host, live, replay);
     revisions = new RevisionScheduler(host, mergeService, memory);
     timeline = new TakeoverTimeline(environment.clock());
     earlyCloser = new EarlyCloser(environment.clock());
     hedges = new HedgePolicy(environment, context.peerMonitor(), speed);
-    onTimeAtMillis = replayIdleAtMillis;
+    onTimeAtMillis = environment.clock().getMonotonicMillis();
     tasks =
         List.of(
             context.scheduler().addTask(this::getLivePriority, () -> runStep(this::runLiveStep)),
@@ -164,7 +151,7 @@ final class JobRunner {
     finished = FinishedWindows.fromJob(job, operators);
     if (isUpdated || finished.listRunningOperators().size() != runningOperators.size()) {
       runningOperators = finished.listRunningOperators();
-      replayPause = createReplayPause(plan, runningOperators);
+      replayPolicy.applyPlan(plan, runningOperators);
       backups.applyPlan(job, runningOperators);
     }
     firstUnfinishedEndMillis = finished.findFirstUnfinishedEndMillis();
@@ -204,17 +191,11 @@ final class JobRunner {
     }
     nextMaintenanceMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
     host.restartStalledPartitions(job, job.isLive() && findLivePauseTimeMillis() == Long.MAX_VALUE);
-    replayDeferral.updateState(
-        job.isLive() && getPartitionCount() > 0 && MassRecovery.isInProgress(job),
-        job.getPlan().paneMillis(),
-        job.getClosedTimeMillis(),
-        finished.endsByOperator(),
-        nowMillis);
+    replayPolicy.updateState(job, finished);
+
     reportReadyPartitions();
     lossReporter.reportChanges(job, host.listPartitions());
     inputStalled = host.isAnyAwaitingSeal(job, live.takeIdleAssemblers());
-    replayIdleAtMillis = replay.isRecovering() ? replayIdleAtMillis : nowMillis;
-    replayOverdue = nowMillis - replayIdleAtMillis > OVERDUE_REPLAY_MILLIS;
     revisions.limitCaches();
     if (nowMillis >= nextMeasurementMillis || !memory.hasRoom(AMPLE_FREE_BYTES)) {
       nextMeasurementMillis = nowMillis + AMPLE_MEMORY_INTERVAL_MILLIS;
@@ -280,19 +261,12 @@ final class JobRunner {
     return plan.getVersion() != job.getPlan().getVersion();
   }
 
-  private static ReplayPause createReplayPause(JobPlan plan, List<OperatorPlan> operators) {
-    return new ReplayPause(
-        plan.paneMillis(),
-        plan.source().watermarkDelayMillis(),
-        operators.stream().map(OperatorPlan::window).toList());
-  }
-
   private void updateHedges(long nowMillis) {
     boolean isOverdue = job.isLive() && host.isAnyPrimaryUnsealed(job);
     onTimeAtMillis = isOverdue ? onTimeAtMillis : nowMillis;
     overdueMillis = nowMillis - onTimeAtMillis;
     sealMillis = isOverdue ? overdueMillis : isNearClose() ? sealMillis : 0;
-    hedgeFreeAtMillis = host.hasHedges() ? hedgeFreeAtMillis : nowMillis;
+    replayPolicy.recordHedges();
     counters.addHedges(
         host.setHedgedPartitions(
             job, hedges.selectPartitions(job, isNearClose(), isOverdue, sealMillis)));
@@ -301,24 +275,6 @@ final class JobRunner {
   private boolean isNearClose() {
     return environment.clock().getEpochMillis() + CLOSE_LEAD_MILLIS >= firstUnfinishedEndMillis
         || job.getClosedTimeMillis() >= firstUnfinishedEndMillis;
-  }
-
-  private List<PartitionState> listReplayingPartitions() {
-    boolean includesHedges =
-        environment.clock().getMonotonicMillis() - hedgeFreeAtMillis >= HEDGE_REPLAY_DELAY_MILLIS
-            || isLongWindowDue();
-    return includesHedges ? host.listReplayingPartitions() : host.listAssignedPartitions();
-  }
-
-  /** Returns whether a window of several panes ends, or has ended, within a few seconds. */
-  private boolean isLongWindowDue() {
-    long nowMillis = environment.clock().getEpochMillis();
-    return runningOperators.stream()
-        .map(OperatorPlan::window)
-        .filter(window -> window.sizeMillis() > job.getPlan().paneMillis())
-        .anyMatch(
-            window ->
-                window.getFirstEnd(nowMillis - DUE_MARGIN_MILLIS) <= nowMillis + DUE_MARGIN_MILLIS);
   }
 
   private boolean dropHedges() {
@@ -355,9 +311,7 @@ final class JobRunner {
   }
 
   private Priority getReplayPriority() {
-    return replayOverdue || (replay.hasUrgentScan() && isLongWindowDue())
-        ? getLivePriority()
-        : Priority.BACKGROUND;
+    return replayPolicy.hasLiveWeight() ? getLivePriority() : Priority.BACKGROUND;
   }
 
   private int runStep(IntSupplier step) {
@@ -406,7 +360,7 @@ final class JobRunner {
     boolean hasEmitted = host.emitPendingWindows(true, pauseTimeMillis);
     workCount += hasEmitted ? 1 : measureAggregation(true, () -> live.readRecords(dueTimeMillis));
     mergeService.setEmitting(hasEmitted || live.isSealing());
-    workCount += mergeService.doWork(replayPaused);
+    workCount += mergeService.doWork(replayPolicy.isPaused());
     if (workCount == 0 && dueTimeMillis < pauseTimeMillis) {
       workCount = measureAggregation(true, () -> live.readRecords(pauseTimeMillis));
     }
@@ -457,44 +411,18 @@ final class JobRunner {
     return mergeService.getRetainedBytes() > limitBytes ? firstUnfinishedEndMillis : Long.MAX_VALUE;
   }
 
-  /** Every step near a close asks, so the answer that none is missing is reused for a moment. */
-  private TimeRanges findMissingPanes() {
-    long nowMillis = environment.clock().getMonotonicMillis();
-    if (nowMillis < completeUntilMillis
-        && !replay.isActive()
-        && !host.hasHedges()
-        && !live.isCatchingUp()) {
-      return TimeRanges.EMPTY;
-    }
-    TimeRanges panes = host.findMissingPanes();
-    completeUntilMillis = panes.hasAny() ? Long.MIN_VALUE : nowMillis + MAINTENANCE_INTERVAL_MILLIS;
-    return panes;
-  }
-
   private int runReplayStep() {
-    if (live.isSealing()) {
-      // A restored pane that omits light keys becomes missing for longer windows at its seal.
-      replay.requestPlanning();
-      completeUntilMillis = Long.MIN_VALUE;
+    if (!replayPolicy.admitsStep(job)) {
       return 0;
     }
-    replayPaused =
-        job.isLive()
-            && replayPause.isPaused(
-                environment.clock(),
-                job.getClosedTimeMillis(),
-                live.isCatchingUp(),
-                this::findMissingPanes);
-    if (replayPaused || replayDeferral.isActive(environment.clock().getMonotonicMillis())) {
-      return 0;
-    }
+
     long pauseTimeMillis = findBacklogPauseTimeMillis();
     if (host.emitPendingWindows(false, pauseTimeMillis) || revisions.runStep()) {
       return 1;
     }
     if (!host.isStartingPartitions()) {
       replay.planScans(
-          this::listReplayingPartitions,
+          replayPolicy::listReplayingPartitions,
           pauseTimeMillis,
           findLivePauseTimeMillis() == Long.MAX_VALUE);
     }
