@@ -24,8 +24,11 @@ raise `watermark_delay` and delay every result by 2 minutes.
 ## Failures on the way
 
 - Late rows that had been merged for later revisions leaked into revision 0 of a tumbling window (simulation seeds 58, 70, 172 and 298).
+- In the fault run, whose replay limit is below the input rate, some windows became final after 8 minutes. A revision replayed all input up to its round's position, and that range grew
+  while it waited. It now ends at the lateness after the window.
 
 ## Left
 
 - A hopping window's slice that holds late rows of an earlier slice is not backed up, because a backup has one segment for each slice. It recovers by replay.
+- Replay for a revision also aggregates the on-time rows of the panes in which its late rows arrived.
 - A revision is a whole result, so a large one costs its size again in the results topic and in every stream.

@@ -2,6 +2,7 @@ package dev.ridethrough.core.state.partition;
 
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
@@ -373,8 +374,11 @@ public final class PartitionState {
       } else {
         AggregationState aggregation = aggregations.get(operator.aggregationIndex());
         operators.add(new WindowOperator(operator, aggregation, partition, paneLayout));
-        if (plan.source().allowsLateness()) {
-          revisions.addOperator(new RevisionOperator(operators.getLast(), aggregation, partition));
+        LatenessPlan lateness = plan.source().lateness();
+        if (lateness != null) {
+          revisions.addOperator(
+              new RevisionOperator(
+                  operators.getLast(), aggregation, partition, lateness.allowedMillis()));
         }
       }
     }

@@ -32,6 +32,7 @@ final class RevisionOperator {
   private final OperatorPlan plan;
   private final WindowSpec window;
   private final int partition;
+  private final long latenessMillis;
 
   private final SliceTree cache;
   private final LateSlices lateSlices;
@@ -42,7 +43,12 @@ final class RevisionOperator {
   private OperatorRevisions revisions = new OperatorRevisions(List.of(), 0, TimeRanges.EMPTY);
   private TimeRanges cachedPanes = TimeRanges.EMPTY;
 
-  RevisionOperator(WindowOperator onTimeOperator, AggregationState aggregation, int partition) {
+  RevisionOperator(
+      WindowOperator onTimeOperator,
+      AggregationState aggregation,
+      int partition,
+      long latenessMillis) {
+    this.latenessMillis = latenessMillis;
     this.onTimeOperator = onTimeOperator;
     this.partition = partition;
 
@@ -112,15 +118,19 @@ final class RevisionOperator {
     TimeRanges times = TimeRanges.EMPTY;
     for (Task task : tasksByRound.values()) {
       TimeRanges ends = selectEnds(task, selectsOldestOnly);
-      if (ends.hasAny()) {
-        long firstPosition =
-            window.getFirstEnd(window.getFirstPaneStart(WindowEnds.getFirstEnd(window, ends)));
+      for (TimeRange range : WindowEnds.getPanes(window, ends).ranges()) {
+        // The ledger admits no row of a window once the closing time is the lateness past its end.
+        long lastPosition =
+            onTimeOperator.getPaneLayout().getPaneEnd(range.endMillis() + latenessMillis - 1);
+        TimeRanges positions =
+            TimeRanges.of(
+                window.getFirstEnd(range.startMillis()), Math.min(task.position(), lastPosition));
         times =
             times
-                .addRanges(WindowEnds.getPanes(window, ends).subtractRanges(cachedPanes))
                 .addRanges(
-                    TimeRanges.of(firstPosition, task.position())
-                        .subtractRanges(lateSlices.getReadPositions()));
+                    TimeRanges.of(range.startMillis(), range.endMillis())
+                        .subtractRanges(cachedPanes))
+                .addRanges(positions.subtractRanges(lateSlices.getReadPositions()));
       }
     }
     return times;
@@ -207,16 +217,21 @@ final class RevisionOperator {
         : TimeRanges.EMPTY;
   }
 
-  /** A window's late rows arrive from the end of its first slice on. */
+  /** A window's late rows arrive from the end of its first slice to the lateness past its end. */
   private TimeRanges findCompleteEnds(long position) {
-    TimeRanges unreadPositions =
-        TimeRanges.of(0, position).subtractRanges(lateSlices.getReadPositions());
-    long minStartMillis =
-        unreadPositions.hasAny()
-            ? window.getSliceStart(unreadPositions.ranges().getLast().endMillis() - 1)
-            : 0;
-    return WindowEnds.findCoveredEnds(
-        window, cachedPanes.intersectRanges(TimeRanges.of(minStartMillis, position)));
+    TimeRanges panes = cachedPanes.intersectRanges(TimeRanges.of(0, position));
+    for (TimeRange unread :
+        TimeRanges.of(0, position).subtractRanges(lateSlices.getReadPositions()).ranges()) {
+      long startMillis =
+          Math.max(
+              0,
+              onTimeOperator.getPaneLayout().getPaneStart(unread.startMillis()) - latenessMillis);
+      long endMillis = window.getSliceStart(unread.endMillis() - 1);
+      if (startMillis < endMillis) {
+        panes = panes.subtractRanges(TimeRanges.of(startMillis, endMillis));
+      }
+    }
+    return WindowEnds.findCoveredEnds(window, panes);
   }
 
   /** Returns a batch for a prefix of {@code ends}, which is empty if the budget went into sums. */
