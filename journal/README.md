@@ -47,6 +47,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 ## The log
 
 - [Manifests](manifests.md)
+- [Updating a running job](job-update.md)
 - [The block store](block-store.md)
 - [The Raft library, and why starved failover was slow](raft-library.md)
 - [Large and long topics on a small Raft state](ordered-topics.md)

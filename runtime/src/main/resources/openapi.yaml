@@ -56,6 +56,26 @@ paths:
           description: The status. It is also served while no worker answers.
           content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
         default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: updateJob
+      summary: Change a running job to a job file
+      parameters:
+        - {name: expected_version, in: query, schema: {type: integer}, description: Answer 409 if the job has another version and another file.}
+        - {name: discard, in: query, schema: {type: array, items: {type: string}}, description: Removed or redefined queries to stop at once. Their results are deleted.}
+      requestBody: {required: true, content: {application/yaml: {schema: {type: string}}}}
+      responses:
+        "200":
+          description: The job runs the file. `updates` are those after the expected version, and none if nothing changed.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  name: {type: string}
+                  id: {type: string, format: uuid}
+                  version: {type: integer}
+                  updates: {type: array, items: {$ref: "#/components/schemas/Update"}}
+        default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: deleteJob
       summary: Delete a job with its input and results
@@ -69,10 +89,10 @@ paths:
       summary: Get the job file, with the ingest right
       responses:
         "200":
-          description: The file as it was submitted.
+          description: The current file, and that of version 0.
           content:
             application/json:
-              schema: {type: object, properties: {id: {type: string, format: uuid}, definition: {type: string}}}
+              schema: {type: object, properties: {id: {type: string, format: uuid}, version: {type: integer}, definition: {type: string}, submitted_definition: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/jobs/{job}/partitions:
     parameters: [{$ref: "#/components/parameters/Job"}]
@@ -524,7 +544,29 @@ components:
               standby: {type: [string, "null"]}
               successor: {type: [string, "null"]}
               ready: {type: boolean}
+        version: {type: integer, description: The number of updates.}
+        updates: {type: array, items: {$ref: "#/components/schemas/Update"}, description: "The last 10, oldest first."}
         definition: {type: string}
+    Update:
+      type: object
+      properties:
+        version: {type: integer}
+        applied_at: {type: string, format: date-time}
+        changes:
+          type: array
+          items:
+            type: object
+            properties:
+              kind: {enum: [column_added, query_added, query_removed, query_discarded, error_budget, delay_target, retention]}
+              name: {type: [string, "null"], description: The query or column.}
+              previous_value: {type: [string, "null"]}
+              value: {type: [string, "null"]}
+              effective_at:
+                type: string
+                format: date-time
+                description: >
+                  The event time from which a column is read; the start of an added query's first window; the end of a removed
+                  query's last window; the time after which the windows of a new budget end; otherwise the time of the update.
     Query:
       type: object
       properties:

@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
       GridwellScenario.class,
       ColdStartScenario.class,
       NewJobScenario.class,
+      JobUpdateScenario.class,
       RackLossScenario.class,
       AllRolesRackLossScenario.class,
       SecondRackScenario.class,

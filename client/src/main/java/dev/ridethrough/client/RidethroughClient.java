@@ -1,5 +1,6 @@
 package dev.ridethrough.client;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -61,6 +62,26 @@ public final class RidethroughClient {
     }
   }
 
+  /**
+   * Changes a running job to the text of a job file. It fails if another update comes first, so no
+   * retry undoes one. The reply's "updates" say what changed and from when.
+   *
+   * @param discardedQueries removed or redefined queries to stop at once; their results are deleted
+   */
+  public JsonNode updateJob(String job, String jobFileText, List<String> discardedQueries) {
+    StringBuilder path = new StringBuilder(ApiRequest.formatJobPath(job));
+    path.append("?expected_version=").append(getJobFile(job).version());
+    discardedQueries.forEach(
+        name -> path.append("&discard=").append(ApiRequest.encodeComponent(name)));
+    ApiRequest request =
+        new ApiRequest(
+            "PUT",
+            path.toString(),
+            Map.of("Content-Type", "application/yaml"),
+            jobFileText.getBytes(StandardCharsets.UTF_8));
+    return Json.parseResponse(sendRequest(request).requireSuccess().body());
+  }
+
   public List<JsonNode> listJobs() {
     return getJson("/v1/jobs").path("jobs").valueStream().toList();
   }
@@ -73,7 +94,10 @@ public final class RidethroughClient {
   public JobFile getJobFile(String job) {
     JsonNode json = getJson(ApiRequest.formatJobPath(job) + "/definition");
     return new JobFile(
-        UUID.fromString(json.path("id").asString()), json.path("definition").asString());
+        UUID.fromString(json.path("id").asString()),
+        json.path("definition").asString(),
+        json.path("version").asInt(),
+        json.path("submitted_definition").asString());
   }
 
   /** Deletes a job with its input and results. */

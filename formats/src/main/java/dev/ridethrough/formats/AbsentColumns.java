@@ -51,7 +51,7 @@ final class AbsentColumns {
   /** Rejects rows of {@code batch}, or adds a warning, for each such column. */
   void checkBatch(RowBatch batch) {
     List<Integer> absentColumns =
-        IntStream.range(0, absentCounts.length)
+        IntStream.range(0, schema.requiredColumnCount())
             .filter(column -> recordCount > 0 && absentCounts[column] == recordCount)
             .boxed()
             .toList();
@@ -76,7 +76,7 @@ final class AbsentColumns {
     rowsByKey.entrySet().stream()
         .filter(entry -> keyFilter.test(entry.getKey()))
         .flatMapToInt(entry -> entry.getValue().stream())
-        .forEach(row -> batch.rejectRow(row, message));
+        .forEach(row -> batch.rejectRowByPlan(row, message));
   }
 
   private String describeAbsence(String columnName) {

@@ -96,7 +96,9 @@ final class ArrowStreamParser {
       fieldNames.add(name == null || name.remaining() > MAX_NAME_BYTES ? "" : field.name());
     }
     int[] columns =
-        new ColumnNames(builder.getSource()).mapFields(fieldNames, "the Arrow schema", "add it");
+        new ColumnNames(builder.getSource())
+            .mapFields(fieldNames, builder.getRequiredColumnCount(), "the Arrow schema", "add it");
+    builder.setPresentColumns(columns);
     for (int index = 0; index < columns.length; index++) {
       if (columns[index] != ColumnNames.UNDECLARED) {
         columnsByField.put(

@@ -7,9 +7,11 @@ import dev.ridethrough.core.plan.SourcePlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the columns and rejections of one body, within limits that bound its memory. */
@@ -30,6 +32,7 @@ final class BatchBuilder {
   private final BitSet rejectedRows = new BitSet();
   private final IntList detailedRows = new IntArrayList();
   private final List<String> messages = new ArrayList<>();
+  private ColumnVector[] omittedVectors = new ColumnVector[0];
   private int rowCount;
 
   BatchBuilder(InputSchema schema, int expectedRowCount) {
@@ -61,6 +64,19 @@ final class BatchBuilder {
 
   int getColumnCount() {
     return vectors.length;
+  }
+
+  int getRequiredColumnCount() {
+    return schema.requiredColumnCount();
+  }
+
+  /** Makes every row NULL in the optional columns that a header lacks. */
+  void setPresentColumns(int[] columns) {
+    omittedVectors =
+        IntStream.range(getRequiredColumnCount(), vectors.length)
+            .filter(column -> Arrays.stream(columns).noneMatch(present -> present == column))
+            .mapToObj(column -> vectors[column])
+            .toArray(ColumnVector[]::new);
   }
 
   /** Returns the count of finished rows, which is the index of the current row. */
@@ -97,6 +113,11 @@ final class BatchBuilder {
           "the request has more than %d records; split it".formatted(maxRowCount));
     }
     rowCount += (int) addedCount;
+    for (ColumnVector vector : omittedVectors) {
+      while (vector.getRowCount() < rowCount) {
+        vector.appendNull();
+      }
+    }
   }
 
   /** Finishes the current row, with NULL in the columns that have no value. */

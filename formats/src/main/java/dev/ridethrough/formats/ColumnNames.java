@@ -61,17 +61,23 @@ final class ColumnNames {
   }
 
   /**
-   * Returns the column of each field of a header or schema, in which every column must occur once.
+   * Returns the column of each field of a header or schema, in which each of the first {@code
+   * requiredCount} columns must occur, and none twice.
    *
    * @param location names the header in an error message
    * @param correction ends the message about a missing column
    */
-  int[] mapFields(List<String> fieldNames, String location, String correction) {
-    return mapFields(fieldNames, location, correction, UNDECLARED);
+  int[] mapFields(List<String> fieldNames, int requiredCount, String location, String correction) {
+    return mapFields(fieldNames, requiredCount, location, correction, UNDECLARED);
   }
 
   /** Maps no field to {@code computedColumn}, whose values the caller supplies. */
-  int[] mapFields(List<String> fieldNames, String location, String correction, int computedColumn) {
+  int[] mapFields(
+      List<String> fieldNames,
+      int requiredCount,
+      String location,
+      String correction,
+      int computedColumn) {
     int[] columns =
         fieldNames.stream()
             .mapToInt(this::findColumn)
@@ -87,7 +93,7 @@ final class ColumnNames {
       present[column] = true;
     }
     List<String> missingNames =
-        IntStream.range(0, names.size())
+        IntStream.range(0, requiredCount)
             .filter(column -> !present[column] && column != computedColumn)
             .mapToObj(names::get)
             .toList();

@@ -87,9 +87,11 @@ final class CsvParser {
     fieldColumns =
         names.mapFields(
             fieldNames,
+            builder.getRequiredColumnCount(),
             "the CSV header",
             correction,
             joinsEventTime ? source.eventTimeIndex() : ColumnNames.UNDECLARED);
+    builder.setPresentColumns(fieldColumns);
     if (joinsEventTime || source.textFormat().decimalSeparator() == ',') {
       converter = new CsvFieldConverter(source, fieldNames, builder);
     }

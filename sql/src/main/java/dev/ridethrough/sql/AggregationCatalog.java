@@ -2,12 +2,17 @@ package dev.ridethrough.sql;
 
 import dev.ridethrough.core.plan.AggregationPlan;
 import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.DerivedColumn;
+import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.ColumnReference;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Measure;
+import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.SourcePlan;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +30,74 @@ final class AggregationCatalog {
   private final List<AggregationKey> aggregationKeys = new ArrayList<>();
   private final List<List<Measure>> measures = new ArrayList<>();
 
+  /** The source columns that are log columns. Those that an update has added are not. */
+  private final int loggedColumnCount;
+
+  /** The derived columns that no current query reads. Earlier rows lack them, so none is shared. */
+  private final BitSet closedColumns = new BitSet();
+
+  /** The aggregations that the query being planned may not share. */
+  private final BitSet closedAggregations = new BitSet();
+
+  /** The aggregations that workers run already, and that therefore get no further measure. */
+  private final int runningCount;
+
+  /** A query needs a measure that a running aggregation lacks. */
+  private static final class MissingMeasureException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final int aggregationIndex;
+
+    MissingMeasureException(int aggregationIndex) {
+      super(null, null, false, false);
+      this.aggregationIndex = aggregationIndex;
+    }
+  }
+
   AggregationCatalog(SourcePlan source) {
     this.source = source;
+    loggedColumnCount = source.columns().size();
+    runningCount = 0;
+  }
+
+  /** Continues the catalog of {@code current}, whose source columns {@code source} starts with. */
+  AggregationCatalog(SourcePlan source, JobPlan current) {
+    this.source = source;
+    loggedColumnCount = current.getSubmittedColumnCount();
+    runningCount = current.aggregations().size();
+    for (DerivedColumn column : current.derivedColumns()) {
+      derivedColumns.add(shiftReferences(column, current.source().columns().size()));
+    }
+    closedColumns.set(0, derivedColumns.size());
+    for (AggregationPlan aggregation : current.aggregations()) {
+      int index = measures.size();
+      aggregationKeys.add(
+          new AggregationKey(
+              aggregation.filterColumnIndex(),
+              aggregation.groupColumnIndexes(),
+              aggregation.memberColumnIndexes()));
+      measures.add(aggregation.measures());
+      if (current.listCurrentQueryIndexes().stream()
+          .noneMatch(query -> current.queries().get(query).readsAggregation(index))) {
+        closedAggregations.set(index);
+      } else {
+        aggregation.listColumnIndexes(_ -> true).stream()
+            .filter(column -> column >= loggedColumnCount)
+            .forEach(column -> closedColumns.clear(column - loggedColumnCount));
+      }
+    }
+  }
+
+  /** Shares a running aggregation only if that has all the measures that the query needs of it. */
+  QueryPlan planQuery(LogicalQuery query, String name, ErrorBudget budget) {
+    try {
+      return new QueryPlanner(query, this).planQuery(name, budget);
+    } catch (MissingMeasureException missing) {
+      closedAggregations.set(missing.aggregationIndex);
+      QueryPlan plan = planQuery(query, name, budget);
+      closedAggregations.clear(missing.aggregationIndex);
+      return plan;
+    }
   }
 
   int getPartitionKeyIndex() {
@@ -38,7 +109,7 @@ final class AggregationCatalog {
    * for rows that pass the filter, so {@code WHERE b <> 0} protects {@code a / b}.
    */
   int internColumn(Expression expression, @Nullable Integer filterIndex) {
-    if (expression instanceof ColumnReference column) {
+    if (expression instanceof ColumnReference column && column.index() < loggedColumnCount) {
       return column.index();
     }
     String text =
@@ -49,21 +120,22 @@ final class AggregationCatalog {
             ? text
             : text.substring(0, text.offsetByCodePoints(MAX_DERIVED_NAME_LENGTH, -1)) + "...";
     Expression guarded =
-        filterIndex == null
+        filterIndex == null || expression instanceof ColumnReference
             ? expression
             : Expressions.createGuard(
-                new ColumnReference(filterIndex, Expressions.BOOLEAN), expression);
+                new ColumnReference(toBatchIndex(filterIndex), Expressions.BOOLEAN), expression);
     DerivedColumn column = new DerivedColumn(new Column(name, expression.type()), guarded);
-    int index = Expressions.internElement(derivedColumns, column);
-    if (derivedColumns.size() > Limits.MAX_COLUMN_COUNT) {
+    int index = internElement(derivedColumns, closedColumns, column);
+    // The file of an update has been checked by itself.
+    if (runningCount == 0 && derivedColumns.size() > Limits.MAX_COLUMN_COUNT) {
       throw new QueryException(
           0, "the job computes more than %d expressions".formatted(Limits.MAX_COLUMN_COUNT));
     }
-    return source.columns().size() + index;
+    return loggedColumnCount + index;
   }
 
   int internAggregation(AggregationKey key) {
-    int index = Expressions.internElement(aggregationKeys, key);
+    int index = internElement(aggregationKeys, closedAggregations, key);
     if (index == measures.size()) {
       measures.add(new ArrayList<>());
     }
@@ -71,6 +143,9 @@ final class AggregationCatalog {
   }
 
   int internMeasure(int aggregationIndex, Measure measure) {
+    if (aggregationIndex < runningCount && !measures.get(aggregationIndex).contains(measure)) {
+      throw new MissingMeasureException(aggregationIndex);
+    }
     return Expressions.internElement(measures.get(aggregationIndex), measure);
   }
 
@@ -86,5 +161,39 @@ final class AggregationCatalog {
     AggregationKey key = aggregationKeys.get(index);
     return new AggregationPlan(
         key.filterIndex, key.groupIndexes, key.memberIndexes, List.copyOf(measures.get(index)));
+  }
+
+  /** As {@link JobPlan#getBatchColumnIndex}. */
+  private int toBatchIndex(int logIndex) {
+    return logIndex < loggedColumnCount
+        ? logIndex
+        : logIndex - loggedColumnCount + source.columns().size();
+  }
+
+  /** In a batch, the added source columns precede the derived ones. */
+  private DerivedColumn shiftReferences(DerivedColumn column, int previousColumnCount) {
+    int addedCount = source.columns().size() - previousColumnCount;
+    return new DerivedColumn(
+        column.column(),
+        Expressions.replaceSubtrees(
+            column.expression(),
+            subtree ->
+                subtree instanceof ColumnReference(int index, ColumnType type)
+                        && index >= previousColumnCount
+                    ? new ColumnReference(index + addedCount, type)
+                    : null));
+  }
+
+  /**
+   * Returns the first index of {@code element} that is not closed, after appending it if needed.
+   */
+  private static <T> int internElement(List<T> elements, BitSet closedIndexes, T element) {
+    for (int index = 0; index < elements.size(); index++) {
+      if (!closedIndexes.get(index) && elements.get(index).equals(element)) {
+        return index;
+      }
+    }
+    elements.add(element);
+    return elements.size() - 1;
   }
 }

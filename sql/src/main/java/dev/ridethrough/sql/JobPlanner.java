@@ -2,6 +2,7 @@ package dev.ridethrough.sql;
 
 import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobLifetime;
 import dev.ridethrough.core.plan.JobPlan;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Translates a job file to a plan. docs/job-file.md and docs/sql.md describe the input. */
 public final class JobPlanner {
@@ -31,30 +33,49 @@ public final class JobPlanner {
 
   private JobPlanner() {}
 
+  /** Plans the current file of a job by itself, with the submitted columns first. */
+  public static JobPlan planUpdatedFile(String yaml, JobPlan submitted) {
+    return planJob(parseFile(yaml), submitted.layout(), submitted.source().columns());
+  }
+
   /** Throws {@link JobFileException} if the file is invalid or uses unsupported SQL. */
   public static JobPlan planJob(String yaml, ClusterSize size) {
+    int partitionCount =
+        Math.clamp(
+            2L * size.workerCount(), MIN_DEFAULT_PARTITION_COUNT, Limits.MAX_PARTITION_COUNT);
+    return planJob(
+        parseFile(yaml),
+        new PartitionLayout(partitionCount, chooseLogPartitionCount(size), DEFAULT_MERGE_FAN_IN),
+        List.of());
+  }
+
+  static YamlValue parseFile(String yaml) {
     if (yaml.length() > Limits.MAX_FILE_LENGTH) {
       throw new JobFileException(
           1,
           "the job file has %d characters, above the limit of %d"
               .formatted(yaml.length(), Limits.MAX_FILE_LENGTH));
     }
-    YamlValue root =
-        YamlValue.parseDocument(yaml)
-            .checkKeys(
-                "name",
-                "time_to_live",
-                "hidden",
-                "source",
-                "error_budget",
-                "recovery",
-                "backup",
-                "replay",
-                "merge",
-                "results",
-                "queries");
+    return YamlValue.parseDocument(yaml)
+        .checkKeys(
+            "name",
+            "time_to_live",
+            "hidden",
+            "source",
+            "error_budget",
+            "recovery",
+            "backup",
+            "replay",
+            "merge",
+            "results",
+            "queries");
+  }
+
+  /** The source's columns start with those in {@code leadingColumns}. */
+  static JobPlan planJob(
+      YamlValue root, PartitionLayout defaultLayout, List<Column> leadingColumns) {
     String name = Settings.checkName(root.getChild("name").readText(), root.getChild("name"));
-    SourcePlan source = SourceSection.readSource(root.getChild("source"));
+    SourcePlan source = SourceSection.readSource(root.getChild("source"), leadingColumns);
     Optional<YamlValue> results = findSection(root, "results", "retention", "kafka");
     AggregationCatalog catalog = new AggregationCatalog(source);
     List<QueryPlan> queries = planQueries(root, source, catalog);
@@ -63,7 +84,7 @@ public final class JobPlanner {
             name,
             source,
             catalog.listDerivedColumns(),
-            readLayout(root, size),
+            readLayout(root, defaultLayout),
             PaneLayout.computePaneMillis(queries),
             catalog.listAggregations(),
             queries,
@@ -128,26 +149,31 @@ public final class JobPlanner {
     entries.forEach(
         (name, query) -> {
           Settings.checkName(name, query);
-          YamlValue sql = query.checkKeys("sql", "error_budget", "time_zone").getChild("sql");
-          YamlValue.LocatedText text = sql.readUnfoldedText();
-          ZoneSnapshot timeZone =
-              query
-                  .findChild("time_zone")
-                  .map(Settings::readTimeZone)
-                  .map(ZoneSnapshot::captureZone)
-                  .orElse(null);
-          try {
-            LogicalQuery logicalQuery = QueryBinder.bindQuery(text.text(), source, timeZone);
-            queries.add(
-                new QueryPlanner(logicalQuery, catalog)
-                    .planQuery(name, readErrorBudget(query, jobBudget)));
-          } catch (QueryException error) {
-            throw new JobFileException(
-                text.firstLineNumber() + error.getLineIndex(),
-                "query " + name + ": " + error.getMessage());
-          }
+          query.checkKeys("sql", "error_budget", "time_zone");
+          ErrorBudget budget = readErrorBudget(query, jobBudget);
+          queries.add(
+              bindQuery(name, query, source, bound -> catalog.planQuery(bound, name, budget)));
         });
     return List.copyOf(queries);
+  }
+
+  /** Passes the bound query to {@code handler}, and gives the errors of both a line of the file. */
+  static <T> T bindQuery(
+      String name, YamlValue query, SourcePlan source, Function<LogicalQuery, T> handler) {
+    YamlValue.LocatedText text = query.getChild("sql").readUnfoldedText();
+    ZoneSnapshot timeZone =
+        query
+            .findChild("time_zone")
+            .map(Settings::readTimeZone)
+            .map(ZoneSnapshot::captureZone)
+            .orElse(null);
+    try {
+      return handler.apply(QueryBinder.bindQuery(text.text(), source, timeZone));
+    } catch (QueryException error) {
+      throw new JobFileException(
+          text.firstLineNumber() + error.getLineIndex(),
+          "query " + name + ": " + error.getMessage());
+    }
   }
 
   private static Optional<JobLifetime> readLifetime(YamlValue root) {
@@ -168,24 +194,20 @@ public final class JobPlanner {
     return parent.findChild("error_budget").map(Settings::readErrorBudget).orElse(defaultBudget);
   }
 
-  private static PartitionLayout readLayout(YamlValue root, ClusterSize size) {
+  private static PartitionLayout readLayout(YamlValue root, PartitionLayout defaultLayout) {
     YamlValue source = root.getChild("source");
     int partitionCount =
         readCount(source.findChild("partitions"), 1, Limits.MAX_PARTITION_COUNT)
-            .orElse(
-                Math.clamp(
-                    2L * size.workerCount(),
-                    MIN_DEFAULT_PARTITION_COUNT,
-                    Limits.MAX_PARTITION_COUNT));
+            .orElse(defaultLayout.partitionCount());
     return new PartitionLayout(
         partitionCount,
         readCount(source.findChild("log_partitions"), 1, partitionCount)
-            .orElse(Math.clamp(chooseLogPartitionCount(size), 1, partitionCount)),
+            .orElse(Math.clamp(defaultLayout.logPartitionCount(), 1, partitionCount)),
         readCount(
                 findSetting(findSection(root, "merge", "fan_in"), "fan_in"),
                 2,
                 Limits.MAX_PARTITION_COUNT)
-            .orElse(DEFAULT_MERGE_FAN_IN));
+            .orElse(defaultLayout.mergeFanIn()));
   }
 
   /**

@@ -240,4 +240,13 @@ final class Settings {
             .orElse(units.getFirst());
     return quantity / unit.factor + unit.suffix;
   }
+
+  static String formatErrorBudget(ErrorBudget budget) {
+    String percent = budget.relative().movePointRight(2).stripTrailingZeros().toPlainString();
+    String relative = budget.relative().signum() == 0 ? "0" : percent + "%";
+    return budget.absolute().signum() == 0
+        ? relative
+        : "{relative: %s, absolute: %s}"
+            .formatted(relative, budget.absolute().stripTrailingZeros().toPlainString());
+  }
 }

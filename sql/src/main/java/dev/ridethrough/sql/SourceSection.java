@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@code source} section of the job file. */
@@ -35,7 +36,8 @@ final class SourceSection {
 
   private SourceSection() {}
 
-  static SourcePlan readSource(YamlValue source) {
+  /** The columns in {@code leadingColumns} come first, in that order. */
+  static SourcePlan readSource(YamlValue source, List<Column> leadingColumns) {
     source.checkKeys(
         "name",
         "columns",
@@ -55,7 +57,11 @@ final class SourceSection {
         "timestamp_format",
         "time_zone",
         "kafka");
-    List<Column> columns = readColumns(source.getChild("columns"));
+    List<Column> fileColumns = readColumns(source.getChild("columns"));
+    List<Column> columns =
+        Stream.concat(leadingColumns.stream().filter(fileColumns::contains), fileColumns.stream())
+            .distinct()
+            .toList();
     YamlValue eventTime = source.getChild("event_time");
     int eventTimeIndex = readColumnIndex(eventTime, columns);
     if (columns.get(eventTimeIndex).type().kind() != Kind.TIMESTAMP) {
@@ -127,7 +133,7 @@ final class SourceSection {
         readRoundedColumns(source, columns));
   }
 
-  private static List<Column> readColumns(YamlValue section) {
+  static List<Column> readColumns(YamlValue section) {
     Map<String, YamlValue> entries = section.readEntries();
     if (entries.size() > Limits.MAX_COLUMN_COUNT) {
       throw section.createError(

@@ -10,6 +10,7 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.formats.InputFormat;
 import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.sql.JobPlanner;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -103,8 +104,12 @@ public final class IngestCommand implements Callable<Integer> {
       throw new ConfigurationException("a file is listed twice, and would be counted twice");
     }
     JobFile jobFile = gateways.createClient().getJobFile(job);
-    JobPlan plan = JobCommand.planJob("job=" + job, jobFile.text());
-    try (PreparedInput input = new PreparedInput(plan, temporaryDirectory)) {
+    JobPlan submittedPlan = JobCommand.planJob("job=" + job, jobFile.submittedText());
+    JobPlan plan =
+        jobFile.version() == 0
+            ? submittedPlan
+            : JobPlanner.planUpdatedFile(jobFile.text(), submittedPlan);
+    try (PreparedInput input = new PreparedInput(submittedPlan, plan, temporaryDirectory)) {
       input.readFiles(files);
       input
           .listWarnings()
@@ -194,7 +199,7 @@ public final class IngestCommand implements Callable<Integer> {
       return;
     }
     Instant deadline = Instant.now().plus(RESULT_TIMEOUT);
-    while (getExactUntil(client).isBefore(end)) {
+    while (!isExactUntil(client, end)) {
       if (Instant.now().isAfter(deadline)) {
         throw new ConfigurationException(
             "the windows are closed, but not exact after %d minutes; see `job status %s`"
@@ -212,8 +217,15 @@ public final class IngestCommand implements Callable<Integer> {
     }
   }
 
-  private Instant getExactUntil(RidethroughClient client) {
-    JsonNode exactUntil = client.getJobStatus(job).path("exact_until");
-    return exactUntil.isString() ? Instant.parse(exactUntil.asString()) : Instant.EPOCH;
+  private boolean isExactUntil(RidethroughClient client, Instant end) {
+    JsonNode status = client.getJobStatus(job);
+    if (!status.hasNonNull("exact_until")) {
+      return false;
+    }
+    Instant exactUntil = Instant.parse(status.path("exact_until").asString());
+    // A query that an update has added may have no window that ends at the given time.
+    return !exactUntil.isBefore(end)
+        || (status.path("version").asInt(0) > 0
+            && status.path("exact_until").equals(status.path("closed_until")));
   }
 }

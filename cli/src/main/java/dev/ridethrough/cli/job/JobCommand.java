@@ -11,6 +11,8 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,7 +20,7 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 /** The commands that manage jobs. */
-@Command(name = "job", description = "Submit, inspect and cancel jobs.")
+@Command(name = "job", description = "Submit, update, inspect and cancel jobs.")
 public final class JobCommand {
   private static final ClusterSize DEFAULT_CLUSTER_SIZE = new ClusterSize(3, 3);
   private static final Duration TOPIC_CHANGE_TIMEOUT = Duration.ofSeconds(15);
@@ -43,6 +45,30 @@ public final class JobCommand {
     String name = planJob(file.toString(), text).name();
     createTopicClient(gateways).submitJob(name, text);
     printLine("Submitted job " + name + ".");
+  }
+
+  @Command(name = "update", description = "Change a running job, and keep its input and results.")
+  void updateJob(
+      @Parameters(paramLabel = "FILE", description = FILE_DESCRIPTION) Path file,
+      @Option(
+              names = "--discard",
+              paramLabel = "QUERY",
+              description =
+                  "Stop a query that the file removes or redefines at once, and delete its"
+                      + " results.")
+          @Nullable List<String> discardedQueries,
+      @Mixin GatewayOptions gateways) {
+    String text = GatewayOptions.readTextFile(file);
+    String name = planJob(file.toString(), text).name();
+    JsonNode reply =
+        createTopicClient(gateways)
+            .updateJob(name, text, Objects.requireNonNullElse(discardedQueries, List.of()));
+    printLine(
+        (reply.path("updates").isEmpty()
+                ? "Job %s already runs this file, as version %s."
+                : "Updated job %s to version %s.")
+            .formatted(name, reply.path("version").asString()));
+    new UpdatePrinter(output).printUpdates(reply.path("updates"));
   }
 
   @Command(name = "explain", description = "Check a job file, and print its operator graph.")

@@ -22,6 +22,7 @@ record StatusPrinter(PrintWriter output, JsonNode status) {
     if (status.hasNonNull("suspension_reason")) {
       printField("Reason", formatText(status, "suspension_reason"));
     }
+    printField("Version", formatText(status, "version"));
     printField("Watermark", formatText(status, "watermark"));
     printField("Held by", describeHolder());
     printField("Closed until", formatText(status, "closed_until"));
@@ -50,6 +51,7 @@ record StatusPrinter(PrintWriter output, JsonNode status) {
     printField("Backup mode", formatText(status, "backup_mode"));
     printQueries();
     printLateWindows();
+    new UpdatePrinter(output).printUpdates(status.path("updates"));
     printRecoveries();
     status.path("operators").forEach(this::printOperator);
     output.flush();

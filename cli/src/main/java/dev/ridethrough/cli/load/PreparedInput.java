@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.formats.BatchParser;
 import dev.ridethrough.formats.InputFormat;
 import dev.ridethrough.formats.InputSchema;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Input files that have been read, checked and sorted by event time. Its batches are a function of
- * the records and the job alone, so every run sends the same sequences with the same bodies.
+ * the records and the submitted job alone, so every run, also after an update, sends the same
+ * sequences with the same bodies.
  */
 public final class PreparedInput implements Closeable {
   private static final long SORT_MEMORY_BYTES = 32L << 20;
@@ -42,6 +44,7 @@ public final class PreparedInput implements Closeable {
   record Batch(byte[] body, RecordList records) {}
 
   private final JobPlan plan;
+  private final PaneLayout submittedPanes;
   private final InputSchema schema;
   private final NullColumns nullColumns;
   private final RecordSorter sorter;
@@ -52,9 +55,10 @@ public final class PreparedInput implements Closeable {
   private InputFormat format = InputFormat.NDJSON;
   private byte[] header = new byte[0];
 
-  public PreparedInput(JobPlan plan, Path temporaryDirectory) {
+  public PreparedInput(JobPlan submittedPlan, JobPlan plan, Path temporaryDirectory) {
+    submittedPanes = submittedPlan.createPaneLayout();
     this.plan = plan;
-    schema = InputSchema.fromPlan(plan);
+    schema = InputSchema.fromPlan(submittedPlan).withSource(plan.source());
     nullColumns = new NullColumns(plan.source());
     sorter = new RecordSorter(temporaryDirectory, SORT_MEMORY_BYTES);
   }
@@ -209,7 +213,7 @@ public final class PreparedInput implements Closeable {
         && paneCount < MAX_BATCH_PANES) {
       FileRecord record = sorted.next();
       if (record.timeMillis() >= paneEndMillis) {
-        paneEndMillis = plan.createPaneLayout().getPaneEnd(record.timeMillis());
+        paneEndMillis = submittedPanes.getPaneEnd(record.timeMillis());
         paneCount++;
       }
       records.add(record);

@@ -105,7 +105,7 @@ class AbsentJsonColumnTest {
 
   private PreparedInput readFile(JobPlan plan, List<String> records) throws IOException {
     Path file = Files.write(directory.resolve("input.ndjson"), records);
-    PreparedInput input = new PreparedInput(plan, directory);
+    PreparedInput input = new PreparedInput(plan, plan, directory);
     input.readFiles(List.of(InputFile.fromPath(file, null)));
     return input;
   }

@@ -226,7 +226,7 @@ class PreparedInputTest {
   }
 
   private PreparedInput readFiles(Path... paths) {
-    PreparedInput input = new PreparedInput(PLAN, directory);
+    PreparedInput input = new PreparedInput(PLAN, PLAN, directory);
     input.readFiles(Stream.of(paths).map(path -> InputFile.fromPath(path, null)).toList());
     return input;
   }

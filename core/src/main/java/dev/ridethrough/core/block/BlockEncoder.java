@@ -58,7 +58,7 @@ public final class BlockEncoder {
       long admittedUntilMillis,
       LongPredicate includesPane,
       @Nullable LateRange late) {
-    int columnCount = plan.source().columns().size() + plan.derivedColumns().size();
+    int columnCount = plan.countBatchColumns();
     if (batch.getColumnCount() != columnCount) {
       throw new IllegalArgumentException(
           "batch has columnCount=%d, expected %d including derived columns"

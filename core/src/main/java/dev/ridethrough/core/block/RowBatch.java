@@ -161,6 +161,8 @@ public final class RowBatch {
   void copyRejections(int fromRow, int toRow, RowBatch target, int firstRow) {
     rejectedRows.get(fromRow, toRow).stream()
         .forEach(index -> target.rejectRow(firstRow + index, messages[fromRow + index]));
+    target.maxPlanRejectedTimeMillis =
+        Math.max(target.maxPlanRejectedTimeMillis, maxPlanRejectedTimeMillis);
   }
 
   public boolean isRejected(int row) {
@@ -181,6 +183,13 @@ public final class RowBatch {
   /** Adds a message about input that is valid, but probably not what its sender intended. */
   public void addWarning(String message) {
     warnings.add(message);
+  }
+
+  /** Adds the warnings and the rejected time of another parse of the same records. */
+  void copyNotes(RowBatch other) {
+    warnings.addAll(other.warnings);
+    maxPlanRejectedTimeMillis =
+        Math.max(maxPlanRejectedTimeMillis, other.maxPlanRejectedTimeMillis);
   }
 
   public List<String> listWarnings() {

@@ -13,12 +13,14 @@ public record RowSlice(RowBatch batch, int fromRow, int toRow) {
     return toRow - fromRow;
   }
 
-  /** Copies the slices, which have all log columns, into one batch. See {@link RowBatch}. */
+  /**
+   * Copies the slices, which have the derived columns too, into one batch. See {@link RowBatch}.
+   */
   public static RowBatch concatenateSlices(
       JobPlan plan, List<RowSlice> slices, @Nullable IntFunction<String> originalText) {
     int rowCount = slices.stream().mapToInt(RowSlice::getRowCount).sum();
     List<ColumnVector> columns = new ArrayList<>();
-    for (Column column : plan.listLogColumns()) {
+    for (Column column : plan.listBatchColumns()) {
       ColumnVector vector = new ColumnVector(column.type(), rowCount);
       for (RowSlice slice : slices) {
         vector.appendRows(slice.batch.getColumn(columns.size()), slice.fromRow, slice.toRow);

@@ -86,6 +86,10 @@ public final class JobState {
     return submission.plan();
   }
 
+  public String getSubmittedText() {
+    return submission.sourceText();
+  }
+
   public String getSourceText() {
     ControlRecord.JobUpdated latest = update;
     return latest == null ? submission.sourceText() : latest.sourceText();
@@ -138,7 +142,8 @@ public final class JobState {
   }
 
   private long findFirstAbsentStart(IntFunction<TimeRanges> endsByQuery) {
-    long floorMillis = getPlan().getVersion() == 0 ? Long.MAX_VALUE : findLastFinishedEnd();
+    // Even if all queries start later, the next update may add one that starts at the closed time.
+    long floorMillis = getPlan().getVersion() == 0 ? Long.MAX_VALUE : closedTimeMillis;
     for (int index = 0; index < finishedEnds.size(); index++) {
       long endMillis = WindowEnds.findFirstAbsentEnd(getWindow(index), endsByQuery.apply(index));
       floorMillis = Math.min(floorMillis, getWindow(index).getFirstPaneStart(endMillis));
@@ -263,6 +268,7 @@ public final class JobState {
     JobPlan plan = next.plan();
     if (plan.getVersion() > getPlan().getVersion()) {
       update = next;
+      plan.listDiscardedQueryIndexes().forEach(revisions::discardQuery);
       addFinishedEnds(
           IntStream.range(0, plan.queries().size()).mapToObj(plan::getInactiveEnds).toList());
     }
@@ -320,19 +326,6 @@ public final class JobState {
       union.set(index, union.get(index).addRanges(addedEnds.get(index)));
     }
     finishedEnds = union;
-  }
-
-  /**
-   * Returns the latest end of a window that workers have finished. A query that this state does not
-   * have yet starts no earlier, even if all the others start later.
-   */
-  private long findLastFinishedEnd() {
-    return IntStream.range(0, finishedEnds.size())
-        .mapToObj(index -> finishedEnds.get(index).intersectRanges(getPlan().getActiveEnds(index)))
-        .flatMap(ends -> ends.ranges().stream())
-        .mapToLong(range -> range.endMillis() - 1)
-        .max()
-        .orElse(0);
   }
 
   private WindowSpec getWindow(int queryIndex) {

@@ -145,6 +145,18 @@ public final class RevisionState {
     }
   }
 
+  /** Ends the revisions of a query that an update has discarded. */
+  void discardQuery(int queryIndex) {
+    outdatedEnds.remove(queryIndex);
+    dueEnds.remove(queryIndex);
+    for (RevisionRound round : List.copyOf(rounds.values())) {
+      SortedMap<Integer, TimeRanges> pendingEnds = new TreeMap<>(round.pendingEnds());
+      pendingEnds.remove(queryIndex);
+      rounds.remove(round.number());
+      addRound(round.number(), round.position(), pendingEnds);
+    }
+  }
+
   Snapshot createSnapshot() {
     return new Snapshot(
         position,

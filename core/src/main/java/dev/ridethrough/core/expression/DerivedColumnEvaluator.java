@@ -64,11 +64,11 @@ public final class DerivedColumnEvaluator {
       return times;
     }
     Arrays.fill(times, TimeRanges.EMPTY);
-    for (int index = 0; index < plan.aggregations().size(); index++) {
-      for (int column : plan.aggregations().get(index).listColumnIndexes()) {
+    for (int index = 0; index < plan.queries().size(); index++) {
+      for (int column : plan.queries().get(index).listColumnIndexes(plan.aggregations())) {
         int derivedIndex = column - plan.getSubmittedColumnCount();
         if (derivedIndex >= 0) {
-          times[derivedIndex] = times[derivedIndex].addRanges(plan.findAggregatedTimes(index));
+          times[derivedIndex] = times[derivedIndex].addRanges(plan.findComputedTimes(index));
         }
       }
     }

@@ -145,8 +145,8 @@ public final class GatewayNode implements Agent {
   }
 
   /**
-   * Applies an update, and reports the job once it runs the update's file and the results topic has
-   * its retention. A failure other than INVALID or CONFLICT leaves the outcome unknown.
+   * Applies an update, and reports the job once the control topic has the update and the results
+   * topic its retention. A failure other than INVALID or CONFLICT leaves the outcome unknown.
    */
   public void updateJob(UUID jobId, JobUpdate update, Callback<JobState> callback) {
     int byteCount = update.encodeUpdate().length;
@@ -158,7 +158,9 @@ public final class GatewayNode implements Agent {
       callback.handleFailure(new ServingException(ServingException.Kind.INVALID, message));
     } else {
       ingestService.updatePlan(
-          jobId, update, continueWith(callback, _ -> confirmUpdate(jobId, update, callback)));
+          jobId,
+          update,
+          continueWith(callback, isApplied -> confirmUpdate(jobId, update, isApplied, callback)));
     }
   }
 
@@ -184,11 +186,12 @@ public final class GatewayNode implements Agent {
     return workCount + topicCleaner.doWork();
   }
 
-  private void confirmUpdate(UUID jobId, JobUpdate update, Callback<JobState> callback) {
+  private void confirmUpdate(
+      UUID jobId, JobUpdate update, boolean isApplied, Callback<JobState> callback) {
     JobState job = controlClient.getState().findJob(jobId);
     if (job == null) {
       callback.handleFailure(ServingException.ofUnknownJob(update.plan().name()));
-    } else if (job.getSourceText().equals(update.sourceText())) {
+    } else if (isApplied) {
       openJobs();
       resultService.awaitBarrier(jobId, continueWith(callback, _ -> callback.handleSuccess(job)));
     } else {
@@ -247,7 +250,11 @@ public final class GatewayNode implements Agent {
         resultService.publishFinalWindows(
             job.getId(),
             IntStream.range(0, job.getPlan().queries().size())
-                .mapToObj(job.getRevisions()::findFinalEnds)
+                .mapToObj(
+                    index ->
+                        job.getRevisions()
+                            .findFinalEnds(index)
+                            .intersectRanges(job.getPlan().getActiveEnds(index)))
                 .toList());
       }
 

@@ -133,6 +133,7 @@ final class JobSubmission {
   private ServingException createConflictException() {
     return new ServingException(
         ServingException.Kind.CONFLICT,
-        "job=%s already exists; delete it, or choose another name".formatted(record.plan().name()));
+        "job=%s already exists; update or delete it, or choose another name"
+            .formatted(record.plan().name()));
   }
 }

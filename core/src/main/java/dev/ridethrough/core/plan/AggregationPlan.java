@@ -2,6 +2,8 @@ package dev.ridethrough.core.plan;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +21,16 @@ public record AggregationPlan(
     List<Integer> memberColumnIndexes,
     List<Measure> measures) {
 
-  /** Returns every column that the aggregation reads. */
-  public List<Integer> listColumnIndexes() {
+  /** Returns the columns of the filter, the key, and the measures whose indexes pass the test. */
+  public List<Integer> listColumnIndexes(IntPredicate measureFilter) {
     return Stream.of(
             Stream.ofNullable(filterColumnIndex),
             groupColumnIndexes.stream(),
             memberColumnIndexes.stream(),
-            measures.stream().flatMap(measure -> Stream.ofNullable(measure.columnIndex())))
+            IntStream.range(0, measures.size())
+                .filter(measureFilter)
+                .boxed()
+                .flatMap(index -> Stream.ofNullable(measures.get(index).columnIndex())))
         .flatMap(Function.identity())
         .toList();
   }

@@ -24,6 +24,8 @@ public record JobChange(
     QUERY_ADDED,
     /** The end of the query's last window. */
     QUERY_REMOVED,
+    /** The time of the update, which has deleted the results and stopped the open windows. */
+    QUERY_DISCARDED,
     /** The new budget applies to the windows that end later. */
     ERROR_BUDGET,
     /** The time of the update. */

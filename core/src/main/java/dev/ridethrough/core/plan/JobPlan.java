@@ -85,7 +85,7 @@ public record JobPlan(
     return copyPlan(source.selectColumns(columnCount), layout, history);
   }
 
-  JobPlan withHistory(PlanHistory newHistory) {
+  public JobPlan withHistory(PlanHistory newHistory) {
     return copyPlan(source, layout, newHistory);
   }
 
@@ -93,6 +93,17 @@ public record JobPlan(
   @JsonIgnore
   public int getSubmittedColumnCount() {
     return history.epochs().getFirst().sourceColumnCount();
+  }
+
+  public int countBatchColumns() {
+    return source.columns().size() + derivedColumns.size();
+  }
+
+  /** Returns the columns of a parsed batch. */
+  public List<Column> listBatchColumns() {
+    return Stream.concat(
+            source.columns().stream(), derivedColumns.stream().map(DerivedColumn::column))
+        .toList();
   }
 
   /**
@@ -123,7 +134,10 @@ public record JobPlan(
     for (int index = 0; index < queries.size(); index++) {
       QueryLifetime query = history.lifetimes().get(index);
       long lastMillis =
-          queries.get(index).window().getSliceStart(Math.min(timeMillis, query.lastEndMillis()));
+          queries
+              .get(index)
+              .window()
+              .getSliceStart(Math.min(timeMillis, query.findInputEndMillis()));
       endMillis = lastMillis > query.afterEndMillis() ? Math.max(endMillis, lastMillis) : endMillis;
     }
     return endMillis;
@@ -139,6 +153,17 @@ public record JobPlan(
         .map(index -> queries.get(index).window())
         .max(Comparator.comparingLong(WindowSpec::sizeMillis))
         .orElseGet(() -> new WindowSpec(paneMillis, paneMillis));
+  }
+
+  /**
+   * Returns {@link #paneMillis} as of an event time. It differs before and soon after an update.
+   */
+  public long estimatePaneMillis(long timeMillis) {
+    int index = history.epochs().size() - 1;
+    while (index > 0 && history.epochs().get(index).fromMillis() > timeMillis) {
+      index--;
+    }
+    return history.epochs().get(index).paneMillis();
   }
 
   public PaneLayout createPaneLayout() {
@@ -166,15 +191,30 @@ public record JobPlan(
         .toList();
   }
 
-  /** Returns the newest query of that name, which may have been removed, or -1. */
+  public List<String> listCurrentQueryNames() {
+    return listCurrentQueryIndexes().stream().map(index -> queries.get(index).name()).toList();
+  }
+
+  /** Returns the queries whose results have been deleted. */
+  public List<Integer> listDiscardedQueryIndexes() {
+    return IntStream.range(0, queries.size()).filter(this::isDiscarded).boxed().toList();
+  }
+
+  /** Returns false for a query that only a later version has. */
+  public boolean isDiscarded(int queryIndex) {
+    return queryIndex < queries.size() && history.lifetimes().get(queryIndex).isDiscarded();
+  }
+
+  /** Returns the query of that name, which may be removed but is not discarded, or -1. */
   public int findQueryIndex(String queryName) {
-    return queries.stream().map(QueryPlan::name).toList().lastIndexOf(queryName);
+    int index = queries.stream().map(QueryPlan::name).toList().lastIndexOf(queryName);
+    return index >= 0 && isDiscarded(index) ? -1 : index;
   }
 
   /** Returns the windows that a query publishes, as a set of {@link WindowEnds}. */
   public TimeRanges getActiveEnds(int queryIndex) {
     QueryLifetime query = history.lifetimes().get(queryIndex);
-    return TimeRanges.of(query.afterEndMillis() + 1, query.lastEndMillis() + 1);
+    return query.isDiscarded() ? TimeRanges.EMPTY : query.createEnds();
   }
 
   /** Returns the windows before a query was added and after it was removed. */
@@ -185,14 +225,19 @@ public record JobPlan(
 
   /** Returns the event times of the rows that any window of any query needs in an aggregation. */
   public TimeRanges findAggregatedTimes(int aggregationIndex) {
-    TimeRanges times = TimeRanges.EMPTY;
-    for (int index = 0; index < queries.size(); index++) {
-      QueryPlan query = queries.get(index);
-      if (query.readsAggregation(aggregationIndex)) {
-        times = times.addRanges(WindowEnds.getPanes(query.window(), getActiveEnds(index)));
-      }
-    }
-    return times;
+    return streamReaders(aggregationIndex)
+        .mapToObj(index -> WindowEnds.getPanes(queries.get(index).window(), getActiveEnds(index)))
+        .reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
+  }
+
+  /**
+   * Returns the event times for which gateways compute the derived columns of a query. No update
+   * changes them before its boundary.
+   */
+  public TimeRanges findComputedTimes(int queryIndex) {
+    QueryLifetime query = history.lifetimes().get(queryIndex);
+    return WindowEnds.getPanes(queries.get(queryIndex).window(), query.createEnds())
+        .intersectRanges(TimeRanges.of(0, query.findInputEndMillis()));
   }
 
   /** Returns the budget of one window, which an update after its close has not changed. */
@@ -202,6 +247,11 @@ public record JobPlan(
         .map(PlanHistory.PreviousBudget::budget)
         .findFirst()
         .orElse(queries.get(queryIndex).errorBudget());
+  }
+
+  private IntStream streamReaders(int aggregationIndex) {
+    return IntStream.range(0, queries.size())
+        .filter(index -> queries.get(index).readsAggregation(aggregationIndex));
   }
 
   private JobPlan copyPlan(

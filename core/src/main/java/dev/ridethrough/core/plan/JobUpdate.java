@@ -10,9 +10,14 @@ import java.util.stream.IntStream;
  * and chooses when it takes effect. See {@code journal/job-update.md}.
  *
  * @param plan the current plan with its history, new settings, and the additions appended
+ * @param discardedQueryIndexes among the queries that this update or an earlier one removes
  */
 public record JobUpdate(
-    String sourceText, JobPlan plan, List<Integer> removedQueryIndexes, List<JobChange> changes) {
+    String sourceText,
+    JobPlan plan,
+    List<Integer> removedQueryIndexes,
+    List<Integer> discardedQueryIndexes,
+    List<JobChange> changes) {
   private static final int FORMAT_VERSION = 2;
   private static final int MAX_LISTED_UPDATE_COUNT = 10;
 
@@ -69,6 +74,9 @@ public record JobUpdate(
     for (int index : removedQueryIndexes) {
       lifetimes.set(index, lifetimes.get(index).endAt(getWindow(index), boundaryMillis));
     }
+    for (int index : discardedQueryIndexes) {
+      lifetimes.set(index, lifetimes.get(index).discardAt(boundaryMillis));
+    }
     while (lifetimes.size() < plan.queries().size()) {
       lifetimes.add(QueryLifetime.startAt(version, getWindow(lifetimes.size()), boundaryMillis));
     }
@@ -84,8 +92,8 @@ public record JobUpdate(
     }
     epochs.add(createEpoch(version, lifetimes, boundaryMillis));
     lifetimes.stream()
-        .filter(lifetime -> lifetime.isRemoved() && lifetime.lastEndMillis() > boundaryMillis)
-        .mapToLong(QueryLifetime::lastEndMillis)
+        .filter(lifetime -> lifetime.isRemoved() && lifetime.findInputEndMillis() > boundaryMillis)
+        .mapToLong(QueryLifetime::findInputEndMillis)
         .max()
         .ifPresent(endMillis -> epochs.add(createEpoch(version, lifetimes, endMillis)));
     return List.copyOf(epochs);
@@ -94,7 +102,7 @@ public record JobUpdate(
   private InputEpoch createEpoch(int version, List<QueryLifetime> lifetimes, long fromMillis) {
     List<Integer> queryIndexes =
         IntStream.range(0, lifetimes.size())
-            .filter(index -> lifetimes.get(index).lastEndMillis() > fromMillis)
+            .filter(index -> lifetimes.get(index).findInputEndMillis() > fromMillis)
             .boxed()
             .toList();
     return new InputEpoch(
@@ -132,7 +140,7 @@ public record JobUpdate(
                   getWindow(index).getFirstEnd(lifetimes.get(index).afterEndMillis()));
       case QUERY_REMOVED -> lifetimes.get(index).lastEndMillis();
       case ERROR_BUDGET -> position.closingMillis;
-      case DELAY_TARGET, RETENTION -> position.appendTimeMillis;
+      case QUERY_DISCARDED, DELAY_TARGET, RETENTION -> position.appendTimeMillis;
     };
   }
 

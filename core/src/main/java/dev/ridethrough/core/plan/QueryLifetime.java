@@ -1,28 +1,55 @@
 package dev.ridethrough.core.plan;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import dev.ridethrough.core.time.TimeRanges;
 
 /**
  * The windows that a query publishes: those that end after {@code afterEndMillis} and by {@code
  * lastEndMillis}. Each bound is a window end of the query, 0, or {@link #UNBOUNDED_MILLIS}.
  *
  * @param planVersion the version that added the query
+ * @param discardedMillis the boundary of the update that deleted all windows, or UNBOUNDED_MILLIS.
+ *     Earlier rows are still stored as if the query existed.
  */
-public record QueryLifetime(int planVersion, long afterEndMillis, long lastEndMillis) {
+public record QueryLifetime(
+    int planVersion, long afterEndMillis, long lastEndMillis, long discardedMillis) {
   /** The year 10000, which no event time reaches and to which windows can still be added. */
   public static final long UNBOUNDED_MILLIS = 253_402_300_800_000L;
 
-  static final QueryLifetime SUBMITTED = new QueryLifetime(0, 0, UNBOUNDED_MILLIS);
+  static final QueryLifetime SUBMITTED =
+      new QueryLifetime(0, 0, UNBOUNDED_MILLIS, UNBOUNDED_MILLIS);
 
   /** Returns the lifetime with the windows that start at or after {@code boundaryMillis}. */
   static QueryLifetime startAt(int planVersion, WindowSpec window, long boundaryMillis) {
-    return new QueryLifetime(planVersion, findLastEnd(window, boundaryMillis), UNBOUNDED_MILLIS);
+    return new QueryLifetime(
+        planVersion, findLastEnd(window, boundaryMillis), UNBOUNDED_MILLIS, UNBOUNDED_MILLIS);
   }
 
   /** Returns this lifetime without the windows that start at or after {@code boundaryMillis}. */
   QueryLifetime endAt(WindowSpec window, long boundaryMillis) {
     return new QueryLifetime(
-        planVersion, afterEndMillis, Math.max(afterEndMillis, findLastEnd(window, boundaryMillis)));
+        planVersion,
+        afterEndMillis,
+        Math.max(afterEndMillis, findLastEnd(window, boundaryMillis)),
+        discardedMillis);
+  }
+
+  QueryLifetime discardAt(long boundaryMillis) {
+    return new QueryLifetime(planVersion, afterEndMillis, lastEndMillis, boundaryMillis);
+  }
+
+  TimeRanges createEnds() {
+    return TimeRanges.of(afterEndMillis + 1, lastEndMillis + 1);
+  }
+
+  /** Returns the event time from which the query affects no pane, close or derived column. */
+  long findInputEndMillis() {
+    return Math.min(lastEndMillis, discardedMillis);
+  }
+
+  @JsonIgnore
+  public boolean isDiscarded() {
+    return discardedMillis < UNBOUNDED_MILLIS;
   }
 
   @JsonIgnore

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.plan;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /** One query. Its reductions are joined on their key, and then {@code output} is applied. */
@@ -12,6 +13,25 @@ public record QueryPlan(
 
   public QueryPlan withErrorBudget(ErrorBudget budget) {
     return new QueryPlan(name, window, budget, reductions, output);
+  }
+
+  /** Returns the log columns that the query reads, without those of other queries' measures. */
+  public List<Integer> listColumnIndexes(List<AggregationPlan> aggregations) {
+    List<Integer> columns = new ArrayList<>();
+    for (int index = 0; index < reductions.size(); index++) {
+      int reductionIndex = index;
+      columns.addAll(
+          aggregations
+              .get(reductions.get(index).aggregationIndex())
+              .listColumnIndexes(
+                  measure ->
+                      output
+                          .inputs()
+                          .contains(
+                              new OutputPlan.Input(
+                                  OutputPlan.InputKind.VALUE, reductionIndex, measure))));
+    }
+    return columns;
   }
 
   public boolean readsAggregation(int aggregationIndex) {

@@ -23,6 +23,11 @@ public record RecoveryPlan(
   /** The default target exceeds a long watermark delay by this much. */
   private static final long MIN_DEFAULT_MARGIN_MILLIS = 500;
 
+  public RecoveryPlan withDelayTarget(@Nullable Long targetMillis) {
+    return new RecoveryPlan(
+        backupMode, backupIntervalMillis, maxReplayRowsPerSecond, ignoredInputs, targetMillis);
+  }
+
   /** Returns the delay target, which includes {@code watermarkDelayMillis}. */
   public long computeDelayTargetMillis(long watermarkDelayMillis) {
     return delayTargetMillis == null

@@ -20,6 +20,7 @@ final class JobHost {
   private final StatusRelay statusRelay;
   private final Function<JobState, JobRunner> runnerFactory;
   private JobState job;
+  private int planVersion;
   private @Nullable JobRunner runner;
   private @Nullable JobSuspension lastSuspension;
   private long nextStatusMillis = Long.MIN_VALUE;
@@ -54,6 +55,12 @@ final class JobHost {
     if (runner != null) {
       runner.handleJobChange(job);
     }
+    int version = job.getPlan().getVersion();
+    // The update may have discarded the query that did not fit.
+    if (runner == null && version != planVersion) {
+      resumeJob();
+    }
+    planVersion = version;
   }
 
   /** Drops some of the job's standby state or, if it holds none, suspends the job. */
@@ -87,10 +94,7 @@ final class JobHost {
     }
     JobSuspension suspension = Objects.requireNonNull(lastSuspension);
     if (suspension.canResume(getAvailableBytes(), countAssignments(), nowMillis)) {
-      LOGGER.info(
-          "Resuming job={} with availableBytes={}", job.getPlan().name(), getAvailableBytes());
-      runner = runnerFactory.apply(job);
-      runner.handleJobChange(job);
+      resumeJob();
     } else {
       statusRelay.reportStatuses(job, List.of(), describeReason(suspension));
     }
@@ -101,6 +105,13 @@ final class JobHost {
       runner.close();
       runner = null;
     }
+  }
+
+  private void resumeJob() {
+    LOGGER.info(
+        "Resuming job={} with availableBytes={}", job.getPlan().name(), getAvailableBytes());
+    runner = runnerFactory.apply(job);
+    runner.handleJobChange(job);
   }
 
   private String describeReason(JobSuspension suspension) {

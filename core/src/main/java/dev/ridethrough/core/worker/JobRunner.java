@@ -23,6 +23,8 @@ import dev.ridethrough.core.worker.merge.MergeMessage;
 import dev.ridethrough.core.worker.merge.MergeRelay;
 import dev.ridethrough.core.worker.merge.MergeService;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.IntSupplier;
@@ -33,6 +35,7 @@ import java.util.function.IntSupplier;
  */
 final class JobRunner {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
+  private static final int MAX_DEFERRED_BACKUP_COUNT = 64;
   private static final long HEDGE_INTERVAL_MILLIS = 5;
   private static final long QUIET_HEDGE_INTERVAL_MILLIS = 90;
 
@@ -78,6 +81,10 @@ final class JobRunner {
   private final TakeoverTimeline timeline;
   private final EarlyCloser earlyCloser;
   private final List<WorkScheduler.Task> tasks;
+
+  /** The backups of primaries that have applied an update before this worker. */
+  private final Deque<Runnable> deferredBackups = new ArrayDeque<>();
+
   private JobState job;
   private JobPlan plan;
   private List<OperatorPlan> operators;
@@ -120,7 +127,6 @@ final class JobRunner {
     lossReporter = new LossReporter(environment.identity(), controlClient);
     live = new LiveReader(environment, job, codec);
     replay = new ReplayScheduler(environment, job, codec, speed);
-
     host = new PartitionHost(environment, mergeService, standbyStore, backups, live, replay);
     replayPolicy = new ReplayPolicy(environment.clock(), plan, host, live, replay);
     revisions = new RevisionScheduler(host, mergeService, memory);
@@ -160,6 +166,9 @@ final class JobRunner {
     backups.handleJobChange(job, finished);
     host.handleJobChange(job, finished);
     revisions.handleJobChange(job, operators);
+    for (int count = isUpdated ? deferredBackups.size() : 0; count > 0; count--) {
+      deferredBackups.removeFirst().run();
+    }
   }
 
   void handleMergeMessage(MergeRelay.Route returnRoute, MergeMessage message) {
@@ -167,9 +176,14 @@ final class JobRunner {
   }
 
   void handleBackupMessage(String senderAddress, BackupMessage message) {
-    // The next message makes the primary start again, by when this worker has the update.
-    if (!message.fromStandby()
-        && !message.exceedsPlan(plan.aggregations().size(), operators.size())) {
+    if (message.planVersion() > plan.getVersion()) {
+      // After a dropped message, the standby asks for a new session.
+      if (deferredBackups.size() < MAX_DEFERRED_BACKUP_COUNT) {
+        deferredBackups.add(() -> handleBackupMessage(senderAddress, message));
+      }
+      return;
+    }
+    if (!message.fromStandby()) {
       standbyStore.handleEntries(senderAddress, message);
     }
     backups.handleMessage(job, senderAddress, message);

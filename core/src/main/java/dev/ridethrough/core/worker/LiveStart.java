@@ -21,7 +21,7 @@ final class LiveStart {
    */
   static long chooseStartMillis(
       JobState job, FinishedWindows finished, OptionalLong backedTimeMillis, long nowEpochMillis) {
-    long paneMillis = job.getPlan().paneMillis();
+    long paneMillis = job.getPlan().estimatePaneMillis(job.getClosedTimeMillis());
     long closedMillis = job.getClosedTimeMillis();
     long startMillis = backedTimeMillis.orElse(job.isLive() ? closedMillis : 0);
     if (job.isLive() && startMillis < closedMillis - paneMillis - RECOVERY_DEADLINE_MILLIS) {

@@ -336,7 +336,7 @@ final class LogScan {
   }
 
   private boolean isDelayTolerant(long nextPaneMillis) {
-    long paneMillis = job.getPlan().paneMillis();
+    long paneMillis = job.getPlan().estimatePaneMillis(nextPaneMillis);
     return caughtUp
         && !isIncomplete
         && readClass == Log.ReadClass.LIVE

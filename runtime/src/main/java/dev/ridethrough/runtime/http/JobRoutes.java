@@ -10,7 +10,6 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.status.JobStatusReport;
 import dev.ridethrough.core.status.PartitionStatus;
 import dev.ridethrough.runtime.config.ConfigurationException;
@@ -35,7 +34,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
-/** Submits, lists, describes and deletes jobs, under {@code /v1/jobs}. */
+/** Submits, updates, lists, describes and deletes jobs, under {@code /v1/jobs}. */
 final class JobRoutes implements HttpService {
   private static final int MAX_JOB_FILE_BYTES = 256 << 10;
   private static final Duration TOPIC_CHANGE_TIMEOUT = Duration.ofSeconds(60);
@@ -46,7 +45,7 @@ final class JobRoutes implements HttpService {
           job.getPlan().name(),
           job.getId(),
           JobView.getState(gateway, job, report),
-          job.getPlan().queries().stream().map(QueryPlan::name).toList());
+          job.getPlan().listCurrentQueryNames());
     }
   }
 
@@ -73,11 +72,12 @@ final class JobRoutes implements HttpService {
         .get("/{job}", this::sendStatus)
         .get("/{job}/partitions", this::sendPartitions)
         .get("/{job}/definition", this::sendDefinition)
+        .put("/{job}", new UpdateHandler(caller, gateway))
         .delete("/{job}", this::deleteJob)
         .register(new LateRecordRoutes(caller, gateway));
   }
 
-  private void submitJob(ServerRequest request, ServerResponse response) throws IOException {
+  static String readJobFile(ServerRequest request, ServerResponse response) throws IOException {
     byte[] body =
         request.content().hasEntity()
             ? request.content().inputStream().readNBytes(MAX_JOB_FILE_BYTES + 1)
@@ -88,7 +88,11 @@ final class JobRoutes implements HttpService {
           Status.REQUEST_ENTITY_TOO_LARGE_413,
           "the job file exceeds %d bytes".formatted(MAX_JOB_FILE_BYTES));
     }
-    String sourceText = new String(body, UTF_8);
+    return new String(body, UTF_8);
+  }
+
+  private void submitJob(ServerRequest request, ServerResponse response) throws IOException {
+    String sourceText = readJobFile(request, response);
     JobPlan plan = planJob(sourceText);
     UUID jobId =
         caller.callAgent(
@@ -161,9 +165,21 @@ final class JobRoutes implements HttpService {
 
   /** Tells a producer how its records will be read, without granting it the read right. */
   private void sendDefinition(ServerRequest request, ServerResponse response) {
-    JobState job = findJob(request);
-    JsonResponses.sendJson(
-        response, Status.OK_200, Map.of("id", job.getId(), "definition", job.getSourceText()));
+    String jobName = request.path().pathParameters().get("job");
+    Map<String, Object> definition =
+        caller.<JobState, Map<String, Object>>callAndRead(
+            callback -> gateway.findJob(jobName, callback),
+            job ->
+                Map.of(
+                    "id",
+                    job.getId(),
+                    "version",
+                    job.getPlan().getVersion(),
+                    "definition",
+                    job.getSourceText(),
+                    "submitted_definition",
+                    job.getSubmittedText()));
+    JsonResponses.sendJson(response, Status.OK_200, definition);
   }
 
   private void deleteJob(ServerRequest request, ServerResponse response) {

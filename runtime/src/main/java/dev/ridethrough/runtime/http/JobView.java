@@ -60,6 +60,8 @@ record JobView(
     SourceView source,
     List<QueryView> queries,
     List<PartitionView> partitions,
+    int version,
+    List<UpdateView> updates,
     String definition) {
 
   /**
@@ -181,6 +183,8 @@ record JobView(
             gateway.getResultService().summarizeQueries(job.getId()),
             rejections == null ? null : rejections.getLatePanes()),
         streamPartitions(job).mapToObj(index -> PartitionView.fromJob(job, index)).toList(),
+        plan.getVersion(),
+        UpdateView.listUpdates(plan),
         job.getSourceText());
   }
 

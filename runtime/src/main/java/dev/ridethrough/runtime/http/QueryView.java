@@ -60,8 +60,9 @@ record QueryView(
 
   static List<QueryView> describeQueries(
       JobState job, List<QuerySummary> summaries, @Nullable LatePanes latePanes) {
-    return IntStream.range(0, summaries.size())
-        .mapToObj(
+    return job.getPlan().listCurrentQueryIndexes().stream()
+        .filter(index -> index < summaries.size())
+        .map(
             index ->
                 describeQuery(
                     job.getPlan().queries().get(index),

@@ -3,6 +3,7 @@ package dev.ridethrough.runtime.ingest;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import dev.ridethrough.core.block.AddedColumnReader;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.JobState;
@@ -56,7 +57,8 @@ final class RecordsHandler implements Handler {
           Status.REQUEST_ENTITY_TOO_LARGE_413,
           Status.UNSUPPORTED_MEDIA_TYPE_415);
 
-  private record Target(UUID jobId, JobPlan plan, boolean isLive, Optional<String> refusal) {}
+  private record Target(
+      UUID jobId, JobPlan plan, long floorMillis, boolean isLive, Optional<String> refusal) {}
 
   private record PreparedRequest(PreparedBatch batch, List<String> warnings) {}
 
@@ -130,7 +132,7 @@ final class RecordsHandler implements Handler {
       MemoryBudget.Reservation rowMemory) {
     byte[] body = readBody(request, target, bodyMemory);
     BatchRequest batch = new BatchRequest(producer, Hashing.xxh3_64().hashBytesToLong(body));
-    RowBatch rows = parseBody(getContentType(request), body, target.plan, rowMemory);
+    RowBatch rows = parseBody(getContentType(request), body, target, rowMemory);
     BatchExtent extent = BatchExtent.fromRows(rows);
     turn.awaitStart();
     Admission admission = client.admitBatch(target.jobId, target.plan, batch, extent);
@@ -151,6 +153,7 @@ final class RecordsHandler implements Handler {
                       new Target(
                           job.getId(),
                           job.getPlan(),
+                          job.findInputFloorMillis(),
                           job.isLive(),
                           service.registerRequest(job.getId(), producer, hasBody)));
           service.resolveJob(jobName, Callback.of(jobHandler, callback::handleFailure));
@@ -184,15 +187,19 @@ final class RecordsHandler implements Handler {
 
   /** Reserves for the most rows that the body can hold, then for those that it does hold. */
   private static RowBatch parseBody(
-      String contentType, byte[] body, JobPlan plan, MemoryBudget.Reservation memory) {
-    long rowBytes = (long) VALUE_BYTES * plan.listLogColumns().size() + ROW_BYTES;
+      String contentType, byte[] body, Target target, MemoryBudget.Reservation memory) {
+    JobPlan plan = target.plan;
+    long rowBytes = (long) VALUE_BYTES * plan.countBatchColumns() + ROW_BYTES;
     memory.resizeReservation(body.length / MIN_RECORD_BYTES * rowBytes, PARSE_MEMORY_TIMEOUT);
     RowBatch rows;
     try {
       rows =
           body.length == 0
               ? RowBatch.fromRows(plan, List.of())
-              : BatchParser.parseBatch(contentType, body, plan);
+              : AddedColumnReader.readRows(
+                  plan,
+                  target.floorMillis,
+                  each -> BatchParser.parseBatch(contentType, body, each));
     } catch (MalformedBatchException e) {
       throw new ProblemException(Status.BAD_REQUEST_400, String.valueOf(e.getMessage()));
     }

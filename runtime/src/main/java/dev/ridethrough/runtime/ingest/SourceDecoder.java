@@ -58,7 +58,7 @@ final class SourceDecoder {
     this.schema = InputSchema.fromPlan(plan);
     this.registry = registry;
     this.reservations = reservations;
-    rowBytes = ROW_BYTES + (long) VALUE_COPY_COUNT * Long.BYTES * plan.listLogColumns().size();
+    rowBytes = ROW_BYTES + (long) VALUE_COPY_COUNT * Long.BYTES * plan.countBatchColumns();
   }
 
   /** Returns one output for each input, in order. {@code rowMemory} grows by the rows' needs. */

@@ -68,7 +68,7 @@ public final class ResultSinks {
 
   private void updateSessions() {
     try {
-      Map<UUID, JobPlan> ownedJobs =
+      Map<UUID, JobState> ownedJobs =
           caller.readState(() -> findOwnedJobs(gateway.getMember().getControlClient().getState()));
       maxMessageBytesByJobId.keySet().retainAll(ownedJobs.keySet());
       threadsByJobId.values().removeIf(thread -> !thread.isAlive());
@@ -89,23 +89,24 @@ public final class ResultSinks {
     }
   }
 
-  private Map<UUID, JobPlan> findOwnedJobs(ClusterState state) {
+  private Map<UUID, JobState> findOwnedJobs(ClusterState state) {
     return state.listOwnedJobs(runtime.getEnvironment().identity()).stream()
         .filter(job -> job.getPlan().resultSink() != null)
-        .collect(Collectors.toMap(JobState::getId, JobState::getPlan));
+        .collect(Collectors.toMap(JobState::getId, job -> job));
   }
 
-  private void startSession(UUID jobId, JobPlan plan) {
+  private void startSession(UUID jobId, JobState job) {
     threadsByJobId.computeIfAbsent(
         jobId,
         _ ->
             Thread.ofPlatform()
-                .name("sink-" + plan.name())
+                .name("sink-" + job.getPlan().name())
                 .daemon()
-                .start(() -> runSession(jobId, plan)));
+                .start(() -> runSession(jobId, job)));
   }
 
-  private void runSession(UUID jobId, JobPlan plan) {
+  private void runSession(UUID jobId, JobState job) {
+    JobPlan plan = job.getPlan();
     KafkaEndpoint sink = Objects.requireNonNull(plan.resultSink());
     int maxMessageBytes = maxMessageBytesByJobId.getOrDefault(jobId, SinkTopic.MAX_MESSAGE_BYTES);
     MemoryPool.Reservation memory =
@@ -122,7 +123,7 @@ public final class ResultSinks {
         SinkTopic topic =
             new SinkTopic(settings.chooseSettings(sink), sink.topic(), jobId, maxMessageBytes)) {
       new SinkSession(runtime, gateway.getResultService(), topic)
-          .copyResults(jobId, plan, () -> reportError(jobId, null));
+          .copyResults(job, () -> reportError(jobId, null));
     } catch (InterruptedException | InterruptException e) {
       LOGGER.info("Stopped writing job={} to topic={}", plan.name(), sink.topic());
     } catch (ExecutionException | RuntimeException e) {

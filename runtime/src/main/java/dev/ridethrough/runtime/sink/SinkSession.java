@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.sink;
 
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.serving.QueryHandle;
 import dev.ridethrough.core.gateway.serving.ResultService;
 import dev.ridethrough.core.gateway.serving.StreamPosition;
@@ -11,7 +12,6 @@ import dev.ridethrough.runtime.node.NodeRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -41,15 +41,16 @@ final class SinkSession {
   }
 
   /** Runs until it fails or is interrupted. {@code progressHandler} follows each good cycle. */
-  void copyResults(UUID jobId, JobPlan plan, Runnable progressHandler)
+  void copyResults(JobState job, Runnable progressHandler)
       throws ExecutionException, InterruptedException {
     topic.fenceOtherWriters();
     List<CompletableFuture<Subscription.Batch>> polls = new ArrayList<>();
-    for (int queryIndex = 0; queryIndex < plan.queries().size(); queryIndex++) {
-      polls.add(pollSubscription(openSubscription(new QueryHandle(jobId, plan, queryIndex))));
-    }
     while (true) {
-      CompletableFuture.anyOf(polls.toArray(CompletableFuture<?>[]::new)).get();
+      followPlan(job, polls);
+      CompletableFuture.anyOf(polls.toArray(CompletableFuture<?>[]::new))
+          .exceptionally(_ -> null)
+          .get();
+      followPlan(job, polls);
       List<Subscription.Batch> batches = takeBatches(polls);
       if (!batches.isEmpty()) {
         topic.writeBatches(
@@ -57,6 +58,17 @@ final class SinkSession {
       }
       progressHandler.run();
     }
+  }
+
+  /** Subscribes to the queries that {@code polls} lacks. A discarded query's poll never ends. */
+  private void followPlan(JobState job, List<CompletableFuture<Subscription.Batch>> polls)
+      throws ExecutionException, InterruptedException {
+    JobPlan plan = job.getPlan();
+    while (polls.size() < plan.queries().size()) {
+      polls.add(
+          pollSubscription(openSubscription(new QueryHandle(job.getId(), plan, polls.size()))));
+    }
+    plan.listDiscardedQueryIndexes().forEach(index -> polls.set(index, new CompletableFuture<>()));
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.block.RevisionManifest;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.PlanHistory;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.simulation.environment.SimulatedBroker;
 import dev.ridethrough.simulation.environment.StoredPartition;
@@ -62,6 +63,7 @@ public final class CountedRows {
 
   public CountedRows(SimulatedBroker broker, UUID jobId, JobPlan plan) {
     codec = new InputRecordCodec(plan);
+    applyPlan(plan);
     nextOffsets = new long[plan.layout().logPartitionCount()];
     sealedPanes = new TimeRanges[nextOffsets.length];
     for (int index = 0; index < nextOffsets.length; index++) {
@@ -73,6 +75,15 @@ public final class CountedRows {
       manifestBlocks.add(new BlockSet());
       noticedBlocks.add(new BlockSet());
     }
+  }
+
+  /** Follows an update. A manifest may have a later version than the control topic. */
+  public void applyPlan(JobPlan plan) {
+    PlanHistory history = plan.history();
+    var update = new PlanHistory.AppliedUpdate(Integer.MAX_VALUE, 0, List.of());
+    codec.applyPlan(
+        plan.withHistory(
+            new PlanHistory(history.lifetimes(), history.epochs(), List.of(), List.of(update))));
   }
 
   /** Registers rows before their first request. Their IDs must count up from 0. */

@@ -85,6 +85,8 @@ final class Oracle {
       case SUM -> amounts.reduce(BigDecimal::add).orElse(null);
       case MIN -> amounts.reduce(BigDecimal::min).orElse(null);
       case MAX -> amounts.reduce(BigDecimal::max).orElse(null);
+      case SUM_QUOTIENTS ->
+          BigDecimal.valueOf(rows.stream().mapToLong(row -> 100 / (row.rowId() % 37)).sum());
       case COUNT_ROWS -> BigDecimal.valueOf(rows.size());
       case COUNT_AMOUNTS -> BigDecimal.valueOf(amounts.count());
       case VAR_POP -> computeVariance(amounts.toList(), 0).map(Oracle::roundQuotient).orElse(null);

@@ -37,6 +37,7 @@ public final class QueryHistory {
   private final JobSpec job;
   private final int queryIndex;
   private final QuerySpec query;
+  private final QueryScope scope;
   private final CountedRows rows;
   private final DelayLimit delayLimit;
   private final RevisionChecker revisions;
@@ -49,16 +50,18 @@ public final class QueryHistory {
       RunReport report,
       JobSpec job,
       int queryIndex,
+      QueryScope scope,
       CountedRows rows,
       DelayLimit delayLimit) {
     this.scheduler = scheduler;
     this.report = report;
     this.job = job;
     this.queryIndex = queryIndex;
-    this.query = job.queries().get(queryIndex);
+    this.scope = scope;
+    this.query = scope.getQuery();
     this.rows = rows;
     this.delayLimit = delayLimit;
-    revisions = new RevisionChecker(job, query, rows);
+    revisions = new RevisionChecker(job, scope, rows);
   }
 
   /** Checks a version that answers a request, or a stream, begun at {@code requestMicros}. */
@@ -98,9 +101,14 @@ public final class QueryHistory {
                 checkPromise(
                     ends.contains(endMillis)
                         || job.expiresResults()
+                        || scope.isDiscarded()
                         || !wasSeenBefore(versions, requestMicros),
                     "P3: a page omits %s",
                     formatVersion(endMillis, versions.lastKey())));
+  }
+
+  public QueryScope getScope() {
+    return scope;
   }
 
   public WindowShape getWindow() {
@@ -135,6 +143,9 @@ public final class QueryHistory {
 
   /** Checks that each final version counts all rows. Every pane with rows must be sealed. */
   public void checkFinalVersions() {
+    if (scope.isDiscarded()) {
+      uncheckedFinalEnds.clear();
+    }
     for (long endMillis : uncheckedFinalEnds) {
       Map.Entry<Long, Version> last =
           Objects.requireNonNull(versionsByEnd.get(endMillis)).lastEntry();
@@ -155,6 +166,7 @@ public final class QueryHistory {
         ends.add(end);
       }
     }
+    ends.removeIf(endMillis -> scope.isDiscarded() || !scope.containsWindow(endMillis));
     return ends;
   }
 
@@ -187,6 +199,10 @@ public final class QueryHistory {
         name,
         served.getWindowStartMillis(),
         query.window());
+    checkPromise(
+        scope.containsWindow(result.windowEndMillis()),
+        "update: %s is outside its query's lifetime",
+        name);
     if (result.status() == ResultStatus.UNAVAILABLE) {
       checkPromise(
           result.groups().isEmpty() && result.reason() != null, "P2: %s is %s", name, result);

@@ -6,7 +6,6 @@ import dev.ridethrough.core.gateway.serving.Revision;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.simulation.workload.JobSpec;
-import dev.ridethrough.simulation.workload.QuerySpec;
 import dev.ridethrough.simulation.workload.Row;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * P2 and P3 for the revisions of one query. Revision 0 counts the late rows that arrived before the
  * window's close, a later one those before some later position, and a final one all.
  */
-record RevisionChecker(JobSpec job, QuerySpec query, CountedRows rows) {
+record RevisionChecker(JobSpec job, QueryScope scope, CountedRows rows) {
   /** The lowest and the highest position with whose earlier rows a version agrees. */
   record Match(long minPosition, long maxPosition) {}
 
@@ -46,7 +45,7 @@ record RevisionChecker(JobSpec job, QuerySpec query, CountedRows rows) {
 
   /** Checks {@code result} against the rows before {@code position}. */
   void checkValues(String name, WindowResult result, long position) {
-    new ValueChecker(job, query, name)
+    new ValueChecker(scope.getBudget(result.windowEndMillis()), scope.getQuery(), name)
         .checkResult(result, evaluateWindow(result.windowEndMillis(), position));
   }
 
@@ -66,12 +65,12 @@ record RevisionChecker(JobSpec job, QuerySpec query, CountedRows rows) {
   Map<List<@Nullable Object>, List<Oracle.ExpectedRow>> evaluateWindow(
       long endMillis, long position) {
     return Oracle.evaluateQuery(
-        query,
+        scope.getQuery(),
         job.amountScale(),
         listRows(endMillis).stream().filter(row -> rows.getPosition(row) < position).toList());
   }
 
   private List<Row> listRows(long endMillis) {
-    return rows.listRows(query.window().getStart(endMillis), endMillis);
+    return rows.listRows(scope.getQuery().window().getStart(endMillis), endMillis);
   }
 }

@@ -7,7 +7,7 @@ import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.result.WindowResult.Bounds;
 import dev.ridethrough.core.result.WindowResult.Group;
 import dev.ridethrough.simulation.check.Oracle.ExpectedRow;
-import dev.ridethrough.simulation.workload.JobSpec;
+import dev.ridethrough.simulation.workload.Budget;
 import dev.ridethrough.simulation.workload.QuerySpec;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -19,7 +19,7 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** P2: compares one version of one window with the oracle. {@code window} names it in messages. */
-record ValueChecker(JobSpec job, QuerySpec query, String window) {
+record ValueChecker(Budget budget, QuerySpec query, String window) {
   void checkResult(WindowResult result, Map<List<@Nullable Object>, List<ExpectedRow>> expected) {
     SequencedSet<List<@Nullable Object>> keys = new LinkedHashSet<>();
     for (Group group : result.groups()) {
@@ -114,9 +114,9 @@ record ValueChecker(JobSpec job, QuerySpec query, String window) {
       return bounds == null;
     }
     BigDecimal magnitude = bounds.lower().max(bounds.upper().negate()).max(BigDecimal.ZERO);
-    BigDecimal budget = job.absoluteBudget().max(job.relativeBudget().multiply(magnitude));
+    BigDecimal maxError = budget.absolute().max(budget.relative().multiply(magnitude));
     BigDecimal error = value.subtract(bounds.lower()).max(bounds.upper().subtract(value));
-    return containsValue(row, column, value) && error.compareTo(budget) <= 0;
+    return containsValue(row, column, value) && error.compareTo(maxError) <= 0;
   }
 
   /** Returns the bounds, which for a value without bounds are that value, or null for NULL. */

@@ -2,15 +2,21 @@ package dev.ridethrough.simulation.client;
 
 import dev.ridethrough.core.gateway.ingest.IngestStatus;
 import dev.ridethrough.core.gateway.serving.QueryHandle;
+import dev.ridethrough.core.plan.JobChange;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.simulation.check.CountedRows;
 import dev.ridethrough.simulation.check.DelayLimit;
 import dev.ridethrough.simulation.check.QueryHistory;
+import dev.ridethrough.simulation.check.QueryScope;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.workload.JobSpec;
+import dev.ridethrough.simulation.workload.JobVersion;
 import dev.ridethrough.simulation.workload.RowGenerator;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +30,9 @@ final class JobSession {
   private final boolean closesByClock;
   private final List<SimulatedProducer> producers = new ArrayList<>();
   private final List<SimulatedSubscriber> subscribers = new ArrayList<>();
+  private final Map<String, QueryScope> scopesByName = new HashMap<>();
+  private final SimulatedUpdater updater;
+  private final DelayLimit delayLimit;
   private long requestedCloseMillis;
   private boolean hasCheckedRevisions;
 
@@ -40,15 +49,10 @@ final class JobSession {
       producers.add(new SimulatedProducer(context, jobId, plan, generator, countedRows));
     }
     closesByClock = generator.isLive() && context.scheduler.drawBoolean(0.3);
-    DelayLimit delayLimit = generator.isLive() ? setup.delayLimit() : DelayLimit.NONE;
-    for (int index = 0; index < spec.queries().size(); index++) {
-      QueryHandle query = new QueryHandle(jobId, plan, index);
-      QueryHistory history =
-          new QueryHistory(context.scheduler, context.report, spec, index, countedRows, delayLimit);
-      subscribers.add(new SimulatedSubscriber(context, query, history));
-      subscribers.getLast().openStream();
-      new SimulatedPoller(context, query, history).schedulePoll();
-    }
+    delayLimit = generator.isLive() ? setup.delayLimit() : DelayLimit.NONE;
+    JobVersion submitted = JobVersion.fromSubmission(spec);
+    submitted.queries().keySet().forEach(name -> addQuery(submitted, plan, name, 0));
+    updater = new SimulatedUpdater(context, setup, jobId, this::applyUpdate);
   }
 
   /**
@@ -57,6 +61,7 @@ final class JobSession {
    */
   @Nullable String continueShutdown() {
     producers.forEach(SimulatedProducer::stopProducing);
+    updater.stopUpdating();
     if (producers.stream().anyMatch(SimulatedProducer::hasPendingBatches)) {
       return "a batch has no definite reply";
     }
@@ -81,6 +86,9 @@ final class JobSession {
     }
     for (int index = 0; index < subscribers.size(); index++) {
       missingEnds.get(index).removeIf(subscribers.get(index)::hasFinalVersion);
+      if (subscribers.get(index).getHistory().getScope().isDiscarded()) {
+        missingEnds.get(index).clear();
+      }
       if (spec.expiresResults()) {
         // A result can expire before the subscriber reaches it.
         missingEnds.get(index).removeIf(context.getFinalEnds(jobId, index)::containsTime);
@@ -96,10 +104,48 @@ final class JobSession {
     return countedRows.getStoredRowCount();
   }
 
+  private void addQuery(JobVersion version, JobPlan plan, String name, long firstStartMillis) {
+    int index = subscribers.size();
+    QueryScope scope =
+        new QueryScope(
+            Objects.requireNonNull(version.queries().get(name)),
+            firstStartMillis,
+            version.budget());
+    scopesByName.put(name, scope);
+    QueryHandle query = new QueryHandle(jobId, plan, index);
+    QueryHistory history =
+        new QueryHistory(
+            context.scheduler, context.report, spec, index, scope, countedRows, delayLimit);
+    subscribers.add(new SimulatedSubscriber(context, query, history));
+    subscribers.getLast().openStream();
+    new SimulatedPoller(context, query, history).schedulePoll();
+  }
+
+  /** From now on, the checks hold the job to what the update's reply says. */
+  private void applyUpdate(JobVersion version, JobPlan plan) {
+    countedRows.applyPlan(plan);
+    missingEnds.clear();
+    for (JobChange change : plan.history().updates().getLast().changes()) {
+      String name = String.valueOf(change.subject());
+      long timeMillis = change.effectiveMillis();
+      switch (change.kind()) {
+        case QUERY_ADDED -> addQuery(version, plan, name, timeMillis);
+        case QUERY_REMOVED -> getScope(name).removeQuery(timeMillis);
+        case QUERY_DISCARDED -> getScope(name).discardQuery();
+        case ERROR_BUDGET -> getScope(name).changeBudget(timeMillis, version.budget());
+        case COLUMN_ADDED, DELAY_TARGET, RETENTION -> {}
+      }
+    }
+  }
+
+  private QueryScope getScope(String name) {
+    return Objects.requireNonNull(scopesByName.get(name));
+  }
+
   private long findLastEnd() {
     long lastTimeMillis = countedRows.getLastTimeMillis();
-    return spec.queries().stream()
-        .mapToLong(query -> query.window().getLastEnd(lastTimeMillis))
+    return subscribers.stream()
+        .mapToLong(each -> each.getHistory().getScope().findLastEnd(lastTimeMillis))
         .max()
         .orElseThrow();
   }

@@ -65,7 +65,10 @@ record SimulatedPoller(ClientContext context, QueryHandle query, QueryHistory hi
                 page -> handlePage(page, fromMillis, requestMicros),
                 cause -> {
                   checkPromise(
-                      !resolvesName || context.isCancelled() || !isNotFound(cause),
+                      !resolvesName
+                          || context.isCancelled()
+                          || history.getScope().isDiscarded()
+                          || !isNotFound(cause),
                       "P3: an existing job is reported as missing: %s",
                       cause);
                   schedulePoll();

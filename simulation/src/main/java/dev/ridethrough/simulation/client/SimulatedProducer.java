@@ -2,8 +2,10 @@ package dev.ridethrough.simulation.client;
 
 import static dev.ridethrough.simulation.check.ViolationException.checkPromise;
 
+import dev.ridethrough.core.block.AddedColumnReader;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.expression.DerivedColumnEvaluator;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.gateway.ingest.BatchRequest;
@@ -54,7 +56,7 @@ final class SimulatedProducer {
   private final RandomGenerator random;
   private final UUID jobId;
   private final JobPlan plan;
-  private final DerivedColumnEvaluator evaluator;
+
   private final RowGenerator generator;
   private final CountedRows countedRows;
   private final @Nullable String producerId;
@@ -70,7 +72,7 @@ final class SimulatedProducer {
     this.random = context.scheduler.getRandom().split();
     this.jobId = jobId;
     this.plan = plan;
-    this.evaluator = new DerivedColumnEvaluator(plan);
+
     this.generator = generator;
     this.countedRows = rows;
     producerId = random.nextInt(5) == 0 ? null : "producer-" + random.nextInt();
@@ -133,8 +135,7 @@ final class SimulatedProducer {
 
   private void ingestRows(
       GatewayNode gateway, BatchRequest request, List<Row> rows, Callback<IngestReply> callback) {
-    RowBatch parsedRows = RowBatch.fromRows(plan, rows.stream().map(Row::listValues).toList());
-    evaluator.addDerivedColumns(parsedRows);
+
     IngestService service = gateway.getIngestService();
     service.resolveJob(
         plan.name(),
@@ -142,9 +143,31 @@ final class SimulatedProducer {
             job -> {
               // The late requests of a deleted job must not add unknown rows to its namesake.
               UUID targetId = context.isCancelled() ? jobId : job.getId();
-              service.ingestBatch(targetId, request, parsedRows, callback);
+              JobState target = gateway.getMember().getControlClient().getState().findJob(targetId);
+              service.ingestBatch(
+                  targetId, request, parseRows(target == null ? job : target, rows), callback);
             },
             callback::handleFailure));
+  }
+
+  private static RowBatch parseRows(JobState job, List<Row> rows) {
+    RowBatch batch =
+        AddedColumnReader.readRows(
+            job.getPlan(), job.findInputFloorMillis(), plan -> parseColumns(plan, rows));
+    new DerivedColumnEvaluator(job.getPlan()).addDerivedColumns(batch);
+    return batch;
+  }
+
+  /** One row in 41 has a malformed value in the column that an update may add. */
+  private static RowBatch parseColumns(JobPlan plan, List<Row> rows) {
+    RowBatch batch = RowBatch.fromRows(plan, rows.stream().map(Row::listValues).toList());
+    for (int index = 0; index < rows.size(); index++) {
+      if (batch.getColumnCount() > plan.getSubmittedColumnCount()
+          && rows.get(index).rowId() % 41 == 0) {
+        batch.rejectRow(index, "extra is malformed");
+      }
+    }
+    return batch;
   }
 
   private void handleReply(Batch batch, IngestReply reply) {
@@ -189,6 +212,12 @@ final class SimulatedProducer {
               || refusal.getReason() != IngestRefusedException.Reason.JOB_NOT_FOUND,
           "P1: an existing job is reported as missing: %s",
           cause);
+      if (refusal.getReason() == IngestRefusedException.Reason.JOB_UPDATED) {
+        context.report.addCount(Counter.OUTDATED_BATCH, 1);
+        if (producerId == null) {
+          batch.rows.forEach(countedRows::checkRejected);
+        }
+      }
     } else {
       batch.hadUnknownOutcome = true;
       context.report.addCount(Counter.UNKNOWN_REPLY, 1);

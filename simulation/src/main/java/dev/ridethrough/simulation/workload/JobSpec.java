@@ -4,7 +4,6 @@ import dev.ridethrough.simulation.workload.QuerySpec.Aggregate;
 import dev.ridethrough.simulation.workload.Row.Field;
 import java.math.BigDecimal;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -110,10 +109,7 @@ public record JobSpec(
               ? WindowShape.drawShape(queryPaneMillis, favorsApproximation, random)
               : WindowShape.drawCalendarShape(calendarZone, random);
       QuerySpec query = drawQuery(window, random);
-      yaml.append("  query_%d:\n    sql: %s\n".formatted(queries.size(), query.formatSql()));
-      if (!window.zone().equals(ZoneOffset.UTC)) {
-        yaml.append("    time_zone: %s\n".formatted(window.zone()));
-      }
+      yaml.append(query.formatYaml("query_" + queries.size()));
       queries.add(query);
     }
     long latenessMillis =
@@ -160,7 +156,7 @@ public record JobSpec(
     return Draws.drawElement(random, "", "replay_speed", "replay_speed, rate_ratio");
   }
 
-  private static QuerySpec drawQuery(WindowShape window, RandomGenerator random) {
+  static QuerySpec drawQuery(WindowShape window, RandomGenerator random) {
     boolean ranked = random.nextInt(5) < 2;
     Field member = random.nextInt(4) == 0 ? Field.TAG : Field.ITEM;
     List<Field> groupFields = new ArrayList<>();
@@ -171,7 +167,8 @@ public record JobSpec(
       groupFields.add(Draws.drawElement(random, Field.TAG, Field.ITEM));
     }
     List<Aggregate> aggregates = new ArrayList<>();
-    int functionCount = ranked ? Aggregate.DISTINCT_ITEMS.ordinal() : Aggregate.values().length;
+    int functionCount =
+        ranked ? Aggregate.DISTINCT_ITEMS.ordinal() : Aggregate.SUM_QUOTIENTS.ordinal();
     do {
       aggregates.add(
           random.nextInt(3) == 0

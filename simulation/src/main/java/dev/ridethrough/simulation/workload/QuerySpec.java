@@ -1,6 +1,7 @@
 package dev.ridethrough.simulation.workload;
 
 import dev.ridethrough.simulation.workload.Row.Field;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -29,7 +30,9 @@ public record QuerySpec(
     VAR_POP("VAR_POP(amount)"),
     STDDEV_SAMP("STDDEV_SAMP(amount)"),
     DISTINCT_ITEMS("COUNT(DISTINCT item)"),
-    DISTINCT_TAGS("COUNT(DISTINCT tag)");
+    DISTINCT_TAGS("COUNT(DISTINCT tag)"),
+    /** Only updates add it. It divides by zero, which makes one row in 37 invalid. */
+    SUM_QUOTIENTS("SUM(100 / MOD(row_id, 37))");
 
     private final String sql;
 
@@ -41,7 +44,13 @@ public record QuerySpec(
   /** The first {@code limit} values of {@code member} in each group, by the first aggregate. */
   public record Ranking(Field member, boolean descending, int limit) {}
 
-  String formatSql() {
+  String formatYaml(String name) {
+    String zone =
+        window.zone().equals(ZoneOffset.UTC) ? "" : "    time_zone: " + window.zone() + "\n";
+    return "  %s:\n    sql: %s\n%s".formatted(name, formatSql(), zone);
+  }
+
+  private String formatSql() {
     List<String> partitionColumns = new ArrayList<>(List.of("window_start", "window_end"));
     groupFields.forEach(field -> partitionColumns.add(formatField(field)));
     String partitionList = String.join(", ", partitionColumns);

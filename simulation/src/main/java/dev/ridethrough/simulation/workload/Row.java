@@ -21,7 +21,9 @@ public record Row(
   public enum Field {
     ITEM,
     AREA,
-    TAG
+    TAG,
+    /** A column that only an update adds. */
+    EXTRA
   }
 
   public @Nullable Object getField(Field field) {
@@ -29,11 +31,12 @@ public record Row(
       case ITEM -> item;
       case AREA -> area;
       case TAG -> tag;
+      case EXTRA -> rowId % 5 == 0 ? null : rowId % 3;
     };
   }
 
-  /** Returns the values in the order of the job's columns. */
+  /** Returns the values in the order of the job's columns, with the one that may be added. */
   public List<@Nullable Object> listValues() {
-    return Arrays.asList(rowId, item, area, tag, timeMillis, amount);
+    return Arrays.asList(rowId, item, area, tag, timeMillis, amount, getField(Field.EXTRA));
   }
 }

@@ -23,7 +23,6 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.worker.WorkerNode;
-import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
@@ -32,35 +31,10 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class GatewayNodeTest {
-  private static final String SOURCE_TEXT =
-      """
-      name: clicks
-      source: {name: events, columns: {id: BIGINT, ts: TIMESTAMP}, partition_key: id, event_time: ts}
-      error_budget: 0
-      queries:
-        totals:
-          sql: >
-            SELECT window_start, window_end, COUNT(*) AS row_count
-            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))
-            GROUP BY window_start, window_end
-      """;
-  private static final JobPlan PLAN = JobPlanner.planJob(SOURCE_TEXT, new ClusterSize(1, 1));
-
-  private final SimulatedCluster cluster = new SimulatedCluster(1);
-  private final SimulatedProcess<GatewayNode> first = startGateway("gateway-0");
-  private final SimulatedProcess<GatewayNode> second = startGateway("gateway-1");
-
-  @BeforeEach
-  void awaitStartup() {
-    cluster.getScheduler().runFor(1_000);
-  }
-
+class GatewayNodeTest extends GatewayFixture {
   @Test
   void findsAnExistingJobForRequestsThatArriveDuringStartup() {
     awaitOutcome(submitJob(first));
@@ -268,39 +242,8 @@ class GatewayNodeTest {
         .decodeResult();
   }
 
-  private SimulatedProcess<GatewayNode> startGateway(String id) {
-    return cluster.startProcess(id, Role.GATEWAY, "rack-" + id, GatewayNode::new);
-  }
-
   private boolean hasTopics(UUID jobId) {
     LogPartition partition = Topics.getResults(jobId);
     return cluster.getBroker().findPartition(partition) != null;
-  }
-
-  private CompletableFuture<UUID> submitJob(SimulatedProcess<GatewayNode> process) {
-    return startCall(
-        process, (gateway, callback) -> gateway.submitJob(SOURCE_TEXT, PLAN, callback));
-  }
-
-  private JobState findJob(SimulatedProcess<GatewayNode> process) {
-    return awaitOutcome(
-        this.<JobState>startCall(
-            process, (gateway, callback) -> gateway.findJob("clicks", callback)));
-  }
-
-  private <T> CompletableFuture<T> startCall(
-      SimulatedProcess<GatewayNode> process, BiConsumer<GatewayNode, Callback<T>> call) {
-    CompletableFuture<T> outcome = new CompletableFuture<>();
-    process.submitTask(() -> call.accept(process.getAgent(), createCallback(outcome)));
-    return outcome;
-  }
-
-  private static <T> Callback<T> createCallback(CompletableFuture<T> outcome) {
-    return Callback.of(outcome::complete, outcome::completeExceptionally);
-  }
-
-  private <T> T awaitOutcome(CompletableFuture<T> outcome) {
-    assertThat(cluster.getScheduler().runUntil(outcome::isDone, 60_000)).isTrue();
-    return outcome.join();
   }
 }

@@ -6,7 +6,9 @@ import dev.ridethrough.generator.RateProfile;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.history.Promise;
 import dev.ridethrough.verification.run.CheckedRun;
+import dev.ridethrough.verification.run.JobUpdater;
 import dev.ridethrough.verification.run.Progress;
+import dev.ridethrough.verification.run.RunReport;
 import dev.ridethrough.verification.run.Testbed;
 import dev.ridethrough.verification.run.TestbedOptions;
 import java.io.IOException;
@@ -20,6 +22,8 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -61,6 +65,9 @@ public final class FaultsCommand implements Callable<Integer> {
       names = "--ignore-delays",
       description = "Do not check delays, for a slow or shared machine.")
   private boolean ignoresDelays;
+
+  @Option(names = "--no-updates", description = "Do not update the job every few seconds.")
+  private boolean skipsUpdates;
 
   private final Map<String, Integer> faultCounts = new TreeMap<>();
 
@@ -120,14 +127,29 @@ public final class FaultsCommand implements Callable<Integer> {
           new RateProfile(rate, 4.0 * rate, startMillis + 20_000, 10_000, 5_000, 67_000);
       try (CheckedRun run = testbed.startRun(JOB_NAME, startMillis, Long.MAX_VALUE, surges)) {
         Random random = new Random(options.workload.seed);
+        JobUpdater updater = new JobUpdater(testbed.getCluster(), options, run);
+        AtomicBoolean areUpdatesDone = new AtomicBoolean(skipsUpdates);
+        CompletableFuture<Void> updates =
+            CompletableFuture.runAsync(
+                () ->
+                    updater.sendRandomUpdates(
+                        new Random(options.workload.seed), areUpdatesDone::get),
+                Thread::startVirtualThread);
         try {
           injectFaults(new FaultInjector(testbed, run, processFaults, random), faults, random);
         } catch (AssertionError | RuntimeException failure) {
           run.getViolations()
               .addViolation(Promise.SERVICE_RECOVERS, "the faults ended early: " + failure);
           return run.finishRun(Duration.ZERO, false).listFields();
+        } finally {
+          areUpdatesDone.set(true);
         }
-        return run.finishRun(Testbed.RECOVERY_TIMEOUT, !ignoresDelays).listFields();
+        updates.join();
+        RunReport report = run.finishRun(Testbed.RECOVERY_TIMEOUT, !ignoresDelays);
+        updater.checkAddedQueries();
+        Map<String, @Nullable Object> fields = report.listFields();
+        fields.put("update_count", updater.getUpdateCount());
+        return fields;
       }
     }
   }

@@ -84,6 +84,16 @@ public final class ApiClient {
     return sendPost("/v1/jobs", "application/yaml", yaml);
   }
 
+  /** {@code parameters} is empty, or starts with a question mark. */
+  public ApiResponse updateJob(String job, String parameters, String yaml) {
+    return sendRequest(
+        "PUT",
+        "/v1/jobs/" + job + parameters,
+        yaml.getBytes(UTF_8),
+        "Content-Type",
+        "application/yaml");
+  }
+
   public ApiResponse deleteJob(String job) {
     return sendDelete("/v1/jobs/" + job);
   }

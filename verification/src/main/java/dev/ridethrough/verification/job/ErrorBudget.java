@@ -21,7 +21,7 @@ public record ErrorBudget(BigDecimal relativePercent, long absolute) {
         <= computeTolerance(magnitude);
   }
 
-  String formatYaml() {
+  public String formatYaml() {
     String relative = relativePercent.signum() == 0 ? "0" : relativePercent.toPlainString() + "%";
     return absolute == 0 ? relative : "{relative: %s, absolute: %d}".formatted(relative, absolute);
   }

@@ -4,8 +4,10 @@ import dev.ridethrough.generator.DurationConverter;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Option;
 
 /** The command-line options that determine the job file. The defaults give the Gridwell job. */
@@ -58,13 +60,23 @@ public final class JobOptions {
   }
 
   public String formatYaml(String jobName, boolean stringIds) {
+    return formatYaml(jobName, stringIds, List.of(), Map.of());
+  }
+
+  /** Formats an update, with further INT columns, and settings that replace all others. */
+  public String formatYaml(
+      String jobName, boolean stringIds, List<String> addedColumns, Map<String, String> overrides) {
     JobShape shape = createShape();
     Map<String, String> allSettings = new TreeMap<>();
     allSettings.put("source.name", "readings");
     allSettings.put(
         "source.columns",
-        "{meter_id: %s, feeder_id: INT, district_id: INT, ts: TIMESTAMP, energy_wh: BIGINT}"
-            .formatted(stringIds ? "VARCHAR" : "BIGINT"));
+        "{meter_id: %s, feeder_id: INT, district_id: INT, ts: TIMESTAMP, energy_wh: BIGINT%s}"
+            .formatted(
+                stringIds ? "VARCHAR" : "BIGINT",
+                addedColumns.stream()
+                    .map(name -> ", " + name + ": INT")
+                    .collect(Collectors.joining())));
     allSettings.put("source.partition_key", "meter_id");
     allSettings.put("source.event_time", "ts");
     allSettings.put("source.watermark_delay", "500ms");
@@ -74,6 +86,7 @@ public final class JobOptions {
     shape.listQueries().forEach(query -> putQuery(allSettings, query));
     allSettings.putAll(defaultSettings);
     allSettings.putAll(settings);
+    allSettings.putAll(overrides);
     return "name: %s\nerror_budget: %s\n%s"
         .formatted(jobName, shape.budget().formatYaml(), formatSections(allSettings));
   }

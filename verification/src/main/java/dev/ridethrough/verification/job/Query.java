@@ -12,7 +12,7 @@ public record Query(QueryKind kind, long windowMillis) {
         + (hasWholeMinutes() ? "m" : "s");
   }
 
-  String formatSql() {
+  public String formatSql() {
     String source =
         " FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '%d' %s))"
             .formatted(getWindowLength(), hasWholeMinutes() ? "MINUTE" : "SECOND");

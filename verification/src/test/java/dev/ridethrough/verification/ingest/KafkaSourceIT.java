@@ -121,6 +121,24 @@ class KafkaSourceIT {
   }
 
   @Test
+  void keepsOffsetsAndReadsAddedColumnAfterAnUpdate() throws Exception {
+    try (CountingJob job = startReadingJob("updated", 100)) {
+      String yaml = job.getStatus().get("definition").asString();
+      String query = yaml.substring(yaml.indexOf("  totals:")).replace("totals", "taxes");
+      String updatedYaml =
+          yaml.replace("ts: TIMESTAMP", "ts: TIMESTAMP, tax: INT")
+              + query.replace("SUM(amount)", "SUM(tax * 2)");
+      job.gateway().updateJob(job.name(), "", updatedYaml).requireStatus(200);
+      long startMillis = HISTORY_MILLIS + CountingJob.WINDOW_MILLIS;
+      produceMessages(
+          job.name(), 1, List.of("{\"id\": 1, \"ts\": %d, \"tax\": 21}".formatted(startMillis)));
+      assertAllCounted(job, 101);
+      JsonNode result = job.gateway().waitForExactResult(job.name(), "taxes", startMillis);
+      assertThat(result.at("/groups/0/rows/0/total").asInt()).isEqualTo(42);
+    }
+  }
+
+  @Test
   void readsARecreatedTopicFromItsStart() throws Exception {
     try (CountingJob job = startReadingJob("recreated", 100)) {
       List<Node> gateways = cluster.listNodes(Role.GATEWAY);

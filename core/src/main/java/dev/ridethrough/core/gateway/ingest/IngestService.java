@@ -174,10 +174,10 @@ public final class IngestService implements Agent {
   }
 
   /**
-   * Proposes {@code update}, and reports the job's version once that has changed. The new version
-   * may be another update's. After a failure the update may still take effect.
+   * Proposes {@code update}, and reports whether it applied, once the control topic has it or the
+   * update that came first. After a failure the update may still take effect.
    */
-  public void updatePlan(UUID jobId, JobUpdate update, Callback<Integer> callback) {
+  public void updatePlan(UUID jobId, JobUpdate update, Callback<Boolean> callback) {
     callJob(jobId, callback, job -> job.updatePlan(jobId, update, callback));
   }
 

@@ -365,11 +365,14 @@ final class JobIngest implements LedgerReader.Listener {
         callback::handleFailure);
   }
 
-  /** Proposes {@code update}, and completes once this gateway's job has a later version. */
-  void updatePlan(UUID jobId, JobUpdate update, Callback<Integer> callback) {
+  void updatePlan(UUID jobId, JobUpdate update, Callback<Boolean> callback) {
     submitCommand(
         new LedgerCommand.UpdatePlan(jobId, update),
-        _ -> updatePublisher.awaitVersion(getState().getPlan().getVersion(), callback),
+        submission ->
+            updatePublisher.awaitVersion(
+                getState().getPlan().getVersion(),
+                () -> callback.handleSuccess(!submission.isOutdated()),
+                callback::handleFailure),
         callback::handleFailure);
   }
 

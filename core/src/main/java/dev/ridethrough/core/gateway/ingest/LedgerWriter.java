@@ -54,7 +54,7 @@ final class LedgerWriter {
       return isTrimmed;
     }
 
-    /** Returns whether the command is a commit that had no effect because of an update. */
+    /** Returns whether the command had no effect because of an update. */
     boolean isOutdated() {
       return isOutdated;
     }
@@ -216,9 +216,10 @@ final class LedgerWriter {
     for (Submission submission : sent.submissions) {
       submission.isApplied = true;
       submission.closedMillis = previousClosedMillis;
+      submission.isOutdated = state.getPlanState().isOutdated(submission.command);
       if (submission.command.findCommit() instanceof LedgerCommand.Commit commit) {
         submission.isTrimmed = state.getManifests().isTrimmed(commit.blocks());
-        submission.isOutdated = state.getPlanState().isOutdated(commit);
+
         submission.hasMissedClose =
             commit.missesClose(previousClosedMillis, previousSealedPosition);
       }

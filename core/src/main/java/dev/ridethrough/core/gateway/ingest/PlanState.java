@@ -6,6 +6,7 @@ import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.time.TimeRange;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,8 @@ final class PlanState {
 
   private JobPlan plan;
   private ControlRecord.@Nullable JobUpdated latestUpdate;
+
+  /** No update takes effect before this event time. */
   private long rowsEndMillis;
 
   PlanState(JobPlan submittedPlan) {
@@ -47,9 +50,20 @@ final class PlanState {
     return latestUpdate;
   }
 
-  /** Returns whether the commit has a row to which an update applies that its gateway lacked. */
-  boolean isOutdated(LedgerCommand.Commit commit) {
-    return plan.history().hasNewerEpoch(commit.planVersion(), commit.rowsEndMillis() - 1);
+  /**
+   * Returns whether an update has kept a command of the latest entry from having an effect: a
+   * commit with a row to which the update applies, or another update of the same version.
+   */
+  boolean isOutdated(LedgerCommand command) {
+    return switch (Objects.requireNonNullElse(command.findCommit(), command)) {
+      case LedgerCommand.Commit commit ->
+          plan.history().hasNewerEpoch(commit.planVersion(), commit.rowsEndMillis() - 1);
+      case LedgerCommand.UpdatePlan(_, JobUpdate update) ->
+          latestUpdate == null
+              || !latestUpdate.sourceText().equals(update.sourceText())
+              || !update.discardedQueryIndexes().stream().allMatch(plan::isDiscarded);
+      default -> false;
+    };
   }
 
   void addCommit(LedgerCommand.Commit commit) {
@@ -62,7 +76,7 @@ final class PlanState {
     if (update.plan().getVersion() != plan.getVersion()) {
       return;
     }
-    long reachedMillis = Math.max(ledger.getClosingMillis(), rowsEndMillis);
+    long reachedMillis = Math.max(ledger.getPosition(), rowsEndMillis);
     for (TimeRange panes : ledger.getClosedInput().populatedTimes().ranges()) {
       reachedMillis = Math.max(reachedMillis, panes.endMillis());
     }
@@ -75,6 +89,7 @@ final class PlanState {
             ledger.getClosingMillis(),
             ledger.getManifests().getReleasedMillis(),
             ledger.getTime().getAppendTimeMillis());
+    rowsEndMillis = position.boundaryMillis();
     plan = update.createPlan(plan, position);
     latestUpdate = new ControlRecord.JobUpdated(command.jobId(), update.sourceText(), plan);
   }

@@ -108,7 +108,9 @@ final class Sealer {
       nextSealTimeMillis = nowMillis + MIN_SEAL_INTERVAL_MILLIS;
       appendSeals(state);
     }
+    // A close follows the updates before it, or it would release input that added queries need.
     if (sealedMillis > job.getClosedTimeMillis()
+        && state.getPlan().getVersion() <= job.getPlan().getVersion()
         && !isReportInFlight
         && nowMillis >= nextReportTimeMillis) {
       nextReportTimeMillis = nowMillis + reportIntervalMillis;

@@ -5,6 +5,7 @@ import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
+import java.util.function.Consumer;
 
 /**
  * Copies the ledger's version of a job to the control topic. Every gateway does, so the update of a
@@ -44,12 +45,12 @@ final class UpdatePublisher {
     }
   }
 
-  /** Reports {@code version} once the control topic has it. */
-  void awaitVersion(int version, Callback<Integer> callback) {
+  /** Runs {@code continuation} once the control topic has {@code version}. */
+  void awaitVersion(int version, Runnable continuation, Consumer<Exception> failureHandler) {
     conditions.awaitCondition(
         "the control topic",
         () -> job.getPlan().getVersion() >= version,
-        () -> callback.handleSuccess(version),
-        callback::handleFailure);
+        continuation,
+        failureHandler);
   }
 }

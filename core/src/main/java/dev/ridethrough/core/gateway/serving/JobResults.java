@@ -200,6 +200,11 @@ final class JobResults {
 
   private void servePoll(Poll poll) {
     Subscription subscription = poll.subscription();
+    if (plan.isDiscarded(subscription.query().queryIndex())) {
+      String message = "query=%s was discarded".formatted(subscription.query().getQuery().name());
+      poll.callback().handleFailure(new ServingException(ServingException.Kind.NOT_FOUND, message));
+      return;
+    }
     List<ResultVersion> versions = selectNextVersions(subscription);
     if (versions.isEmpty()) {
       waitingPolls.add(poll);

@@ -2,26 +2,22 @@ package dev.ridethrough.core.gateway.serving;
 
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.QueryPlan;
-import java.util.List;
 import java.util.UUID;
 
 /** One query of one submission of a job. A later job of the same name has another ID. */
 public record QueryHandle(UUID jobId, JobPlan plan, int queryIndex) {
   /**
    * Throws a {@link ServingException} if the job has no query named {@code queryName}. A removed
-   * query is found until its name is used again.
+   * query is found until it is discarded.
    */
   public static QueryHandle findQuery(UUID jobId, JobPlan plan, String queryName) {
     int queryIndex = plan.findQueryIndex(queryName);
     if (queryIndex < 0) {
-      List<String> queryNames =
-          plan.listCurrentQueryIndexes().stream()
-              .map(index -> plan.queries().get(index).name())
-              .toList();
+
       throw new ServingException(
           ServingException.Kind.NOT_FOUND,
           "job=%s has no query=%s; its queries are %s"
-              .formatted(plan.name(), queryName, queryNames));
+              .formatted(plan.name(), queryName, plan.listCurrentQueryNames()));
     }
     return new QueryHandle(jobId, plan, queryIndex);
   }

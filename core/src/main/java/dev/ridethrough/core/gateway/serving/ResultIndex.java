@@ -3,6 +3,8 @@ package dev.ridethrough.core.gateway.serving;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.QueryLifetime;
+import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -142,6 +144,19 @@ final class ResultIndex {
   private void applyRetention(ResultRecord.@Nullable Retention other) {
     if (other != null && other.planVersion() > retention.planVersion()) {
       retention = other;
+      other.discardedQueryIndexes().forEach(this::discardQuery);
     }
+  }
+
+  /** Finishing all windows rejects the candidates that are still in flight. */
+  private void discardQuery(int queryIndex) {
+    openQuery(queryIndex);
+    QueryIndex emptyIndex = new QueryIndex(allowsLateness);
+    TimeRanges allEnds = TimeRanges.of(0, QueryLifetime.UNBOUNDED_MILLIS);
+    emptyIndex.applyProgress(0, 0, allEnds);
+    if (allowsLateness) {
+      emptyIndex.applyFinalization(0, 0, allEnds);
+    }
+    queries.set(queryIndex, emptyIndex);
   }
 }

@@ -49,22 +49,28 @@ sealed interface ResultRecord {
    */
   record Barrier(long writerTimeMillis, @Nullable Retention retention) implements ResultRecord {}
 
-  /** The retention of an updated job. That of the highest version in the topic applies. */
-  record Retention(int planVersion, long millis) {
+  /** What an updated job retains. That of the highest version in the topic applies. */
+  record Retention(int planVersion, long millis, List<Integer> discardedQueryIndexes) {
     /** Reads the optional last field of a record. */
     static @Nullable Retention readFrom(ByteReader reader) {
       return reader.getRemainingBytes() == 0
           ? null
-          : new Retention(reader.readVarInt(), reader.readVarLong());
+          : new Retention(
+              reader.readVarInt(), reader.readVarLong(), reader.readList(reader::readVarInt));
     }
 
     static Retention fromPlan(JobPlan plan) {
-      return new Retention(plan.getVersion(), plan.resultRetentionMillis());
+      return new Retention(
+          plan.getVersion(), plan.resultRetentionMillis(), plan.listDiscardedQueryIndexes());
     }
 
     /** Writes nothing for the submitted version. */
     ByteWriter writeTo(ByteWriter writer) {
-      return planVersion == 0 ? writer : writer.writeVarLong(planVersion).writeVarLong(millis);
+      if (planVersion > 0) {
+        writer.writeVarLong(planVersion).writeVarLong(millis);
+        writer.writeList(discardedQueryIndexes, index -> writer.writeVarLong(index));
+      }
+      return writer;
     }
   }
 }

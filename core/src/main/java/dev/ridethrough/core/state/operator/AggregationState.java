@@ -120,6 +120,11 @@ public final class AggregationState {
     return true;
   }
 
+  /** Lets {@link #compactKeys} drop all keys, because no further row will come. */
+  public void resetWorkingSet() {
+    workingSetSize = 0;
+  }
+
   /** Encodes the sum of disjoint parts, for a replica that holds every key aggregated by then. */
   public byte[] encodeBackup(List<Segment> parts, Completeness completeness) {
     return new BackupEncoder(Snapshot.fromSegments(this, parts), completeness, null, null)

@@ -116,6 +116,10 @@ public final class PartitionState {
     streamPanes().forEach(pane -> pane.addSegments(aggregations));
   }
 
+  public int getPlanVersion() {
+    return plan.getVersion();
+  }
+
   public PaneLayout getPaneLayout() {
     return paneLayout;
   }
@@ -355,6 +359,9 @@ public final class PartitionState {
       List<Segment> segments = new ArrayList<>(streamSegments(index).toList());
       for (Pane pane : sealedPanes) {
         pane.streamSegments(index).forEach(segments::add);
+      }
+      if (!aggregatedTimes.get(index).containsTime(sealedTimeMillis)) {
+        aggregations.get(index).resetWorkingSet();
       }
       if (aggregations.get(index).compactKeys(segments)) {
         dictionaryVersion++;

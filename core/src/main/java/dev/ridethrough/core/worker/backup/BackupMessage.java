@@ -8,6 +8,8 @@ import java.util.UUID;
 /**
  * A message on the backup channel: entries from a primary, or a standby's load. A standby's message
  * without entries asks to start again, because it lacks a message of the session.
+ *
+ * @param planVersion the version of the job's plan that a standby needs to apply the entries
  */
 public record BackupMessage(
     UUID jobId,
@@ -15,8 +17,15 @@ public record BackupMessage(
     BackupSession session,
     boolean fromStandby,
     long sequence,
-    List<BackupEntry> entries) {
+    List<BackupEntry> entries,
+    int planVersion) {
   private static final int VERSION = 2;
+
+  /** Creates a standby's message. */
+  static BackupMessage createReply(BackupMessage request, List<BackupEntry> entries) {
+    return new BackupMessage(
+        request.jobId, request.partition, request.session, true, 0, entries, 0);
+  }
 
   public static BackupMessage decodeMessage(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
@@ -27,22 +36,8 @@ public record BackupMessage(
         new BackupSession(reader.readSignedVarLong(), reader.readVarInt()),
         reader.readBoolean(),
         reader.readVarLong(),
-        reader.readList(() -> BackupEntry.readFrom(reader)));
-  }
-
-  /** Returns whether it concerns an aggregation or an operator that a later update has added. */
-  public boolean exceedsPlan(int aggregationCount, int operatorCount) {
-    return entries.stream()
-        .anyMatch(
-            entry ->
-                switch (entry) {
-                  case BackupEntry.Keys keys -> keys.aggregationIndex() >= aggregationCount;
-                  case BackupEntry.Window window -> window.operatorIndex() >= operatorCount;
-                  case BackupEntry.Checkpoint checkpoint ->
-                      checkpoint.panes().stream()
-                          .anyMatch(pane -> pane.segments().size() > aggregationCount);
-                  default -> false;
-                });
+        reader.readList(() -> BackupEntry.readFrom(reader)),
+        reader.readVarInt());
   }
 
   byte[] encodeMessage() {
@@ -53,6 +48,9 @@ public record BackupMessage(
             .writeVarLong(partition);
     writer.writeSignedVarLong(session.epoch()).writeVarLong(session.number());
     writer.writeBoolean(fromStandby).writeVarLong(sequence);
-    return writer.writeList(entries, entry -> entry.writeTo(writer)).toByteArray();
+    return writer
+        .writeList(entries, entry -> entry.writeTo(writer))
+        .writeVarLong(planVersion)
+        .toByteArray();
   }
 }

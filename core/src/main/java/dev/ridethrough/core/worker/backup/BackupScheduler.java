@@ -229,13 +229,7 @@ public final class BackupScheduler {
     double utilization = speed.getLiveUtilization();
     if (Math.abs(utilization - position.assumedUtilization()) > UTILIZATION_TOLERANCE) {
       BackupMessage reply =
-          new BackupMessage(
-              message.jobId(),
-              message.partition(),
-              message.session(),
-              true,
-              0,
-              List.of(new BackupEntry.StandbyLoad(utilization)));
+          BackupMessage.createReply(message, List.of(new BackupEntry.StandbyLoad(utilization)));
       environment
           .transport()
           .sendMessage(primaryAddress, Transport.Channel.BACKUP, reply.encodeMessage());

@@ -238,7 +238,13 @@ final class BackupStream {
   int sendEntries() {
     byte[] bytes =
         new BackupMessage(
-                jobId, state.getPartition(), session, false, nextSequence++, pendingEntries)
+                jobId,
+                state.getPartition(),
+                session,
+                false,
+                nextSequence++,
+                pendingEntries,
+                state.getPlanVersion())
             .encodeMessage();
     pendingEntries.clear();
     environment.transport().sendMessage(standby.address(), Transport.Channel.BACKUP, bytes);

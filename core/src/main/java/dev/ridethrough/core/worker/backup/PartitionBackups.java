@@ -167,10 +167,11 @@ final class PartitionBackups {
       JobPlan loadedPlan, List<OperatorPlan> runningOperators, RecoveryConditions conditions) {
     plan = loadedPlan;
     operators.clear();
+    long paneMillis = OperatorPlan.estimatePaneMillis(plan, runningOperators);
     for (OperatorPlan operator : runningOperators) {
       BackupController controller =
           new BackupController(
-              operator, plan.recovery(), plan.paneMillis(), plan.source().watermarkDelayMillis());
+              operator, plan.recovery(), paneMillis, plan.source().watermarkDelayMillis());
       operators.add(
           new OperatorBackups(
               environment.clock(),

@@ -4,6 +4,7 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.partition.PartitionState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,7 @@ final class StandbyDictionary {
     final List<AggregationState> aggregations;
 
     /** By aggregation, the keys that came from entries. */
-    private final int[] keyCounts;
+    private int[] keyCounts;
 
     private List<BackupEntry.Keys> entries;
     private int decodedCount;
@@ -112,7 +113,10 @@ final class StandbyDictionary {
 
   private Decoder openDecoder(JobPlan plan, int partition) {
     Decoder opened = decoder == null ? new Decoder(plan, partition, entries) : decoder;
-    PartitionState.addAggregations(opened.aggregations, plan, partition);
+    if (opened.keyCounts.length < plan.aggregations().size()) {
+      PartitionState.addAggregations(opened.aggregations, plan, partition);
+      opened.keyCounts = Arrays.copyOf(opened.keyCounts, opened.aggregations.size());
+    }
     return opened;
   }
 }

@@ -49,9 +49,7 @@ public final class StandbyStore {
     } else if (copy == null
         || order > 0
         || (order == 0 && message.sequence() > copy.getNextSequence())) {
-      BackupMessage request =
-          new BackupMessage(
-              message.jobId(), message.partition(), message.session(), true, 0, List.of());
+      BackupMessage request = BackupMessage.createReply(message, List.of());
       environment
           .transport()
           .sendMessage(senderAddress, Transport.Channel.BACKUP, request.encodeMessage());

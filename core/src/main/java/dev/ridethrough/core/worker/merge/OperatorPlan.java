@@ -4,6 +4,7 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.RevisionRound;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.plan.WindowSpec;
@@ -102,5 +103,14 @@ public record OperatorPlan(
         .map(endsByQuery::apply)
         .reduce(TimeRanges::intersectRanges)
         .orElseThrow();
+  }
+
+  /** Returns the plan's pane size, or less while a removed query's shorter windows still close. */
+  public static long estimatePaneMillis(JobPlan plan, List<OperatorPlan> runningOperators) {
+    List<QueryPlan> queries =
+        runningOperators.stream()
+            .map(each -> plan.queries().get(each.queryIndexes.getFirst()))
+            .toList();
+    return Math.min(plan.paneMillis(), PaneLayout.computePaneMillis(queries));
   }
 }

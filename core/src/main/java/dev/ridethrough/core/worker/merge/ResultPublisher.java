@@ -51,6 +51,7 @@ final class ResultPublisher {
   private final List<TimeRanges> durableEnds = new ArrayList<>();
   private final ResultAppender appender;
   private volatile ResultRecordCodec codec;
+  private JobPlan plan;
   private int nextQueryIndex;
   private boolean progressChanged;
   private boolean progressInFlight;
@@ -70,11 +71,13 @@ final class ResultPublisher {
     this.memory = memory;
     jobId = job.getId();
     appender = new ResultAppender(environment, controlClient, jobId);
+    this.plan = plan;
     codec = new ResultRecordCodec(plan);
   }
 
   /** Adds the queries that this publisher lacks, and replaces the budgets of the others. */
   void applyPlan(JobPlan plan, List<OperatorPlan> operators) {
+    this.plan = plan;
     codec = new ResultRecordCodec(plan);
     assemblers.forEach(assembler -> assembler.applyPlan(plan));
     for (int queryIndex = assemblers.size(); queryIndex < plan.queries().size(); queryIndex++) {
@@ -101,7 +104,9 @@ final class ResultPublisher {
     for (int queryIndex = 0; queryIndex < assemblers.size(); queryIndex++) {
       TimeRanges finishedEnds = finishedEndsByQuery.apply(queryIndex);
       assemblers.get(queryIndex).dropWindows(finishedEnds);
-      durableEnds.set(queryIndex, durableEnds.get(queryIndex).addRanges(finishedEnds));
+      // The results topic would take a discarded window for one that is exact and empty.
+      TimeRanges publishedEnds = finishedEnds.intersectRanges(plan.getActiveEnds(queryIndex));
+      durableEnds.set(queryIndex, durableEnds.get(queryIndex).addRanges(publishedEnds));
     }
   }
 

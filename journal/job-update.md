@@ -1,0 +1,50 @@
+# Updating a running job
+
+## Problem
+
+A new budget or query needed a new job, which lost the results, the open windows and the source's offsets. An update must not delay a window, and a
+result must stay a function of the log, whichever node fails during it.
+
+## Design
+
+- **A plan only grows.** Queries, aggregations and columns keep their indexes. Each query has a range of windows, and each set of columns and panes has a range of event times.
+  The latest plan therefore describes every window, and no node runs two plans.
+- **The ledger decides.** An update is a ledger command that compares and sets the plan's version. Its boundary is the first pane end after every committed row,
+  so an added query lacks no row. A later commit of an older version has no effect if it reaches the boundary, and is answered with 429.
+- **Any gateway copies the new plan to the control topic.** A close waits for that copy. Blocks, backups and partials name the version that they need, and a reader that is behind waits.
+- **Workers extend their state in memory,** and keep their backup sessions. An added query shares an aggregation that has all its measures.
+
+## Options
+
+Only the chosen ones were built.
+
+| question | option | outcome |
+| --- | --- | --- |
+| workers | restart the job and replay | An hourly window would be late for minutes. |
+| | run both plans until the old windows end | Twice the CPU and memory, for up to 31 days. |
+| | a second job for the added queries | It reads the log again, shares no state, and cannot change a budget. |
+| | **extend the running plan** | Chosen. Removed queries stay in the plan, which limits their number. |
+| boundary | a time in the control topic | That topic does not order it among commits, so it needs a three-step protocol and its recovery. |
+| | pause ingest until the requests in flight end | One slow gateway would delay every window. |
+| | **a ledger command** | Chosen. In a live job it is at least 1 s ahead of the ledger's clock, so requests in flight are rarely refused. |
+| new expressions | computed by workers | They would need unused columns in every block, and could not reject a row. |
+| | **computed by gateways, by event time** | Chosen. A retry gets the same answer before and after the update. |
+| a lost compare-and-set | plan the file again | A paused gateway could undo a later update. |
+| | **409** | Chosen. |
+
+## Bugs that the work found
+
+| found by | bug |
+| --- | --- |
+| simulation | Replay paused forever while a removed 1 s query finished in a job with 10 s panes. |
+| simulation | A standby's key counts did not grow with the plan. |
+| review | `ridethrough ingest` cut its batches by the current panes, so loading a file again after an update counted rows twice. It now uses the submitted plan. |
+| integration test | The expression of a removed query went on rejecting records while another query shared its aggregation. |
+| review | The keys of a removed aggregation were never compacted. |
+
+## Costs
+
+- A stored record far ahead of the others moves the boundary past it.
+- An added expression that fails, such as a division by zero, rejects the record for all queries, as in a submitted job.
+
+[Results](../docs/results.md#updating-a-job) has the timings.

@@ -1,0 +1,164 @@
+package dev.ridethrough.simulation.serving;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.gateway.ingest.BatchRequest;
+import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.gateway.ingest.IngestStatus;
+import dev.ridethrough.core.gateway.serving.QueryHandle;
+import dev.ridethrough.core.gateway.serving.ServedResult;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.core.worker.WorkerNode;
+import dev.ridethrough.simulation.environment.SimulatedProcess;
+import dev.ridethrough.sql.UpdatePlanner;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class JobUpdateTest extends GatewayFixture {
+  @Test
+  void completesAnUpdateWhoseGatewayFailsAfterTheLedgerHasIt() {
+    UUID jobId = awaitOutcome(submitJob(first));
+    String text = SOURCE_TEXT.replace("totals", "renamed");
+    cluster
+        .getBroker()
+        .addAppendListener(
+            (partition, record) -> {
+              if (partition.equals(Topics.getLedger(jobId))
+                  && new String(record.value(), UTF_8).contains("renamed")) {
+                first.cutPower();
+              }
+            });
+
+    CompletableFuture<JobState> outcome = updateJob(first, text, Set.of());
+    cluster.getScheduler().runFor(1_000);
+
+    assertThat(outcome).isNotDone();
+    assertThat(findJob(second).getSourceText()).isEqualTo(text);
+  }
+
+  @Test
+  void keepsUpdateAndItsRetentionThroughSnapshotsAndARestartOfAllNodes() {
+    SimulatedProcess<WorkerNode> worker =
+        cluster.startProcess("worker", Role.WORKER, "rack", WorkerNode::new);
+    UUID jobId = awaitOutcome(submitJob(first));
+    String text = SOURCE_TEXT.replace("totals", "renamed");
+    awaitOutcome(updateJob(first, text + "results: {retention: 30s}\n", Set.of()));
+    ingestRows(first, List.of(List.of(1L, 5_000L)));
+    closeWindows(first, 6_000);
+    awaitOutcome(updateJob(second, text + "results: {retention: 3h}\n", Set.of()));
+    // The ledger counts only the time between frequent entries.
+    for (int count = 0; count < 1_000; count++) {
+      cluster.getScheduler().runFor(900);
+      closeWindows(first, 6_000);
+    }
+    cluster.getScheduler().runFor(3_600_000);
+    List.of(first, second, worker).forEach(SimulatedProcess::cutPower);
+    for (LogPartition partition : List.of(Topics.CONTROL, Topics.getLedger(jobId))) {
+      assertThat(cluster.getBroker().findPartition(partition).getOffsetRange().startOffset())
+          .isPositive();
+    }
+
+    SimulatedProcess<GatewayNode> gateway = startGateway("gateway-0");
+    cluster.startProcess("worker", Role.WORKER, "rack", WorkerNode::new);
+    cluster.getScheduler().runFor(10_000);
+    ingestRows(gateway, List.of(List.of(1L, 7_000L)));
+    closeWindows(gateway, 8_000);
+    cluster.getScheduler().runFor(20_000);
+
+    assertThat(listResults(gateway, "renamed")).hasSize(2);
+    assertThat(listResults(gateway, "totals")).isEmpty();
+    assertThat(
+            awaitOutcome(updateJob(gateway, text + "results: {retention: 1s}\n", Set.of()))
+                .getPlan()
+                .getVersion())
+        .isEqualTo(3);
+    assertThat(listResults(gateway, "renamed")).isEmpty();
+  }
+
+  @Test
+  void resumesSuspendedJobOnceItsOversizedQueryIsDiscarded() {
+    cluster.startProcess("worker", Role.WORKER, "rack", WorkerNode::new).setHeapBytes(8 << 20);
+    awaitOutcome(submitJob(first));
+    String queryText = SOURCE_TEXT.substring(SOURCE_TEXT.indexOf("  totals:"));
+    String largeQuery =
+        queryText
+            .replace("totals", "large")
+            .replace("window_start, window_end", "window_start, window_end, id");
+    awaitOutcome(updateJob(first, SOURCE_TEXT + largeQuery, Set.of()));
+    ingestRows(first, LongStream.range(0, 500_000).mapToObj(id -> List.of(id, 5_000L)).toList());
+    closeWindows(first, 6_000);
+    cluster.getScheduler().runFor(10_000);
+    assertThat(listResults(first, "totals")).isEmpty();
+
+    awaitOutcome(updateJob(first, SOURCE_TEXT, Set.of("large")));
+    cluster.getScheduler().runFor(3_000);
+
+    assertThat(
+            listResults(first, "totals")
+                .getFirst()
+                .decodeResult()
+                .groups()
+                .getFirst()
+                .rows()
+                .getFirst()
+                .values())
+        .containsExactly(BigDecimal.valueOf(500_000));
+    assertThatThrownBy(() -> listResults(first, "large"))
+        .hasMessageContaining("has no query=large");
+  }
+
+  private CompletableFuture<JobState> updateJob(
+      SimulatedProcess<GatewayNode> process, String text, Set<String> discardedNames) {
+    JobState job = findJob(process);
+    JobUpdate update =
+        UpdatePlanner.planUpdate(job.getSourceText(), job.getPlan(), text, discardedNames);
+    return startCall(
+        process, (gateway, callback) -> gateway.updateJob(job.getId(), update, callback));
+  }
+
+  private void ingestRows(SimulatedProcess<GatewayNode> process, List<List<Long>> values) {
+    JobState job = findJob(process);
+    RowBatch rows = RowBatch.fromRows(job.getPlan(), values);
+    awaitOutcome(
+        this.<IngestReply>startCall(
+            process,
+            (gateway, callback) ->
+                gateway
+                    .getIngestService()
+                    .ingestBatch(job.getId(), new BatchRequest(null, 0), rows, callback)));
+  }
+
+  private void closeWindows(SimulatedProcess<GatewayNode> process, long timeMillis) {
+    UUID jobId = findJob(process).getId();
+    awaitOutcome(
+        this.<IngestStatus>startCall(
+            process,
+            (gateway, callback) ->
+                gateway.getIngestService().closeWindows(jobId, timeMillis, callback)));
+  }
+
+  private List<ServedResult> listResults(SimulatedProcess<GatewayNode> process, String queryName) {
+    QueryHandle query =
+        awaitOutcome(
+            this.<QueryHandle>startCall(
+                process, (gateway, callback) -> gateway.findQuery("clicks", queryName, callback)));
+    return awaitOutcome(
+        this.<List<ServedResult>>startCall(
+            process,
+            (gateway, callback) ->
+                gateway.getResultService().listLatestResults(query, 10, callback)));
+  }
+}

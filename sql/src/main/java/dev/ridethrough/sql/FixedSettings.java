@@ -1,0 +1,111 @@
+package dev.ridethrough.sql;
+
+import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.JobPlan;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.snakeyaml.engine.v2.nodes.SequenceNode;
+
+/** Refuses an update of the parts of a job file that a running job cannot change. */
+record FixedSettings(YamlValue currentFile, YamlValue file) {
+  private static final String SOURCE_KEYS = "source\\.(?!columns\\.|partitions$|log_partitions$).*";
+
+  /** Runs before the file is planned, whose queries might fail for lack of the column. */
+  void checkColumns(List<Column> currentColumns, List<Column> columns) {
+    YamlValue section = file.getChild("source").getChild("columns");
+    for (Column column : currentColumns) {
+      Optional<YamlValue> entry = section.findChild(column.name());
+      if (entry.isEmpty()) {
+        throw section.createError(
+            "the column %s cannot be removed or renamed; keep it, and send NULL for it"
+                .formatted(column.name()));
+      }
+      if (!columns.contains(column)) {
+        throw entry
+            .get()
+            .createError(
+                ("the type cannot change from %s, in which the stored records have it; add a column"
+                        + " with another name")
+                    .formatted(column.type()));
+      }
+    }
+  }
+
+  /** Both plans come from the same planner, so equal settings in other words are equal. */
+  void checkSettings(JobPlan current, JobPlan plan) {
+    int columnCount = current.source().columns().size();
+    checkEqual(current.name(), plan.name(), "name");
+    checkEqual(
+        current.source().selectColumns(columnCount),
+        plan.source().selectColumns(columnCount),
+        SOURCE_KEYS);
+    checkEqual(current.layout(), plan.layout(), "source\\.(log_)?partitions|merge\\..*");
+    checkEqual(
+        current.recovery().withDelayTarget(null),
+        plan.recovery().withDelayTarget(null),
+        "(backup|replay)\\..*");
+    checkEqual(current.resultSink(), plan.resultSink(), "results\\.kafka\\..*");
+    checkEqual(current.lifetime(), plan.lifetime(), "time_to_live|hidden");
+  }
+
+  /** The error names the keys that match {@code keyPattern} and differ between the files. */
+  private void checkEqual(
+      @Nullable Object currentValue, @Nullable Object value, String keyPattern) {
+    if (Objects.equals(currentValue, value)) {
+      return;
+    }
+    Map<String, YamlValue> currentLeaves = collectLeaves(currentFile, new TreeMap<>());
+    Map<String, YamlValue> leaves = collectLeaves(file, new TreeMap<>());
+    List<String> keys =
+        Stream.concat(leaves.keySet().stream(), currentLeaves.keySet().stream())
+            .distinct()
+            .filter(key -> key.matches(keyPattern))
+            .filter(key -> !formatLeaf(leaves.get(key)).equals(formatLeaf(currentLeaves.get(key))))
+            .toList();
+    String differences =
+        keys.stream()
+            .map(
+                key ->
+                    "%s from %s to %s"
+                        .formatted(
+                            key, formatLeaf(currentLeaves.get(key)), formatLeaf(leaves.get(key))))
+            .collect(Collectors.joining(", or "));
+    throw new JobFileException(
+        keys.stream()
+            .map(leaves::get)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(file)
+            .lineNumber(),
+        ("an update cannot change %s; it can change error_budget, recovery.delay_target and"
+                + " results.retention, add and remove queries, and add columns. Otherwise,"
+                + " submit the file as a new job under another name")
+            .formatted(differences));
+  }
+
+  private static Map<String, YamlValue> collectLeaves(
+      YamlValue value, Map<String, YamlValue> leaves) {
+    if (value.isMapping()) {
+      value.readEntries().values().forEach(child -> collectLeaves(child, leaves));
+    } else {
+      leaves.put(value.path(), value);
+    }
+    return leaves;
+  }
+
+  private static String formatLeaf(@Nullable YamlValue leaf) {
+    if (leaf == null) {
+      return "its default";
+    }
+    if (leaf.node() instanceof SequenceNode) {
+      return leaf.readElements().stream().map(FixedSettings::formatLeaf).toList().toString();
+    }
+    return "'" + (leaf.isEmptyText() ? "" : leaf.readText()) + "'";
+  }
+}

@@ -1,0 +1,169 @@
+package dev.ridethrough.sql;
+
+import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.JobChange;
+import dev.ridethrough.core.plan.JobChange.Kind;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.core.plan.QueryPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Translates a new job file to an update of a running job. docs/job-file.md describes the rules.
+ */
+public final class UpdatePlanner {
+  private final JobPlan current;
+  private final YamlValue currentFile;
+  private final YamlValue file;
+
+  /** The plan that a submission of the file would have. */
+  private final JobPlan target;
+
+  private final AggregationCatalog catalog;
+  private final List<QueryPlan> queries;
+  private final List<Integer> removedIndexes;
+  private final List<Integer> discardedIndexes = new ArrayList<>();
+  private final List<JobChange> changes = new ArrayList<>();
+
+  private UpdatePlanner(String currentYaml, JobPlan current, String yaml) {
+    this.current = current;
+    currentFile = YamlValue.parseDocument(currentYaml);
+    file = JobPlanner.parseFile(yaml);
+    List<Column> columns = current.source().columns();
+    FixedSettings fixed = new FixedSettings(currentFile, file);
+    fixed.checkColumns(
+        columns, SourceSection.readColumns(file.getChild("source").getChild("columns")));
+    target = JobPlanner.planJob(file, current.layout(), columns);
+    fixed.checkSettings(JobPlanner.planJob(currentFile, current.layout(), columns), target);
+    catalog = new AggregationCatalog(target.source(), current);
+    queries = new ArrayList<>(current.queries());
+    removedIndexes = new ArrayList<>(current.listCurrentQueryIndexes());
+  }
+
+  /**
+   * Throws {@link JobFileException} if the file is invalid, or a running job cannot change so.
+   *
+   * @param discardedNames the queries to delete at once if the file removes or redefines them
+   */
+  public static JobUpdate planUpdate(
+      String currentYaml, JobPlan current, String yaml, Set<String> discardedNames) {
+    return new UpdatePlanner(currentYaml, current, yaml)
+        .planUpdate(yaml, new TreeSet<>(discardedNames));
+  }
+
+  private JobUpdate planUpdate(String yaml, Set<String> discardedNames) {
+    target.source().columns().stream()
+        .skip(current.source().columns().size())
+        .forEach(
+            column -> addChange(Kind.COLUMN_ADDED, column.name(), null, column.type().toString()));
+    target.queries().forEach(query -> planQuery(query, discardedNames.contains(query.name())));
+    discardedNames.forEach(this::discardRemovedQuery);
+    removedIndexes.stream()
+        .filter(index -> !discardedIndexes.contains(index))
+        .forEach(index -> addChange(Kind.QUERY_REMOVED, queries.get(index).name(), null, null));
+    compareSetting(Kind.DELAY_TARGET, null, formatDelayTarget(current), formatDelayTarget(target));
+    compareSetting(
+        Kind.RETENTION,
+        null,
+        Settings.formatMillis(current.resultRetentionMillis()),
+        Settings.formatMillis(target.resultRetentionMillis()));
+    JobPlan plan =
+        new JobPlan(
+            current.name(),
+            target.source(),
+            catalog.listDerivedColumns(),
+            current.layout(),
+            target.paneMillis(),
+            catalog.listAggregations(),
+            List.copyOf(queries),
+            target.recovery(),
+            target.resultRetentionMillis(),
+            current.resultSink(),
+            current.lifetime(),
+            current.history());
+    return new JobUpdate(
+        yaml,
+        plan,
+        List.copyOf(removedIndexes),
+        List.copyOf(discardedIndexes),
+        List.copyOf(changes));
+  }
+
+  private void planQuery(QueryPlan query, boolean mayReplace) {
+    String name = query.name();
+    int index = current.findQueryIndex(name);
+    boolean isRunning = removedIndexes.contains(index);
+    LogicalQuery bound = bindQuery(file, name);
+    if (isRunning && bound.equals(bindQuery(currentFile, name))) {
+      removedIndexes.remove((Integer) index);
+      compareSetting(
+          Kind.ERROR_BUDGET,
+          name,
+          Settings.formatErrorBudget(queries.get(index).errorBudget()),
+          Settings.formatErrorBudget(query.errorBudget()));
+      queries.set(index, queries.get(index).withErrorBudget(query.errorBudget()));
+      return;
+    }
+    if (isRunning && !mayReplace) {
+      throw file.getChild("queries")
+          .getChild(name)
+          .createError(
+              ("the query differs from the running one, whose results are kept under this name;"
+                      + " give it a new name, or delete those results with --discard %1$s"
+                      + " (?discard=%1$s)")
+                  .formatted(name));
+    }
+    if (index >= 0) {
+      discardQuery(index);
+    }
+    queries.add(catalog.planQuery(bound, name, query.errorBudget()));
+    addChange(Kind.QUERY_ADDED, name, null, null);
+  }
+
+  /** A name that was discarded before is no error, so that a request can be repeated. */
+  private void discardRemovedQuery(String name) {
+    int index = current.findQueryIndex(name);
+    if (index >= 0 && target.findQueryIndex(name) < 0) {
+      discardQuery(index);
+    } else if (Stream.concat(
+            discardedIndexes.stream(), current.listDiscardedQueryIndexes().stream())
+        .noneMatch(discarded -> queries.get(discarded).name().equals(name))) {
+      throw file.getChild("queries")
+          .createError(
+              "cannot discard '%s': the job has no such query that the file removes or redefines"
+                  .formatted(name));
+    }
+  }
+
+  private void discardQuery(int index) {
+    discardedIndexes.add(index);
+    addChange(Kind.QUERY_DISCARDED, queries.get(index).name(), null, null);
+  }
+
+  private LogicalQuery bindQuery(YamlValue root, String name) {
+    return JobPlanner.bindQuery(
+        name, root.getChild("queries").getChild(name), target.source(), bound -> bound);
+  }
+
+  private void compareSetting(
+      Kind kind, @Nullable String subject, String previousValue, String value) {
+    if (!previousValue.equals(value)) {
+      addChange(kind, subject, previousValue, value);
+    }
+  }
+
+  private void addChange(
+      Kind kind, @Nullable String subject, @Nullable String previousValue, @Nullable String value) {
+    changes.add(new JobChange(kind, subject, previousValue, value, 0));
+  }
+
+  private static String formatDelayTarget(JobPlan plan) {
+    return Settings.formatMillis(
+        plan.recovery().computeDelayTargetMillis(plan.source().watermarkDelayMillis()));
+  }
+}

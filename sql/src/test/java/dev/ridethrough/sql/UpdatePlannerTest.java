@@ -1,0 +1,168 @@
+package dev.ridethrough.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ridethrough.core.block.Block;
+import dev.ridethrough.core.block.BlockEncoder;
+import dev.ridethrough.core.block.EncodedBlock;
+import dev.ridethrough.core.block.InputRecordCodec;
+import dev.ridethrough.core.block.Rejection;
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.expression.DerivedColumnEvaluator;
+import dev.ridethrough.core.plan.AggregationPlan;
+import dev.ridethrough.core.plan.JobChange;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.core.plan.QueryPlan;
+import dev.ridethrough.core.worker.merge.OperatorPlan;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class UpdatePlannerTest {
+  private static final String SUMS =
+      "SELECT window_start, window_end, tag, SUM(amount) AS total FROM $WINDOW GROUP BY"
+          + " window_start, window_end, tag";
+  private static final String FILTERED =
+      "SELECT window_start, window_end, SUM(10 / amount) AS total FROM $WINDOW WHERE amount <> 0"
+          + " GROUP BY window_start, window_end";
+
+  private String text = JobFiles.formatJobFile(SUMS, FILTERED);
+  private JobPlan plan = JobFiles.planFile(text);
+
+  @Test
+  void keepsIndexesAndSharesOnlyAggregationsThatHaveEveryMeasure() {
+    JobPlan submitted = plan;
+
+    applyUpdate(JobFiles.formatJobFile(SUMS, FILTERED, SUMS, SUMS.replace("SUM", "MAX")), 20_000);
+
+    assertThat(plan.queries()).startsWith(submitted.queries().toArray(QueryPlan[]::new));
+    assertThat(plan.aggregations())
+        .startsWith(submitted.aggregations().toArray(AggregationPlan[]::new));
+    assertThat(
+            plan.queries().stream().map(query -> query.reductions().getFirst().aggregationIndex()))
+        .containsExactly(0, 1, 0, 2);
+    assertThat(OperatorPlan.listOperators(plan))
+        .hasSize(4)
+        .startsWith(OperatorPlan.listOperators(submitted).toArray(OperatorPlan[]::new));
+  }
+
+  @Test
+  void reportsNoChangeForEqualSettingsInOtherWords() {
+    String reworded =
+        text.replace("id: BIGINT, ts: TIMESTAMP", "ts: TIMESTAMP, id: BIGINT")
+            .replace("event_time: ts", "event_time: ts\n  watermark_delay: 0.5s\n  partitions: 48")
+            .replace("SELECT", "select /* comment */");
+
+    assertThat(applyUpdate(reworded, 0)).isEmpty();
+    assertThat(plan.history().epochs()).hasSize(1);
+  }
+
+  @Test
+  void leavesNoWindowBetweenRemovedQueryAndItsSuccessor() {
+    String hopping =
+        "TABLE(HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '20' SECOND, INTERVAL '60' SECOND))";
+    applyUpdate(JobFiles.formatJobFile(SUMS, FILTERED, SUMS.replace("$WINDOW", hopping)), 0);
+
+    List<JobChange> changes = applyUpdate(text.replace("q2:", "renamed:"), 130_000);
+
+    assertThat(changes)
+        .containsExactly(
+            new JobChange(JobChange.Kind.QUERY_ADDED, "renamed", null, null, 140_000),
+            new JobChange(JobChange.Kind.QUERY_REMOVED, "q2", null, null, 180_000));
+    assertThat(plan.getInactiveEnds(3)).isEqualTo(plan.getActiveEnds(2));
+  }
+
+  @Test
+  void usesSmallerPanesOnlyWhileAQueryNeedsThem() {
+    String original = text;
+    String shorter = "TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '4' SECOND))";
+    applyUpdate(JobFiles.formatJobFile(SUMS, FILTERED, SUMS.replace("$WINDOW", shorter)), 30_000);
+    applyUpdate(original, 42_000);
+
+    assertThat(
+            LongStream.of(29_000, 31_000, 43_000, 47_000, 57_000)
+                .map(plan.createPaneLayout()::getPaneEnd))
+        .containsExactly(30_000L, 32_000L, 44_000L, 50_000L, 60_000L);
+    assertThat(LongStream.of(29_000, 33_000, 37_000, 49_000).map(plan::getLastWindowEnd))
+        .containsExactly(20_000L, 30_000L, 36_000L, 44_000L);
+  }
+
+  @Test
+  void keepsTheBudgetOfClosedWindows() {
+    applyUpdate(text + "error_budget: 1%\n", 20_000);
+    applyUpdate(text.replace("1%", "2%"), 40_000);
+
+    assertThat(
+            LongStream.of(20_000, 40_000, 50_000)
+                .mapToObj(end -> plan.getErrorBudget(0, end).relative().doubleValue()))
+        .containsExactly(0.0, 0.01, 0.02);
+  }
+
+  @Test
+  void computesOldExpressionsAndReadsAddedColumnOnlyFromTheBoundary() {
+    applyUpdate(
+        JobFiles.formatJobFile(SUMS, FILTERED, SUMS.replace("amount", "amount / tax"))
+            .replace("tag: VARCHAR", "tax: INT, tag: VARCHAR"),
+        20_000);
+    RowBatch rows =
+        RowBatch.fromRows(
+            plan,
+            LongStream.of(19_999, 20_000)
+                .mapToObj(time -> List.of(1L, time, "a", 5L, 0L, 0L, 0L))
+                .toList());
+
+    new DerivedColumnEvaluator(plan).addDerivedColumns(rows);
+    List<EncodedBlock> blocks = new BlockEncoder(plan).encodeBlocks(rows, 1, Long.MAX_VALUE);
+
+    assertThat(rows.listRejections()).extracting(Rejection::index).containsExactly(1);
+    assertThat(blocks).hasSize(1);
+    // A worker that lacks the update reads the earlier panes.
+    JobPlan submitted = JobFiles.planQueries(SUMS, FILTERED);
+    Block block = (Block) new InputRecordCodec(submitted).decodeRecord(blocks.getFirst().bytes());
+    assertThat(block.getValue(submitted.listLogColumns().size() - 1, 0)).isEqualTo(2L);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          name: test        | name: other                        | name from 'test' to 'other'
+          ~tag: VARCHAR, ~  | ~~                                 | tag cannot be removed or renamed
+          amount: BIGINT    | amount: INT                        | cannot change from BIGINT
+          partition_key: id | partition_key: tag                 | source.partition_key from 'id' to 'tag'
+          event_time: ts    | event_time: ts$  partitions: 7     | source.partitions from its default to '7'
+          event_time: ts    | event_time: ts$  rounded_columns: [value] | source.rounded_columns
+          queries:          | backup: {mode: none}$queries:      | backup.mode
+          queries:          | results: {kafka: {topic: t}}$queries: | results.kafka.topic
+          queries:          | time_to_live: 1h$queries:          | time_to_live
+          SUM(amount)       | MIN(amount)                        | --discard q0
+          """)
+  void refusesChangeWithItsReason(String oldPart, String newPart, String reason) {
+    String yaml = text.replace(oldPart, newPart.replace('$', '\n'));
+
+    assertThatThrownBy(() -> applyUpdate(yaml, 0))
+        .isInstanceOf(JobFileException.class)
+        .hasMessageContaining(reason);
+  }
+
+  @Test
+  void refusesToDiscardAQueryThatTheFileKeeps() {
+    assertThatThrownBy(() -> UpdatePlanner.planUpdate(text, plan, text, Set.of("q0")))
+        .hasMessageContaining("cannot discard 'q0'");
+  }
+
+  private List<JobChange> applyUpdate(String yaml, long boundaryMillis) {
+    JobUpdate update =
+        JobUpdate.decodeUpdate(UpdatePlanner.planUpdate(text, plan, yaml, Set.of()).encodeUpdate());
+    plan = update.createPlan(plan, new JobUpdate.Position(boundaryMillis, boundaryMillis, 0, 0));
+    text = yaml;
+    return plan.history().updates().getLast().changes();
+  }
+}
