@@ -14,10 +14,14 @@ import java.util.TreeMap;
  * Sends frames to one store, with a limit on the unanswered bytes. A frame that becomes durable on
  * the other stores before its turn is left to repair. A store that has stopped answering gets one
  * frame at a time, and those that the other stores have not made durable soon.
+ *
+ * <p>A frame is sent again only after a silence, or after replies that have skipped it. Copies would otherwise
+ * fill a slow connection, and cause further timeouts. See {@code journal/fleet-stalls.md}.
  */
 final class FrameSender {
   private static final long MAX_UNANSWERED_BYTES = 64 << 20;
-  private static final long REPLY_TIMEOUT_MILLIS = 500;
+  private static final long MIN_REPLY_TIMEOUT_MILLIS = 500;
+ private static final long MAX_REPLY_TIMEOUT_MILLIS = 2_000;
   private static final long REFUSAL_PAUSE_MILLIS = 100;
   private static final long QUORUM_DELAY_MILLIS = 50;
 
@@ -29,6 +33,11 @@ final class FrameSender {
   private final NavigableMap<Long, Frame> unsentFrames = new TreeMap<>();
   private final SequencedMap<Long, Transmission> transmissions = new LinkedHashMap<>();
   private long unansweredBytes;
+ private long replyTimeoutMillis = MIN_REPLY_TIMEOUT_MILLIS;
+
+ /** The frames up to this ID may have been sent more than once. */
+ private long maxRetriedFrameId = Long.MIN_VALUE;
+
   private long progressMillis = Long.MIN_VALUE;
   private long resumeMillis = Long.MIN_VALUE;
   private boolean isSuspected;
@@ -52,7 +61,12 @@ final class FrameSender {
     if (isSynced) {
       unsentFrames.remove(frameId);
     }
-    if (!transmissions.containsKey(frameId)) {
+    replyTimeoutMillis = MIN_REPLY_TIMEOUT_MILLIS;
+ if (frameId <= maxRetriedFrameId) {
+ // It may answer an earlier copy, behind which the present transmissions are still queued.
+ progressMillis = nowMillis;
+ }
+ if (!transmissions.containsKey(frameId)) {
       return;
     }
     if (isSynced) {
@@ -71,10 +85,11 @@ final class FrameSender {
   }
 
   void sendFrames(long nowMillis) {
-    while (!transmissions.isEmpty()
-        && nowMillis - Math.max(progressMillis, transmissions.firstEntry().getValue().timeMillis())
-            >= REPLY_TIMEOUT_MILLIS) {
-      retryFrame(transmissions.firstEntry().getKey());
+    if (isFirstTransmissionOverdue(nowMillis)) {
+      while (isFirstTransmissionOverdue(nowMillis)) {
+        retryFrame(transmissions.firstEntry().getKey());
+      }
+      replyTimeoutMillis = Math.min(2 * replyTimeoutMillis, MAX_REPLY_TIMEOUT_MILLIS);
     }
     while (!unsentFrames.isEmpty()
         && nowMillis >= resumeMillis
@@ -92,8 +107,13 @@ final class FrameSender {
     }
   }
 
+  private boolean isFirstTransmissionOverdue(long nowMillis) {
+    return !transmissions.isEmpty() && nowMillis - Math.max(progressMillis, transmissions.firstEntry().getValue().timeMillis()) >= replyTimeoutMillis;
+  }
+
   private void retryFrame(long frameId) {
     isSuspected = true;
+    maxRetriedFrameId = Math.max(maxRetriedFrameId, frameId);
     removeTransmission(frameId);
     Frame frame = pendingFrames.get(frameId);
     if (frame != null) {
