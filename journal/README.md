@@ -42,6 +42,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [A time to live for jobs](job-time-to-live.md)
 - [Building, starting and sizing the processes](launcher.md)
 - [Running 600 workers](fleet.md)
+- [Stalls that only a large fleet has](fleet-stalls.md)
 - [What a lightly loaded worker costs](worker-wake-ups.md)
 
 ## The log

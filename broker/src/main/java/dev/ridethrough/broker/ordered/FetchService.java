@@ -34,7 +34,10 @@ final class FetchService {
     final Map<Long, WaitingFetch> fetches = new LinkedHashMap<>();
     final Queue<WaitingFetch> uncheckedFetches = new ArrayDeque<>();
     boolean isChanged;
+
+    /** A decaying maximum, because few fetches are waiting while their replies are in flight. */
     int readerCount;
+
     int replyCount;
     long passMillis = Long.MIN_VALUE;
   }
@@ -86,6 +89,7 @@ final class FetchService {
               readers ->
                   readers.fetches.values().removeIf(waiting -> waiting.expiryMillis <= nowMillis));
       readersByTopic.values().removeIf(readers -> readers.fetches.isEmpty());
+      readersByTopic.values().forEach(readers -> readers.readerCount /= 2);
     }
     int remainingCount = 0;
     for (TopicReaders readers : readersByTopic.values()) {
@@ -94,7 +98,7 @@ final class FetchService {
           && nowMillis >= readers.passMillis + getPauseMillis(readers)) {
         readers.uncheckedFetches.addAll(readers.fetches.values());
         readers.isChanged = false;
-        readers.readerCount = readers.fetches.size();
+        readers.readerCount = Math.max(readers.readerCount, readers.fetches.size());
         readers.replyCount = 0;
         readers.passMillis = nowMillis;
       }

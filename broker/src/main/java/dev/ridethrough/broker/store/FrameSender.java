@@ -15,13 +15,14 @@ import java.util.TreeMap;
  * the other stores before its turn is left to repair. A store that has stopped answering gets one
  * frame at a time, and those that the other stores have not made durable soon.
  *
- * <p>A frame is sent again only after a silence, or after replies that have skipped it. Copies would otherwise
- * fill a slow connection, and cause further timeouts. See {@code journal/fleet-stalls.md}.
+ * <p>A frame is sent again only after a silence, or after replies that have skipped it. Copies
+ * would otherwise fill a slow connection, and cause further timeouts. See {@code
+ * journal/fleet-stalls.md}.
  */
 final class FrameSender {
   private static final long MAX_UNANSWERED_BYTES = 64 << 20;
   private static final long MIN_REPLY_TIMEOUT_MILLIS = 500;
- private static final long MAX_REPLY_TIMEOUT_MILLIS = 2_000;
+  private static final long MAX_REPLY_TIMEOUT_MILLIS = 2_000;
   private static final long REFUSAL_PAUSE_MILLIS = 100;
   private static final long QUORUM_DELAY_MILLIS = 50;
 
@@ -33,10 +34,10 @@ final class FrameSender {
   private final NavigableMap<Long, Frame> unsentFrames = new TreeMap<>();
   private final SequencedMap<Long, Transmission> transmissions = new LinkedHashMap<>();
   private long unansweredBytes;
- private long replyTimeoutMillis = MIN_REPLY_TIMEOUT_MILLIS;
+  private long replyTimeoutMillis = MIN_REPLY_TIMEOUT_MILLIS;
 
- /** The frames up to this ID may have been sent more than once. */
- private long maxRetriedFrameId = Long.MIN_VALUE;
+  /** The frames up to this ID may have been sent more than once. */
+  private long maxRetriedFrameId = Long.MIN_VALUE;
 
   private long progressMillis = Long.MIN_VALUE;
   private long resumeMillis = Long.MIN_VALUE;
@@ -62,11 +63,11 @@ final class FrameSender {
       unsentFrames.remove(frameId);
     }
     replyTimeoutMillis = MIN_REPLY_TIMEOUT_MILLIS;
- if (frameId <= maxRetriedFrameId) {
- // It may answer an earlier copy, behind which the present transmissions are still queued.
- progressMillis = nowMillis;
- }
- if (!transmissions.containsKey(frameId)) {
+    if (frameId <= maxRetriedFrameId) {
+      // It may answer an earlier copy, behind which the present transmissions are still queued.
+      progressMillis = nowMillis;
+    }
+    if (!transmissions.containsKey(frameId)) {
       return;
     }
     if (isSynced) {
@@ -108,7 +109,9 @@ final class FrameSender {
   }
 
   private boolean isFirstTransmissionOverdue(long nowMillis) {
-    return !transmissions.isEmpty() && nowMillis - Math.max(progressMillis, transmissions.firstEntry().getValue().timeMillis()) >= replyTimeoutMillis;
+    return !transmissions.isEmpty()
+        && nowMillis - Math.max(progressMillis, transmissions.firstEntry().getValue().timeMillis())
+            >= replyTimeoutMillis;
   }
 
   private void retryFrame(long frameId) {

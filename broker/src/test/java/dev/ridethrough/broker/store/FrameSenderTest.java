@@ -51,10 +51,12 @@ class FrameSenderTest {
   }
 
   private void addFrame(long nowMillis) {
-    PendingRecord record = new PendingRecord(new LogPartition("input", 0), 0, new byte[0], Long.MAX_VALUE, Callback.ignoreOutcome());
+    PendingRecord record =
+        new PendingRecord(
+            new LogPartition("input", 0), 0, new byte[0], Long.MAX_VALUE, Callback.ignoreOutcome());
     MessageParts message = new MessageParts();
- message.addBytes(ByteBuffer.allocate(Long.BYTES).putLong(nextFrameId).array(), 0, Long.BYTES);
- Frame frame = new Frame(nextFrameId, message, List.of(), List.of(record), nowMillis);
+    message.addBytes(ByteBuffer.allocate(Long.BYTES).putLong(nextFrameId).array(), 0, Long.BYTES);
+    Frame frame = new Frame(nextFrameId, message, List.of(), List.of(record), nowMillis);
     pendingFrames.put(nextFrameId++, frame);
     sender.addFrame(frame);
   }
