@@ -89,6 +89,8 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Loading files](file-ingest.md)
 - [Reading a user's topic exactly once](kafka-source.md)
 - [When a source partition stops holding windows](source-idleness.md)
+- [A source on all gateways](distributed-source.md)
+- [Avro, Protobuf and the schema registry](registry-formats.md)
 - [The Java client's retries and watermark](java-client.md)
 - [One gateway client](one-gateway-client.md)
 

@@ -25,10 +25,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 
 /**
  * Writes a workload to a topic of one broker, as one JSON message for each reading, with LZ4. Like
@@ -37,7 +33,6 @@ import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 final class KafkaLoad implements Load {
   private static final int PARTITIONS_PER_PRODUCER = 3;
   private static final int MESSAGES_PER_RECORD_BATCH = 4_000;
-  private static final int ESTIMATED_COMPRESSED_BYTES = 64;
 
   /** Only later messages close a window, so the load goes on for this long after its end. */
   private static final long TRAILER_MILLIS = 1_000;
@@ -151,26 +146,15 @@ final class KafkaLoad implements Load {
             * Math.ceilDiv(batch.rowCount, PARTITIONS_PER_PRODUCER * MESSAGES_PER_RECORD_BATCH);
     long timestampMillis = workload.getIntervalStartMillis(sequence);
     List<ByteBuffer> requests = new ArrayList<>();
-    int start = 0;
+    LineBatcher batcher =
+        new LineBatcher(lines, Math.min(batch.rowCount, MESSAGES_PER_RECORD_BATCH));
     for (int part = 0; part < partCount; part++) {
       int messageCount = (batch.rowCount + part) / partCount;
-      MemoryRecordsBuilder records =
-          MemoryRecords.builder(
-              ByteBuffer.allocate((messageCount + 1) * ESTIMATED_COMPRESSED_BYTES),
-              Compression.lz4().build(),
-              TimestampType.CREATE_TIME,
-              0);
-      for (int index = 0; index < messageCount; index++) {
-        int end = start;
-        while (lines[end] != '\n') {
-          end++;
-        }
-        records.append(timestampMillis, null, ByteBuffer.wrap(lines, start, end - start));
-        start = end + 1;
-      }
+
       if (messageCount > 0) {
         int partition = producerIndex * PARTITIONS_PER_PRODUCER + part % PARTITIONS_PER_PRODUCER;
-        requests.add(connection.encodeRequest(partition, records.build()));
+        requests.add(
+            connection.encodeRequest(partition, batcher.buildBatch(messageCount, timestampMillis)));
       }
     }
     return new EncodedBatch(batch.rowCount, requests);

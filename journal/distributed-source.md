@@ -1,0 +1,49 @@
+# A source on all gateways
+
+## Problem
+
+[One gateway read the whole topic](kafka-source.md), one batch at a time: about 600,000 readings/s, at twice the CPU of HTTP. Each batch took a metadata
+request, a request for the end offsets, a checkpoint, and then a commit. A silent gateway held every window until its eviction after 2 s.
+
+## Options
+
+Only the chosen ones were built.
+
+| question | option | outcome |
+| --- | --- | --- |
+| exactly once | several copies of the old reader, each with its own checkpoint | Keeps two round trips, and a successor must first read the same ranges again. |
+| | **the offsets travel in the commit, which applies only if the checkpoints are unchanged** | Chosen. Manifests made it possible, since an ignored commit's blocks never count. The repeated read, the hash of every message and the cancelled IDs are gone. |
+| who reads | a consumer group | A rebalance takes seconds, and needs a permission that users did not have to grant so far. |
+| | leases in the ledger | A takeover would need a write first. |
+| | **a fixed order for each partition, probes, and a report timeout** | Chosen. Being wrong costs only a conflict. |
+| the watermark | in the commit | Every close would wait for rows that belong to the next window to be synced. |
+| | by the clock, once a partition has been read to its end | As fast as HTTP, but a producer that stalls for 0.5 s would lose its backlog. |
+| | **in reports, capped by the earliest uncommitted row** | Chosen. A successor restores the event time from the checkpoint, since it has not read the reported rows yet. |
+| idle partitions | the ledger moves them with the topic's time | They would go on moving after their reader died. |
+| | **the reader takes the topic's time from the ledger, and then fetches** | Chosen. The source follows the clock only while all partitions do, or a load into an empty topic would close windows through another gateway's partitions. |
+| parallelism | several readers in a gateway | More fetches and smaller blocks, also for an idle job. |
+| | **one reader, which parses a large fetch on the common pool while the last batch commits** | Chosen. |
+| the client | `KafkaConsumer` | It allocates a record, its headers and a copy of each value, and decompresses a message of any size before a deserializer sees it. |
+| | **Kafka's `NetworkClient`, and a cursor over the decompressed stream** | Chosen. It uses Kafka's internal classes, as the log's client does. A fetch also returns the end offsets and checks the topic's ID and the leader epoch. |
+
+A reader whose rows another has committed would find them late. So a gateway checks the checkpoints before it stores anything, rejections included. Two readers
+that both pass that check can list an invalid message twice.
+
+A new gateway gets its partitions only after its first report, so that loading Kafka's classes holds no window.
+
+## Memory
+
+A value above 16 MiB is skipped in the stream, as are keys and headers of any size. Responses are reserved before the client allocates them, because a
+fetch's limits exempt its first batch. `KafkaMessagesIT` sends a value and a key of 90% of the heap each. The text and the offset of a row are not kept: the
+few rejected rows are decoded again from the compressed batch.
+
+## What failed
+
+- The first run at 8M/s fell behind at 5.6M/s, with two gateways as with three. The limit was the benchmark: one thread for each producer encoded a batch
+  and then waited for Kafka. It now encodes ahead, and without Kafka's record builder.
+- The JSON fast path loads whole words, and so declined the last fields of every message: 76 of 837 samples of the source's threads were in the slow comparison.
+  It now loads beyond the message, and checks the end afterwards.
+- Three new tests lost messages. Their Kafka timestamps were years old, so retention deleted them.
+
+`KafkaSourceIT` no longer expects a notice when compaction changes a batch before its commit: no range is fixed before the commit, so no reader can tell. It
+still checks the count. It now also covers a partition that is truncated and grows past the old offset while all gateways are down.
