@@ -25,10 +25,10 @@ raise `watermark_delay` and delay every result by 2 minutes.
 
 - Late rows that had been merged for later revisions leaked into revision 0 of a tumbling window (simulation seeds 58, 70, 172 and 298).
 - In the fault run, whose replay limit is below the input rate, some windows became final after 8 minutes. A revision replayed all input up to its round's position, and that range grew
-  while it waited. It now ends at the lateness after the window.
+  while it waited. It now ends at the lateness after the window, and aggregates only the late blocks of that part.
 
 ## Left
 
 - A hopping window's slice that holds late rows of an earlier slice is not backed up, because a backup has one segment for each slice. It recovers by replay.
-- Replay for a revision also aggregates the on-time rows of the panes in which its late rows arrived.
+- Replay for a revision fetches all input of the lateness after its window, since late blocks have no index.
 - A revision is a whole result, so a large one costs its size again in the results topic and in every stream.

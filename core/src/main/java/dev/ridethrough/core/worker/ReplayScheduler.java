@@ -288,7 +288,13 @@ final class ReplayScheduler {
 
   private void startRun(Task task, boolean revises) {
     List<PaneAssembler> assemblers = new ArrayList<>();
-    task.panes().forEach((partition, panes) -> assemblers.add(partition.openAssembler(panes)));
+    task.panes()
+        .forEach(
+            (partition, panes) ->
+                assemblers.add(
+                    revises
+                        ? partition.openRevisionAssembler(panes)
+                        : partition.openAssembler(panes)));
 
     LogScan scan =
         new LogScan(

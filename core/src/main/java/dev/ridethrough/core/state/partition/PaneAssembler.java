@@ -29,6 +29,10 @@ public final class PaneAssembler {
   private final PartitionState owner;
   private final NavigableMap<Long, Pane> openPanes = new TreeMap<>();
   private final BlockSet appliedBlocks = new BlockSet();
+
+  /** The selected panes of which only revisions need anything, and only the late blocks. */
+  private final TimeRanges lateOnlyPanes;
+
   private TimeRanges selectedPanes;
   private @Nullable Pane recentPane;
   private long sealedTimeMillis;
@@ -36,7 +40,8 @@ public final class PaneAssembler {
   private long rowsSinceMemoryCheck;
   private long revisedPosition;
 
-  PaneAssembler(PartitionState owner, TimeRanges selectedPanes) {
+  PaneAssembler(PartitionState owner, TimeRanges selectedPanes, TimeRanges lateOnlyPanes) {
+    this.lateOnlyPanes = lateOnlyPanes;
     this.owner = owner;
     this.selectedPanes = selectedPanes;
     sealedTimeMillis = selectedPanes.ranges().getFirst().startMillis();
@@ -132,6 +137,9 @@ public final class PaneAssembler {
       return 0;
     }
     appliedBlocks.addBlock(block);
+    if (!block.getSeries().isLate() && lateOnlyPanes.containsTime(block.getPaneStartMillis())) {
+      return 0;
+    }
     int rowCount = block.getRowCount(owner.getPartition());
     Pane pane = rowCount == 0 ? null : openPane(block.getPaneStartMillis());
     if (pane == null) {
@@ -184,6 +192,15 @@ public final class PaneAssembler {
     recentPane = null;
     appliedBlocks.removeSeriesBefore(sealedTimeMillis);
     Map<Long, Pane> sealed = openPanes.headMap(sealedTimeMillis);
+    TimeRanges positions = completePanes.intersectRanges(lateOnlyPanes);
+    if (positions.hasAny()) {
+      owner
+          .getRevisions()
+          .addLateRows(
+              positions,
+              sealed.values().stream().flatMap(pane -> pane.listLateSegments().stream()).toList());
+      completePanes = completePanes.subtractRanges(positions);
+    }
     List<Pane> panes = new ArrayList<>();
     for (Pane pane : sealed.values()) {
       if (completePanes.containsTime(pane.getStartMillis())) {

@@ -148,6 +148,13 @@ public final class PartitionRevisions {
     return times;
   }
 
+  /** Returns the panes whose on-time rows any present task lacks. */
+  TimeRanges findUncachedPanes() {
+    return operators.stream()
+        .map(RevisionOperator::findUncachedPanes)
+        .reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
+  }
+
   Stream<Pane> streamQueuedPanes() {
     return queue.stream().flatMap(queued -> queued.panes.stream());
   }

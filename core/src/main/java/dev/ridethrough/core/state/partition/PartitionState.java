@@ -170,7 +170,18 @@ public final class PartitionState {
   }
 
   public PaneAssembler openAssembler(TimeRanges panes) {
-    PaneAssembler assembler = new PaneAssembler(this, panes);
+    return openAssembler(panes, TimeRanges.EMPTY);
+  }
+
+  /** Like {@link #openAssembler(TimeRanges)}, but skips the on-time rows that nothing needs now. */
+  public PaneAssembler openRevisionAssembler(TimeRanges panes) {
+    return openAssembler(
+        panes,
+        panes.subtractRanges(findUnfinishedPanes()).subtractRanges(revisions.findUncachedPanes()));
+  }
+
+  private PaneAssembler openAssembler(TimeRanges panes, TimeRanges lateOnlyPanes) {
+    PaneAssembler assembler = new PaneAssembler(this, panes, lateOnlyPanes);
     assemblers.add(assembler);
     return assembler;
   }

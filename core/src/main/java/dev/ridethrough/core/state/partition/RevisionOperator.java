@@ -136,6 +136,13 @@ final class RevisionOperator {
     return times;
   }
 
+  TimeRanges findUncachedPanes() {
+    return tasksByRound.values().stream()
+        .map(task -> WindowEnds.getPanes(window, task.ends()))
+        .reduce(TimeRanges.EMPTY, TimeRanges::addRanges)
+        .subtractRanges(cachedPanes);
+  }
+
   /** Does one {@link StepBudget} of work and emits at most one batch, or returns false. */
   boolean emitRevisions(
       boolean selectsOldestOnly, LongUnaryOperator closedAtByEnd, Consumer<PartialBatch> output) {
