@@ -14,7 +14,6 @@ import dev.ridethrough.core.gateway.serving.Subscription;
 import dev.ridethrough.core.node.MemoryPool;
 import io.helidon.http.HeaderName;
 import io.helidon.http.HeaderNames;
-import io.helidon.http.HeaderValues;
 import io.helidon.http.Status;
 import io.helidon.webserver.CloseConnectionException;
 import io.helidon.webserver.http.HttpRules;
@@ -151,9 +150,8 @@ final class ResultRoutes implements HttpService {
 
   private void sendStream(ServerRequest request, ServerResponse response) {
     if (getSubscriberCount() > maxStreamCount) {
-      response.header(HeaderValues.CONNECTION_CLOSE);
-      throw new ProblemException(
-          Status.TOO_MANY_REQUESTS_429,
+      RequestMemory.refuseAndDisconnect(
+          response,
           "the gateway has its limit of %d result streams; use another gateway, or raise its limit of open files"
               .formatted(maxStreamCount));
     }
