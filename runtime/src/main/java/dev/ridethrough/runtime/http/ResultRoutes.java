@@ -46,7 +46,7 @@ final class ResultRoutes implements HttpService {
    * is less than the stream's own reservation, so all streams can write at once.
    */
   private static final RequestMemory STREAM_WRITES =
-      new RequestMemory("stream writes", 0.25, 24 << 10);
+      new RequestMemory("stream writes", 0.1, 24 << 10);
 
   /** The same with a page's versions, and the connection. */
   private static final RequestMemory READS = new RequestMemory("result reads", 0.25, 160 << 10);
