@@ -69,8 +69,7 @@ class LatenessTest {
 
   private final SimulatedCluster cluster = new SimulatedCluster(1);
   private final Scheduler scheduler = cluster.getScheduler();
-  private final GatewayNode gateway =
-      cluster.startProcess("gateway", Role.GATEWAY, "rack-0", GatewayNode::new).getAgent();
+  private SimulatedProcess<GatewayNode> gateway = startGateway();
   private SimulatedProcess<WorkerNode> worker = startWorker();
   private final JobState job = submitJob();
   private long nextItem;
@@ -121,7 +120,17 @@ class LatenessTest {
     ProducerHeaders headers = new ProducerHeaders("producer", 0L, null);
     postRows(headers, 101);
     closeWindows(120);
-    scheduler.runFor(15 * 60_000);
+    // Answers expire, and the ledger is trimmed, only by the time in which it has entries.
+    for (int index = 0; index < 15 * 120; index++) {
+      gateway
+          .getAgent()
+          .getIngestService()
+          .deleteProducer(job.getId(), "absent", Callback.ignoreOutcome());
+      scheduler.runFor(500);
+    }
+    gateway.killProcess();
+    gateway = startGateway();
+    scheduler.runFor(10_000);
     nextItem = 0;
 
     assertThat(postRows(headers, 101).acceptedCount()).isOne();
@@ -149,16 +158,24 @@ class LatenessTest {
     assertThat(scheduler.runUntil(() -> getInputStartOffset() > 0, 120_000)).isTrue();
   }
 
+  private SimulatedProcess<GatewayNode> startGateway() {
+    return cluster.startProcess("gateway", Role.GATEWAY, "rack-0", GatewayNode::new);
+  }
+
   private SimulatedProcess<WorkerNode> startWorker() {
     return cluster.startProcess("worker", Role.WORKER, "rack-1", WorkerNode::new);
   }
 
   private JobState submitJob() {
     scheduler.runFor(500);
-    gateway.submitJob(
-        JOB_FILE, JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1)), Callback.ignoreOutcome());
+    gateway
+        .getAgent()
+        .submitJob(
+            JOB_FILE,
+            JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1)),
+            Callback.ignoreOutcome());
     scheduler.runFor(3_000);
-    return gateway.getMember().getControlClient().getState().findJob("job");
+    return gateway.getAgent().getMember().getControlClient().getState().findJob("job");
   }
 
   /** Returns after the rows' revisions are due. */
@@ -173,13 +190,17 @@ class LatenessTest {
     IngestReply reply =
         waitForResult(
             callback ->
-                gateway.getIngestService().ingestBatch(job.getId(), request, rows, callback));
+                gateway
+                    .getAgent()
+                    .getIngestService()
+                    .ingestBatch(job.getId(), request, rows, callback));
     scheduler.runFor(5_000);
     return reply;
   }
 
   private void closeWindows(long timeSeconds) {
     gateway
+        .getAgent()
         .getIngestService()
         .closeWindows(job.getId(), timeSeconds * 1_000, Callback.ignoreOutcome());
     scheduler.runFor(10_000);
@@ -189,7 +210,8 @@ class LatenessTest {
     QueryHandle query = new QueryHandle(job.getId(), job.getPlan(), queryIndex);
     List<ServedResult> results =
         waitForResult(
-            callback -> gateway.getResultService().listLatestResults(query, 1_000, callback));
+            callback ->
+                gateway.getAgent().getResultService().listLatestResults(query, 1_000, callback));
     ServedResult result =
         results.stream()
             .filter(each -> each.version().windowEndMillis() == endSeconds * 1_000)

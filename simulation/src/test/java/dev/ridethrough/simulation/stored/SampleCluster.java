@@ -13,6 +13,8 @@ import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
 import dev.ridethrough.core.gateway.serving.QueryHandle;
 import dev.ridethrough.core.gateway.serving.ResultPage;
 import dev.ridethrough.core.gateway.serving.ServedResult;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.result.ResultStatus;
@@ -20,10 +22,13 @@ import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.worker.WorkerNode;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
+import dev.ridethrough.simulation.environment.StoredPartition;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
 
 /** The job of the samples, and the calls that both write and read them. */
 final class SampleCluster {
@@ -54,6 +59,9 @@ final class SampleCluster {
             QUALIFY ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY SUM(amount) DESC) <= 1
       """;
 
+  /** The second byte of a snapshot record, in the ledger and in the results topic. */
+  private static final int SNAPSHOT_TAG = 2;
+
   final SimulatedCluster cluster;
   final SimulatedProcess<GatewayNode> gateway;
 
@@ -72,6 +80,10 @@ final class SampleCluster {
 
   /** Posts the same batch for the same index. Its last row is invalid. */
   IngestReply postWindow(int windowIndex) {
+    return postWindow(windowIndex, windowIndex);
+  }
+
+  IngestReply postWindow(int windowIndex, long sequence) {
     long timeMillis = START_MILLIS + windowIndex * WINDOW_MILLIS;
     JobState job = findJob();
     RowBatch rows =
@@ -84,8 +96,7 @@ final class SampleCluster {
                 Arrays.asList(4L, "Oslo", timeMillis + 3, 5L),
                 Arrays.asList(null, "Oslo", timeMillis, 1L)));
     new DerivedColumnEvaluator(job.getPlan()).addDerivedColumns(rows);
-    BatchRequest request =
-        new BatchRequest(new ProducerHeaders("till", (long) windowIndex, null), windowIndex);
+    BatchRequest request = new BatchRequest(new ProducerHeaders("till", sequence, null), sequence);
     return callGateway(
         (node, callback) ->
             node.getIngestService().ingestBatch(job.getId(), request, rows, callback));
@@ -125,13 +136,46 @@ final class SampleCluster {
   }
 
   List<WindowResult> listResults(int queryIndex) {
+    return listServedResults(queryIndex).stream().map(ServedResult::decodeResult).toList();
+  }
+
+  List<ServedResult> listServedResults(int queryIndex) {
     JobState job = findJob();
     QueryHandle query = new QueryHandle(job.getId(), job.getPlan(), queryIndex);
     ResultPage page =
         callGateway(
             (node, callback) ->
                 node.getResultService().listResults(query, 0, Long.MAX_VALUE, 10, callback));
-    return page.results().stream().map(ServedResult::decodeResult).toList();
+    return page.results();
+  }
+
+  /** Runs until each state machine has a snapshot, and trims what that makes unnecessary. */
+  void replaceRecordsBySnapshots(UUID jobId) {
+    LogPartition ledger = Topics.getLedger(jobId);
+    while (findSnapshotOffset(Topics.getResults(jobId)) == 0) {
+      cluster.getScheduler().runFor(60_000);
+    }
+    while (findSnapshotOffset(ledger) == 0) {
+      this.<IngestStatus>callGateway(
+          (node, callback) -> node.getIngestService().deleteProducer(jobId, "absent", callback));
+      cluster.getScheduler().runFor(500);
+    }
+    long trimOffset = findSnapshotOffset(ledger) - 2;
+    this.<Long>callGateway(
+        (_, callback) -> gateway.getLog().trimBefore(ledger, trimOffset, callback));
+    StoredPartition control = cluster.getBroker().findPartition(Topics.CONTROL);
+    long startOffset = control.getOffsetRange().startOffset();
+    while (control.getOffsetRange().startOffset() == startOffset) {
+      findJob();
+    }
+  }
+
+  private long findSnapshotOffset(LogPartition partition) {
+    StoredPartition stored = cluster.getBroker().findPartition(partition);
+    return LongStream.range(0, stored.getOffsetRange().endOffset())
+        .filter(offset -> stored.getRecord(offset).value()[1] == SNAPSHOT_TAG)
+        .max()
+        .orElse(0);
   }
 
   private static List<String> formatGroups(WindowResult result) {

@@ -3,20 +3,16 @@ package dev.ridethrough.simulation.stored;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.control.ControlRecord;
-import dev.ridethrough.core.gateway.ingest.IngestStatus;
-import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.worker.WorkerNode;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
-import dev.ridethrough.simulation.environment.StoredPartition;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,8 +20,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Writes the samples of a new format version. See docs/stored-formats.md. */
 @EnabledIfSystemProperty(named = "samples.version", matches = "v\\d+")
 class SampleWriterTest {
-  /** The second byte of a snapshot record, in the ledger and in the results topic. */
-  private static final int SNAPSHOT_TAG = 2;
 
   private final SimulatedCluster cluster = new SimulatedCluster(1);
   private final SampleCluster sample = new SampleCluster(cluster);
@@ -42,7 +36,7 @@ class SampleWriterTest {
     sample.postWindow(0);
     sample.closeWindow(0);
     if (name.equals("snapshots")) {
-      replaceRecordsBySnapshots(jobId);
+      sample.replaceRecordsBySnapshots(jobId);
     }
     for (ControlRecord record :
         List.of(
@@ -57,34 +51,5 @@ class SampleWriterTest {
     LogSample.writeSample(
         cluster.getBroker(),
         LogSample.DIRECTORY.resolve(System.getProperty("samples.version"), name + ".txt"));
-  }
-
-  /** Runs until each state machine has a snapshot, and trims what that makes unnecessary. */
-  private void replaceRecordsBySnapshots(UUID jobId) {
-    LogPartition ledger = Topics.getLedger(jobId);
-    while (findSnapshotOffset(Topics.getResults(jobId)) == 0) {
-      cluster.getScheduler().runFor(60_000);
-    }
-    while (findSnapshotOffset(ledger) == 0) {
-      sample.<IngestStatus>callGateway(
-          (node, callback) -> node.getIngestService().deleteProducer(jobId, "absent", callback));
-      cluster.getScheduler().runFor(500);
-    }
-    long trimOffset = findSnapshotOffset(ledger) - 2;
-    sample.<Long>callGateway(
-        (_, callback) -> sample.gateway.getLog().trimBefore(ledger, trimOffset, callback));
-    StoredPartition control = cluster.getBroker().findPartition(Topics.CONTROL);
-    long startOffset = control.getOffsetRange().startOffset();
-    while (control.getOffsetRange().startOffset() == startOffset) {
-      sample.findJob();
-    }
-  }
-
-  private long findSnapshotOffset(LogPartition partition) {
-    StoredPartition stored = cluster.getBroker().findPartition(partition);
-    return LongStream.range(0, stored.getOffsetRange().endOffset())
-        .filter(offset -> stored.getRecord(offset).value()[1] == SNAPSHOT_TAG)
-        .max()
-        .orElse(0);
   }
 }

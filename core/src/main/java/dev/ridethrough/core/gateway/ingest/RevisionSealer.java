@@ -91,7 +91,9 @@ final class RevisionSealer {
     for (RevisionRound round : job.getRevisions().listRounds()) {
       position = round.position();
     }
-    if (position <= state.getClosedMillis() || position > state.getSealedPosition()) {
+    if (position <= state.getClosedMillis()
+        || position > state.getSealedPosition()
+        || job.getAssignment(0).primary() == null) {
       return;
     }
     if (position != manifestPosition) {
