@@ -14,6 +14,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Backups in one pass, and increments](one-pass-backups.md)
 - [What a takeover costs on a loaded worker](takeover-cost.md)
 - [Profile of a restore at the long window's end](restore-profile.md)
+- [A takeover whose cost follows the kept keys](summaries.md)
 - [Hedged takeover and slow eviction](hedged-takeover.md)
 - [Replaying a five-minute window](replay-speed.md)
 
@@ -23,6 +24,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Flow control in the merge tree](merge-flow-control.md)
 - [Hedged merging](hedged-merging.md)
 - [From a close to the subscriber](close-timeline.md)
+- [Closing during the watermark delay](early-close.md)
 - [From merged intervals to a served result](result-bounds.md)
 - [The results fold and the read barrier](results-fold.md)
 - [Results that outgrow a node](oversized-results.md)
