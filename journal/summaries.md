@@ -12,7 +12,7 @@ So an error budget made a takeover slower, not faster.
 `benchmarks/run trade --modes adaptive`, with async-profiler in the workers, whose samples we summed for each 100 ms of a takeover.
 Three workers share two cores, and the loss is the hardest one: silent, 450 ms after the long window's end. Each row is **one run** on 11 cores of a
 32-core Intel VM at a load average of 20 to 70, where a reading cost about twice what it does on an idle machine. The rate and the long window were
-changed on the way, and [the faster fold](aggregation-speed.md) and transport landed between rows 2 and 3. So the table shows what each profile found, not clean gains.
+changed on the way, and a faster fold and transport landed between rows 2 and 3. So the table shows what each profile found, not clean gains.
 
 | state | rate, long window | load, % | delay, ms | backups, % of busy time | what the profile showed next |
 | --- | --- | --- | --- | --- | --- |
@@ -22,7 +22,7 @@ changed on the way, and [the faster fold](aggregation-speed.md) and transport la
 | rehearsal, shared panes | 10M/s, 60 s | not read | 1,487 | not read | Key compaction expanded every summary, inside the close. |
 | compaction declines first | 10M/s, 50 s | not read | 1,401 | not read | A third of the event loops' time was the survivors' own close. |
 | [early close](early-close.md) | 10M/s, 50 s | 40 | 1,182 | 5.8 | Rows of the next pane were read before the seal. |
-| those rows postponed | 11M/s, 50 s | @L7 | 1,155 | @B7 | Both event loops ran on one core. |
+| those rows postponed | 11M/s, 50 s | 35 | 1,166 | 6.3 | `exact` took 1,029 ms and 7.3% in the same run. Adding summaries was slower than closing exact state. |
 
 ## Decisions
 

@@ -130,10 +130,14 @@ final class CheckpointBenchmark implements Callable<Integer> {
       Map<String, WindowResult> expected =
           aggregation.buildResults(List.<Segment[]>of(pane), paneMillis, true);
       for (int step = 0; step < restored.length; step++) {
-        ResultComparison comparison =
-            ResultComparison.compareResults(
-                aggregation.buildResults(List.<Segment[]>of(restored[step]), paneMillis, false),
-                expected);
+        long startNanos = getCpuNanos();
+        Map<String, WindowResult> results =
+            aggregation.buildResults(List.<Segment[]>of(restored[step]), paneMillis, false);
+        addTotal(
+            step,
+            "close_ns_per_meter",
+            (getCpuNanos() - startNanos) / ((double) options.meterCount * paneCount));
+        ResultComparison comparison = ResultComparison.compareResults(results, expected);
         violationCount += comparison.violationCount();
         addTotal(step, "unavailable_group_count", (double) comparison.unavailableGroupCount());
       }

@@ -28,6 +28,11 @@ final class BitVector {
     return index >>> 6 < words.length && (words[index >>> 6] & 1L << index) != 0;
   }
 
+  /** Returns all ones if the bit is set, and otherwise 0. */
+  long getMask(int index) {
+    return index >>> 6 < words.length ? -(words[index >>> 6] >>> index & 1) : 0;
+  }
+
   void setBit(int index) {
     getWords(index + 1)[index >>> 6] |= 1L << index;
   }

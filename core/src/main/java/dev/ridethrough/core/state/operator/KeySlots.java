@@ -59,16 +59,6 @@ final class KeySlots {
     return sparseSlots == null ? getPresentSlots().listIndexes() : sparseSlots.listIds();
   }
 
-  /** Returns the slot of each of {@code keyIds}, which are present. */
-  int[] findSlots(int[] keyIds) {
-    if (sparseSlots == null) {
-      return keyIds;
-    }
-    int[] slots = keyIds.clone();
-    sparseSlots.resolveIds(slots, slots.length);
-    return slots;
-  }
-
   void collectKeyIds(BitVector keyIds) {
     if (isDense()) {
       keyIds.addAll(getPresentSlots());

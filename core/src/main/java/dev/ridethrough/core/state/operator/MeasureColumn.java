@@ -78,6 +78,11 @@ final class MeasureColumn {
     return upper == lower;
   }
 
+  /** Returns a limit on the magnitude of both bounds, which is infinite with carries. */
+  double getMaxMagnitude() {
+    return Math.max(lower.getMaxMagnitude(), upper.getMaxMagnitude());
+  }
+
   boolean hasCarries() {
     return lower.hasCarries() || upper.hasCarries();
   }

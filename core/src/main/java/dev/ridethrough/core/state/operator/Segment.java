@@ -2,6 +2,7 @@ package dev.ridethrough.core.state.operator;
 
 import dev.ridethrough.core.block.Block;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The measures of one partition over some set of rows, exact or with certified intervals. */
@@ -54,11 +55,15 @@ public final class Segment {
       return;
     }
     Summary added = other.summarizeRows();
+    if (added != null && summary != null) {
+      added = Summary.addParts(List.of(summary, added), createSlots()).orElse(null);
+    }
     if (added == null) {
       slots.addAll(other.getSlots(), state.getAggregatedKeyCount());
     } else {
-      summary = summary == null ? added : Summary.addParts(List.of(summary, added), createSlots());
+      summary = added;
     }
+
     if (tracker != null) {
       tracker.takeChangedKeys(false);
     }
@@ -152,11 +157,18 @@ public final class Segment {
     return slots;
   }
 
-  /** Moves all rows into the summary and returns it, or returns null if there is none. */
+  /**
+   * Moves all rows into the summary and returns it. Returns null if there is none, or that fails.
+   */
   @Nullable Summary summarizeRows() {
     if (summary != null) {
       flushRows();
-      summary = Summary.addParts(List.of(summary), slots);
+      Optional<Summary> sum = Summary.addParts(List.of(summary), slots);
+      if (sum.isEmpty()) {
+        return null;
+      }
+      summary = sum.get();
+
       state.releaseSlots(slots);
       slots = createSlots();
     }

@@ -38,7 +38,7 @@ record Snapshot(
         state.getSchema(), dictionary, table, groups, oldestPart.getTracker(), sum.isExact());
   }
 
-  /** Returns the sum of {@code parts}, or nothing if none of them has a summary. */
+  /** Returns the sum of {@code parts}, or nothing if it has no summary. */
   static Optional<Summary> summarizeSegments(AggregationState state, List<Segment> parts) {
     List<Summary> summaries = new ArrayList<>();
     List<Segment> otherParts = new ArrayList<>();
@@ -53,7 +53,7 @@ record Snapshot(
     }
     return summaries.isEmpty()
         ? Optional.empty()
-        : Optional.of(Summary.addParts(summaries, addSegments(state, otherParts).getSlots()));
+        : Summary.addParts(summaries, addSegments(state, otherParts).getSlots());
   }
 
   /** Returns the number of present slots of each group. It visits the absent keys if fewer. */
