@@ -41,9 +41,12 @@ final class SourceCommitter implements AutoCloseable {
   }
 
   boolean canStart(boolean isUrgent) {
-    return commit == null
-        && (isUrgent || hasElapsed(startNanos, INTERVAL))
-        && (failure == null || hasElapsed(failureNanos, RETRY_DELAY));
+    return commit == null && (isUrgent || hasElapsed(startNanos, INTERVAL)) && !isAwaitingRetry();
+  }
+
+  /** Returns whether a commit has just failed, so that nothing should be read yet. */
+  boolean isAwaitingRetry() {
+    return failure != null && !hasElapsed(failureNanos, RETRY_DELAY);
   }
 
   /** Closes {@code memory} and calls {@code listener} on another thread, whatever the outcome. */

@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.ingest;
 
+import dev.ridethrough.core.block.AddedColumnReader;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.block.RowSlice;
 import dev.ridethrough.core.expression.DerivedColumnEvaluator;
@@ -61,8 +62,12 @@ final class SourceDecoder {
     rowBytes = ROW_BYTES + (long) VALUE_COPY_COUNT * Long.BYTES * plan.countBatchColumns();
   }
 
-  /** Returns one output for each input, in order. {@code rowMemory} grows by the rows' needs. */
-  List<Output> decodeInputs(List<Input> inputs, MemoryPool.Reservation rowMemory) {
+  /**
+   * Returns one output for each input, in order. {@code rowMemory} grows by the rows' needs. Rows
+   * before {@code floorMillis} are late.
+   */
+  List<Output> decodeInputs(
+      List<Input> inputs, long floorMillis, MemoryPool.Reservation rowMemory) {
     long taskMessageCount =
         Math.max(
             MIN_TASK_MESSAGE_COUNT,
@@ -78,7 +83,7 @@ final class SourceDecoder {
       messageCount += input.records.estimateMessageCount();
     }
     return groups.parallelStream()
-        .flatMap(group -> new Task(group, rowMemory).decodeGroup().stream())
+        .flatMap(group -> new Task(group, rowMemory).decodeGroup(floorMillis).stream())
         .toList();
   }
 
@@ -105,13 +110,19 @@ final class SourceDecoder {
       parser = new MessageParser(schema, isReserved ? expectedCount : 0, registry);
     }
 
-    List<Output> decodeGroup() {
+    List<Output> decodeGroup(long floorMillis) {
       List<Stop> stops = new ArrayList<>();
+      RowBatch rows;
       try (valueMemory;
           MessageCursor cursor = new MessageCursor()) {
         inputs.forEach(input -> stops.add(decodePartition(input, cursor)));
+        rows =
+            AddedColumnReader.readRows(
+                plan,
+                floorMillis,
+                version ->
+                    version == plan ? parser.buildBatch() : decodeAgain(version, stops, cursor));
       }
-      RowBatch rows = parser.buildBatch();
       new DerivedColumnEvaluator(plan).addDerivedColumns(rows);
       List<Output> outputs = new ArrayList<>();
       int fromRow = 0;
@@ -123,6 +134,19 @@ final class SourceDecoder {
         fromRow = stop.toRow;
       }
       return outputs;
+    }
+
+    /** Parses the same messages with the columns of an earlier version of the plan. */
+    private RowBatch decodeAgain(JobPlan version, List<Stop> stops, MessageCursor cursor) {
+      MessageParser earlierParser =
+          new MessageParser(schema.withSource(version.source()), parser.getRowCount(), registry);
+      for (int index = 0; index < inputs.size(); index++) {
+        cursor.openRecords(inputs.get(index).records);
+        while (earlierParser.getRowCount() < stops.get(index).toRow && cursor.advanceMessage()) {
+          parseMessage(cursor, earlierParser);
+        }
+      }
+      return earlierParser.buildBatch();
     }
 
     private Stop decodePartition(Input input, MessageCursor cursor) {
@@ -139,7 +163,7 @@ final class SourceDecoder {
               cursor.getPosition(), parser.getRowCount() > firstRow ? null : shortage);
         }
         try {
-          parseMessage(cursor);
+          parseMessage(cursor, parser);
         } catch (SchemaUnavailableException e) {
           return createStop(cursor.getPosition(), e.getMessage());
         }
@@ -153,7 +177,7 @@ final class SourceDecoder {
       return new Stop(parser.getRowCount(), next, failure);
     }
 
-    private void parseMessage(MessageCursor cursor) {
+    private static void parseMessage(MessageCursor cursor, MessageParser parser) {
       int length = cursor.getValueLength();
       if (length > MessageCursor.MAX_VALUE_BYTES) {
         parser.rejectMessage(

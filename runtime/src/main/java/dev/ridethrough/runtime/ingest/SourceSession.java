@@ -95,6 +95,7 @@ final class SourceSession implements AutoCloseable {
   /** Covers the responses and the rows that await the next commit. */
   private MemoryPool.Reservation pendingMemory;
 
+  private long floorMillis;
   private long nextWarningNanos = System.nanoTime();
 
   SourceSession(Resources resources, SourceProgress progress) {
@@ -116,13 +117,14 @@ final class SourceSession implements AutoCloseable {
 
   /** Starts the fetches and the commit that are due, and returns the time until the next may be. */
   Duration startRequests(SourceProgress progress, SourceClient.Topic topic) {
+    floorMillis = progress.floorMillis();
     updateCursors(progress);
     Observation observation = watermark.observeTopic(progress);
     if (resources.committer.canStart(isBatchFull() || watermark.isCloseAwaitingCommit())) {
       startCommit();
     }
     long intervalNanos = selectFetchInterval(progress).toNanos();
-    if (!progress.isPaused() && !isBatchFull()) {
+    if (!progress.isPaused() && !isBatchFull() && !resources.committer.isAwaitingRetry()) {
       sendFetches(progress, topic, observation, intervalNanos);
     }
     return Duration.ofNanos(intervalNanos - Math.floorMod(System.nanoTime(), intervalNanos));
@@ -325,7 +327,8 @@ final class SourceSession implements AutoCloseable {
           CommittedRecords.fromResponse(data, getCursor(index).getPosition());
       inputs.add(new SourceDecoder.Input(index, records, getEndOffset(index)));
     }
-    Iterator<SourceDecoder.Output> outputs = decoder.decodeInputs(inputs, pendingMemory).iterator();
+    Iterator<SourceDecoder.Output> outputs =
+        decoder.decodeInputs(inputs, floorMillis, pendingMemory).iterator();
     for (PartitionData data : partitions) {
       SourceDecoder.Output output = outputs.next();
       SourceCursor cursor = getCursor(data.partitionIndex());

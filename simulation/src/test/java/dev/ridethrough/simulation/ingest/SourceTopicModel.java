@@ -132,6 +132,7 @@ final class SourceTopicModel {
         false,
         false,
         0,
+        0,
         clockMillis);
   }
 

@@ -43,6 +43,14 @@ record CountingJob(ApiClient gateway, String name) implements AutoCloseable {
     return new CountingJob(gateway, name);
   }
 
+  /** Updates the job. {@code sourceSettings} are those of its submission. */
+  void addColumn(String declaration, String... sourceSettings) {
+    String yaml = TEMPLATE.formatted(name, String.join("\n  ", sourceSettings));
+    gateway
+        .updateJob(name, "", yaml.replace("amount: BIGINT", "amount: BIGINT, " + declaration))
+        .requireStatus(200);
+  }
+
   /** Returns a CSV body with one record of amount 1 for each event time. */
   static String formatCsv(long... timesMillis) {
     StringBuilder csv = new StringBuilder(CSV_HEADER);

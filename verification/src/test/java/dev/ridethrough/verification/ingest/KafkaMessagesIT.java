@@ -155,6 +155,29 @@ class KafkaMessagesIT {
     }
   }
 
+  @Test
+  void ignoresAnAddedColumnInMessagesBeforeItsBoundary() throws Exception {
+    createTopic("updated");
+    sendMessage("updated", 0, HISTORY_MILLIS, formatJson(1));
+    try (CountingJob job = submitJob("updated", "")) {
+      Waits.waitUntil(
+          "the first commit",
+          TIMEOUT,
+          () -> job.getStatus().at("/kafka_source/lag_messages").asLong(-1) == 0);
+      job.addColumn("note: INT", "kafka: {topic: updated}");
+      String message = "{\"id\": 1, \"ts\": %d, \"amount\": 10, \"note\": \"text\"}";
+      sendMessage("updated", 0, HISTORY_MILLIS, message.formatted(HISTORY_MILLIS).getBytes(UTF_8));
+      sendMessage(
+          "updated", 0, HISTORY_MILLIS, message.formatted(HISTORY_MILLIS + 60_000).getBytes(UTF_8));
+
+      assertThat(readAllAndSumAmounts(job, 2)).isEqualTo(11);
+      assertThat(job.listRejected())
+          .map(row -> row.get("origin").asString())
+          .contains("updated-0@2")
+          .doesNotContain("updated-0@1");
+    }
+  }
+
   private static void createTopic(String topic) throws Exception {
     // Retention would delete the messages for their old timestamps.
     admin

@@ -79,6 +79,7 @@ public final class SourceIngest {
         capacity.isNearLimit(),
         refusal != null,
         state.getClosingMillis(),
+        job.findInputFloorMillis(),
         ingest.estimateClockMillis());
   }
 

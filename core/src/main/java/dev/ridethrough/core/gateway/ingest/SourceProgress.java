@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param assignedIndexes the partitions that this gateway should read
  * @param isPaused whether a limit of the job forbids reading
  * @param closingMillis no earlier row is admitted to its own windows
+ * @param floorMillis every earlier row is late
  */
 public record SourceProgress(
     JobPlan plan,
@@ -23,6 +24,7 @@ public record SourceProgress(
     boolean isLogNearLimit,
     boolean isPaused,
     long closingMillis,
+    long floorMillis,
     long clockMillis) {
   /**
    * One partition in the ledger.
