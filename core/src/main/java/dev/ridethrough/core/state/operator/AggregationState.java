@@ -154,8 +154,11 @@ public final class AggregationState {
             .map(part -> part.getTracker().getOmittedKeys())
             .reduce(BitVector::intersectBits)
             .orElse(null);
+    BitVector increment = extendsChain ? changedKeys : null;
+    boolean keepsExact =
+        new OmissionPolicy(snapshot, completeness).favorsExactCheckpoint(increment, omittableKeys);
     return new BackupEncoder(
-            snapshot, completeness, extendsChain ? changedKeys : null, omittableKeys)
+            snapshot, keepsExact ? Completeness.EXACT : completeness, increment, omittableKeys)
         .encodeBackup();
   }
 

@@ -15,6 +15,8 @@ public final class GainHistory {
 
   static final int MIN_SAMPLE_COUNT = 4;
 
+  private static final int TRIAL_INTERVAL = 5;
+
   /** The weight that the highest score keeps after each further sample. */
   private static final double DECAY = 0.995;
 
@@ -29,6 +31,12 @@ public final class GainHistory {
   private record Samples(long count, double maxScore) {}
 
   private final Map<Key, Samples> samplesByKey = new HashMap<>();
+  private long turnCount;
+
+  /** Returns true for one call in {@link #TRIAL_INTERVAL}. */
+  boolean takeTrialTurn() {
+    return turnCount++ % TRIAL_INTERVAL == 0;
+  }
 
   void addSample(Key key, double score) {
     samplesByKey.merge(

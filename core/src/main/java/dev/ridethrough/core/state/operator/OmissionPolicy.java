@@ -19,6 +19,9 @@ final class OmissionPolicy {
 
   private static final int SAMPLE_COUNT = 512;
 
+  /** With fewer keys, a checkpoint's time matters less than its size. */
+  private static final int MIN_LARGE_KEY_COUNT = 16_384;
+
   /** The highest limit, as a share of the median hinted cut-off for the covered time. */
   private static final double MAX_MEDIAN_SHARE = 1.0 / 3;
 
@@ -63,6 +66,27 @@ final class OmissionPolicy {
             && hasOnlyPlainSums();
   }
 
+  /**
+   * Returns whether a large checkpoint should keep exact values. Those are faster to encode and to
+   * restore than rounded ones, and an increment of few keys is faster to encode than a summary.
+   */
+  boolean favorsExactCheckpoint(
+      @Nullable BitVector changedKeys, @Nullable BitVector omittableKeys) {
+    GainHistory gains = completeness.gains();
+    int keyCount = table.presentSlots().countBits();
+    if (gains == null || keyCount < MIN_LARGE_KEY_COUNT || !snapshot.schema().hasMembers()) {
+      return false;
+    }
+    return !canOmit
+        || (changedKeys != null && changedKeys.countBits() <= keyCount / 2)
+        || (omittableKeys != null && omittableKeys.countBits() <= keyCount / 2)
+        || completeness.reductions().stream()
+            .anyMatch(
+                reduction ->
+                    reduction instanceof Reduction.TopMembers ranking
+                        && !isWorthTrial(ranking, gains));
+  }
+
   List<RankingForecast> forecastRankings() {
     List<RankingForecast> forecasts = new ArrayList<>();
     for (Reduction reduction : completeness.reductions()) {
@@ -89,6 +113,28 @@ final class OmissionPolicy {
     }
     Arrays.setAll(limits, index -> findLimit(forecasts, index));
     return new Selection(slots, limits);
+  }
+
+  /**
+   * Where the history rules omission out, a few backups still try it, to keep the history current.
+   */
+  private boolean isWorthTrial(Reduction.TopMembers ranking, GainHistory gains) {
+    ScaleHints.Estimate estimate =
+        completeness.findEstimate(ranking, ranking.measureIndex(), snapshot).orElse(null);
+    if (estimate == null) {
+      return false;
+    }
+    double medianCutOff =
+        RankingForecast.computeScale(estimate.scaleMagnitudes(Double.POSITIVE_INFINITY));
+    GainHistory.Key key =
+        GainHistory.Key.fromRemainingFraction(ranking, completeness.getRemainingFraction());
+    return medianCutOff > computeMinCutOff(0, gains.estimateMaxScore(key), estimate)
+        || gains.takeTrialTurn();
+  }
+
+  private static double computeMinCutOff(
+      long limit, double maxScore, ScaleHints.Estimate estimate) {
+    return (limit + GAIN_MARGIN * maxScore * estimate.scale()) / estimate.remainingGrowth();
   }
 
   private long findLimit(List<RankingForecast> forecasts, int measureIndex) {
@@ -140,9 +186,8 @@ final class OmissionPolicy {
     double[] firstScores = findFirstScores(ranking, table.presentSlots().subtractBits(lightSlots));
 
     double[] cutOffs = estimate.scaleMagnitudes(RankingForecast.computeScale(firstScores));
-    double minCutOff =
-        (limit + GAIN_MARGIN * gains.estimateMaxScore(key) * estimate.scale())
-            / estimate.remainingGrowth();
+    double minCutOff = computeMinCutOff(limit, gains.estimateMaxScore(key), estimate);
+
     byte[] keptGroups = new byte[cutOffs.length];
     int omittingCount = 0;
     for (int group = 0; group < cutOffs.length; group++) {

@@ -13,7 +13,9 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.result.Interval;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** In each window one key in 50 is heavy, and the backup is taken at 80%. */
@@ -95,6 +97,24 @@ class OmissionPolicyTest {
     assertThat(increment).hasSizeLessThan(50);
     assertThat(reduceSegments(plan, state, RANKING, state.decodeBackups(List.of(whole, increment))))
         .isEqualTo(reduceSegments(plan, state, RANKING, pane));
+  }
+
+  @Test
+  void keepsLargeCheckpointExactUnlessItCanOmit() {
+    List<List<Object>> rows =
+        LongStream.range(0, 20_000)
+            .mapToObj(key -> createRow(key, 0, key % 50 == 0 ? HEAVY_VALUE + key : key))
+            .toList();
+    Supplier<BackupHeader> checkpoint =
+        () ->
+            BackupHeader.fromBackup(
+                state.encodeCheckpoint(
+                    createSegment(state, encodeBlocks(plan, rows)), completeness, true, List.of()));
+
+    assertThat(Stream.generate(checkpoint).limit(5).map(BackupHeader::exact))
+        .containsExactly(false, true, true, true, true);
+    closeWindows(0);
+    assertThat(checkpoint.get().omitsValues()).isTrue();
   }
 
   /** Backs up and closes enough windows, in which a light member gains {@code gain} afterwards. */
