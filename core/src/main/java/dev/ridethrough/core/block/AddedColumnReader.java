@@ -17,6 +17,11 @@ import java.util.stream.Stream;
 public final class AddedColumnReader {
   private AddedColumnReader() {}
 
+  /** For a request, whose retry must get the same answer even after its windows are final. */
+  public static RowBatch readRows(JobPlan plan, Function<JobPlan, RowBatch> parser) {
+    return readRows(plan, 0, parser);
+  }
+
   /**
    * Returns the source columns of {@code plan}. It normally calls {@code parser} once.
    *
@@ -35,6 +40,15 @@ public final class AddedColumnReader {
       return rows;
     }
     JobPlan earlierPlan = plan.selectSourceColumns(epochs.get(index - 1).sourceColumnCount());
+    int submittedCount = plan.getSubmittedColumnCount();
+    // Usually no added column matters, which one more call shows for all updates at once.
+    if (earlierPlan.source().columns().size() > submittedCount
+        && parser
+            .apply(plan.selectSourceColumns(submittedCount))
+            .listRejections()
+            .equals(rows.listRejections())) {
+      return rows;
+    }
     return combineRows(plan, readRows(earlierPlan, floorMillis, parser), rows, boundaryMillis);
   }
 

@@ -110,7 +110,7 @@ final class ReplayPolicy {
 
   private static ReplayPause createPause(JobPlan plan, List<OperatorPlan> operators) {
     return new ReplayPause(
-        plan.paneMillis(),
+        OperatorPlan.estimatePaneMillis(plan, operators),
         plan.source().watermarkDelayMillis(),
         operators.stream().map(OperatorPlan::window).toList());
   }

@@ -57,8 +57,7 @@ final class RecordsHandler implements Handler {
           Status.REQUEST_ENTITY_TOO_LARGE_413,
           Status.UNSUPPORTED_MEDIA_TYPE_415);
 
-  private record Target(
-      UUID jobId, JobPlan plan, long floorMillis, boolean isLive, Optional<String> refusal) {}
+  private record Target(UUID jobId, JobPlan plan, boolean isLive, Optional<String> refusal) {}
 
   private record PreparedRequest(PreparedBatch batch, List<String> warnings) {}
 
@@ -153,7 +152,6 @@ final class RecordsHandler implements Handler {
                       new Target(
                           job.getId(),
                           job.getPlan(),
-                          job.findInputFloorMillis(),
                           job.isLive(),
                           service.registerRequest(job.getId(), producer, hasBody)));
           service.resolveJob(jobName, Callback.of(jobHandler, callback::handleFailure));
@@ -197,9 +195,7 @@ final class RecordsHandler implements Handler {
           body.length == 0
               ? RowBatch.fromRows(plan, List.of())
               : AddedColumnReader.readRows(
-                  plan,
-                  target.floorMillis,
-                  each -> BatchParser.parseBatch(contentType, body, each));
+                  plan, each -> BatchParser.parseBatch(contentType, body, each));
     } catch (MalformedBatchException e) {
       throw new ProblemException(Status.BAD_REQUEST_400, String.valueOf(e.getMessage()));
     }

@@ -119,10 +119,11 @@ public final class CountedRows {
     return sealedMillis;
   }
 
-  /** Returns whether an acknowledged row of a sealed pane is in no manifest yet. */
-  public boolean hasUnlistedLateRows() {
+  /** Returns whether an acknowledged row of a query's sealed window is in no manifest yet. */
+  public boolean hasUnlistedLateRows(QueryScope scope) {
     long sealedMillis = getSealedMillis();
-    return unsealedAcknowledgedRows.stream().anyMatch(row -> row.timeMillis() < sealedMillis);
+    return unsealedAcknowledgedRows.stream()
+        .anyMatch(row -> scope.hasWindow(row.timeMillis(), sealedMillis));
   }
 
   /** Returns the position of a counted late row, or 0 for a row that was stored in its own pane. */

@@ -5,6 +5,7 @@ import dev.ridethrough.simulation.workload.QuerySpec;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /** The windows and budgets of one query, as the replies to updates state them. */
 public final class QueryScope {
@@ -44,6 +45,16 @@ public final class QueryScope {
   public long findLastEnd(long timeMillis) {
     long endMillis = Math.min(lastEndMillis, query.window().getLastEnd(timeMillis));
     return !discarded && containsWindow(endMillis) ? endMillis : 0;
+  }
+
+  /** Returns whether a required window contains {@code timeMillis} and ends by the limit. */
+  boolean hasWindow(long timeMillis, long maxEndMillis) {
+    return !discarded
+        && LongStream.iterate(
+                query.window().getLastEnd(timeMillis),
+                endMillis -> endMillis > timeMillis,
+                query.window()::getPreviousEnd)
+            .anyMatch(endMillis -> endMillis <= maxEndMillis && containsWindow(endMillis));
   }
 
   QuerySpec getQuery() {

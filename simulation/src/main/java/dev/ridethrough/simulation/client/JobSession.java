@@ -67,7 +67,7 @@ final class JobSession {
     }
     // The revisions must not depend on a further close. An expired result may never be seen.
     if (!hasCheckedRevisions && spec.latenessMillis() > 0 && !spec.expiresResults()) {
-      if (countedRows.hasUnlistedLateRows()
+      if (scopesByName.values().stream().anyMatch(countedRows::hasUnlistedLateRows)
           || !subscribers.stream().allMatch(each -> each.getHistory().countsAllLateRows())) {
         return "an acknowledged late row is in no revision";
       }

@@ -151,9 +151,7 @@ final class SimulatedProducer {
   }
 
   private static RowBatch parseRows(JobState job, List<Row> rows) {
-    RowBatch batch =
-        AddedColumnReader.readRows(
-            job.getPlan(), job.findInputFloorMillis(), plan -> parseColumns(plan, rows));
+    RowBatch batch = AddedColumnReader.readRows(job.getPlan(), plan -> parseColumns(plan, rows));
     new DerivedColumnEvaluator(job.getPlan()).addDerivedColumns(batch);
     return batch;
   }

@@ -16,6 +16,7 @@ import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.worker.WorkerNode;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
 import dev.ridethrough.sql.UpdatePlanner;
@@ -86,6 +87,30 @@ class JobUpdateTest extends GatewayFixture {
                 .getVersion())
         .isEqualTo(3);
     assertThat(listResults(gateway, "renamed")).isEmpty();
+  }
+
+  @Test
+  void replaysLastWindowsOfRemovedQueryInLiveJobWithLargerPanes() {
+    SimulatedProcess<WorkerNode> worker =
+        cluster.startProcess("worker", Role.WORKER, "rack", WorkerNode::new);
+    awaitOutcome(submitJob(first));
+    for (int index = 0; index < 10; index++) {
+      if (index == 5) {
+        worker.cutPower();
+      }
+      ingestRows(first, List.of(List.of(1L, cluster.getScheduler().getEpochMillis())));
+      cluster.getScheduler().runFor(1_000);
+    }
+    awaitOutcome(
+        updateJob(first, SOURCE_TEXT.replace("totals", "longer").replace("'1'", "'10'"), Set.of()));
+    cluster.getScheduler().runFor(30_000);
+
+    cluster.startProcess("worker", Role.WORKER, "rack", WorkerNode::new);
+    cluster.getScheduler().runFor(60_000);
+
+    assertThat(listResults(first, "totals"))
+        .hasSize(10)
+        .allMatch(result -> result.decodeResult().status() == ResultStatus.EXACT);
   }
 
   @Test

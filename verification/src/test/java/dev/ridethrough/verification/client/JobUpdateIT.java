@@ -82,7 +82,8 @@ class JobUpdateIT {
         .requireStatus(200);
     String taxedRows =
         formatRow(13, "20,not-read-yet") + formatRow(23, "100,3") + formatRow(25, "1000,2");
-    postBatch(gateway, 2, HEADER.replace("\n", ",tax\n") + taxedRows).requireStatus(200);
+    String taxedBatch = HEADER.replace("\n", ",tax\n") + taxedRows;
+    postBatch(gateway, 2, taxedBatch).requireStatus(200);
     gateway.postWatermark(job, START_MILLIS + 60_000).requireStatus(200);
 
     assertThat(readValue("totals", 0)).isEqualTo(1135);
@@ -96,6 +97,7 @@ class JobUpdateIT {
         .contains("taxes")
         .doesNotContain("ratios");
     assertThat(status.path("definition").asString()).isEqualTo(yaml);
+    postBatch(otherGateway, 2, taxedBatch).requireStatus(200);
   }
 
   @Test
