@@ -26,6 +26,11 @@ final class BackupTracker {
     return keys;
   }
 
+  /** Returns whether there has been a checkpoint, and fewer rows than keys since. */
+  boolean hasFewChanges() {
+    return changedKeys != null;
+  }
+
   void recordRows(int[] keyIds, int rowCount, int keyCount) {
     changedRowCount += rowCount;
     if (changedRowCount > keyCount) {

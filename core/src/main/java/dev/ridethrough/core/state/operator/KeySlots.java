@@ -75,13 +75,15 @@ final class KeySlots {
   }
 
   /** Prepares for calls of {@link #addRows} with {@code rowCount} rows in all. */
-  void prepareRows(int rowCount, int keyCount, Prefetcher prefetcher) {
+  void prepareRows(int rowCount, int keyCount, Prefetcher prefetcher, boolean defersFlags) {
     chooseLayout(rowCount, keyCount);
     if (isDense() && Prefetcher.isWorthwhile(rowCount, keyCount)) {
       ensureCapacity(keyCount);
       for (MeasureColumn measure : measures) {
         prefetcher.loadArray(measure.getLower().getLows(), keyCount);
-        measure.getLower().deferFlags();
+        if (defersFlags) {
+          measure.getLower().deferFlags();
+        }
       }
     }
   }

@@ -203,7 +203,9 @@ public final class Segment {
       if (slots.getSlotCount() == 0) {
         slots = state.takeSpareSlots().orElse(slots);
       }
-      slots.prepareRows(bufferedRowCount, keyCount, prefetcher);
+      // Deferred flags take a pass over all keys, which few rows between checkpoints do not repay.
+      slots.prepareRows(
+          bufferedRowCount, keyCount, prefetcher, tracker == null || !tracker.hasFewChanges());
       bufferedRowCount = 0;
     }
     if (tracker != null) {
