@@ -42,6 +42,16 @@ changed on the way, and a faster fold and transport landed between rows 2 and 3.
 | Compiler threads share the weight of one; eight or more get `SCHED_IDLE`. | On few cores that policy could keep a saturated worker in the first tier for minutes. |
 | The dictionary goes at the base cap unless it is urgent, and a stall does not end a surge. | `surge` peaked at 24.5% of the log's traffic, and at 10.3% afterwards. Successors' partitions then still raised the cap. |
 
+## After the last row of the table
+
+| change | measurement |
+| --- | --- |
+| Summaries are added in one pass over the kept keys. | Restore and close take 11.6 ns a key, against 16 for exact values. Encoding cold state takes about 7 ns a key, against 7.5. |
+| A large checkpoint that omits nothing stays exact. | Rounding it was slower than copying it, so the budget cost CPU. |
+| Presence flags are set row by row between close checkpoints. | It saves a scan of all keys in each checkpoint. Not measured alone. |
+| A replay's fetch speed leaves out its pauses. | Pauses for live work counted as a slow log, so the controller asked for needless checkpoints. |
+| The expected delay always includes the restore and 100 ms. | The status promised the usual delay where a loss took 400 ms more. |
+
 ## Wrong guesses
 
 - **That a summary would make encoding several times cheaper.** It takes about 5 ns a key, against 10 for exact values. Two scans remain, and the 4% of kept keys

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -37,6 +38,9 @@ final class ReplayScheduler {
   private static final long PLANNING_INTERVAL_MILLIS = 500;
   private static final long MIN_MEASURED_BYTES = 32 << 20;
 
+  /** A longer time between two steps is a pause of replay, and no wait for the log. */
+  private static final long MAX_WAIT_NANOS = 20_000_000;
+
   private static final long MIN_LOST_PANE_DELAY_MILLIS = 1_000;
   private static final long MAX_LOST_PANE_DELAY_MILLIS = 30_000;
 
@@ -47,14 +51,17 @@ final class ReplayScheduler {
     final LogScan scan;
     final boolean urgent;
     final boolean revises;
-    final long startNanos;
     long busyNanos;
 
-    Run(LogScan scan, boolean urgent, boolean revises, long startNanos) {
+    /** The time for which it had no record, and when its latest step found none. */
+    long waitNanos;
+
+    OptionalLong idleAtNanos = OptionalLong.empty();
+
+    Run(LogScan scan, boolean urgent, boolean revises) {
       this.revises = revises;
       this.scan = scan;
       this.urgent = urgent;
-      this.startNanos = startNanos;
     }
   }
 
@@ -184,7 +191,10 @@ final class ReplayScheduler {
       int workCount =
           run.scan.readRecords(
               StepDeadline.startStep(environment.clock()).deadlineNanos(), () -> admitsRecord(run));
-      run.busyNanos += environment.clock().getNanos() - startNanos;
+      long endNanos = environment.clock().getNanos();
+      run.busyNanos += endNanos - startNanos;
+      run.waitNanos += Math.min(MAX_WAIT_NANOS, startNanos - run.idleAtNanos.orElse(startNanos));
+      run.idleAtNanos = workCount == 0 ? OptionalLong.of(endNanos) : OptionalLong.empty();
       if (isComplete(run)) {
         recordFetchSpeed(run);
         stopRuns(run::equals);
@@ -228,9 +238,8 @@ final class ReplayScheduler {
 
   private void recordFetchSpeed(Run run) {
     if (rowLimit == null && run.scan.getFetchedBytes() >= MIN_MEASURED_BYTES) {
-      // Concurrent scans share the worker, so each has had only a part of the elapsed time.
-      long elapsedNanos = (environment.clock().getNanos() - run.startNanos) / runs.size();
-      speed.recordFetch(run.scan.getFetchedBytes(), Math.max(elapsedNanos, run.busyNanos));
+      // Pauses and live work do not count. Concurrent scans wait at the same time.
+      speed.recordFetch(run.scan.getFetchedBytes(), run.busyNanos + run.waitNanos / runs.size());
     }
   }
 
@@ -305,7 +314,7 @@ final class ReplayScheduler {
             Log.ReadClass.REPLAY,
             counters,
             assemblers);
-    runs.add(new Run(scan, task.urgent(), revises, environment.clock().getNanos()));
+    runs.add(new Run(scan, task.urgent(), revises));
   }
 
   private void stopRuns(Predicate<Run> condition) {

@@ -37,6 +37,15 @@ final class BackupController {
   /** Decoding a key and closing a window over it costs as much as aggregating this many rows. */
   private static final double RESTORE_ROWS_PER_KEY = 0.5;
 
+  /**
+   * The measured cost of a row includes its share of a close, which is half of it at this many rows
+   * a key.
+   */
+  private static final double EVEN_COST_RATE_RATIO = 2;
+
+  /** What a takeover adds beyond its rows and keys: a second merge, collections and cold code. */
+  private static final long TAKEOVER_OVERHEAD_MILLIS = 100;
+
   /** Reading a longer open pane again is planned as replay, so that it respects the limit. */
   private static final long MAX_LIVE_PANE_MILLIS = 10_000;
 
@@ -160,13 +169,17 @@ final class BackupController {
       Load load, long unbackedMillis, long unbackedRows, long remainingMillis) {
     double leadMillis = getLeadMillis(load, remainingMillis);
     double sealedRows = load.rowsPerMilli() * unbackedMillis;
-    double rowCount = sealedRows + unbackedRows + countRestoreRows(load);
+    double rowCount = sealedRows + unbackedRows;
     double overrunMillis =
         Math.max(
             computeOverrunMillis(load, rowCount, leadMillis, Double.POSITIVE_INFINITY),
             computeOverrunMillis(
                 load, sealedRows, leadMillis, load.conditions().replayLimitRowsPerSecond()));
-    return getUsualDelayMillis(load) + (long) overrunMillis;
+    double restoreMillis =
+        countRestoreRows(load) / getPeakRowsPerMilli(load, Double.POSITIVE_INFINITY);
+    return getUsualDelayMillis(load)
+        + TAKEOVER_OVERHEAD_MILLIS
+        + (long) (overrunMillis + restoreMillis);
   }
 
   /** Returns the time from a window's end to its result without a failure. */
@@ -264,7 +277,10 @@ final class BackupController {
 
   /** A window of several panes restores its sealed panes besides the open one. */
   private double countRestoreRows(Load load) {
+    double rateRatio = load.rowsPerMilli() * paneMillis / Math.max(1, load.keyCount());
     return RESTORE_ROWS_PER_KEY
+        * rateRatio
+        / (rateRatio + EVEN_COST_RATE_RATIO)
         * load.keyCount()
         * (operator.window().sizeMillis() > paneMillis ? 2 : 1);
   }

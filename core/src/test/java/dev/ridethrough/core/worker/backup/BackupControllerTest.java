@@ -166,10 +166,11 @@ class BackupControllerTest {
             400_000,
             new RecoveryConditions(2e6, 4e6, Double.POSITIVE_INFINITY, 1, 750, 1, 48, true));
 
-    assertThat(controller.estimateDelayMillis(measured, 0, 1_000_000, 5_000)).isEqualTo(750);
-    // Of 1.4M rows' worth of work, 0.6M fit between the detection and the close.
-    assertThat(controller.estimateDelayMillis(measured, 0, 1_000_000, 0)).isEqualTo(950);
-    assertThat(controller.estimateDelayMillis(measured, 0, 0, -500)).isEqualTo(1_050);
+    // The usual 750 ms, 100 ms for any takeover, and 33 ms to restore the keys.
+    assertThat(controller.estimateDelayMillis(measured, 0, 1_000_000, 5_000)).isEqualTo(883);
+    // Of 1M rows, 0.6M fit between the detection and the close.
+    assertThat(controller.estimateDelayMillis(measured, 0, 1_000_000, 0)).isEqualTo(983);
+    assertThat(controller.estimateDelayMillis(measured, 0, 0, -500)).isEqualTo(1_083);
   }
 
   @Test
