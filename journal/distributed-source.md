@@ -37,10 +37,32 @@ A value above 16 MiB is skipped in the stream, as are keys and headers of any si
 fetch's limits exempt its first batch. `KafkaMessagesIT` sends a value and a key of 90% of the heap each. The text and the offset of a row are not kept: the
 few rejected rows are decoded again from the compressed batch.
 
+## Measurements
+
+One gateway read 5.25M JSON messages from four partitions, on the 8-core VM. The runs alternated, and the old code had only the benchmark added.
+
+| | elapsed, s | gateway CPU, s |
+| --- | --- | --- |
+| 558d53c, the old reader | 11.8, 10.5, 11.2 | 10.3, 9.5, 10.0 |
+| 289287d | 2.4, 2.8, 2.9 | 3.3, 3.8, 3.4 |
+
+The protocol and the client changed together, so their gains are not separated. The newer commit also has a faster scanner for JSON integers.
+
+At 2M/s the gateways took 1.43 times the CPU of NDJSON over HTTP on the 32-core VM, where the host was busy during the Kafka run, and 1.21 times at 1M/s on the 8-core VM.
+Each is one pair of runs. Of the source's threads' samples, JSON took 28%, the socket 18%, the records' headers and LZ4 together 18%, and the blocks 9%.
+
+The delay was 170 ms above HTTP's at the median. HTTP producers declare their watermark, so the clock closes a window 500 ms after its end. A partition has to show a
+message of that time, which the generator sends at 600 ms, and Kafka acknowledges some tens of milliseconds later. With batches of 20 ms, closes began at about 550 ms.
+
+In 19 faults of gateways, racks and the leader, no close came later than 730 ms after its window's end, unless the whole cluster was down.
+
+An upgrade was checked once by a script: release 0.1.0 read a topic for six jobs, its gateways were killed under load, and this code counted all 1M messages once in each.
+
 ## What failed
 
 - The first run at 8M/s fell behind at 5.6M/s, with two gateways as with three. The limit was the benchmark: one thread for each producer encoded a batch
-  and then waited for Kafka. It now encodes ahead, and without Kafka's record builder.
+  and then waited for Kafka. It now encodes ahead, and without Kafka's record builder. On 16 cores it still took half of them, mostly for LZ4 and
+  for printing numbers, and fell behind while the source had no backlog.
 - The JSON fast path loads whole words, and so declined the last fields of every message: 76 of 837 samples of the source's threads were in the slow comparison.
   It now loads beyond the message, and checks the end afterwards.
 - Three new tests lost messages. Their Kafka timestamps were years old, so retention deleted them.

@@ -14,10 +14,10 @@ import picocli.CommandLine.Option;
 
 /** The options of a run on a local cluster. A scenario's constructor changes the defaults. */
 public final class TestbedOptions {
-  /** How readings reach the job. The constants are the option's values. */
+  /** How readings reach the job. */
   private enum Source {
-    http,
-    kafka
+    HTTP,
+    KAFKA
   }
 
   @Mixin public final WorkloadOptions workload = new WorkloadOptions();
@@ -41,7 +41,7 @@ public final class TestbedOptions {
   @Option(
       names = "--source",
       description = "http, or kafka: JSON messages in a broker that is in no rack.")
-  private Source source = Source.http;
+  private Source source = Source.HTTP;
 
   @Option(
       names = "--poll-interval",
@@ -70,7 +70,7 @@ public final class TestbedOptions {
   private @Nullable String workerJavaOptions;
 
   public boolean usesKafkaSource() {
-    return source == Source.kafka;
+    return source == Source.KAFKA;
   }
 
   ClusterOptions createClusterOptions() {
