@@ -37,6 +37,7 @@ Only the chosen ones were built.
 | found by | bug |
 | --- | --- |
 | simulation | Replay paused forever while a removed 1 s query finished in a job with 10 s panes. |
+| simulation | Once its windows were final, a retry was rejected for a malformed value in an added column that the first attempt had ignored. |
 | simulation | A standby's key counts did not grow with the plan. |
 | review | `ridethrough ingest` cut its batches by the current panes, so loading a file again after an update counted rows twice. It now uses the submitted plan. |
 | integration test | The expression of a removed query went on rejecting records while another query shared its aggregation. |
@@ -45,6 +46,7 @@ Only the chosen ones were built.
 ## Costs
 
 - A stored record far ahead of the others moves the boundary past it.
+- After a column has been added, a request with an invalid record is parsed twice.
 - An added expression that fails, such as a division by zero, rejects the record for all queries, as in a submitted job.
 
 [Results](../docs/results.md#updating-a-job) has the timings.

@@ -3,14 +3,17 @@ package dev.ridethrough.verification.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.verification.SharedCluster;
+import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.Commands;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.http.ApiClient;
 import dev.ridethrough.verification.http.ApiResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -55,14 +58,16 @@ class JobUpdateIT {
   @Test
   void addsColumnAndQueryThroughCliAndKeepsOpenWindow() throws Exception {
     String ratios = formatQuery("ratios", "SUM(100 / amount)", 10, "");
-    gateway.submitJob(settings + totals + ratios).requireStatus(201);
+    String sink = "results: {kafka: {topic: %s}}\n".formatted(job);
+    gateway.submitJob(settings + totals + ratios + sink).requireStatus(201);
     String firstBatch = HEADER + formatRow(1, "5") + formatRow(12, "0");
     String firstReply = postBatch(gateway, 0, firstBatch).requireStatus(422).body();
     String yaml =
         settings.replace("site: VARCHAR", "tax: INT, site: VARCHAR").replace("1%", "2%")
             + totals
             + formatQuery("taxes", "SUM(amount * tax)", 4, "WHERE site <> 'b'")
-            + "results: {retention: 2d}\nrecovery: {delay_target: 2h}\n";
+            + sink.replace("{kafka", "{retention: 2d, kafka")
+            + "recovery: {delay_target: 2h}\n";
     String file = Files.writeString(directory.resolve("job.yaml"), yaml).toString();
 
     assertThat(runCli("job", "update", file).requireSuccess().stdout())
@@ -98,6 +103,9 @@ class JobUpdateIT {
         .doesNotContain("ratios");
     assertThat(status.path("definition").asString()).isEqualTo(yaml);
     postBatch(otherGateway, 2, taxedBatch).requireStatus(200);
+    Waits.waitUntil(
+        "five results in the sink", Duration.ofSeconds(60), () -> readSink().size() >= 5);
+    assertThat(readSink()).hasSize(5).filteredOn(line -> line.contains("taxes")).hasSize(2);
   }
 
   @Test
@@ -204,6 +212,12 @@ class JobUpdateIT {
   private ApiResponse postBatch(ApiClient target, int sequence, String body) {
     return target.postRecords(
         job, "text/csv", body, "Producer-Id", "p", "Producer-Sequence", Integer.toString(sequence));
+  }
+
+  private List<String> readSink() {
+    List<String> command =
+        List.of("kcat", "-C", "-e", "-q", "-b", cluster.getKafkaServers(), "-t", job);
+    return Commands.runCommand(command, Map.of()).stdout().lines().toList();
   }
 
   private long readValue(String query, int startSecond) {
