@@ -124,6 +124,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [The fold: from blocks to per-key measures](fold-kernel.md)
 - [What a reading costs in the gateway](gateway-ingest-cost.md)
 - [Gaps that timing every interface showed](interface-speeds.md)
+- [Many subscribers, and stalled ones](subscribers.md)
 - [A draining worker's CPU](worker-cpu.md)
 - [The pipeline's CPU](pipeline-cpu.md)
 - [A second pass over the CPU of gateways and workers](kernel-second-pass.md)

@@ -55,4 +55,7 @@ wrong, since an open pane is read again as live work.
 **Grafana** could not be installed here, so its dashboard has not been rendered. Prometheus evaluated all 27 expressions against the demo: 23 returned series,
 and the other four need a Kafka endpoint. The root selector for results was run with `jq`.
 
+**A second look** in Chromium at 1180 px, with the demo's rack losses, found the alerts and bounds as intended. With four value columns, a text key had shrunk to nothing,
+so text now keeps ten characters. Daily windows read "13:00:00 – 13:00:00", and now have dates. A finished backfill still shows its last input rate. conda-forge has no Grafana either.
+
 The browser test of a rack loss had itself linked to a query that its job lacks, and had passed on the silent fallback.

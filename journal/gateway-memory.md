@@ -35,7 +35,7 @@ An idle connection measured 20 KiB, and an idle stream 30 KiB. The first version
 A stream now reserves its write memory only while it writes.
 
 With 4,000 stalled subscribers on 512 MiB no node exited, but the live job was 11 s late, at a load average near 100. Two likely causes were then removed:
-its stream queued for write memory behind the stalled ones, and Linux grew each send buffer to 4 MiB. That run was not repeated.
+its stream queued for write memory behind the stalled ones, and Linux grew each send buffer to 4 MiB. That was not enough; see [subscribers](subscribers.md).
 The smaller send buffer limits one connection to at most 512 KiB for each round trip.
 
 ## Chunked bodies

@@ -38,3 +38,19 @@ runs from one boundary of any query to the next. The pane size then only feeds t
 
 One simulated job in ten is a backfill of several days across a clock change, checked against `java.time`; one other query in eight has an offset. In the first 4,000 seeds
 three failed, all in the harness: a stray row at the current time opened a daily window that closes after the simulation's deadline. Such jobs no longer draw those rows.
+
+## Cost
+
+`ridethrough ingest --close-windows` of a year of quarter-hourly CSV readings, on a default local cluster at 44c5cdd on an 8-core VM. Three rounds of all jobs in turn; the first round's
+counts, sums, deviations and boundaries were checked with Python's `zoneinfo` and integers.
+
+| job | 140,544 rows, s | 10.5M rows, s | there, gateway CPU, s | worker CPU, s |
+| --- | --- | --- | --- | --- |
+| UTC days | 3.1 to 3.6 | 12.2 to 15.3 | 4.7 to 5.4 | 3.0 to 4.6 |
+| days in Berlin | 3.1 to 3.2 | 11.5 to 12.6 | 4.7 to 5.2 | 2.9 to 3.8 |
+| the same with `STDDEV` and `VAR_POP` | 3.0 to 3.5 | 11.1 to 12.4 | 4.4 to 5.0 | 3.2 to 4.2 |
+| `EXTRACT` of each row, in UTC | 2.7 to 3.8 | 11.9 to 14.4 | 5.5 to 5.9 | 3.2 to 4.0 |
+| the same in Berlin | 2.9 to 3.9 | 12.9 to 14.0 | 6.3 to 6.7 | 3.4 to 4.3 |
+| days in four zones beside UTC hours | 5.3 to 7.9 | 18.2 to 21.3 | 7.6 to 9.7 | 34.5 to 38.4 |
+
+The last job has five queries and about 27 times the panes. Its cost was not profiled.
