@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param attemptId identifies the attempt within the job and gateway
  * @param late null if the attempt stores no row of a closing or closed pane
  * @param isRepeat whether the ledger has the batch already, so that nothing is stored again
+ * @param listsAllRejections false if the rejected list takes only a sample of the batch
  */
 public record Admission(
     UUID jobId,
@@ -23,7 +24,16 @@ public record Admission(
     BatchExtent extent,
     AcceptedRange range,
     @Nullable LateRange late,
-    boolean isRepeat) {
+    boolean isRepeat,
+    boolean listsAllRejections) {
+  /**
+   * Returns whether {@code answer}, that of another attempt, may reject a row of the late blocks.
+   */
+  boolean losesLateRows(@Nullable AcceptedRange answer) {
+    return late != null
+        && answer != null
+        && answer.fromMillis() > Math.max(range.fromMillis(), extent.minTimeMillis());
+  }
 
   /** Returns a time after the rows that are neither future nor invalid under every plan. */
   long computeRowsEndMillis() {

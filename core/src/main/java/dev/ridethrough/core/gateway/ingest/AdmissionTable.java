@@ -37,6 +37,7 @@ final class AdmissionTable {
   private final LedgerReader reader;
   private final LedgerWriter writer;
   private final ConditionQueue conditions;
+  private final RejectedLog rejectedLog;
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private long nextAttemptId;
   private int waitingCount;
@@ -48,12 +49,14 @@ final class AdmissionTable {
       JobState job,
       LedgerReader reader,
       LedgerWriter writer,
-      ConditionQueue conditions) {
+      ConditionQueue conditions,
+      RejectedLog rejectedLog) {
     this.environment = environment;
     this.job = job;
     this.reader = reader;
     this.writer = writer;
     this.conditions = conditions;
+    this.rejectedLog = rejectedLog;
   }
 
   void admitBatch(
@@ -207,6 +210,8 @@ final class AdmissionTable {
         extent,
         range,
         late,
-        answer != null);
+        answer != null,
+        // A Kafka producer gets no answer, so the list is the only record of its rejections.
+        request.sourceAdvance() != null || rejectedLog.isBelowRateLimit());
   }
 }

@@ -54,7 +54,7 @@ final class BatchAnswerer {
     AcceptedRange range = commit.computeAcceptedRange(closedMillis);
     Long batchId = commit.batchId();
     if (batchId == null) {
-      answerRange(commit, range, callback);
+      answerRange(admission, commit, range, callback);
       return;
     }
     if (!admission.isRepeat()
@@ -72,7 +72,7 @@ final class BatchAnswerer {
         "the close of the late records' windows",
         () ->
             admission.extent().areLateRowsBefore(answer.get(), reader.getState().getFinalMillis()),
-        () -> answerRange(commit, answer.get(), callback),
+        () -> answerRange(admission, commit, answer.get(), callback),
         callback::handleFailure);
   }
 
@@ -82,8 +82,9 @@ final class BatchAnswerer {
 
   /** The ledger ignored an attempt that stored unacknowledged rows, so its answer is not kept. */
   private static void answerRange(
-      Commit commit, AcceptedRange range, Callback<AcceptedRange> callback) {
-    if (commit.storedBefore(range.fromMillis())
+      Admission admission, Commit commit, AcceptedRange range, Callback<AcceptedRange> callback) {
+    if (admission.losesLateRows(range)
+        || commit.storedBefore(range.fromMillis())
         || commit.range().untilMillis() > range.untilMillis()) {
       callback.handleFailure(createMissedCloseException());
     } else {

@@ -82,7 +82,8 @@ final class JobIngest implements LedgerReader.Listener {
     reader = new LedgerReader(environment, job.getId(), job.getSubmittedPlan(), this);
     writer = new LedgerWriter(environment, job.getId());
     conditions = new ConditionQueue(environment.clock());
-    admissions = new AdmissionTable(environment, job, reader, writer, conditions);
+    rejectedLog = new RejectedLog(environment, conditions, job.getId());
+    admissions = new AdmissionTable(environment, job, reader, writer, conditions, rejectedLog);
     limiter = new AppendLimiter(conditions, job.getPlan().layout().logPartitionCount());
     appendGroup = new AppendGroup(environment.clock());
     schedule = new EntrySchedule(environment, writer, admissions);
@@ -96,7 +97,7 @@ final class JobIngest implements LedgerReader.Listener {
     answerer = new BatchAnswerer(reader, conditions);
     capacity = new CapacityGuard(environment, job.getId(), job.getPlan());
     source = new SourceIngest(environment, peers, job, this, capacity);
-    rejectedLog = new RejectedLog(environment, conditions, job.getId());
+
     rejectionReporter = new RejectionReporter(environment.clock(), reader, this::submitCommand);
     workTimeMillis = environment.clock().getMonotonicMillis();
     slowCheckTimeMillis = workTimeMillis;
@@ -238,9 +239,7 @@ final class JobIngest implements LedgerReader.Listener {
     conditions.awaitCondition(
         "the appends of earlier batches, or the close of the late records' windows",
         () -> isStorable(batch),
-        () ->
-            storeBatch(
-                batch.omitStoredRecords(admissions.findAnswer(admission.request())), 1, callback),
+        () -> storeMissingRecords(batch, callback),
         cause -> {
           admissions.removeAttempt(admission.attemptId());
           callback.handleFailure(cause);
@@ -268,6 +267,18 @@ final class JobIngest implements LedgerReader.Listener {
         || batch.omitStoredRecords(admissions.findAnswer(admission.request())).blocks().isEmpty();
   }
 
+  private void storeMissingRecords(PreparedBatch batch, Callback<AcceptedRange> callback) {
+    Admission admission = batch.admission();
+    AcceptedRange answer = admissions.findAnswer(admission.request());
+    // Its commit would add the rows of the omitted late blocks to the answer.
+    if (admission.losesLateRows(answer)) {
+      admissions.removeAttempt(admission.attemptId());
+      callback.handleFailure(BatchAnswerer.createMissedCloseException());
+    } else {
+      storeBatch(batch.omitStoredRecords(answer), 1, callback);
+    }
+  }
+
   private void storeBatch(PreparedBatch batch, int storeCount, Callback<AcceptedRange> callback) {
     Admission admission = batch.admission();
     SourceAdvance advance = admission.request().sourceAdvance();
@@ -278,9 +289,7 @@ final class JobIngest implements LedgerReader.Listener {
       return;
     }
     batch.blocks().forEach(block -> capacity.addAppendedBytes(block.bytes().length));
-    if (!batch.rejectedRecords().isEmpty()) {
-      rejectedLog.markGrown();
-    }
+    rejectedLog.countRecords(batch.rejectedRecords());
     Log.AppendMode mode = selectAppendMode(batch);
     long byteCount = batch.sumRecordBytes();
     limiter.acquireBytes(byteCount);
