@@ -1,7 +1,8 @@
 package dev.ridethrough.client;
 
+import java.util.Collections;
 import java.util.List;
-import tools.jackson.databind.JsonNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The answer to a batch. Every record that is not listed as rejected is acknowledged.
@@ -19,23 +20,22 @@ public record BatchReply(
    */
   public record Rejection(int index, String reason, String message) {}
 
+  private record Body(@Nullable Long accepted, @Nullable List<Rejection> rejected) {}
+
   /** Throws {@link ClientException} if the batch was refused as a whole. */
   static BatchReply fromResponse(Response response) {
     if (response.statusCode() != 422) {
       response.requireSuccess();
     }
-    JsonNode json = Json.parseResponse(response.body());
+    // A tree of a long list of rejections would take longer to build than its batch took to send.
+    Body body = Json.parseResponse(response.body(), Body.class);
+    if (body.accepted() == null) {
+      throw new ClientException(
+          "the response has no field 'accepted'; check that the URL names a gateway", null, null);
+    }
     return new BatchReply(
-        json.required("accepted").asLong(),
-        json.path("rejected")
-            .valueStream()
-            .map(
-                entry ->
-                    new Rejection(
-                        entry.required("index").asInt(),
-                        entry.required("reason").asString(),
-                        entry.path("message").asString()))
-            .toList(),
+        body.accepted(),
+        body.rejected() == null ? List.of() : Collections.unmodifiableList(body.rejected()),
         response.followsUnknownAttempt());
   }
 }

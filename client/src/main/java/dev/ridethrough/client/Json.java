@@ -17,8 +17,12 @@ final class Json {
   private Json() {}
 
   static JsonNode parseResponse(String text) {
+    return parseResponse(text, JsonNode.class);
+  }
+
+  static <T> T parseResponse(String text, Class<T> type) {
     try {
-      return MAPPER.readTree(text);
+      return MAPPER.readValue(text, type);
     } catch (JacksonException cause) {
       throw new ClientException(
           "the response is not JSON; check that the URL names a gateway", null, cause);

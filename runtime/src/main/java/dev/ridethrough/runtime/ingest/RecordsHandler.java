@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /** {@code POST /v1/jobs/{job}/records}. Parses and encodes on the request's thread. */
 final class RecordsHandler implements Handler {
@@ -66,7 +67,7 @@ final class RecordsHandler implements Handler {
 
   private record RejectedBody(
       int accepted,
-      List<Rejection> rejected,
+      @JsonSerialize(using = RejectionListSerializer.class) List<Rejection> rejected,
       @JsonInclude(Include.NON_EMPTY) List<String> warnings) {}
 
   private final IngestClient client;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param attemptId identifies the attempt within the job and gateway
  * @param late null if the attempt stores no row of a closing or closed pane
  * @param isRepeat whether the ledger has the batch already, so that nothing is stored again
- * @param listsAllRejections false if the rejected list takes only a sample of the batch
+ * @param rejectionLimit null if the rejected list takes all rejections of the batch
  */
 public record Admission(
     UUID jobId,
@@ -25,7 +25,7 @@ public record Admission(
     AcceptedRange range,
     @Nullable LateRange late,
     boolean isRepeat,
-    boolean listsAllRejections) {
+    @Nullable RejectionRateLimit rejectionLimit) {
   /**
    * Returns whether {@code answer}, that of another attempt, may reject a row of the late blocks.
    */

@@ -37,7 +37,7 @@ final class AdmissionTable {
   private final LedgerReader reader;
   private final LedgerWriter writer;
   private final ConditionQueue conditions;
-  private final RejectedLog rejectedLog;
+  private final RejectionRateLimit rejectionLimit;
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private long nextAttemptId;
   private int waitingCount;
@@ -49,14 +49,13 @@ final class AdmissionTable {
       JobState job,
       LedgerReader reader,
       LedgerWriter writer,
-      ConditionQueue conditions,
-      RejectedLog rejectedLog) {
+      ConditionQueue conditions) {
     this.environment = environment;
     this.job = job;
     this.reader = reader;
     this.writer = writer;
     this.conditions = conditions;
-    this.rejectedLog = rejectedLog;
+    rejectionLimit = new RejectionRateLimit(environment.clock());
   }
 
   void admitBatch(
@@ -212,6 +211,6 @@ final class AdmissionTable {
         late,
         answer != null,
         // A Kafka producer gets no answer, so the list is the only record of its rejections.
-        request.sourceAdvance() != null || rejectedLog.isBelowRateLimit());
+        request.sourceAdvance() == null ? rejectionLimit : null);
   }
 }

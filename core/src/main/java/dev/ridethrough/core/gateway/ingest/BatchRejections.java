@@ -5,6 +5,9 @@ import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.PaneLayout;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -24,13 +27,16 @@ public record BatchRejections(List<Long> recordCounts, LatePanes latePanes) {
     }
     long[] recordCounts = new long[Rejection.Reason.values().length];
     LatePanes latePanes = new LatePanes();
+    PaneLayout panes = plan.createPaneLayout();
+    Long2LongMap countsByPaneStart = new Long2LongOpenHashMap();
     for (Rejection rejection : reply.rejections()) {
       recordCounts[rejection.reason().ordinal()]++;
       if (rejection.reason() == Rejection.Reason.LATE) {
         long timeMillis = Objects.requireNonNull(rows).getEventTimeMillis(rejection.index());
-        latePanes.addRecords(plan.getPaneStart(timeMillis), 1);
+        countsByPaneStart.mergeLong(panes.getPaneStart(timeMillis), 1, Long::sum);
       }
     }
+    countsByPaneStart.forEach(latePanes::addRecords);
     return new BatchRejections(Arrays.stream(recordCounts).boxed().toList(), latePanes);
   }
 

@@ -83,7 +83,7 @@ final class JobIngest implements LedgerReader.Listener {
     writer = new LedgerWriter(environment, job.getId());
     conditions = new ConditionQueue(environment.clock());
     rejectedLog = new RejectedLog(environment, conditions, job.getId());
-    admissions = new AdmissionTable(environment, job, reader, writer, conditions, rejectedLog);
+    admissions = new AdmissionTable(environment, job, reader, writer, conditions);
     limiter = new AppendLimiter(conditions, job.getPlan().layout().logPartitionCount());
     appendGroup = new AppendGroup(environment.clock());
     schedule = new EntrySchedule(environment, writer, admissions);
@@ -289,7 +289,9 @@ final class JobIngest implements LedgerReader.Listener {
       return;
     }
     batch.blocks().forEach(block -> capacity.addAppendedBytes(block.bytes().length));
-    rejectedLog.countRecords(batch.rejectedRecords());
+    if (!batch.rejectedRecords().isEmpty()) {
+      rejectedLog.markGrown();
+    }
     Log.AppendMode mode = selectAppendMode(batch);
     long byteCount = batch.sumRecordBytes();
     limiter.acquireBytes(byteCount);

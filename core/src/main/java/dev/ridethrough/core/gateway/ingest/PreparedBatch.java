@@ -3,7 +3,6 @@ package dev.ridethrough.core.gateway.ingest;
 import dev.ridethrough.core.block.BlockEncoder;
 import dev.ridethrough.core.block.EncodedBlock;
 import dev.ridethrough.core.block.LateRange;
-import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.LateArrival;
 import dev.ridethrough.core.plan.PaneLayout;
@@ -37,8 +36,6 @@ public record PreparedBatch(
   /** With more ranges, a commit names only the span of its panes. */
   private static final int MAX_PANE_RANGE_COUNT = 16;
 
-  private static final int SAMPLED_REJECTION_COUNT = 100;
-
   /** {@code rowOrigins} names each row in the rejected list, or is null if its index does. */
   public static PreparedBatch encodeBatch(
       Admission admission, RowBatch rows, @Nullable IntFunction<String> rowOrigins) {
@@ -53,14 +50,16 @@ public record PreparedBatch(
                 paneStartMillis -> !admission.isRepeat() && paneStartMillis >= range.fromMillis(),
                 admission.late());
     IngestReply reply = IngestReply.fromRange(rows, admission, range);
-    List<Rejection> listedRejections =
-        admission.listsAllRejections()
-            ? reply.rejections()
-            : reply.rejections().stream().limit(SAMPLED_REJECTION_COUNT).toList();
+
     List<byte[]> rejectedRecords =
         admission.isRepeat()
             ? List.of()
-            : RejectedCodec.encodeRecords(request.producer(), rows, listedRejections, rowOrigins);
+            : RejectedCodec.encodeRecords(
+                request.producer(),
+                rows,
+                reply.rejections(),
+                rowOrigins,
+                admission.rejectionLimit());
     EventTimeSummary summary =
         EventTimeSummary.fromRows(
             rows, 0, rows.getRowCount(), range.untilMillis(), request.contentHash());

@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class RejectedCodec {
   private static final int VERSION = 1;
   private static final int MAX_ROWS_PER_RECORD = 1_000;
+
+  /** Beyond the rate limit, this many rows of each batch are kept. */
+  private static final int SAMPLE_ROW_COUNT = 100;
+
   private static final int TARGET_RECORD_BYTES = 256 << 10;
   private static final int MAX_MESSAGE_LENGTH = 4_096;
 
@@ -33,14 +37,23 @@ final class RejectedCodec {
       @Nullable ProducerHeaders producer,
       RowBatch rows,
       List<Rejection> rejections,
-      @Nullable IntFunction<String> rowOrigins) {
+      @Nullable IntFunction<String> rowOrigins,
+      @Nullable RejectionRateLimit rateLimit) {
     List<byte[]> records = new ArrayList<>();
     Iterator<Rejection> remaining = rejections.iterator();
     long batchBytes = 0;
     while (remaining.hasNext() && batchBytes < MAX_BATCH_BYTES) {
+      boolean isLimited = rateLimit != null && !rateLimit.hasBalance();
+      if (isLimited && !records.isEmpty()) {
+        break;
+      }
       ByteWriter writer = new ByteWriter().writeByte(VERSION);
       writer.writeOptional(producer, headers -> headers.writeTo(writer));
-      writeRows(writer, rows, remaining, rowOrigins);
+      writeRows(
+          writer, rows, remaining, isLimited ? SAMPLE_ROW_COUNT : MAX_ROWS_PER_RECORD, rowOrigins);
+      if (rateLimit != null && !isLimited) {
+        rateLimit.takeBytes(writer.getLength());
+      }
       batchBytes += writer.getLength();
       records.add(writer.toByteArray());
     }
@@ -74,12 +87,11 @@ final class RejectedCodec {
       ByteWriter writer,
       RowBatch rows,
       Iterator<Rejection> remaining,
+      int maxRowCount,
       @Nullable IntFunction<String> rowOrigins) {
     String previousMessage = "";
     for (int rowCount = 0;
-        remaining.hasNext()
-            && rowCount < MAX_ROWS_PER_RECORD
-            && writer.getLength() < TARGET_RECORD_BYTES;
+        remaining.hasNext() && rowCount < maxRowCount && writer.getLength() < TARGET_RECORD_BYTES;
         rowCount++) {
       Rejection rejection = remaining.next();
       String message = rejection.message();

@@ -7,7 +7,6 @@ import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
-import dev.ridethrough.core.time.TokenBucket;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,11 +21,6 @@ final class RejectedLog {
   /** Longer than a broker takes to delete trimmed segments, so that a trim is not repeated. */
   private static final long SIZE_CHECK_INTERVAL_MILLIS = 5_000;
 
-  /** Keeping a row costs far more than accepting it, so a flood of late rows is only sampled. */
-  private static final double MAX_BYTES_PER_SECOND = 1 << 20;
-
-  private static final double BURST_SECONDS = 32;
-
   private static final int TARGET_PAGE_ROW_COUNT = 1_000;
   private static final int MAX_READ_COUNT = 16;
 
@@ -34,7 +28,7 @@ final class RejectedLog {
   private final ConditionQueue conditions;
   private final LogPartition partition;
   private final Set<LogCursor> openCursors = new LinkedHashSet<>();
-  private final TokenBucket rateLimit;
+
   private boolean hasGrown;
   private long nextCheckTimeMillis = Long.MIN_VALUE;
 
@@ -42,21 +36,10 @@ final class RejectedLog {
     this.environment = environment;
     this.conditions = conditions;
     this.partition = Topics.getRejected(jobId);
-    rateLimit = new TokenBucket(environment.clock(), MAX_BYTES_PER_SECOND, BURST_SECONDS);
   }
 
-  boolean isBelowRateLimit() {
-    return rateLimit.exceedsFraction(0);
-  }
-
-  /** Registers records that are about to be appended. The debt stays near one burst. */
-  void countRecords(List<byte[]> records) {
-    if (!records.isEmpty()) {
-      hasGrown = true;
-      if (rateLimit.exceedsFraction(-1)) {
-        rateLimit.takeTokens(records.stream().mapToLong(record -> record.length).sum());
-      }
-    }
+  void markGrown() {
+    hasGrown = true;
   }
 
   void trimIfDue() {
@@ -91,7 +74,7 @@ final class RejectedLog {
                       partition,
                       (range.startOffset() + range.endOffset()) / 2,
                       Callback.ignoreOutcome()),
-              _ -> hasGrown = true));
+              _ -> markGrown()));
     }
   }
 
