@@ -128,3 +128,4 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [A draining worker's CPU](worker-cpu.md)
 - [The pipeline's CPU](pipeline-cpu.md)
 - [A second pass over the CPU of gateways and workers](kernel-second-pass.md)
+- [A third pass over the aggregation, the close and JSON](kernel-third-pass.md)

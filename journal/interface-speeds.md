@@ -100,3 +100,24 @@ the case waited for results that the gateway had. It now fails at once.
 The subscriber case first reported a read that went backwards. The benchmark checked events after the run, in hash
 order, as if each were a new request. Such reads now claim no real-time order; the streams that are checked as they
 arrive still do.
+
+## Other shapes
+
+`interfaces --sections shapes` runs a ranking and a distinct count over 18M purchases of 2M customers, as CSV. It shares no code with the meter generator.
+The commits before and after the change below ran alternately on an 8-core VM. All figures are seconds.
+
+| shape | workers' CPU | gateway's CPU | from the last row to the last result |
+| --- | --- | --- | --- |
+| base | 2.8, 2.6, 2.9 | 7.6, 7.9, 6.7 | 0.3, 0.3, 0.3 |
+| addresses of 12 to 46 bytes as keys | 6.4, 7.4, 7.5 | 12.3, 12.4, 14.6 | 0.3, 0.3, 0.3 |
+| one key with half the rows | 2.8, 2.8, 2.7 | 6.5, 7.0, 7.0 | 0.3, 0.3, 0.3 |
+| hopping windows of six panes | 3.0, 3.6, 3.6 | 6.9, 7.0, 7.4 | 0.3, 0.3, 0.3 |
+| another partition key, before | 51.8, 56.3, 50.6 | 8.7, 8.6, 7.4 | 14.7, 14.8, 13.7 |
+| another partition key, after | 17.1, 17.9, 16.7 | 8.1, 8.6, 7.8 | 5.3, 6.3, 5.9 |
+
+The worst gap was the ranking by another column than the partition key. The root built objects for every key, and needed about 1 kB of heap for each.
+`MergedTopMembers` adds the members in a hash table and builds only the first of each group. It also shares its aggregation with the distinct count.
+Its backups are exact, because a member's rank cannot be forecast from one partition.
+
+What remains is the root's one thread, which inserts every key once for each of the two queries. Removing that needs a second partitioning by the ranked
+column, which was not built. Uneven strings take three times the bytes, and their comparison is a fifth of a worker; see [the third pass](kernel-third-pass.md#what-failed).

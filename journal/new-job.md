@@ -60,3 +60,31 @@ and was evicted; one window closed 16 s late. We stopped that run. Its heap's re
 
 - Touching pages on another thread as the heap grows. The cores are saturated then, so that would only move the same CPU out of the pauses.
 - Doubling the key arrays instead of growing them by a quarter. By arithmetic it halves their garbage, and adds about 30% to a worker's state for good.
+
+## Compiling the aggregation first
+
+The warm-up had 10,000 keys, so a restarted worker first met the code for large tables in the job's first window, with its compiler at a low priority.
+`AggregationWarmUp` runs two panes of 90,000 keys, with every bit width, until the compilers are idle or 4 s have passed.
+
+All three workers restarted before each job of `new-job`, and the options alternated within a cluster. The first result in seconds, on two 8-core VMs:
+
+| aggregation warm-up | initial heap | first VM | second VM |
+| --- | --- | --- | --- |
+| no | 384 MB | 4.4, 3.3, 4.3 | 2.1, 1.5, 2.1 |
+| no | 1,300 MB, touched | 1.8, 2.3, 3.1 | |
+| yes (kept) | 384 MB | 1.2, 1.7, 1.3 | 1.0, 1.1, 1.0 |
+| yes | 1,300 MB, touched | 2.1, 3.2, 1.9 | 1.7, 1.3, 1.8 |
+| yes | 1,300 MB, not touched | | 2.0, 1.2, 1.2 |
+
+An earlier series of the kept row, with a cluster warm-up of only 10 s, gave **2.35**, 0.9 and 1.0.
+
+We expected the touched heap to win, and had a default of a quarter of the maximum ready. It lowered the first window's load from about 94% to 73%,
+but the result was later. The heap still grew by 200 MB, and did so in the last seconds before the close instead of the first ones. So the advice to set `-Xms` is gone.
+Page faults remain a quarter of the first window's CPU.
+
+**The hardest case still misses.** With the command under "Method" on an 8-core VM, the workers' three cores are saturated in both windows. The first result took
+7.6, 7.3 and 7.5 s. In a later cluster it took 3.0, 5.6 and 6.1 s, alternating with 4.8, 2.7 and 3.9 s on a touched heap of 2 GB.
+
+In `cold-start` on 8-core VMs, the first window of nine new clusters took 0.8 to 1.0 s. One cluster's second window, which also ended a long window, took **2.23 s** although it closed on time. We did not find the cause.
+
+The price is about 3 s of CPU at the start of each worker with a heap of 1 GB or more. The demo and the integration tests skip it.
