@@ -81,3 +81,18 @@ entries too, so their retries were acknowledged without a write. The next start 
   showed the same in its one late return of 12, at 6.2 s: the machine is 70% busy without a fault, and four new JVMs, a refill and the moves need more than the rest. On 32 cores no return took over 788 ms.
 - **Up to 34 s, from a full disk.** Three brokers had written 23 of its 24 GB. They shared it, so they overshot the gateways' reserve, and 187 MB remained. The stores then refused
   manifests too, and a window that closed on time had its result 27 s later. Only a finished window frees space, so that could have lasted for ever. Small appends may now use half of the store's reserve.
+
+## Against BookKeeper, on an idle machine
+
+BookKeeper 4.18.2 had three bookies and one ZooKeeper, quorums of 3, 3 and 2, `DbLedgerStorage`, CRC32C, a group wait of 1 ms, and one ledger and one long-polling reader for each partition.
+It deleted nothing, while the brokers trimmed. Its harness, which is not in the repository, sent the bursts of `benchmarks/run block-store` at 27 MB/s, and measured 20 s after 20 s of warm-up.
+The two alternated three times on an idle 8-core VM, at d05cbc0. CPU is in s/GB for all servers, without JIT compilation.
+
+| appends | BookKeeper | store | ratio of medians | whole brokers | ratio |
+| --- | --- | --- | --- | --- | --- |
+| 235 KB to 6 partitions | 19.9, 20.9, 20.4 | 9.4, 8.6, 9.0 | 2.3 | 14.5, 14.6, 13.7 | 1.4 |
+| 5 KB to 120 partitions | 55.2, 54.9, 49.5 | 15.9, 16.3, 15.5 | 3.4 | 21.4, 21.5, 20.1 | 2.6 |
+
+Whole brokers include idle Raft and its clients' polls, which a log on BookKeeper would need as well. BookKeeper's figure includes its idle CPU, 2 to 5 s/GB; without it the first ratio is 1.8.
+Without a reader it took 13.1 and 21.1, in one run each. At 108 MB/s, in one run each, it took 35.2 against the store's 5.5 on large appends, and failed most of the small ones, which the store took at 16.0.
+The store's profile is flat: a quarter each for reading sockets, indexing, building pushes and writing sockets.

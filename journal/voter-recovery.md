@@ -64,3 +64,9 @@ Elections that took 2 to 5 terms fell from 5 of 40 seeds to 0.
 The first 30,000 seeds of [the whole product on the brokers](simulation.md#the-production-brokers) had one in which no leader was ever elected again. An isolated
 leader kept the longest log in term 7, while failed elections took the others to term 10, and one of those lost its disk. The fence then admits only the old leader,
 whose pre-vote for term 8 both refuse. MicroRaft ignores the term in that refusal. `RaftMember` now adopts it. `OrderedFaultTest` had passed 500 seeds without finding this.
+
+## Power losses on three machines
+
+Three 8-core VMs with TLS, each with a broker, a gateway and two workers, took 200,000 readings/s at d05cbc0. Each power loss dropped unsynced writes, and the witness was deleted. First one machine lost power.
+Then another did, 8 s later the other two, and one of those returned with an empty broker directory. Then all three did. All 40,200,000 acknowledged readings were in the 312 exact windows, with no violation.
+The slowest result took 15.7 s, the outage included.
