@@ -38,3 +38,8 @@ The fault test used to wait until all replicas were in sync. It now also waits u
 
 Followers stop fetching a partition whose leader sends a corrupt batch. If an append has waited 2.5 s while all three replicas are healthy and in sync, the gateway makes the next one
 the leader. That deletes nothing, so a wrong guess costs one election, at most every 30 s. It must precede `replica.lag.time.max.ms`, after which only the corrupt leader is eligible.
+
+## Check
+
+The failing command, with its seed, had no violation in three runs on three commits; its slowest result under packet loss or a slow link at a broker took 3.3 s in the two that were analyzed.
+The other 30 faults had none in two runs. `CorruptLogIT` reproduces the corrupt leader.
