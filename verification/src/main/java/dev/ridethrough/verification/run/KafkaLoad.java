@@ -140,6 +140,10 @@ final class KafkaLoad implements Load {
   private EncodedBatch encodeBatch(ProduceConnection connection, int producerIndex, long sequence) {
     ReadingBatch batch = new ReadingBatch();
     source.fillBatch(producerIndex, sequence, batch);
+    // The late readings of the trailer would revise windows of the load.
+    if (sequence >= workload.countBatchesBefore(endMillis)) {
+      batch.rowCount = batch.firstLateRow;
+    }
     byte[] lines = BatchFormat.NDJSON.encodeBatch(batch, workload.population().stringIds());
     int partCount =
         PARTITIONS_PER_PRODUCER

@@ -9,12 +9,9 @@ import java.util.List;
 /** The definite answer to a batch: every row that is not in {@code rejections} is acknowledged. */
 public record IngestReply(int acceptedCount, List<Rejection> rejections) {
   // The messages name no time, because concurrent attempts can differ in their ranges' bounds.
-  private static final String LATE_MESSAGE =
-      "a window that holds the record's event time has closed; see closed_until in the job's"
-          + " status";
-  private static final String BEYOND_LATENESS_MESSAGE =
-      "a window that holds the record's event time closed more than source.allowed_lateness ago;"
-          + " see late_until in the job's status";
+  // Those of late rows are short, because a producer that is behind gets one for every row.
+  private static final String LATE_MESSAGE = "its window has closed";
+  private static final String BEYOND_LATENESS_MESSAGE = "later than allowed_lateness";
   private static final String FUTURE_MESSAGE =
       "the record's event time is more than 1 minute ahead of the clock";
 
