@@ -57,9 +57,12 @@ final class ReplayPause {
     long shiftedMillis = nowEpochMillis - watermarkDelayMillis + marginMillis;
     long endMillis = closes.getPaneStart(shiftedMillis);
     long phaseMillis = shiftedMillis - endMillis;
-    if (phaseMillis >= 2 * marginMillis || endMillis <= 0) {
+    // Windows with different offsets close more often than their slides suggest.
+    long gapMillis =
+        endMillis <= 0 ? paneMillis : Math.min(paneMillis, closes.getPaneMillis(endMillis));
+    if (phaseMillis >= Math.min(2 * marginMillis, gapMillis / 5) || endMillis <= 0) {
       return closedTimeMillis < endMillis
-          && phaseMillis < paneMillis * 4 / 5
+          && phaseMillis < gapMillis * 4 / 5
           && !missingPanes.get().hasAny();
     }
     TimeRanges missing = missingPanes.get();

@@ -56,6 +56,28 @@ class ReplayPauseTest {
         .containsExactly(true, true, false);
   }
 
+  /** The second window is of a removed query, so its ends never close. */
+  @Test
+  void leavesTimeBetweenClosesOfWindowsWithDifferentOffsets() {
+    ReplayPause offsetPause =
+        new ReplayPause(
+            5_000,
+            0,
+            List.of(new WindowSpec(5_000, 5_000), new WindowSpec(5_000, 5_000, 1_000, null)));
+
+    assertThat(
+            LongStream.range(100_000, 105_000)
+                .filter(
+                    nowMillis ->
+                        !offsetPause.isPaused(
+                            new SuppliedClock(() -> nowMillis),
+                            100_000,
+                            false,
+                            () -> TimeRanges.EMPTY))
+                .count())
+        .isGreaterThanOrEqualTo(1_000);
+  }
+
   @Test
   void continuesDuringCatchUpIfPanesAreMissing() {
     assertThat(

@@ -304,11 +304,11 @@ public final class CheckedRun implements AutoCloseable {
     }
   }
 
-  /** After a backfill no clock advances the watermark, so its last windows never become final. */
+  /** No clock advances the watermark of a backfill or a silent topic beyond its last windows. */
   private void waitForFinalResults(Duration timeout) {
     long latenessMillis = shape.allowedLatenessMillis();
     long endMillis =
-        LoadGenerator.isBackfill(loadEndMillis)
+        usesKafkaSource || LoadGenerator.isBackfill(loadEndMillis)
             ? computedEndMillis - latenessMillis
             : computedEndMillis;
     if (latenessMillis > 0
