@@ -30,6 +30,9 @@ public final class TakeoverRehearsal {
   /** The number for copies that omit values, and again for the others. */
   private static final int REHEARSAL_COUNT = 6;
 
+  /** This many of them also build results, which have enough rows to be compiled by then. */
+  private static final int RESULT_COUNT = 2;
+
   /** A smaller copy is restored quickly even by the interpreter. */
   private static final long MIN_COPY_BYTES = 1 << 20;
 
@@ -60,8 +63,8 @@ public final class TakeoverRehearsal {
           && countsByOmission.getOrDefault(copy.omitsValues(), 0) < REHEARSAL_COUNT
           && copy.getDictionary().isDecoded()
           && copy.getRetainedBytes() >= MIN_COPY_BYTES) {
-        countsByOmission.merge(copy.omitsValues(), 1, Integer::sum);
-        reduceCopy(copy, plan, operators, partition);
+        int count = countsByOmission.merge(copy.omitsValues(), 1, Integer::sum);
+        reduceCopy(copy, plan, operators, partition, count <= RESULT_COUNT);
         return true;
       }
     }
@@ -69,7 +72,11 @@ public final class TakeoverRehearsal {
   }
 
   private void reduceCopy(
-      StandbyCopy copy, JobPlan plan, List<OperatorPlan> operators, int partition) {
+      StandbyCopy copy,
+      JobPlan plan,
+      List<OperatorPlan> operators,
+      int partition,
+      boolean buildsResults) {
     PartitionRestore restore =
         copy.beginRestore(
             plan,
@@ -95,7 +102,8 @@ public final class TakeoverRehearsal {
       List<byte[]> partials = state.listAggregations().get(index).encodePartials(reductions, parts);
       for (int queryIndex : operator.getPlan().queryIndexes()) {
         List<Reduction> queryReductions = plan.queries().get(queryIndex).reductions();
-        if (reductions.containsAll(queryReductions)
+        if (buildsResults
+            && reductions.containsAll(queryReductions)
             && partials.stream().allMatch(partial -> partial.length <= MAX_PARTIAL_BYTES)) {
           buildResult(plan, queryIndex, reduction -> partials.get(reductions.indexOf(reduction)));
         }
