@@ -34,7 +34,9 @@ final class ClientContext {
   /** Returns the final window ends, as far as the first gateway has applied the control topic. */
   TimeRanges getFinalEnds(UUID jobId, int queryIndex) {
     JobState job = fleet.getClusterState().findJob(jobId);
-    return job == null ? TimeRanges.EMPTY : job.getRevisions().findFinalEnds(queryIndex);
+    return job == null || queryIndex >= job.getPlan().queries().size()
+        ? TimeRanges.EMPTY
+        : job.getRevisions().findFinalEnds(queryIndex);
   }
 
   boolean isCancelled() {
