@@ -128,4 +128,8 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [A draining worker's CPU](worker-cpu.md)
 - [The pipeline's CPU](pipeline-cpu.md)
 - [A second pass over the CPU of gateways and workers](kernel-second-pass.md)
+- [The pipeline's rooflines, and three times the readings for each core](pipeline-rooflines.md)
+- [Sockets on the event loop](sockets-on-the-event-loop.md)
+- [Copies of a reading](copies-of-a-reading.md)
+- [Grouped appends](grouped-appends.md)
 - [A third pass over the aggregation, the close and JSON](kernel-third-pass.md)
