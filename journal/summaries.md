@@ -51,6 +51,7 @@ changed on the way, and a faster fold and transport landed between rows 2 and 3.
 | Presence flags are set row by row between close checkpoints. | It saves a scan of all keys in each checkpoint. Not measured alone. |
 | A replay's fetch speed leaves out its pauses. | Pauses for live work counted as a slow log, so the controller asked for needless checkpoints. |
 | Only four of the twelve rehearsals build results. | In `rack-loss`, whose workers restart all the time, rehearsals were 42 to 64% of the backups' time between faults, and results four fifths of that. |
+| `trade` takes the cost from the third long window. | The second holds the one-off rehearsals of `adaptive`, but not those of `exact`: 7.0 against 3.5 ns a reading. The third gave 4.6 for `adaptive` in another run, with the profiler on. Of that, 22% finds the keys to omit, 29% writes them, and 13% plans. |
 | The expected delay always includes the restore and 100 ms. | The status promised the usual delay where a loss took 400 ms more. |
 
 ## Wrong guesses

@@ -71,7 +71,7 @@ final class FanInScenario extends Scenario {
   private Map<String, @Nullable Object> runPhase(
       Testbed testbed, String jobName, boolean losesBothRacks) {
     LocalCluster cluster = testbed.getCluster();
-    WindowPlan window = WindowPlan.chooseSecondWindow(options.job.createShape());
+    WindowPlan window = WindowPlan.chooseLaterWindow(options.job.createShape(), 1);
     try (CheckedRun run =
         window.startRun(testbed, jobName, RateProfile.ofConstantRate(options.workload.rate))) {
       if (losesBothRacks) {

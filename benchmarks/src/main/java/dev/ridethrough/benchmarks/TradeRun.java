@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One live job of the trade. Its first long window sends the keys and gives the controller its
- * history, the second gives the cost, and racks are lost from the end of that window on.
+ * history, the second has the rehearsals of the first backups that omit values, and the third gives
+ * the cost. Racks are lost from the end of that window on.
  */
 record TradeRun(Testbed testbed, TestbedOptions options, int coreCount) {
   /** A loss at {@code offsetMillis} after the end of a window. */
@@ -53,7 +54,7 @@ record TradeRun(Testbed testbed, TestbedOptions options, int coreCount) {
   Map<String, @Nullable Object> runJob(String jobName, int lossCount, Duration lossPause) {
     TradeScenario.confineWorkers(testbed.getCluster(), coreCount);
     JobShape shape = options.job.createShape();
-    WindowPlan window = WindowPlan.chooseSecondWindow(shape);
+    WindowPlan window = WindowPlan.chooseLaterWindow(shape, 2);
     try (UsageMonitor monitor = new UsageMonitor(testbed.getCluster());
         ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor();
         CheckedRun run =

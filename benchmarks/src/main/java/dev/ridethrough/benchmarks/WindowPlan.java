@@ -30,12 +30,12 @@ record WindowPlan(long startMillis, long endMillis) {
   }
 
   /**
-   * Chooses a window after one more whole one, from whose results the controller can learn. Neither
-   * has a backlog, which workers at half load would not finish in time.
+   * Chooses a window after {@code earlierCount} whole ones, from whose results the controller can
+   * learn. None has a backlog, which workers at half load would not finish in time.
    */
-  static WindowPlan chooseSecondWindow(JobShape shape) {
+  static WindowPlan chooseLaterWindow(JobShape shape, int earlierCount) {
     long startMillis = shape.findLongWindowEnd(Testbed.getNextStartMillis());
-    return new WindowPlan(startMillis, startMillis + 2 * shape.longWindowMillis());
+    return new WindowPlan(startMillis, startMillis + (earlierCount + 1) * shape.longWindowMillis());
   }
 
   /** Submits the job, starts the load, and returns when it has reached the clock. */
