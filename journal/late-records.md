@@ -26,9 +26,22 @@ raise `watermark_delay` and delay every result by 2 minutes.
 - Late rows that had been merged for later revisions leaked into revision 0 of a tumbling window (simulation seeds 58, 70, 172 and 298).
 - In the fault run, whose replay limit is below the input rate, some windows became final after 8 minutes. A revision replayed all input up to its round's position, and that range grew
   while it waited. It now ends at the lateness after the window, and aggregates only the late blocks of that part.
+- An attempt with a stale ledger state acknowledged late rows that the batch's stored answer had rejected, and that no commit held (seeds 2749 and 7329694, 1 in several thousand).
+  Such an attempt now ends as unknown, and its retry gets the stored answer.
+- Replay never ran while a removed query's windows had an offset, because its pauses around the closes covered the whole pane (seed 7321030). Each pause now depends on the gap to the next close.
+- The first fault run with a Kafka source had 72 violations, all of the checker: its trailer held late readings, and it waited for windows that a silent topic keeps from becoming final.
+
+## A flood of rejections
+
+Producers that fell behind closed windows never caught up, because a rejection cost more than an acknowledgement. After the generator was stopped for 25 s at 2M readings/s,
+a cluster on 5 shared cores rejected 0.6M a second. The gateways built a pane layout for each row, and wrote each row's text through Raft.
+
+They now count by pane, list at most 1 MiB a second, and encode a short message once for each run of rows. The Java client parses the answer without a tree.
+A cluster on an 8-core VM then rejected about 3M a second, and its producers were current 53 s after they resumed. That is one run, and no test checks it.
 
 ## Left
 
 - A hopping window's slice that holds late rows of an earlier slice is not backed up, because a backup has one segment for each slice. It recovers by replay.
 - Replay for a revision fetches all input of the lateness after its window, since late blocks have no index.
 - A revision is a whole result, so a large one costs its size again in the results topic and in every stream.
+- A late row's rejection is still larger than the row: the 422 answer has about 60 bytes for each. Ranges of indexes would change the API.
