@@ -56,6 +56,10 @@ message of that time, which the generator sends at 600 ms, and Kafka acknowledge
 
 In 19 faults of gateways, racks and the leader, no close came later than 730 ms after its window's end, unless the whole cluster was down.
 
+Through eight losses of a whole rack at 1M/s on the 8-core VM, the latest close came 715 ms after its window's end, against 542 ms over HTTP, and the gateways took
+1.16 times the CPU. At 4M/s on 16 busy cores, one close came 2.1 s late while a killed rack was starting. Kafka's acknowledgements took up to 1.9 s in that run,
+so the producers were probably short of CPU; a cold gateway was not ruled out. No run has yet offered 8M/s.
+
 An upgrade was checked once by a script: release 0.1.0 read a topic for six jobs, its gateways were killed under load, and this code counted all 1M messages once in each.
 
 ## What failed
