@@ -20,6 +20,9 @@ Before the [manifests](manifests.md), 38 of 50 directed cases and 19 of 200 seed
 - A corrupt offset hides the records after it on that replica. Every repair attempt started at the pane's first offset, so
   with damage on all replicas it never reached some intact copies. The directed test passed at first, and failed once an
   unrelated change altered the random draws. A repair now continues from the first gap.
+- That gap moved only after a round of four attempts, three of which stopped at an earlier defect. With dozens of defects on all replicas,
+  a manifest took 80 to 100 s, and seeds 132085 and 19005935 missed the 5-minute limit. Each attempt now starts at the latest gap.
+  Both seeds then pass, but with other faults, as the random draws change.
 - The oracle's first version for manifests took the last event time from sealed rows only. The end of a seed therefore
   neither closed nor checked the windows that were still open. It now uses all stored rows.
 - A notice that contradicted an earlier manifest was not checked, and the ingest tests counted the union of all lists.

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a part of a log partition again, from one replica after another, for a scan that lacks
- * records. A damaged record can hide the intact ones after it, so a round of attempts that has read
- * up to a later gap than the previous round is followed by a round that starts at that gap.
+ * records. A damaged record can hide the intact ones after it, so an attempt that has read up to a
+ * later gap starts a new round of attempts at that gap.
  */
 final class RepairReader {
   private static final int ATTEMPT_COUNT = 4;
@@ -28,8 +28,9 @@ final class RepairReader {
   private final InputPosition start;
   private final long endMillis;
   private final Predicate<InputRecord> endCondition;
-  private final int firstAttempt;
+
   private @Nullable TimedCursor cursor;
+  private int nextAttempt;
   private int attemptCount;
   private long nextAttemptMillis;
   private boolean exhausted;
@@ -73,7 +74,7 @@ final class RepairReader {
     roundStartOffset = start.offset();
     gapOffset = start.offset();
     // Repeated repairs thus reach every replica, however many there are.
-    firstAttempt = 1 + environment.random().nextInt(60);
+    nextAttempt = 1 + environment.random().nextInt(60);
     nextAttemptMillis = environment.clock().getMonotonicMillis() + REORDERING_MILLIS;
   }
 
@@ -121,19 +122,17 @@ final class RepairReader {
   private void startAttempt() {
     close();
     nextAttemptMillis = Long.MAX_VALUE;
-    if (attemptCount == ATTEMPT_COUNT && gapOffset > roundStartOffset && !hasReachedEndWithoutGap) {
+    if (gapOffset > roundStartOffset && !hasReachedEndWithoutGap) {
       roundStartOffset = gapOffset;
       attemptCount = 0;
     }
     exhausted = attemptCount == ATTEMPT_COUNT;
     if (!exhausted) {
+      attemptCount++;
       InputPosition position = new InputPosition(roundStartOffset, start.timeMillis());
       cursor =
           new TimedCursor(
-              environment
-                  .log()
-                  .openInputCursor(
-                      logPartition, position, readClass, firstAttempt + attemptCount++),
+              environment.log().openInputCursor(logPartition, position, readClass, nextAttempt++),
               environment.clock());
     }
   }
