@@ -2,11 +2,15 @@ package dev.ridethrough.simulation.client;
 
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.gateway.serving.QueryHandle;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.simulation.check.RunReport;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.fault.Fleet;
+import dev.ridethrough.simulation.fault.Machine;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -18,6 +22,7 @@ final class ClientContext {
   final Scheduler scheduler;
   final RunReport report;
   private final Fleet fleet;
+  private final Map<UUID, Integer> committedVersions = new HashMap<>();
   private boolean cancelled;
 
   ClientContext(Scheduler scheduler, Fleet fleet, RunReport report) {
@@ -37,6 +42,19 @@ final class ClientContext {
     return job == null || queryIndex >= job.getPlan().queries().size()
         ? TimeRanges.EMPTY
         : job.getRevisions().findFinalEnds(queryIndex);
+  }
+
+  /**
+   * Returns whether a gateway has ever applied the plan of {@code query}. The checks learn of an
+   * update at its append, which may be before its commit.
+   */
+  boolean isPlanCommitted(QueryHandle query) {
+    for (Machine<?> gateway : fleet.listGateways()) {
+      JobState job = gateway.getMember().getControlClient().getState().findJob(query.jobId());
+      committedVersions.merge(
+          query.jobId(), job == null ? 0 : job.getPlan().getVersion(), Math::max);
+    }
+    return query.plan().getVersion() <= committedVersions.getOrDefault(query.jobId(), 0);
   }
 
   boolean isCancelled() {

@@ -43,6 +43,7 @@ record SimulatedPoller(ClientContext context, QueryHandle query, QueryHistory hi
     int limit = context.scheduler.getRandom().nextInt(1, MAX_PAGE_SIZE);
     // The HTTP server always resolves the name, but its control barrier wakes every node.
     boolean resolvesName = context.scheduler.drawBoolean(0.3);
+    boolean mustExist = resolvesName && context.isPlanCommitted(query);
     context
         .openConnection()
         .<ResultPage>sendRequest(
@@ -65,7 +66,7 @@ record SimulatedPoller(ClientContext context, QueryHandle query, QueryHistory hi
                 page -> handlePage(page, fromMillis, requestMicros),
                 cause -> {
                   checkPromise(
-                      !resolvesName
+                      !mustExist
                           || context.isCancelled()
                           || history.getScope().isDiscarded()
                           || !isNotFound(cause),
