@@ -81,15 +81,40 @@ Each row is one run with over 10 minutes of backlog.
 | --- | --- | --- | --- |
 | resumed after SIGSTOP | 45 s | 68 s | Hedges and their probes opened about 25,000 connections in 30 s, and mergers timed out their own handshakes. |
 | restarted; no hedging while two thirds of the partitions are starting | 65 s; placed after 33 s | 99 s | Replay saturated machines whose last workers were still starting. |
+| restarted; replay waits up to 20 s for the live windows | 65 s; placed after 29 s | 111 s | The late windows took 11, 5 and 4 s instead of 32, 14 and 5 s. One machine lost about a tenth of its CPU to its host, and needed 58 s to start its 20 workers. |
 
 A resumed fleet's partitions still count as ready, so it is not recognized, and the first row still describes it. The second run's schedule ended its load 5 s before
-the checker's last window, so that one window was reported as wrong.
+the checker's last window, so that one window was reported as wrong. The third run's only violations were the delays of the six windows that ended before its last worker joined.
+In both restarts each machine also polled `cluster status`, which starts a JVM.
 
 ## The simulation of 5,000 workers
 
 At 1,200 workers, a third of the time was each node's placement: every merger scanned all workers, every rack summed all quotas, and every worker had an array over all racks.
 Those are now sorted sets, sums over the loaded workers, and maps. Each node still applies each join, so the whole is quadratic: 5,000 workers take 8.4 minutes and 10 GB.
 The test also found one traffic that grew: a close record had an offset for each log partition. The block store's offsets are all equal, and are now written once. With Kafka it still grows.
+
+## The final runs
+
+`docs/sizing.md` has the figures. The 600-worker and 1,000-worker runs had no trace statements. Each was the only run of its commit.
+
+| | before | after |
+| --- | --- | --- |
+| six losses of a rack with every role | 1.54 to 5.25 s | 1.15 to 2.28 s |
+| six losses of a rack of workers | 1.03 to 2.07 s | 0.96 to 1.04 s |
+| p99 without a fault | 1.53 s | 1.02 s |
+| slowest exact result | 25 s | 6.2 s |
+| cores | 42 | 30.5 after 2 minutes, then 24 to 26 |
+| 1,000 workers, before and after mergers were spread: p99, and the loss | 1.31 and 2.90 s | 1.16 and 2.23 s |
+
+The transport, log and takeover changes of the same day are in the second column too.
+
+Both remaining misses are a loss of the Raft leader 0.3 s before a job's first 5-minute end. The elections took about 0.35 s.
+At 600 workers the lost partitions had caught up 0.3 s after the window's end, and most of the delay came after the close. The root merger was put into that rack on purpose: it is the
+first worker on the ring, which an earlier trace confirmed. Standbys started 31 needless hedges there, and about 230 at 1,000 workers, on machines with almost no idle time.
+Code that had never run is a likely part, but no later loss had the same phase or was aimed at the root. The next step is a traced run of exactly that loss, and a limit on hedges while a standby's own machine is saturated.
+
+The test certificate did not name ten of the 40 machines of the last run, so their metrics could not be read: the other 750 workers took 35 cores.
+An earlier scaling run, before the fix of [repeated frames](#repeated-frames), gave 0.77 of linear against its only valid small cluster.
 
 ## Not done
 
