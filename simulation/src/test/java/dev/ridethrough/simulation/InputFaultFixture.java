@@ -97,6 +97,13 @@ final class InputFaultFixture {
 
   /** Fills the next window, which is still open on return, and returns its blocks. */
   List<LogRecord> postWindow() {
+    List<LogRecord> blocks = postRepeatableWindow();
+    assertThat(blocks).hasSize(BLOCKS_PER_WINDOW);
+    return blocks;
+  }
+
+  /** Like {@link #postWindow}, but the gateway may append a block again after a void commit. */
+  List<LogRecord> postRepeatableWindow() {
     scheduler.runFor(Math.floorMod(-scheduler.getEpochMillis(), WINDOW_MILLIS));
     long startMillis =
         mode == Mode.LIVE ? scheduler.getEpochMillis() : windowEnds.size() * WINDOW_MILLIS;

@@ -111,7 +111,8 @@ class LostInputTest {
 
     fixture.getInput().truncateTail(0);
     resumeWorker();
-    fixture.postAndCloseWindows(2);
+    fixture.postRepeatableWindow();
+    fixture.postAndCloseWindows(1);
 
     fixture.assertExactWithin(TIMEOUT_MILLIS);
   }

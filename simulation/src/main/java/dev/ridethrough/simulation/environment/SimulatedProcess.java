@@ -11,6 +11,7 @@ import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.TaskRunner;
 import dev.ridethrough.core.node.Transport;
+import io.helidon.webserver.http.Handler;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -49,7 +50,6 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
   private boolean stepScheduled;
   private long resumeMicros;
   private long inputRecordNanos = MESSAGE_NANOS;
-  private long byteNanos = BYTE_NANOS;
   private long heapBytes = Long.MAX_VALUE;
 
   /** With no {@code brokerAddresses}, the agent uses the model of the log. */
@@ -137,11 +137,6 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
     inputRecordNanos = durationNanos;
   }
 
-  /** Sets the time that each byte of a message takes. The default allows for decoding it. */
-  public void setMessageByteNanos(long durationNanos) {
-    byteNanos = durationNanos;
-  }
-
   /** Returns the bytes sent and received since the previous call, by channel or kind of topic. */
   public Map<String, Long> takeByteCounts() {
     Map<String, Long> byteCounts = new TreeMap<>(byteCountsByKind);
@@ -223,7 +218,8 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
   }
 
   private void chargeMessage(Channel channel, byte[] message) {
-    clock.chargeWork(channel == Channel.HEARTBEAT ? 0 : MESSAGE_NANOS + byteNanos * message.length);
+    clock.chargeWork(
+        channel == Channel.HEARTBEAT ? 0 : MESSAGE_NANOS + BYTE_NANOS * message.length);
   }
 
   private void countBytes(String kind, long byteCount) {

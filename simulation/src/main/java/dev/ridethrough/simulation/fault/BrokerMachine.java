@@ -22,9 +22,6 @@ final class BrokerMachine {
 
   private static final long RESERVED_DISK_BYTES = 4 << 10;
 
-  /** A broker only copies bytes. Three real ones take 5 s to receive, store and push 1 GB. */
-  private static final long MESSAGE_BYTE_NANOS = 2;
-
   /** The two directories of a broker. */
   record Disks(SimulatedDisk ordered, SimulatedDisk blocks) {
     static Disks createEmpty(Scheduler scheduler) {
@@ -123,7 +120,6 @@ final class BrokerMachine {
 
   private Servers createServers(NodeEnvironment node) {
     SimulatedProcess<?> owner = (SimulatedProcess<?>) node.transport();
-    owner.setMessageByteNanos(MESSAGE_BYTE_NANOS);
     return new Servers(
         new OrderedServer(
             new OrderedServer.Config(
