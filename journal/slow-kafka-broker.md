@@ -38,6 +38,7 @@ The fault test used to wait until all replicas were in sync. It now also waits u
 
 Followers stop fetching a partition whose leader sends a corrupt batch. If an append has waited 2.5 s while all three replicas are healthy and in sync, the gateway makes the next one
 the leader. That deletes nothing, so a wrong guess costs one election, at most every 30 s. It must precede `replica.lag.time.max.ms`, after which only the corrupt leader is eligible.
+That interval was first shared by all partitions. `CorruptLogIT` then failed once: a second partition stalled 7 s after the first, and never resumed.
 
 ## Check
 

@@ -61,9 +61,10 @@ final class ReplicaReassigner implements AutoCloseable {
   private final RetryingAdmin admin;
   private final Thread thread;
   private final Map<Integer, Long> healthySinceMillis = new HashMap<>();
+  private final Map<TopicPartition, Long> leaderChangeMillisByPartition = new HashMap<>();
   private volatile @Nullable SampledAppend sample;
   private long slowAppendMillis = Long.MIN_VALUE;
-  private long nextLeaderChangeMillis = Long.MIN_VALUE;
+
   private long incompleteMillis = Long.MIN_VALUE;
   private long holdMillis = MIN_HOLD_MILLIS;
   private boolean lacksReplicas;
@@ -173,7 +174,10 @@ final class ReplicaReassigner implements AutoCloseable {
             ReplicaPlanner.planAddition(
                 partition, ReplicaPlanner.isInSync(partition) ? provenBrokers : layout.brokers()));
     SampledAppend stalled = findAppendOlderThan(STALLED_APPEND_MILLIS);
-    if (stalled != null && nowMillis >= nextLeaderChangeMillis) {
+    leaderChangeMillisByPartition
+        .values()
+        .removeIf(timeMillis -> timeMillis + LEADER_CHANGE_INTERVAL_MILLIS <= nowMillis);
+    if (stalled != null && !leaderChangeMillisByPartition.containsKey(stalled.partition())) {
       changeLeader(stalled.partition(), layout, isHealthy);
     }
   }
@@ -212,7 +216,7 @@ final class ReplicaReassigner implements AutoCloseable {
             "appends have stalled",
             Map.of(partition, info),
             _ -> ReplicaPlanner.planLeaderChange(info, isHealthy))) {
-      nextLeaderChangeMillis = clock.getMonotonicMillis() + LEADER_CHANGE_INTERVAL_MILLIS;
+      leaderChangeMillisByPartition.put(partition, clock.getMonotonicMillis());
       admin
           .submitCall(
               client ->
