@@ -96,7 +96,7 @@ That makes "an acknowledged row is in the log" trivial on these seeds; a loss sh
 
 | seeds | outcome |
 | --- | --- |
-| 6,000 | 11 failed through a fault of the workload, a future row in a daily window. One, with 1,000 workers, was late because a broker was charged a worker's 20 ns for each byte. The next two rows charged the measured 2 ns. A review found that less strict, so the 20 ns are back, and such a seed can fail again. |
+| 6,000 | 11 failed through a fault of the workload, a future row in a daily window. One, with 1,000 workers, was late (seed 6210734 at 93e6da1), probably because a broker was charged a worker's 20 ns for each byte. The rows below charged the measured 2 ns. A review found that less strict, so the 20 ns are back, and such a seed can fail again. |
 | 24,000 | One [deadlock of pre-votes](voter-recovery.md#a-deadlock-of-pre-votes) |
 | 12,000, a fifth of them with overlapping faults of brokers | 0 violations in 104,651 faults of brokers |
 | 14,000, with job updates and late records | 0 violations, after fixes to both features |
