@@ -22,7 +22,8 @@ Before the [manifests](manifests.md), 38 of 50 directed cases and 19 of 200 seed
   unrelated change altered the random draws. A repair now continues from the first gap.
 - That gap moved only after a round of four attempts, three of which stopped at an earlier defect. With dozens of defects on all replicas,
   a manifest took 80 to 100 s, and seeds 132085 and 19005935 missed the 5-minute limit. Each attempt now starts at the latest gap.
-  Both seeds then pass, but with other faults, as the random draws change.
+  Both seeds then pass, but with other faults, as the random draws change. Seed 91100560 still failed: after a corrupt offset, an attempt waited 1 to 4 s
+  at the log's end. Three attempts of each round now end after 100 ms there.
 - The oracle's first version for manifests took the last event time from sealed rows only. The end of a seed therefore
   neither closed nor checked the windows that were still open. It now uses all stored rows.
 - A notice that contradicted an earlier manifest was not checked, and the ingest tests counted the union of all lists.

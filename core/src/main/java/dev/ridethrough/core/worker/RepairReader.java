@@ -19,6 +19,14 @@ final class RepairReader {
   private static final int ATTEMPT_COUNT = 4;
   private static final long IDLE_TIMEOUT_MILLIS = 1_000;
 
+  /**
+   * After a corrupt offset, a cursor waits at the log's end. So a few attempts of each round that
+   * are idle beyond the gap end early. They do not count towards {@link #ATTEMPT_COUNT}.
+   */
+  private static final int SHORT_ATTEMPT_COUNT = 3;
+
+  private static final long SHORT_IDLE_TIMEOUT_MILLIS = 100;
+
   /** A record may trail the manifest that follows it in another replica by this much. */
   private static final long REORDERING_MILLIS = 20;
 
@@ -32,6 +40,8 @@ final class RepairReader {
   private @Nullable TimedCursor cursor;
   private int nextAttempt;
   private int attemptCount;
+  private int shortAttemptCount;
+  private boolean hasPassedGap;
   private long nextAttemptMillis;
   private boolean exhausted;
   private long roundStartOffset;
@@ -95,6 +105,13 @@ final class RepairReader {
     if (nowMillis >= nextAttemptMillis
         || (cursor != null && cursor.getIdleMillis() >= IDLE_TIMEOUT_MILLIS * attemptCount)) {
       startAttempt();
+    } else if (cursor != null
+        && hasPassedGap
+        && shortAttemptCount < SHORT_ATTEMPT_COUNT
+        && cursor.getIdleMillis() >= SHORT_IDLE_TIMEOUT_MILLIS) {
+      shortAttemptCount++;
+      attemptCount--;
+      startAttempt();
     }
     LogRecord record = cursor == null ? null : cursor.pollRecord();
     if (record == null) {
@@ -106,6 +123,7 @@ final class RepairReader {
       gapOffset++;
       hasReachedEndWithoutGap |= isEnd;
     }
+    hasPassedGap |= record.offset() > gapOffset;
     if (isEnd) {
       nextAttemptMillis = Math.min(nextAttemptMillis, nowMillis + REORDERING_MILLIS);
     }
@@ -122,9 +140,11 @@ final class RepairReader {
   private void startAttempt() {
     close();
     nextAttemptMillis = Long.MAX_VALUE;
+    hasPassedGap = false;
     if (gapOffset > roundStartOffset && !hasReachedEndWithoutGap) {
       roundStartOffset = gapOffset;
       attemptCount = 0;
+      shortAttemptCount = 0;
     }
     exhausted = attemptCount == ATTEMPT_COUNT;
     if (!exhausted) {
