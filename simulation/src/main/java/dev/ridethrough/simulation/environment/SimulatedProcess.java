@@ -11,7 +11,6 @@ import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.TaskRunner;
 import dev.ridethrough.core.node.Transport;
-import io.helidon.webserver.http.Handler;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.HashMap;
