@@ -102,3 +102,19 @@ CPU is not the limit: everything took 12 to 14 of the 32 cores, and the nodes ab
 So the log's storage is the likely limit, but **the last run was not traced**, and its commit differs too.
 
 The second run never ended, because the single-threaded oracle fell behind, and the rack returns only after it. The oracle now regenerates batches on other threads.
+
+A fourth run (f6d9208, in `/dev/shm`, seed 91023) **is invalid, so the cause is still unknown**. A killed Kafka run had left 61 GB in `/dev/shm`, and we stopped
+this one after about 90 s, when less than 3 GB of memory was available. The ranking took 0.7 and 1.0 s, and then 4.6 and 4.0 s at the two closes
+around and after the loss. The log's own peak was about 34 GB in samples 5 s apart, with 20 s windows and only about 20 s of outage.
+
+## Two runs on one machine
+
+At f6d9208, `rack-loss` ran on 16 cores of the 32-core VM. The other 16 ran `gridwell`, and then the Kafka source at 8M readings/s. All shared one disk, with at least 40 GB free.
+
+| run | outcome |
+| --- | --- |
+| `gridwell --seed 91021` | 1.99M readings per CPU-second, a delay p99 of 1,179 ms, and acknowledgements of up to 1,091 ms. |
+| `rack-loss --seed 91020` | 15 of 20 losses were within 1 s. Four took 1,224 to 1,681 ms beside `gridwell`. The last took 4,441 ms beside the Kafka run, with a close delay of 3,584 ms. |
+| `rack-loss-all-roles --losses 6 --long-window 20s --warm-up 30s --source kafka --kafka-data-dir /dev/shm --seed 91022` | It used 12 to 15 of its 16 cores, and was killed after five losses, before its final checks and its report. They took 8,697, 1,123, 874, 1,332 and 1,201 ms, and the returns 7,029, 4,190, 2,820, 746 and 834 ms. |
+
+No run printed a violation. The slow acknowledgements suggest that the runs delayed each other at the disk, but that was not traced.
