@@ -54,6 +54,13 @@ changed on the way, and a faster fold and transport landed between rows 2 and 3.
 | `trade` takes the cost from the third long window. | The second holds the one-off rehearsals of `adaptive`, but not those of `exact`: 7.0 against 3.5 ns a reading. The third gave 4.6 for `adaptive` in another run, with the profiler on. Of that, 22% finds the keys to omit, 29% writes them, and 13% plans. |
 | The expected delay always includes the restore and 100 ms. | The status promised the usual delay where a loss took 400 ms more. |
 
+## Outcome
+
+At b2d0035, `trade` with 9M meters gave 1.3 to 2.8 s at 4.6 to 5.9% (four runs at 12M/s), against 1.3 to 1.7 s at 5.2 to 5.6% for `exact` (three).
+**So a budget saves three quarters of the bytes, but neither CPU nor delay.** Both modes checkpoint equally often and scan every key each time, and a takeover
+is mostly work that both share. Of the 25 windows that a loss was aimed at, 12 took at most 1 s, and the expected delay was within 30% for 18.
+Not traced: the two runs of 2.8 s, whose worst window was not one of those, and one loss of 23 s in `duplicate`.
+
 ## Wrong guesses
 
 - **That a summary would make encoding several times cheaper.** It takes about 5 ns a key, against 10 for exact values. Two scans remain, and the 4% of kept keys
