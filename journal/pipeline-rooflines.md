@@ -107,6 +107,8 @@ A fourth run (f6d9208, in `/dev/shm`, seed 91023) **is invalid, so the cause is 
 this one after about 90 s, when less than 3 GB of memory was available. The ranking took 0.7 and 1.0 s, and then 4.6 and 4.0 s at the two closes
 around and after the loss. The log's own peak was about 34 GB in samples 5 s apart, with 20 s windows and only about 20 s of outage.
 
+Alone on the machine and with the log in `/dev/shm`, b2432c6 passed every check. The loss took 3.75 s, of which 3.2 s came after the close, and nothing grew. That was not traced.
+
 ## Two runs on one machine
 
 At f6d9208, `rack-loss` ran on 16 cores of the 32-core VM. The other 16 ran `gridwell`, and then the Kafka source at 8M readings/s. All shared one disk, with at least 40 GB free.
