@@ -60,6 +60,7 @@ paths:
       operationId: updateJob
       summary: Change a running job to a job file
       parameters:
+        - {$ref: "#/components/parameters/JobId"}
         - {name: expected_version, in: query, schema: {type: integer}, description: Answer 409 if the job has another version and another file.}
         - {name: discard, in: query, schema: {type: array, items: {type: string}}, description: Removed or redefined queries to stop at once. Their results are deleted.}
       requestBody: {required: true, content: {application/yaml: {schema: {type: string}}}}
@@ -79,6 +80,7 @@ paths:
     delete:
       operationId: deleteJob
       summary: Delete a job with its input and results
+      parameters: [{$ref: "#/components/parameters/JobId"}]
       responses:
         "204": {description: The job is gone and its name is free.}
         default: {$ref: "#/components/responses/Problem"}
@@ -125,6 +127,7 @@ paths:
       operationId: sendRecords
       summary: Send up to 64 MiB of records
       parameters:
+        - {$ref: "#/components/parameters/JobId"}
         - {name: Producer-Id, in: header, schema: {type: string}}
         - name: Producer-Sequence
           in: header
@@ -154,6 +157,7 @@ paths:
     post:
       operationId: closeWindows
       summary: Close the windows that end by a time
+      parameters: [{$ref: "#/components/parameters/JobId"}]
       requestBody:
         required: true
         content:
@@ -171,6 +175,7 @@ paths:
     delete:
       operationId: deleteProducer
       summary: Stop a producer from holding windows open
+      parameters: [{$ref: "#/components/parameters/JobId"}]
       responses:
         "204": {description: The producer holds no window.}
         default: {$ref: "#/components/responses/Problem"}
@@ -258,6 +263,9 @@ paths:
         "200":
           description: Each event has an `id` and one `data` line with a Result.
           headers:
+            Query-Id:
+              description: The `id` of the query in the job's status.
+              schema: {type: string}
             Start-Event-ID:
               description: The `Last-Event-ID` to send if the stream ends before its first event.
               schema: {type: string}
@@ -361,6 +369,7 @@ components:
   parameters:
     Broker: {name: broker, in: path, required: true, schema: {type: string}}
     Job: {name: job, in: path, required: true, schema: {type: string}}
+    JobId: {name: Job-Id, in: header, description: Answer 404 unless the job has this `id`., schema: {type: string, format: uuid}}
     Query: {name: query, in: path, required: true, schema: {type: string}}
     Cursor: {name: cursor, in: query, description: The `next` of the previous page., schema: {type: string}}
     KeyFilter:
@@ -571,6 +580,7 @@ components:
       type: object
       properties:
         name: {type: string}
+        id: {type: string, description: Changes when the query is redefined or the job is submitted again.}
         window_size_millis: {type: integer, format: int64}
         window_slide_millis: {type: integer, format: int64}
         window_offset_millis: {type: integer, format: int64}

@@ -3,7 +3,9 @@ package dev.ridethrough.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Supplier;
 
 /**
@@ -28,6 +30,17 @@ record ApiRequest(
 
   static ApiRequest createPost(String path, String contentType, String body) {
     return new ApiRequest("POST", path, Map.of("Content-Type", contentType), body.getBytes(UTF_8));
+  }
+
+  /** Returns a request that no later job of the same name accepts. */
+  ApiRequest withJobId(UUID jobId) {
+    Supplier<Map<String, String>> allHeaders =
+        () -> {
+          Map<String, String> values = new HashMap<>(headers.get());
+          values.put("Job-Id", jobId.toString());
+          return values;
+        };
+    return new ApiRequest(method, path, allHeaders, body, hedged);
   }
 
   static String formatJobPath(String job) {

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -35,6 +36,10 @@ public final class Producer implements AutoCloseable {
   private final RidethroughClient client;
   private final String job;
   private final String producerId;
+
+  /** Ends each body, so that no batch equals one of an earlier producer with the same ID. */
+  private final byte[] instanceMarker;
+
   private final int batchBytes;
   private final int maxInFlightBatches;
   private final Consumer<RejectedRecord> rejectionListener;
@@ -46,6 +51,8 @@ public final class Producer implements AutoCloseable {
   /** For each undelivered batch by sequence, the watermark before its first record was added. */
   private final TreeMap<Long, Optional<Instant>> watermarksBySequence = new TreeMap<>();
 
+  private final Object jobClientLock = new Object();
+  private @Nullable RidethroughClient jobClient;
   private Optional<Instant> declaredWatermark = Optional.empty();
   private Optional<Instant> deliveredWatermark = Optional.empty();
   private Totals totals = new Totals(0, 0);
@@ -58,7 +65,9 @@ public final class Producer implements AutoCloseable {
   Producer(RidethroughClient client, ProducerOptions options) {
     this.client = client;
     job = options.job;
-    producerId = options.producerId;
+    UUID instanceId = UUID.randomUUID();
+    producerId = options.producerId == null ? "java-" + instanceId : options.producerId;
+    instanceMarker = options.producerId == null ? new byte[0] : encodeMarker(instanceId);
     batchBytes = options.batchBytes;
     maxInFlightBatches = options.maxInFlightBatches;
     inFlightLimit = Math.min(INITIAL_IN_FLIGHT_LIMIT, maxInFlightBatches);
@@ -130,10 +139,31 @@ public final class Producer implements AutoCloseable {
         startHeartbeatIfDue();
         waitUntil(() -> inFlightCount == 0);
       }
-      client.deleteProducer(job, producerId);
+      synchronized (jobClientLock) {
+        (jobClient == null ? client : jobClient).deleteProducer(job, producerId);
+      }
     } finally {
       lingerTimer.shutdownNow();
       senders.shutdownNow();
+    }
+  }
+
+  /**
+   * Returns a blank line of spaces and tabs. A gateway of any release skips it, and takes it as
+   * part of the batch's identity; a header would give one batch two identities during an upgrade.
+   */
+  private static byte[] encodeMarker(UUID instanceId) {
+    String bits = Long.toBinaryString(instanceId.getLeastSignificantBits());
+    return (bits.replace('0', ' ').replace('1', '\t') + "\n").getBytes(UTF_8);
+  }
+
+  /** Returns a client for the job that had the name at the first request. */
+  private RidethroughClient getJobClient() {
+    synchronized (jobClientLock) {
+      if (jobClient == null) {
+        jobClient = client.withJobId(client.resolveJobId(job));
+      }
+      return jobClient;
     }
   }
 
@@ -155,6 +185,7 @@ public final class Producer implements AutoCloseable {
   }
 
   private void sendOpenBatch() {
+    openBatch.writeBytes(instanceMarker);
     long sequence = openSequence++;
     Optional<Instant> watermark = findWatermark(sequence);
     EncodedBatch batch =
@@ -178,7 +209,8 @@ public final class Producer implements AutoCloseable {
   private void startHeartbeatIfDue() {
     if (!declaredWatermark.equals(deliveredWatermark)) {
       Instant watermark = declaredWatermark.orElseThrow();
-      startRequest(declaredWatermark, () -> client.sendHeartbeat(job, producerId, watermark));
+      startRequest(
+          declaredWatermark, () -> getJobClient().sendHeartbeat(job, producerId, watermark));
     }
   }
 
@@ -196,9 +228,10 @@ public final class Producer implements AutoCloseable {
   }
 
   private void deliverBatch(EncodedBatch batch) {
+    RidethroughClient sender = getJobClient();
     long startNanos = System.nanoTime();
     BatchReply reply =
-        client.sendBatch(job, batch, () -> findWatermark(batch.sequence()).orElse(null));
+        sender.sendBatch(job, batch, () -> findWatermark(batch.sequence()).orElse(null));
     updateInFlightLimit(batch, System.nanoTime() - startNanos);
     if (!reply.rejections().isEmpty()) {
       String[] records = new String(batch.body(), UTF_8).split("\n");

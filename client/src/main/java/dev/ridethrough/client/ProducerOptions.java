@@ -1,8 +1,8 @@
 package dev.ridethrough.client;
 
 import java.time.Duration;
-import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The settings of a {@link Producer}. The setters return this object. */
 public final class ProducerOptions {
@@ -10,7 +10,7 @@ public final class ProducerOptions {
 
   final String job;
   final Consumer<RejectedRecord> rejectionListener;
-  String producerId = "java-" + UUID.randomUUID();
+  @Nullable String producerId;
   Duration linger = Duration.ofMillis(50);
   int batchBytes = 1 << 20;
   int maxInFlightBatches = 32;

@@ -5,9 +5,12 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,17 +22,33 @@ import tools.jackson.databind.JsonNode;
  */
 public final class RidethroughClient {
   private static final int PAGE_SIZE = 50;
+  private static final int MAX_CACHED_JOB_IDS = 10_000;
 
   private final GatewayPool gateways;
   private final int preferredIndex;
 
+  /** The last known ID of each job name, so that a batch needs no request for it. */
+  private final Map<String, UUID> cachedJobIds;
+
+  private final @Nullable UUID fixedJobId;
+
   public RidethroughClient(ClientOptions options) {
-    this(new GatewayPool(options), ThreadLocalRandom.current().nextInt());
+    this(
+        new GatewayPool(options),
+        ThreadLocalRandom.current().nextInt(),
+        new ConcurrentHashMap<>(),
+        null);
   }
 
-  private RidethroughClient(GatewayPool gateways, int preferredIndex) {
+  private RidethroughClient(
+      GatewayPool gateways,
+      int preferredIndex,
+      Map<String, UUID> cachedJobIds,
+      @Nullable UUID fixedJobId) {
     this.gateways = gateways;
     this.preferredIndex = preferredIndex;
+    this.cachedJobIds = cachedJobIds;
+    this.fixedJobId = fixedJobId;
   }
 
   /**
@@ -37,7 +56,15 @@ public final class RidethroughClient {
    * count, instead of a random one. Consecutive indexes spread load evenly, also after a failover.
    */
   public RidethroughClient withPreferredGateway(int index) {
-    return new RidethroughClient(gateways, index);
+    return new RidethroughClient(gateways, index, cachedJobIds, fixedJobId);
+  }
+
+  /**
+   * Returns a client on the same connections that changes only the job with this ID. Once that job
+   * is deleted, its writes fail with 404, also if another job has taken the name.
+   */
+  public RidethroughClient withJobId(UUID jobId) {
+    return new RidethroughClient(gateways, preferredIndex, cachedJobIds, jobId);
   }
 
   public Producer createProducer(ProducerOptions options) {
@@ -70,15 +97,17 @@ public final class RidethroughClient {
    */
   public JsonNode updateJob(String job, String jobFileText, List<String> discardedQueries) {
     StringBuilder path = new StringBuilder(ApiRequest.formatJobPath(job));
-    path.append("?expected_version=").append(getJobFile(job).version());
+    JobFile current = getJobFile(job);
+    path.append("?expected_version=").append(current.version());
     discardedQueries.forEach(
         name -> path.append("&discard=").append(ApiRequest.encodeComponent(name)));
     ApiRequest request =
         new ApiRequest(
-            "PUT",
-            path.toString(),
-            Map.of("Content-Type", "application/yaml"),
-            jobFileText.getBytes(StandardCharsets.UTF_8));
+                "PUT",
+                path.toString(),
+                Map.of("Content-Type", "application/yaml"),
+                jobFileText.getBytes(StandardCharsets.UTF_8))
+            .withJobId(Objects.requireNonNullElse(fixedJobId, current.id()));
     return Json.parseResponse(sendRequest(request).requireSuccess().body());
   }
 
@@ -94,7 +123,7 @@ public final class RidethroughClient {
   public JobFile getJobFile(String job) {
     JsonNode json = getJson(ApiRequest.formatJobPath(job) + "/definition");
     return new JobFile(
-        UUID.fromString(json.path("id").asString()),
+        parseJobId(json),
         json.path("definition").asString(),
         json.path("version").asInt(),
         json.path("submitted_definition").asString());
@@ -102,11 +131,14 @@ public final class RidethroughClient {
 
   /** Deletes a job with its input and results. */
   public void deleteJob(String job) {
-    deleteResource(ApiRequest.formatJobPath(job));
+    deleteResource(
+        ApiRequest.withoutBody("DELETE", ApiRequest.formatJobPath(job))
+            .withJobId(resolveJobId(job)));
+    cachedJobIds.remove(job);
   }
 
-  private void deleteResource(String path) {
-    Response response = sendRequest(ApiRequest.withoutBody("DELETE", path));
+  private void deleteResource(ApiRequest request) {
+    Response response = sendRequest(request);
     if (response.statusCode() != 404 || !response.followsUnknownAttempt()) {
       response.requireSuccess();
     }
@@ -127,7 +159,7 @@ public final class RidethroughClient {
 
   /** Removes a drained broker for good. */
   public void removeBroker(String brokerId) {
-    deleteResource(formatBrokerPath(brokerId));
+    deleteResource(ApiRequest.withoutBody("DELETE", formatBrokerPath(brokerId)));
   }
 
   private static String formatBrokerPath(String brokerId) {
@@ -162,9 +194,7 @@ public final class RidethroughClient {
   public Optional<BatchReply> sendAnonymousBatch(String job, String contentType, byte[] body) {
     ApiRequest request =
         new ApiRequest("POST", formatRecordsPath(job), Map.of("Content-Type", contentType), body);
-    return new GatewayCall(gateways, preferredIndex, request)
-        .sendAtMostOnce()
-        .map(BatchReply::fromResponse);
+    return sendToJob(job, request, GatewayCall::sendAtMostOnce).map(BatchReply::fromResponse);
   }
 
   /** Registers a producer that calls {@link #sendBatch}, or advances its watermark. */
@@ -177,7 +207,8 @@ public final class RidethroughClient {
   public void closeWindows(String job, Instant time) {
     String body = Json.MAPPER.writeValueAsString(Map.of("timestamp", time.toString()));
     String path = ApiRequest.formatJobPath(job) + "/watermark";
-    sendRequest(ApiRequest.createPost(path, "application/json", body)).requireSuccess();
+    sendRequest(ApiRequest.createPost(path, "application/json", body).withJobId(resolveJobId(job)))
+        .requireSuccess();
   }
 
   /** Stops a producer from holding windows open. An unknown producer is not an error. */
@@ -186,9 +217,13 @@ public final class RidethroughClient {
     RetrySchedule.sleepMillis(gateways.getHedgePolicy().getAbandonedAttemptMillis());
     String path =
         ApiRequest.formatJobPath(job) + "/producers/" + ApiRequest.encodeComponent(producerId);
-    Response response = sendRequest(ApiRequest.withoutBody("DELETE", path));
-    if (response.statusCode() != 404) {
-      response.requireSuccess();
+    try {
+      sendRequest(ApiRequest.withoutBody("DELETE", path).withJobId(resolveJobId(job)))
+          .requireSuccess();
+    } catch (ClientException cause) {
+      if (cause.getStatusCode().orElse(0) != 404) {
+        throw cause;
+      }
     }
   }
 
@@ -237,7 +272,56 @@ public final class RidethroughClient {
 
   private Response sendProducerRequest(
       String job, Supplier<Map<String, String>> headers, byte[] body) {
-    return sendRequest(new ApiRequest("POST", formatRecordsPath(job), headers, body, true));
+    ApiRequest request = new ApiRequest("POST", formatRecordsPath(job), headers, body, true);
+    return sendToJob(job, request, call -> Optional.of(call.sendUntilAnswered())).orElseThrow();
+  }
+
+  /**
+   * Sends a request with the cached job ID. If that is out of date, the request goes to the current
+   * job, unless an attempt at it may have reached the earlier one.
+   */
+  private Optional<Response> sendToJob(
+      String job, ApiRequest request, Function<GatewayCall, Optional<Response>> sender) {
+    UUID cachedId = fixedJobId == null ? cachedJobIds.get(job) : null;
+    if (cachedId != null) {
+      GatewayCall call = new GatewayCall(gateways, preferredIndex, request.withJobId(cachedId));
+      Optional<Response> response = sender.apply(call);
+      if (response.isEmpty() || response.get().statusCode() != 404) {
+        return response;
+      }
+      cachedJobIds.remove(job, cachedId);
+      if (response.get().followsUnknownAttempt()) {
+        return response;
+      }
+    }
+    return sender.apply(
+        new GatewayCall(gateways, preferredIndex, request.withJobId(resolveJobId(job))));
+  }
+
+  /**
+   * Returns the fixed ID, or that of the current job. It is hedged, because a batch waits for it.
+   */
+  UUID resolveJobId(String job) {
+    if (fixedJobId != null) {
+      return fixedJobId;
+    }
+    String path = ApiRequest.formatJobPath(job) + "/definition";
+    Response response = sendRequest(new ApiRequest("GET", path, Map::of, new byte[0], true));
+    UUID jobId = parseJobId(Json.parseResponse(response.requireSuccess().body()));
+    if (cachedJobIds.size() >= MAX_CACHED_JOB_IDS) {
+      cachedJobIds.clear();
+    }
+    cachedJobIds.put(job, jobId);
+    return jobId;
+  }
+
+  private static UUID parseJobId(JsonNode definition) {
+    try {
+      return UUID.fromString(definition.path("id").asString(""));
+    } catch (IllegalArgumentException cause) {
+      throw new ClientException(
+          "the response has no job ID; check that the URL names a gateway", null, cause);
+    }
   }
 
   private static String formatRecordsPath(String job) {

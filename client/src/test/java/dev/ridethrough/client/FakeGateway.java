@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -27,6 +28,10 @@ final class FakeGateway implements AutoCloseable {
   }
 
   final List<Request> requests = new CopyOnWriteArrayList<>();
+
+  /** The ID in the job's definition, whose requests reach neither the handler nor the list. */
+  volatile UUID jobId = new UUID(1, 2);
+
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final HttpServer server;
 
@@ -44,6 +49,13 @@ final class FakeGateway implements AutoCloseable {
                     exchange.getRequestURI(),
                     exchange.getRequestHeaders(),
                     body);
+            if (request.uri().getPath().endsWith("/definition")) {
+              sendText(
+                  exchange,
+                  200,
+                  "{\"id\":\"" + jobId + "\",\"definition\":\"text\",\"version\":0}");
+              return;
+            }
             requests.add(request);
             handler.handleRequest(request, exchange);
           } catch (Exception cause) {
@@ -60,7 +72,7 @@ final class FakeGateway implements AutoCloseable {
   }
 
   static void acceptRecords(Request request, HttpExchange exchange) throws IOException {
-    sendText(exchange, 200, "{\"accepted\":" + request.body().lines().count() + "}");
+    sendText(exchange, 200, "{\"accepted\":" + request.body().strip().lines().count() + "}");
   }
 
   static void freezeThread() throws InterruptedException {

@@ -185,6 +185,6 @@ class GatewayCallTest {
         new ClientOptions(List.of(preferred.getUrl(), other.getUrl()))
             .setRequestTimeout(Duration.ofHours(2))
             .setHedgeDelay(hedgeDelay);
-    return new RidethroughClient(options).withPreferredGateway(0);
+    return new RidethroughClient(options).withPreferredGateway(0).withJobId(preferred.jobId);
   }
 }

@@ -64,7 +64,8 @@ class ProducerTest {
       for (Request request : List.of(first.requests.get(0), second.requests.get(0))) {
         assertThat(request.getHeader("Producer-Id")).isEqualTo("p");
         assertThat(request.getHeader("Producer-Sequence")).isEqualTo("0");
-        assertThat(request.body()).isEqualTo("{\"ts\":\"1970-01-01T00:01:00Z\"}\n");
+        assertThat(request.body().stripTrailing()).isEqualTo("{\"ts\":\"1970-01-01T00:01:00Z\"}");
+        assertThat(request.body()).isEqualTo(first.requests.get(0).body());
       }
     }
   }

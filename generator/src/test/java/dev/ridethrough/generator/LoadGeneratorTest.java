@@ -10,12 +10,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,7 @@ class LoadGeneratorTest {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     HttpServer server =
         HttpServer.create(new InetSocketAddress(loopback, 0), 0, "/", this::handleRequest);
+    server.createContext("/v1/jobs/job/definition", LoadGeneratorTest::sendDefinition);
     server.start();
     Queue<BatchOutcome> outcomes = new ConcurrentLinkedQueue<>();
     try (ServerSocket frozen = new ServerSocket(0, 50, loopback)) {
@@ -64,6 +67,15 @@ class LoadGeneratorTest {
     assertThat(watermarkMillis).isEqualTo(4_000);
     assertThat(outcomes.stream().filter(outcome -> !outcome.repeated())).hasSize(40);
     assertThat(outcomes).anyMatch(BatchOutcome::repeated).anyMatch(BatchOutcome::hadUnknownAttempt);
+  }
+
+  private static void sendDefinition(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(200, 0);
+      exchange
+          .getResponseBody()
+          .write(("{\"id\":\"" + new UUID(1, 2) + "\"}").getBytes(StandardCharsets.UTF_8));
+    }
   }
 
   private synchronized void handleRequest(HttpExchange exchange) throws IOException {

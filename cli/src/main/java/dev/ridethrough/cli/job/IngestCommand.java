@@ -118,7 +118,7 @@ public final class IngestCommand implements Callable<Integer> {
         output.printf(Locale.ROOT, "%,d records are valid.%n", input.getEventTimes().getCount());
         return printRejections(input.getInvalidSummary(), files);
       }
-      RidethroughClient client = gateways.createClient(_ -> {});
+      RidethroughClient client = gateways.createClient(_ -> {}).withJobId(jobFile.id());
       FileLoader loader =
           new FileLoader(
               client, job, input, files, stateDirectory.resolve(jobFile.id().toString()));

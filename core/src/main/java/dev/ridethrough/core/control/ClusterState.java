@@ -44,6 +44,10 @@ public final class ClusterState {
 
   private final Map<UUID, JobState> jobs = new LinkedHashMap<>();
   private final SequencedSet<UUID> retiredJobIds = new LinkedHashSet<>();
+
+  /** The names of the latest jobs that this node has seen deleted. No snapshot has them. */
+  private final SequencedSet<String> deletedJobNames = new LinkedHashSet<>();
+
   private final RebalanceSchedule schedule = new RebalanceSchedule();
   private Membership membership = new Membership(List.of());
   private List<JobState> jobList = List.of();
@@ -229,6 +233,11 @@ public final class ClusterState {
         schedule.createSnapshot());
   }
 
+  /** Returns whether this node has seen a job named {@code name} deleted. Nodes may differ. */
+  public boolean hasDeletedJob(String name) {
+    return deletedJobNames.contains(name);
+  }
+
   /** Replaces the state. The {@link JobState} of a job that still exists keeps its identity. */
   void restoreSnapshot(ClusterSnapshot snapshot) {
     version = snapshot.version();
@@ -237,6 +246,12 @@ public final class ClusterState {
     falseSuspicionCount = snapshot.falseSuspicionCount();
     membership = new Membership(snapshot.nodes());
     schedule.restoreSnapshot(snapshot.schedule());
+    for (JobState job : jobList) {
+      if (snapshot.jobs().stream()
+          .noneMatch(each -> each.submission().jobId().equals(job.getId()))) {
+        retireJob(job.getId());
+      }
+    }
     retiredJobIds.clear();
     retiredJobIds.addAll(snapshot.retiredJobIds());
     jobList = snapshot.jobs().stream().map(this::restoreJob).toList();
@@ -248,8 +263,14 @@ public final class ClusterState {
     JobState job =
         jobs.computeIfAbsent(
             snapshot.submission().jobId(),
-            _ -> new JobState(snapshot.submission(), snapshot.submittedOffset()));
+            _ -> createJob(snapshot.submission(), snapshot.submittedOffset()));
     job.restoreSnapshot(snapshot, membership);
+    return job;
+  }
+
+  private JobState createJob(JobSubmitted submission, long offset) {
+    JobState job = new JobState(submission, offset);
+    job.setNameReused(hasDeletedJob(submission.plan().name()));
     return job;
   }
 
@@ -262,7 +283,7 @@ public final class ClusterState {
       retireJob(jobId);
       return;
     }
-    JobState job = new JobState(submission, offset);
+    JobState job = createJob(submission, offset);
     placement.rebalanceJob(job);
     jobs.put(jobId, job);
     jobList = List.copyOf(jobs.values());
@@ -280,7 +301,13 @@ public final class ClusterState {
   }
 
   private void retireJob(UUID jobId) {
-    jobs.remove(jobId);
+    JobState job = jobs.remove(jobId);
+    if (job != null) {
+      deletedJobNames.addLast(job.getPlan().name());
+      if (deletedJobNames.size() > MAX_RETIRED_JOB_COUNT) {
+        deletedJobNames.removeFirst();
+      }
+    }
     jobList = List.copyOf(jobs.values());
     retiredJobIds.add(jobId);
     if (retiredJobIds.size() > MAX_RETIRED_JOB_COUNT) {

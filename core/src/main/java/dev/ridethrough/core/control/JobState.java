@@ -54,6 +54,7 @@ public final class JobState {
   private long placementVersion = 1;
   private long closedTimeMillis;
   private boolean live;
+  private volatile boolean isNameReused;
   private @Nullable Long timeToLiveMillis;
 
   JobState(JobSubmitted submission, long submittedOffset) {
@@ -69,6 +70,15 @@ public final class JobState {
     Arrays.fill(mergerAssignments, Assignment.NONE);
     Arrays.fill(phases, Phase.COLD);
     finishedEnds = Collections.nCopies(getPlan().queries().size(), TimeRanges.EMPTY);
+  }
+
+  /** Returns whether this node has seen an earlier job of this name deleted. Thread-safe. */
+  public boolean isNameReused() {
+    return isNameReused;
+  }
+
+  void setNameReused(boolean isReused) {
+    isNameReused = isReused;
   }
 
   public UUID getId() {

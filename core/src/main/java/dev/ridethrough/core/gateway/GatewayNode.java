@@ -172,6 +172,14 @@ public final class GatewayNode implements Agent {
     findJob(jobName, continueWith(callback, job -> deleteJob(job.getId(), callback)));
   }
 
+  /** Like the deletion by name, but it cannot reach a later job of that name. */
+  public void deleteJob(UUID jobId, Callback<UUID> callback) {
+    Callback<Integer> topicsCallback = continueWith(callback, _ -> callback.handleSuccess(jobId));
+    controlClient.appendRecord(
+        new ControlRecord.JobDeleted(jobId),
+        continueWith(callback, _ -> topicCleaner.deleteTopics(jobId, topicsCallback)));
+  }
+
   @Override
   public int doWork() {
     int workCount = member.doWork();
@@ -198,13 +206,6 @@ public final class GatewayNode implements Agent {
       callback.handleFailure(
           ServingException.ofUpdateConflict(job.getPlan(), update.plan().getVersion()));
     }
-  }
-
-  private void deleteJob(UUID jobId, Callback<UUID> callback) {
-    Callback<Integer> topicsCallback = continueWith(callback, _ -> callback.handleSuccess(jobId));
-    controlClient.appendRecord(
-        new ControlRecord.JobDeleted(jobId),
-        continueWith(callback, _ -> topicCleaner.deleteTopics(jobId, topicsCallback)));
   }
 
   /** Requires a passed barrier, which a request's may be before the control client's own. */

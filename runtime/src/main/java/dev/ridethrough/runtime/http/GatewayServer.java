@@ -76,7 +76,11 @@ public final class GatewayServer {
 
   private void addRoutes(HttpRouting.Builder routing) {
     IngestRoutes ingestRoutes =
-        new IngestRoutes(runtime, endpointSettings, gateway.getIngestService());
+        new IngestRoutes(
+            runtime,
+            endpointSettings,
+            gateway.getIngestService(),
+            name -> caller.callAgent(callback -> gateway.findJob(name, callback)));
     ResultRoutes resultRoutes =
         new ResultRoutes(
             caller,

@@ -94,6 +94,11 @@ final class JobRoutes implements HttpService {
   private void submitJob(ServerRequest request, ServerResponse response) throws IOException {
     String sourceText = readJobFile(request, response);
     JobPlan plan = planJob(sourceText);
+    new JobPrecondition(request, null)
+        .checkConnection(
+            caller.callAndRead(
+                gateway::readClusterState,
+                (ClusterState state) -> state.hasDeletedJob(plan.name())));
     UUID jobId =
         caller.callAgent(
             TOPIC_CHANGE_TIMEOUT, callback -> gateway.submitJob(sourceText, plan, callback));
@@ -183,8 +188,10 @@ final class JobRoutes implements HttpService {
   }
 
   private void deleteJob(ServerRequest request, ServerResponse response) {
-    String jobName = request.path().pathParameters().get("job");
-    caller.<UUID>callAgent(TOPIC_CHANGE_TIMEOUT, callback -> gateway.deleteJob(jobName, callback));
+    JobState job = findJob(request);
+    JobPrecondition.fromRequest(request).checkJob(job);
+    caller.<UUID>callAgent(
+        TOPIC_CHANGE_TIMEOUT, callback -> gateway.deleteJob(job.getId(), callback));
     response.status(Status.NO_CONTENT_204).send();
   }
 

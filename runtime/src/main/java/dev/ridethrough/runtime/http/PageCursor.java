@@ -24,7 +24,7 @@ final class PageCursor {
     Map<String, List<String>> values = new TreeMap<>(parameters.values());
     values.remove(PARAMETER_NAME);
     values.put("from", List.of(Long.toString(nextFromMillis)));
-    ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION).writeString(formatScope(query));
+    ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION).writeString(query.formatId());
     writer.writeList(
         values.entrySet(),
         entry ->
@@ -42,7 +42,7 @@ final class PageCursor {
     try {
       ByteReader reader = new ByteReader(Base64.getUrlDecoder().decode(cursor));
       reader.checkVersion(PARAMETER_NAME, FORMAT_VERSION);
-      if (!reader.readString().equals(formatScope(query))) {
+      if (!reader.readString().equals(query.formatId())) {
         throw new ProblemException(
             Status.BAD_REQUEST_400,
             "cursor belongs to another query, or to a deleted job of the same name");
@@ -56,9 +56,5 @@ final class PageCursor {
     }
     values.values().removeIf(List::isEmpty);
     return new QueryParameters(values);
-  }
-
-  private static String formatScope(QueryHandle query) {
-    return query.jobId() + "/" + query.queryIndex();
   }
 }

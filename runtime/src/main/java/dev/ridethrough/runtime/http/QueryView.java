@@ -2,6 +2,7 @@ package dev.ridethrough.runtime.http;
 
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.ingest.LatePanes;
+import dev.ridethrough.core.gateway.serving.QueryHandle;
 import dev.ridethrough.core.gateway.serving.ResultService.QuerySummary;
 import dev.ridethrough.core.gateway.serving.ResultVersion;
 import dev.ridethrough.core.plan.Column;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 record QueryView(
     String name,
+    String id,
     long windowSizeMillis,
     long windowSlideMillis,
     long windowOffsetMillis,
@@ -65,7 +67,7 @@ record QueryView(
         .map(
             index ->
                 describeQuery(
-                    job.getPlan().queries().get(index),
+                    new QueryHandle(job.getId(), job.getPlan(), index),
                     summaries.get(index),
                     job.getRevisions().findUnrevisedEnds(index),
                     latePanes))
@@ -79,10 +81,11 @@ record QueryView(
   }
 
   private static QueryView describeQuery(
-      QueryPlan query,
+      QueryHandle handle,
       QuerySummary summary,
       TimeRanges outdatedEnds,
       @Nullable LatePanes latePanes) {
+    QueryPlan query = handle.getQuery();
     OutputPlan output = query.output();
     OutputPlan.Ranking ranking = output.ranking();
     ResultVersion latest = summary.latest();
@@ -90,6 +93,7 @@ record QueryView(
     ZoneSnapshot timeZone = window.getTimeZone();
     return new QueryView(
         query.name(),
+        handle.formatId(),
         window.sizeMillis(),
         window.slideMillis(),
         window.getOffsetMillis(),

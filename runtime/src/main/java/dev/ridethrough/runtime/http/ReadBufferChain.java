@@ -52,7 +52,7 @@ public final class ReadBufferChain {
     return getConnection(request).dataReader();
   }
 
-  private static ConnectionContext getConnection(ServerRequest request) {
+  static ConnectionContext getConnection(ServerRequest request) {
     return (ConnectionContext) readField(CONNECTION_FIELD, request);
   }
 

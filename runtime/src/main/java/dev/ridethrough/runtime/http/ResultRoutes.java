@@ -175,6 +175,7 @@ final class ResultRoutes implements HttpService {
         interval -> response.header(KEEP_ALIVE_MILLIS, Long.toString(interval.toMillis())));
     // Lets a client resume without a gap when it is disconnected before the first event.
     response.header("Start-Event-ID", subscription.position().formatEventId());
+    response.header("Query-Id", query.formatId());
     response.header("X-Accel-Buffering", "no");
     boolean isHead = HeadFilter.isHeadRequest(request);
     sendBody(

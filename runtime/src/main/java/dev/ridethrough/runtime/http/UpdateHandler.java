@@ -23,9 +23,9 @@ record UpdateHandler(AgentCaller caller, GatewayNode gateway) implements Handler
   private static final Duration UPDATE_TIMEOUT = Duration.ofSeconds(30);
 
   /** A version of a job, read on the event loop. */
-  private record Definition(UUID jobId, String sourceText, JobPlan plan) {
+  private record Definition(JobState job, String sourceText, JobPlan plan) {
     static Definition fromJob(JobState job) {
-      return new Definition(job.getId(), job.getSourceText(), job.getPlan());
+      return new Definition(job, job.getSourceText(), job.getPlan());
     }
   }
 
@@ -40,6 +40,7 @@ record UpdateHandler(AgentCaller caller, GatewayNode gateway) implements Handler
     Definition current =
         caller.<JobState, Definition>callAndRead(
             callback -> gateway.findJob(jobName, callback), Definition::fromJob);
+    JobPrecondition.fromRequest(request).checkJob(current.job);
     int expectedVersion = readExpectedVersion(parameters, current.plan);
     Set<String> discardedNames = Set.copyOf(parameters.values().getOrDefault("discard", List.of()));
     JobUpdate update = planUpdate(current, sourceText, discardedNames);
@@ -53,7 +54,7 @@ record UpdateHandler(AgentCaller caller, GatewayNode gateway) implements Handler
               UPDATE_TIMEOUT,
               callback ->
                   gateway.updateJob(
-                      current.jobId,
+                      current.job.getId(),
                       update,
                       Callback.of(
                           job -> callback.handleSuccess(Definition.fromJob(job)),
@@ -66,7 +67,7 @@ record UpdateHandler(AgentCaller caller, GatewayNode gateway) implements Handler
     JsonResponses.sendJson(
         response,
         Status.OK_200,
-        new Reply(jobName, updated.jobId, updated.plan.getVersion(), updates));
+        new Reply(jobName, updated.job.getId(), updated.plan.getVersion(), updates));
   }
 
   private static int readExpectedVersion(QueryParameters parameters, JobPlan plan) {

@@ -1,10 +1,12 @@
 package dev.ridethrough.runtime.ingest;
 
+import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.ingest.IngestService;
 import dev.ridethrough.core.gateway.ingest.IngestStatus;
 import dev.ridethrough.core.gateway.ingest.RejectedPage;
 import dev.ridethrough.core.gateway.ingest.RejectedRecord;
 import dev.ridethrough.core.node.MemoryPool;
+import dev.ridethrough.runtime.http.JobPrecondition;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.http.RequestMemory;
@@ -19,6 +21,7 @@ import io.helidon.webserver.http.ServerResponse;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +38,18 @@ public final class IngestRoutes implements HttpService {
   private record RejectedListBody(List<RejectedRecord> rejected, @Nullable String next) {}
 
   private final IngestClient client;
+  private final Function<String, JobState> jobFinder;
   private final MemoryPool pool;
   private final IngestCounters counters = new IngestCounters();
   private final SourceSupervisor sources;
 
-  public IngestRoutes(NodeRuntime runtime, EndpointSettings settings, IngestService service) {
+  /** {@code jobFinder} finds a job by name after a control barrier. */
+  public IngestRoutes(
+      NodeRuntime runtime,
+      EndpointSettings settings,
+      IngestService service,
+      Function<String, JobState> jobFinder) {
+    this.jobFinder = jobFinder;
     client = new IngestClient(runtime, service);
     pool = runtime.getEnvironment().memory();
     sources = new SourceSupervisor(client, counters, settings, pool);
@@ -52,7 +62,7 @@ public final class IngestRoutes implements HttpService {
   @Override
   public void routing(HttpRules rules) {
     rules
-        .post("/{job}/records", new RecordsHandler(client, counters, pool))
+        .post("/{job}/records", new RecordsHandler(client, jobFinder, counters, pool))
         .post("/{job}/watermark", this::closeWindows)
         .delete("/{job}/producers/{+id}", this::deleteProducer)
         .get("/{job}/rejected", REJECTED_READS.wrapHandler(pool, this::sendRejectedPage));
@@ -69,9 +79,9 @@ public final class IngestRoutes implements HttpService {
   }
 
   private void closeWindows(ServerRequest request, ServerResponse response) throws IOException {
-    UUID jobId = resolveJobId(request);
     long timeMillis =
         parseWatermark(request.content().inputStream().readNBytes(MAX_WATERMARK_BODY_BYTES));
+    UUID jobId = resolveJobId(request);
     IngestStatus status =
         client.callService(
             (service, callback) -> service.closeWindows(jobId, timeMillis, callback));
@@ -97,7 +107,9 @@ public final class IngestRoutes implements HttpService {
   }
 
   private UUID resolveJobId(ServerRequest request) {
-    return client.resolveJob(request.path().pathParameters().get("job")).getId();
+    JobState job = jobFinder.apply(request.path().pathParameters().get("job"));
+    JobPrecondition.fromRequest(request).checkJob(job);
+    return job.getId();
   }
 
   private static long parseWatermark(byte[] body) {

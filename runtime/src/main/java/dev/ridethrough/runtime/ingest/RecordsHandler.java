@@ -19,6 +19,7 @@ import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.formats.BatchParser;
 import dev.ridethrough.formats.MalformedBatchException;
+import dev.ridethrough.runtime.http.JobPrecondition;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.http.ReadBufferChain;
@@ -34,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.annotation.JsonSerialize;
 
@@ -58,7 +60,8 @@ final class RecordsHandler implements Handler {
           Status.REQUEST_ENTITY_TOO_LARGE_413,
           Status.UNSUPPORTED_MEDIA_TYPE_415);
 
-  private record Target(UUID jobId, JobPlan plan, boolean isLive, Optional<String> refusal) {}
+  private record Target(
+      UUID jobId, JobPlan plan, boolean isLive, boolean isNameReused, Optional<String> refusal) {}
 
   private record PreparedRequest(PreparedBatch batch, List<String> warnings) {}
 
@@ -71,6 +74,7 @@ final class RecordsHandler implements Handler {
       @JsonInclude(Include.NON_EMPTY) List<String> warnings) {}
 
   private final IngestClient client;
+  private final Function<String, JobState> jobFinder;
   private final IngestCounters counters;
   private final ArrivalOrder arrivalOrder = new ArrivalOrder();
 
@@ -78,7 +82,12 @@ final class RecordsHandler implements Handler {
   private final MemoryBudget bodyBudget;
   private final MemoryBudget rowBudget;
 
-  RecordsHandler(IngestClient client, IngestCounters counters, MemoryPool pool) {
+  RecordsHandler(
+      IngestClient client,
+      Function<String, JobState> jobFinder,
+      IngestCounters counters,
+      MemoryPool pool) {
+    this.jobFinder = jobFinder;
     this.client = client;
     this.counters = counters;
     bodyBudget = new MemoryBudget(pool, "request bodies", BODY_POOL_SHARE);
@@ -134,6 +143,7 @@ final class RecordsHandler implements Handler {
     BatchRequest batch = new BatchRequest(producer, Hashing.xxh3_64().hashBytesToLong(body));
     RowBatch rows = parseBody(getContentType(request), body, target, rowMemory);
     BatchExtent extent = BatchExtent.fromRows(rows);
+    JobPrecondition.fromRequest(request).checkConnection(target.isNameReused);
     turn.awaitStart();
     Admission admission = client.admitBatch(target.jobId, target.plan, batch, extent);
     turn.endTurn();
@@ -144,17 +154,35 @@ final class RecordsHandler implements Handler {
   private Target resolveTarget(ServerRequest request, @Nullable ProducerHeaders producer) {
     String jobName = request.path().pathParameters().get("job");
 
-    boolean hasBody = request.content().hasEntity();
+    JobPrecondition precondition = JobPrecondition.fromRequest(request);
+    while (true) {
+      Optional<Target> target = findTarget(jobName, precondition, producer);
+      if (target.isPresent()) {
+        return target.get();
+      }
+      // This gateway may not have applied the submission of the expected job yet.
+      precondition.checkJobId(jobFinder.apply(jobName));
+    }
+  }
+
+  /** Returns nothing, and registers nothing, if the known job of that name has another ID. */
+  private Optional<Target> findTarget(
+      String jobName, JobPrecondition precondition, @Nullable ProducerHeaders producer) {
+    boolean hasBody = precondition.request().content().hasEntity();
     return client.callService(
         (service, callback) -> {
+          Function<JobState, Target> registration =
+              job ->
+                  new Target(
+                      job.getId(),
+                      job.getPlan(),
+                      job.isLive(),
+                      job.isNameReused(),
+                      service.registerRequest(job.getId(), producer, hasBody));
           Consumer<JobState> jobHandler =
               job ->
                   callback.handleSuccess(
-                      new Target(
-                          job.getId(),
-                          job.getPlan(),
-                          job.isLive(),
-                          service.registerRequest(job.getId(), producer, hasBody)));
+                      Optional.of(job).filter(precondition::matchesJob).map(registration));
           service.resolveJob(jobName, Callback.of(jobHandler, callback::handleFailure));
         });
   }
@@ -208,7 +236,7 @@ final class RecordsHandler implements Handler {
   /** A refused producer keeps its hold. A malformed batch is answered, so it leaves no gap. */
   private void recordProblem(Target target, ProducerHeaders producer, Status status) {
     Long sequence = producer.sequence();
-    if (status.equals(Status.TOO_MANY_REQUESTS_429)) {
+    if (status.equals(Status.TOO_MANY_REQUESTS_429) || status.equals(Status.REQUEST_TIMEOUT_408)) {
       client.runService(service -> service.renewProducer(target.jobId, producer.id()));
     } else if (MALFORMED_STATUSES.contains(status) && sequence != null) {
       client.runService(service -> service.skipSequence(target.jobId, producer.id(), sequence));

@@ -22,6 +22,11 @@ public record QueryHandle(UUID jobId, JobPlan plan, int queryIndex) {
     return new QueryHandle(jobId, plan, queryIndex);
   }
 
+  /** Returns an ID that changes when the job is submitted again or the query is redefined. */
+  public String formatId() {
+    return jobId + "/" + queryIndex;
+  }
+
   public QueryPlan getQuery() {
     return plan.queries().get(queryIndex);
   }

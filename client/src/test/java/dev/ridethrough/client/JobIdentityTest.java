@@ -1,0 +1,94 @@
+package dev.ridethrough.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class JobIdentityTest {
+  private static final EncodedBatch BATCH =
+      new EncodedBatch("p", 0, null, "application/x-ndjson", "{}\n".getBytes(UTF_8));
+
+  @AutoClose private final FakeGateway gateway;
+  private final RidethroughClient client;
+  private final ProducerOptions options = new ProducerOptions("job", rejection -> {});
+
+  JobIdentityTest() throws IOException {
+    gateway = new FakeGateway(this::checkJobId);
+    client = gateway.createClient();
+  }
+
+  @Test
+  void sendsJobIdWithEveryWrite() {
+    client.sendBatch("job", BATCH);
+    client.sendAnonymousBatch("job", BATCH.contentType(), BATCH.body());
+    client.sendHeartbeat("job", "p", Instant.EPOCH);
+    client.closeWindows("job", Instant.EPOCH);
+    client.deleteProducer("job", "p");
+    client.updateJob("job", "text", List.of());
+    client.deleteJob("job");
+
+    assertThat(gateway.requests)
+        .hasSize(7)
+        .allMatch(request -> gateway.jobId.toString().equals(request.getHeader("Job-Id")));
+  }
+
+  @Test
+  void sendsNewBatchToResubmittedJob() {
+    client.sendBatch("job", BATCH);
+    gateway.jobId = new UUID(3, 4);
+
+    assertThat(client.sendBatch("job", BATCH).acceptedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void producerFailsInsteadOfContinuingIntoResubmittedJob() {
+    Producer producer = client.createProducer(options);
+    producer.sendRecord(Map.of("id", 1));
+    producer.flushRecords();
+    gateway.jobId = new UUID(3, 4);
+    producer.sendRecord(Map.of("id", 2));
+
+    assertThatThrownBy(producer::close).hasMessageContaining("HTTP 404");
+  }
+
+  @Test
+  void successiveProducersNeverShareBatchIdentity() {
+    for (int index = 0; index < 4; index++) {
+      try (Producer producer =
+          client.createProducer(index < 2 ? options : options.setProducerId("p"))) {
+        producer.sendRecord(Map.of("id", 1));
+      }
+    }
+
+    assertThat(gateway.requests)
+        .filteredOn(request -> request.method().equals("POST"))
+        .map(
+            request ->
+                List.of(
+                    request.getHeader("Producer-Id"),
+                    request.getHeader("Producer-Sequence"),
+                    request.body()))
+        .hasSize(4)
+        .doesNotHaveDuplicates();
+  }
+
+  private void checkJobId(FakeGateway.Request request, HttpExchange exchange) throws IOException {
+    String jobId = request.getHeader("Job-Id");
+    if (jobId == null || jobId.equals(gateway.jobId.toString())) {
+      FakeGateway.acceptRecords(request, exchange);
+    } else {
+      FakeGateway.sendText(exchange, 404, "{}");
+    }
+  }
+}
