@@ -29,10 +29,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps appends flowing past a Kafka broker that is slow but stays in sync, for which every append
- * would wait. It removes that broker's replicas of our topics, and adds third replicas again once a
- * broker has stayed healthy. A partition that stalls on healthy brokers gets another leader. Every
- * gateway runs one, and Kafka holds all the state. See {@code journal/slow-kafka-broker.md}.
+ * Restores the replica count of our topics that were created while brokers were missing. It also
+ * moves the replicas of a broker that is slow but stays in sync, for which every append would wait,
+ * to a healthy broker, and gives a partition that stalls on healthy brokers another leader. It
+ * never lowers a replica count. Every gateway runs one, and Kafka holds all the state.
  */
 final class ReplicaReassigner implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaReassigner.class);
@@ -45,29 +45,27 @@ final class ReplicaReassigner implements AutoCloseable {
   private static final long LEADER_CHANGE_INTERVAL_MILLIS = 30_000;
   private static final long UNAUTHORIZED_PAUSE_MILLIS = 600_000;
 
-  /** A broker gets replicas after this long in health. A link that only load slows doubles it. */
-  private static final long MIN_HOLD_MILLIS = 5_000;
-
-  private static final long MAX_HOLD_MILLIS = 160_000;
-
-  /** A removal this soon after the replicas were complete shows that the addition was premature. */
-  private static final long RELAPSE_MILLIS = 10_000;
+  /** A broker replaces a slow one after this long in health. */
+  private static final long MIN_HEALTHY_MILLIS = 10_000;
 
   private record SampledAppend(TopicPartition partition, long startMillis, Future<?> outcome) {}
 
-  private record Layout(List<Node> brokers, Map<TopicPartition, TopicPartitionInfo> partitions) {}
+  private record Layout(
+      List<Node> brokers,
+      Collection<TopicDescription> topics,
+      Map<TopicPartition, TopicPartitionInfo> partitions) {}
 
   private final Clock clock;
   private final RetryingAdmin admin;
   private final Thread thread;
   private final Map<Integer, Long> healthySinceMillis = new HashMap<>();
   private final Map<TopicPartition, Long> leaderChangeMillisByPartition = new HashMap<>();
+
+  /** The topics whose {@code min.insync.replicas} is known to exceed 1. */
+  private final Set<String> checkedTopicNames = new HashSet<>();
+
   private volatile @Nullable SampledAppend sample;
   private long slowAppendMillis = Long.MIN_VALUE;
-
-  private long incompleteMillis = Long.MIN_VALUE;
-  private long holdMillis = MIN_HOLD_MILLIS;
-  private boolean lacksReplicas;
 
   ReplicaReassigner(KafkaClientSettings settings, RetryingAdmin admin, Clock clock) {
     this.admin = admin;
@@ -115,7 +113,7 @@ final class ReplicaReassigner implements AutoCloseable {
       if (findAppendOlderThan(SLOW_APPEND_MILLIS) != null) {
         slowAppendMillis = nowMillis;
       }
-      boolean isUrgent = lacksReplicas || hasSlowAppends();
+      boolean isUrgent = hasSlowAppends();
       prober.setUrgent(isUrgent);
       if (nowMillis >= checkMillis + (isUrgent ? URGENT_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS)) {
         checkMillis = nowMillis;
@@ -151,28 +149,19 @@ final class ReplicaReassigner implements AutoCloseable {
       throws ExecutionException, InterruptedException {
     long nowMillis = clock.getMonotonicMillis();
     Predicate<Node> isHealthy = broker -> prober.getHistory(broker).isHealthy(nowMillis);
-    updateHold(layout, isHealthy, nowMillis);
+    List<Node> provenBrokers = updateProvenBrokers(layout, isHealthy, nowMillis);
+    raiseMinInSyncReplicas(layout);
+    reassignPartitions(
+        "they have fewer than %d replicas".formatted(ReplicaPlanner.REPLICA_COUNT),
+        layout.partitions(),
+        partition -> ReplicaPlanner.planAddition(partition, layout.brokers()));
     if (hasSlowAppends()) {
       Predicate<Node> isSlow = broker -> prober.getHistory(broker).isSlow(nowMillis);
       reassignPartitions(
           "a broker is slow",
           layout.partitions(),
-          partition -> ReplicaPlanner.planRemoval(partition, isSlow, isHealthy));
+          partition -> ReplicaPlanner.planReplacement(partition, isSlow, provenBrokers));
     }
-    List<Node> provenBrokers =
-        layout.brokers().stream()
-            .filter(
-                broker ->
-                    nowMillis - healthySinceMillis.getOrDefault(broker.id(), nowMillis)
-                        >= holdMillis)
-            .toList();
-    // With one replica in sync no append succeeds, so then even a slow broker helps.
-    reassignPartitions(
-        "a third replica is missing",
-        layout.partitions(),
-        partition ->
-            ReplicaPlanner.planAddition(
-                partition, ReplicaPlanner.isInSync(partition) ? provenBrokers : layout.brokers()));
     SampledAppend stalled = findAppendOlderThan(STALLED_APPEND_MILLIS);
     leaderChangeMillisByPartition
         .values()
@@ -182,26 +171,30 @@ final class ReplicaReassigner implements AutoCloseable {
     }
   }
 
-  /** Counts a broker's health only from the removal on, whichever gateway made it. */
-  private void updateHold(Layout layout, Predicate<Node> isHealthy, long nowMillis) {
-    boolean lackedReplicas = lacksReplicas;
-    lacksReplicas =
-        layout.brokers().size() > 2
-            && layout.partitions().values().stream().anyMatch(ReplicaPlanner::lacksReplica);
-    if (lacksReplicas && !lackedReplicas) {
-      holdMillis =
-          incompleteMillis >= nowMillis - RELAPSE_MILLIS
-              ? Math.min(2 * holdMillis, MAX_HOLD_MILLIS)
-              : MIN_HOLD_MILLIS;
-      healthySinceMillis.clear();
+  private void raiseMinInSyncReplicas(Layout layout)
+      throws ExecutionException, InterruptedException {
+    checkedTopicNames.retainAll(layout.topics().stream().map(TopicDescription::name).toList());
+    for (TopicDescription topic : layout.topics()) {
+      if (!checkedTopicNames.contains(topic.name())
+          && admin
+              .submitCall(client -> new TopicOperations(client).raiseMinInSyncReplicas(topic))
+              .get()) {
+        checkedTopicNames.add(topic.name());
+      }
     }
-    if (lacksReplicas
-        || !layout.partitions().values().stream().allMatch(ReplicaPlanner::isInSync)) {
-      incompleteMillis = nowMillis;
-    }
+  }
+
+  /** Returns the brokers that have been healthy for {@link #MIN_HEALTHY_MILLIS}. */
+  private List<Node> updateProvenBrokers(Layout layout, Predicate<Node> isHealthy, long nowMillis) {
     List<Integer> healthyIds = layout.brokers().stream().filter(isHealthy).map(Node::id).toList();
     healthySinceMillis.keySet().retainAll(healthyIds);
     healthyIds.forEach(id -> healthySinceMillis.putIfAbsent(id, nowMillis));
+    return layout.brokers().stream()
+        .filter(
+            broker ->
+                nowMillis - healthySinceMillis.getOrDefault(broker.id(), nowMillis)
+                    >= MIN_HEALTHY_MILLIS)
+        .toList();
   }
 
   /**
@@ -265,13 +258,17 @@ final class ReplicaReassigner implements AutoCloseable {
                 name -> name.equals(Topics.CONTROL.topic()) || Topics.findJobId(name).isPresent())
             .toList();
     Map<TopicPartition, TopicPartitionInfo> partitions = new HashMap<>();
-    for (TopicDescription topic : client.describeTopics(names).allTopicNames().get().values()) {
+    Collection<TopicDescription> topics =
+        client.describeTopics(names).allTopicNames().get().values();
+    for (TopicDescription topic : topics) {
       topic
           .partitions()
           .forEach(
               info -> partitions.put(new TopicPartition(topic.name(), info.partition()), info));
     }
     return new Layout(
-        brokers.get().stream().sorted(Comparator.comparingInt(Node::id)).toList(), partitions);
+        brokers.get().stream().sorted(Comparator.comparingInt(Node::id)).toList(),
+        topics,
+        partitions);
   }
 }

@@ -1,6 +1,7 @@
 package dev.ridethrough.runtime.kafka;
 
 import dev.ridethrough.core.log.TopicSpec;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.util.Collection;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.LogDirDescription;
@@ -30,7 +32,6 @@ import org.apache.kafka.common.errors.UnsupportedVersionException;
 
 /** Blocking, repeatable operations on whole topics. */
 final class TopicOperations {
-  private static final int TARGET_REPLICATION_FACTOR = 3;
 
   /** A name that is only ever validated, to learn the brokers' default replication factor. */
   private static final String PROBE_TOPIC = "ridethrough.probe";
@@ -61,7 +62,7 @@ final class TopicOperations {
         topics.stream().filter(topic -> !existingNames.contains(topic.name())).toList();
     int createdCount = 0;
     if (!missingTopics.isEmpty()) {
-      int replicationFactor = chooseReplicationFactor();
+      int replicationFactor = chooseReplicationFactor(existingNames);
       List<NewTopic> newTopics =
           missingTopics.stream()
               .map(topic -> TopicSettings.createNewTopic(topic, replicationFactor))
@@ -123,17 +124,42 @@ final class TopicOperations {
   }
 
   /**
-   * Our brokers' default is the final replication factor, so the probe fails until enough of them
-   * have registered. An external cluster's default may be 1, which its broker count then raises.
+   * Makes a topic that was created with one replica require two for an append, once all its
+   * partitions have two in sync. Returns whether they have.
    */
-  private int chooseReplicationFactor() throws ExecutionException, InterruptedException {
+  boolean raiseMinInSyncReplicas(TopicDescription topic)
+      throws ExecutionException, InterruptedException {
+    if (topic.partitions().stream()
+        .anyMatch(partition -> partition.isr().size() < TopicSettings.MIN_COPY_COUNT)) {
+      return false;
+    }
+    if (TopicSettings.acceptsSingleCopy(describeSettings(topic.name()))) {
+      ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic.name());
+      admin
+          .incrementalAlterConfigs(Map.of(resource, List.of(TopicSettings.createMinInSyncChange())))
+          .all()
+          .get();
+    }
+    return true;
+  }
+
+  /** The brokers' default may be 1, and before Kafka 4.0 their count omits the stopped ones. */
+  private int chooseReplicationFactor(Set<String> existingNames)
+      throws ExecutionException, InterruptedException {
+    int brokerCount = countBrokers();
+    if (existingNames.contains(Topics.CONTROL.topic())) {
+      brokerCount =
+          Math.max(
+              brokerCount,
+              describeTopic(Topics.CONTROL.topic()).partitions().getFirst().replicas().size());
+    }
     NewTopic probe = new NewTopic(PROBE_TOPIC, Optional.of(1), Optional.empty());
     int defaultFactor =
         admin
             .createTopics(List.of(probe), new CreateTopicsOptions().validateOnly(true))
             .replicationFactor(PROBE_TOPIC)
             .get();
-    return Math.max(defaultFactor, Math.min(TARGET_REPLICATION_FACTOR, countBrokers()));
+    return Math.max(defaultFactor, Math.min(ReplicaPlanner.REPLICA_COUNT, brokerCount));
   }
 
   private void checkTopic(TopicSpec topic) throws ExecutionException, InterruptedException {
@@ -143,10 +169,24 @@ final class TopicOperations {
           "topic %s has %d partitions, but requires %d"
               .formatted(topic.name(), partitions.size(), topic.partitionCount()));
     }
-    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic.name());
-    for (var config : admin.describeConfigs(List.of(resource)).all().get().values()) {
-      TopicSettings.checkSettings(topic, partitions.getFirst().replicas().size(), config);
+    Config settings = describeSettings(topic.name());
+    TopicSettings.checkSettings(topic, settings);
+    if (partitions.getFirst().replicas().size() > 1
+        && TopicSettings.acceptsSingleCopy(settings)
+        && !isAddingReplicas(topic.name())
+        && !raiseMinInSyncReplicas(describeTopic(topic.name()))) {
+      throw TopicSettings.createMinInSyncMismatch(topic, settings);
     }
+  }
+
+  private boolean isAddingReplicas(String name) throws ExecutionException, InterruptedException {
+    return admin.listPartitionReassignments().reassignments().get().keySet().stream()
+        .anyMatch(partition -> partition.topic().equals(name));
+  }
+
+  private Config describeSettings(String name) throws ExecutionException, InterruptedException {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, name);
+    return admin.describeConfigs(List.of(resource)).all().get().values().iterator().next();
   }
 
   private TopicDescription describeTopic(String name)

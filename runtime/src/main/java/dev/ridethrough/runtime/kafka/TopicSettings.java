@@ -5,12 +5,16 @@ import dev.ridethrough.core.node.Log;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 
 /** The configuration of our topics, and the check that an existing topic has it. */
 final class TopicSettings {
+  /** The copies of an acknowledged record that survive the loss of one disk. */
+  static final int MIN_COPY_COUNT = 2;
+
   private static final String UNLIMITED = Long.toString(Long.MAX_VALUE);
   private static final String MIN_IN_SYNC_REPLICAS = "min.insync.replicas";
 
@@ -32,7 +36,7 @@ final class TopicSettings {
   }
 
   /** Throws {@link ConfigurationException} if the topic could lose or refuse a record. */
-  static void checkSettings(TopicSpec topic, int replicationFactor, Config actual) {
+  static void checkSettings(TopicSpec topic, Config actual) {
     getRequiredSettings(topic)
         .forEach(
             (name, expectedValue) -> {
@@ -42,10 +46,21 @@ final class TopicSettings {
                 throw createMismatch(topic, entry, expectedValue);
               }
             });
-    ConfigEntry minInSync = actual.get(MIN_IN_SYNC_REPLICAS);
-    if (Integer.parseInt(minInSync.value()) < getMajority(replicationFactor)) {
-      throw createMismatch(topic, minInSync, Integer.toString(getMajority(replicationFactor)));
-    }
+  }
+
+  static boolean acceptsSingleCopy(Config actual) {
+    return Integer.parseInt(actual.get(MIN_IN_SYNC_REPLICAS).value()) < MIN_COPY_COUNT;
+  }
+
+  static AlterConfigOp createMinInSyncChange() {
+    return new AlterConfigOp(
+        new ConfigEntry(MIN_IN_SYNC_REPLICAS, Integer.toString(MIN_COPY_COUNT)),
+        AlterConfigOp.OpType.SET);
+  }
+
+  static ConfigurationException createMinInSyncMismatch(TopicSpec topic, Config actual) {
+    return createMismatch(
+        topic, actual.get(MIN_IN_SYNC_REPLICAS), Integer.toString(MIN_COPY_COUNT));
   }
 
   private static Map<String, String> getRequiredSettings(TopicSpec topic) {

@@ -10,11 +10,6 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log.AppendMode;
 import dev.ridethrough.core.node.Log.OffsetRange;
 import dev.ridethrough.core.node.Log.ReadClass;
-import java.io.OutputStream;
-import java.io.PrintStream;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -23,14 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import kafka.server.KafkaConfig;
-import kafka.server.KafkaRaftServer;
-import kafka.tools.StorageTool;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.utils.Time;
-import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -43,37 +32,14 @@ class KafkaLogTest {
   private static final Semaphore WAKE_UPS = new Semaphore(0);
 
   @TempDir private static Path dataDirectory;
-  private static KafkaRaftServer server;
+  private static EmbeddedKafka kafka;
   private static KafkaLog log;
   private static String bootstrapServers;
 
   @BeforeAll
   static void startBroker() throws Exception {
-    String controller;
-    try (ServerSocket first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        ServerSocket second = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      bootstrapServers = "127.0.0.1:" + first.getLocalPort();
-      controller = "127.0.0.1:" + second.getLocalPort();
-    }
-    Path configFile =
-        Files.writeString(
-            dataDirectory.resolve("server.properties"),
-            """
-            process.roles=broker,controller
-            node.id=0
-            listeners=PLAINTEXT://%1$s,CONTROLLER://%2$s
-            controller.listener.names=CONTROLLER
-            controller.quorum.voters=0@%2$s
-            auto.create.topics.enable=false
-            log.dirs=%3$s
-            """
-                .formatted(bootstrapServers, controller, dataDirectory.resolve("log")));
-    String[] format = {"format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + configFile};
-    StorageTool.execute(format, new PrintStream(OutputStream.nullOutputStream()));
-    server =
-        new KafkaRaftServer(
-            KafkaConfig.fromProps(Utils.loadProps(configFile.toString())), Time.SYSTEM);
-    server.startup();
+    kafka = new EmbeddedKafka(dataDirectory);
+    bootstrapServers = kafka.getBootstrapServers();
     log =
         new KafkaLog(
             KafkaClientSettings.fromConnection(bootstrapServers, null),
@@ -84,7 +50,7 @@ class KafkaLogTest {
   @AfterAll
   static void stopBroker() {
     log.close();
-    server.shutdown();
+    kafka.close();
   }
 
   @Test

@@ -2,7 +2,7 @@ package dev.ridethrough.runtime.kafka;
 
 import static dev.ridethrough.runtime.kafka.ReplicaPlanner.planAddition;
 import static dev.ridethrough.runtime.kafka.ReplicaPlanner.planLeaderChange;
-import static dev.ridethrough.runtime.kafka.ReplicaPlanner.planRemoval;
+import static dev.ridethrough.runtime.kafka.ReplicaPlanner.planReplacement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -19,31 +19,41 @@ class ReplicaPlannerTest {
   private static final List<Node> ALL = List.of(FIRST, SECOND, THIRD);
 
   @Test
-  void removesSlowReplicaOnlyIfTwoHealthyOnesAreInSync() {
-    assertThat(planRemoval(createPartition(ALL, ALL), FIRST::equals, _ -> true))
-        .containsExactly(SECOND, THIRD);
-    assertThat(planRemoval(createPartition(ALL, ALL), FIRST::equals, SECOND::equals)).isEmpty();
-    assertThat(planRemoval(createPartition(ALL, ALL), Predicate.not(FIRST::equals), _ -> true))
-        .isEmpty();
-    assertThat(planRemoval(createPartition(ALL, List.of(FIRST, SECOND)), FIRST::equals, _ -> true))
+  void keepsSlowReplicaWithoutASpareBroker() {
+    assertThat(planReplacement(createPartition(ALL, ALL), FIRST::equals, List.of(SECOND, THIRD)))
         .isEmpty();
   }
 
   @Test
-  void keepsSlowReplicaIfOthersShareRack() {
-    List<Node> replicas = List.of(FIRST, FIRST_NEIGHBOR, THIRD);
-
-    assertThat(planRemoval(createPartition(replicas, replicas), THIRD::equals, _ -> true))
+  void replacesSlowReplicaOnlyIfTheOthersAreHealthyAndInSync() {
+    List<Node> healthy = List.of(SECOND, THIRD, FIRST_NEIGHBOR);
+    assertThat(planReplacement(createPartition(ALL, ALL), FIRST::equals, healthy))
+        .isEqualTo(healthy);
+    assertThat(
+            planReplacement(
+                createPartition(ALL, ALL), FIRST::equals, List.of(SECOND, FIRST_NEIGHBOR)))
+        .isEmpty();
+    assertThat(planReplacement(createPartition(ALL, ALL), Predicate.not(FIRST::equals), healthy))
+        .isEmpty();
+    assertThat(
+            planReplacement(createPartition(ALL, List.of(FIRST, SECOND)), FIRST::equals, healthy))
         .isEmpty();
   }
 
   @Test
-  void addsReplicaOnlyInThirdRack() {
-    List<Node> replicas = List.of(FIRST, SECOND);
-    TopicPartitionInfo partition = createPartition(replicas, replicas);
+  void keepsSlowReplicaIfTheSpareBrokerSharesARack() {
+    List<Node> healthy = List.of(FIRST, SECOND, FIRST_NEIGHBOR);
+    assertThat(planReplacement(createPartition(ALL, ALL), THIRD::equals, healthy)).isEmpty();
+  }
 
-    assertThat(planAddition(partition, List.of(FIRST, SECOND, FIRST_NEIGHBOR))).isEmpty();
-    assertThat(planAddition(partition, List.of(FIRST_NEIGHBOR, THIRD))).isEqualTo(ALL);
+  @Test
+  void addsReplicasUpToThreeAndPrefersUnusedRacks() {
+    TopicPartitionInfo partition = createPartition(List.of(FIRST), List.of(FIRST));
+    assertThat(planAddition(partition, List.of(FIRST))).isEmpty();
+    assertThat(planAddition(partition, List.of(FIRST, SECOND))).containsExactly(FIRST, SECOND);
+    assertThat(planAddition(partition, List.of(FIRST_NEIGHBOR, SECOND, THIRD))).isEqualTo(ALL);
+    assertThat(planAddition(partition, List.of(FIRST, SECOND, FIRST_NEIGHBOR)))
+        .containsExactly(FIRST, SECOND, FIRST_NEIGHBOR);
     assertThat(planAddition(createPartition(ALL, ALL), List.of(createBroker(4, "d")))).isEmpty();
   }
 

@@ -1,0 +1,86 @@
+package dev.ridethrough.runtime.kafka;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import kafka.server.KafkaConfig;
+import kafka.server.KafkaRaftServer;
+import kafka.tools.StorageTool;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Utils;
+
+/** Unmodified Kafka brokers in this process. Broker 0 starts at once, and is the controller. */
+final class EmbeddedKafka implements AutoCloseable {
+  private final Path directory;
+  private final Uuid clusterId = Uuid.randomUuid();
+  private final NavigableMap<Integer, KafkaRaftServer> servers = new TreeMap<>();
+  private final String bootstrapServers;
+  private final String controllerAddress;
+
+  EmbeddedKafka(Path directory) throws IOException {
+    this.directory = directory;
+    try (ServerSocket first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        ServerSocket second = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      bootstrapServers = "127.0.0.1:" + first.getLocalPort();
+      controllerAddress = "127.0.0.1:" + second.getLocalPort();
+    }
+    startServer(
+        0,
+        "broker,controller",
+        "PLAINTEXT://%s,CONTROLLER://%s".formatted(bootstrapServers, controllerAddress));
+  }
+
+  String getBootstrapServers() {
+    return bootstrapServers;
+  }
+
+  void startBroker(int brokerId) throws IOException {
+    startServer(brokerId, "broker", "PLAINTEXT://127.0.0.1:0");
+  }
+
+  void stopBroker(int brokerId) {
+    servers.remove(brokerId).shutdown();
+  }
+
+  @Override
+  public void close() {
+    servers.reversed().values().forEach(KafkaRaftServer::shutdown);
+  }
+
+  private void startServer(int nodeId, String roles, String listeners) throws IOException {
+    Path configFile =
+        Files.writeString(
+            directory.resolve(nodeId + ".properties"),
+            """
+            process.roles=%s
+            node.id=%d
+            listeners=%s
+            controller.listener.names=CONTROLLER
+            controller.quorum.voters=0@%s
+            auto.create.topics.enable=false
+            broker.heartbeat.interval.ms=200
+            log.cleaner.dedupe.buffer.size=8388608
+            log.dirs=%s
+            """
+                .formatted(
+                    roles,
+                    nodeId,
+                    listeners,
+                    controllerAddress,
+                    directory.resolve("log-" + nodeId)));
+    String[] format = {"format", "--cluster-id=" + clusterId, "--config=" + configFile};
+    StorageTool.execute(format, new PrintStream(OutputStream.nullOutputStream()));
+    KafkaRaftServer server =
+        new KafkaRaftServer(
+            KafkaConfig.fromProps(Utils.loadProps(configFile.toString())), Time.SYSTEM);
+    servers.put(nodeId, server);
+    server.startup();
+  }
+}
