@@ -6,7 +6,6 @@ import dev.ridethrough.broker.store.BlockStore;
 import dev.ridethrough.broker.store.StoreEnvironment;
 import dev.ridethrough.broker.store.StoreStatus;
 import dev.ridethrough.core.node.Agent;
-import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.Transport;
@@ -17,6 +16,7 @@ import java.util.random.RandomGenerator;
 /** A broker's {@link BlockStore}, and the client through which it follows Raft's metadata. */
 public final class StoreServer implements Agent {
   private final OrderedClient client;
+  private final RaftStoreCoordinator coordinator;
   private final BlockStore store;
 
   /**
@@ -31,14 +31,13 @@ public final class StoreServer implements Agent {
       MemoryPool memory,
       Function<String, DiskQueue> queueFactory) {
     client = new OrderedClient(bootstrapAddresses, clock, random, transport);
+    coordinator = new RaftStoreCoordinator(client);
     store =
         new BlockStore(
             config,
-            new StoreEnvironment(clock, random, transport, memory, client::getMetadata),
+            new StoreEnvironment(clock, random, transport, memory, coordinator::getMetadata),
+            coordinator,
             queueFactory);
-    store.setReleaseHandler(
-        (topic, partitionIndex, stores) ->
-            client.releaseEarlierStores(topic, partitionIndex, stores, Callback.ignoreOutcome()));
   }
 
   public OrderedClient getOrderedClient() {
@@ -51,6 +50,7 @@ public final class StoreServer implements Agent {
 
   @Override
   public int doWork() {
+    coordinator.confirmMetadata();
     return store.doWork() + client.doWork();
   }
 }

@@ -138,8 +138,13 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   @Override
-  public long getUsableBytes() {
-    return directory.toFile().getUsableSpace();
+  public long getUsableBytes() throws IOException {
+    long byteCount = directory.toFile().getUsableSpace();
+    // Both calls report an error as 0.
+    if (byteCount == 0 && directory.toFile().getTotalSpace() == 0) {
+      throw new IOException("directory=%s is missing or unreadable".formatted(directory));
+    }
+    return byteCount;
   }
 
   @Override

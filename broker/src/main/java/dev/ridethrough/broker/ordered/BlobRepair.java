@@ -46,12 +46,15 @@ final class BlobRepair {
   private int missingCount;
   private long repairedCount;
 
+  /** The files of earlier runs that have yet to be read, or -1 before the first scrub pass. */
+  private int unverifiedCount = -1;
+
   BlobRepair(ServerContext context, BlobStore blobs) {
     this.context = context;
     this.blobs = blobs;
   }
 
-  /** Returns the last commit index at which no blob was missing. */
+  /** Returns the last commit index at which every blob was present and verified. */
   long getCompleteIndex() {
     return completeIndex;
   }
@@ -75,6 +78,7 @@ final class BlobRepair {
     if (!blobs.isOpen()) {
       return;
     }
+    scrubNextBlob(nowMillis);
     boolean isSweepDue = nowMillis >= sweepMillis;
     if (isSweepDue || !blobs.hasFailed()) {
       context.state().getUnreleasedChunks().forEach(this::writeChunk);
@@ -94,7 +98,6 @@ final class BlobRepair {
             entry ->
                 blobs.getPresentBlobs().contains(entry.getKey())
                     || !continueCopy(entry.getKey(), entry.getValue(), nowMillis));
-    scrubNextBlob(nowMillis);
   }
 
   private void writeChunk(BlobId id, byte[] content) {
@@ -116,7 +119,7 @@ final class BlobRepair {
                 || blobs.getPresentBlobs().contains(id)
                 || context.state().getUnreleasedChunks().containsKey(id));
     missingCount = referenced.size();
-    if (referenced.isEmpty()) {
+    if (referenced.isEmpty() && unverifiedCount == 0) {
       completeIndex = context.raft().getCommitIndex();
     }
     missingBlobs.retainAll(referenced);
@@ -173,10 +176,24 @@ final class BlobRepair {
     }
   }
 
+  /** The first pass has no pauses, because the broker's readiness waits for it. */
+  private void verifyNextBlob() {
+    unverifiedCount = unscrubbedBlobs.size();
+    if (unverifiedCount > 0) {
+      blobs.readFile(unscrubbedBlobs.remove(), _ -> verifyNextBlob());
+    }
+  }
+
   private void scrubNextBlob(long nowMillis) {
+    if (unverifiedCount > 0) {
+      return;
+    }
     if (unscrubbedBlobs.isEmpty() && nowMillis >= scrubPassMillis) {
       scrubPassMillis = nowMillis + SCRUB_INTERVAL_MILLIS;
       unscrubbedBlobs.addAll(blobs.streamFiles().toList());
+      if (unverifiedCount < 0) {
+        verifyNextBlob();
+      }
     }
     if (!unscrubbedBlobs.isEmpty() && nowMillis >= scrubMillis) {
       BlobId id = unscrubbedBlobs.remove();

@@ -1,7 +1,6 @@
 package dev.ridethrough.broker.store;
 
 import dev.ridethrough.broker.disk.DiskQueue;
-import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
 import dev.ridethrough.broker.store.StoreMessage.Append;
 import dev.ridethrough.broker.store.StoreMessage.AppendReply;
 import dev.ridethrough.broker.store.StoreMessage.Fetch;
@@ -56,11 +55,6 @@ public final class BlockStore implements Agent {
     }
   }
 
-  /** Learns, once a second, that a partition's current stores hold all that its earlier ones do. */
-  public interface ReleaseHandler {
-    void releaseEarlierStores(String topic, int partitionIndex, StoreSet stores);
-  }
-
   private final Config config;
   private final Clock clock;
   private final OffsetClock offsetClock;
@@ -74,6 +68,8 @@ public final class BlockStore implements Agent {
   private final SubscriptionTable subscriptions;
   private final PeerInventories inventories;
   private final ReplicaRepair repair;
+  private final CatchUpMonitor catchUp;
+  private final StoreCoordinator coordinator;
   private final SequencedSet<PartitionKey> untrimmedPartitions = new LinkedHashSet<>();
   private long nextTrimMillis = Long.MIN_VALUE;
 
@@ -83,8 +79,12 @@ public final class BlockStore implements Agent {
    * @param queueFactory returns a new queue on the store's disk, given a name for its thread
    */
   public BlockStore(
-      Config config, StoreEnvironment environment, Function<String, DiskQueue> queueFactory) {
+      Config config,
+      StoreEnvironment environment,
+      StoreCoordinator coordinator,
+      Function<String, DiskQueue> queueFactory) {
     this.config = config;
+    this.coordinator = coordinator;
     clock = environment.clock();
     offsetClock = new OffsetClock(clock);
     metadata = new MetadataView(environment.metadata());
@@ -100,7 +100,10 @@ public final class BlockStore implements Agent {
     cleaner = new SegmentCleaner(clock, maintenanceQueue, segments, writer, index);
     subscriptions =
         new SubscriptionTable(index, outbox, queueFactory.apply("store-live"), replayQueue);
-    inventories = new PeerInventories(config.brokerId(), metadata, index, writer, outbox);
+    inventories =
+        new PeerInventories(config.brokerId(), metadata, index, writer, outbox, coordinator);
+    catchUp =
+        new CatchUpMonitor(config.brokerId(), metadata, inventories, writer, index, coordinator);
     repair = new ReplicaRepair(environment, metadata, index, writer, replayQueue, outbox);
     index.setListener(subscriptions);
     for (Channel channel :
@@ -110,13 +113,9 @@ public final class BlockStore implements Agent {
     segments.startLoading();
   }
 
-  public void setReleaseHandler(ReleaseHandler handler) {
-    inventories.setReleaseHandler(handler);
-  }
-
   public StoreStatus getStatus() {
     return new StoreStatus(
-        inventories.isCaughtUp(),
+        catchUp.isCaughtUp(clock.getMonotonicMillis()),
         inventories.countMissingEntries(),
         index.getStoredBytes(),
         repair.getRepairedEntryCount(),
@@ -127,6 +126,7 @@ public final class BlockStore implements Agent {
   public int doWork() {
     long nowMillis = clock.getMonotonicMillis();
     if (metadata.refreshView()) {
+      catchUp.handleMetadataChange(nowMillis);
       nextTrimMillis = Long.MIN_VALUE;
     }
     writer.doWork(nowMillis);
@@ -138,6 +138,9 @@ public final class BlockStore implements Agent {
       repair.doWork(inventories, nowMillis);
       scrubber.doWork(nowMillis);
       cleaner.doWork(nowMillis);
+      if (scrubber.hasVerifiedDisk()) {
+        catchUp.doWork(nowMillis);
+      }
       outbox.flushMessages();
     }
     return untrimmedPartitions.size();
@@ -216,9 +219,12 @@ public final class BlockStore implements Agent {
     writer.appendEntries(entries, offsetClock.readOffset(), handler);
   }
 
-  /** A store with a broken disk stays silent like a dead one, or it would stop all ingest. */
+  /**
+   * A store that has a broken disk, or learns of no trim, stays silent like a dead one, or it would
+   * stop all ingest.
+   */
   private void reportUsage(String address, UsageRequest request) {
-    if (writer.isHealthy()) {
+    if (writer.isHealthy() && !coordinator.listLiveBrokers().isEmpty()) {
       List<Long> partitionBytes =
           IntStream.range(0, request.partitionCount())
               .mapToObj(partitionIndex -> new PartitionKey(request.topicId(), partitionIndex))

@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * when a partition no longer needs its earlier stores. No inventory ever causes a deletion.
  */
 final class PeerInventories {
-  private static final long INTERVAL_MILLIS = 1_000;
+  static final long INTERVAL_MILLIS = 1_000;
+
+  /** An older inventory may omit acknowledged entries. */
+  private static final long MAX_AGE_MILLIS = 2_500;
 
   /** A peer that is silent for this long is taken to be dead. */
   private static final long EXPIRY_MILLIS = 20_000;
@@ -28,13 +31,13 @@ final class PeerInventories {
    * A peer's latest inventory of one partition.
    *
    * @param missingIds what this store lacks of it and of the one before, so is no longer in flight
-   * @param isFirst whether there was none before
+   * @param isCompared whether {@code missingIds} omits only entries that may be in flight
    */
   record PeerInventory(
       String address,
       Inventory inventory,
       EntryIds missingIds,
-      boolean isFirst,
+      boolean isCompared,
       long arrivalMillis) {}
 
   /** A store set with earlier stores, since this store has known it. */
@@ -58,31 +61,25 @@ final class PeerInventories {
   private final EntryIndex index;
   private final SegmentWriter writer;
   private final Outbox outbox;
+  private final StoreCoordinator coordinator;
   private final Map<PartitionKey, Map<String, PeerInventory>> inventories = new LinkedHashMap<>();
   private final Map<PartitionKey, Handover> handovers = new HashMap<>();
-  private BlockStore.ReleaseHandler releaseHandler = (_, _, _) -> {};
+
   private long nextRoundMillis = Long.MIN_VALUE;
-  private boolean isCaughtUp;
 
   PeerInventories(
       String storeId,
       MetadataView metadata,
       EntryIndex index,
       SegmentWriter writer,
-      Outbox outbox) {
+      Outbox outbox,
+      StoreCoordinator coordinator) {
     this.storeId = storeId;
     this.metadata = metadata;
     this.index = index;
     this.writer = writer;
     this.outbox = outbox;
-  }
-
-  void setReleaseHandler(BlockStore.ReleaseHandler handler) {
-    releaseHandler = handler;
-  }
-
-  boolean isCaughtUp() {
-    return isCaughtUp;
+    this.coordinator = coordinator;
   }
 
   /** Returns whether this store lacks entries of the inventory. */
@@ -94,11 +91,28 @@ final class PeerInventories {
     Map<String, PeerInventory> peers = inventories.computeIfAbsent(partition, _ -> new TreeMap<>());
     PeerInventory previous = peers.get(inventory.storeId());
     EntryIds missingIds = previous == null ? new EntryIds() : previous.inventory().ids();
-    missingIds.removeAll(index.getPartition(partition).getIds()).retainAll(inventory.ids());
+    EntryIds ownIds = index.getPartition(partition).getIds();
+    missingIds.removeAll(ownIds).retainAll(inventory.ids());
+    // After a pause or a network fault, old inventories arrive late and in a burst.
+    boolean isCompared =
+        previous == null
+            ? inventory.ids().copyIds().removeAll(ownIds).isEmpty()
+            : nowMillis - previous.arrivalMillis() >= INTERVAL_MILLIS / 2
+                && nowMillis - previous.arrivalMillis() < MAX_AGE_MILLIS;
     peers.put(
         inventory.storeId(),
-        new PeerInventory(address, inventory, missingIds, previous == null, nowMillis));
+        new PeerInventory(address, inventory, missingIds, isCompared, nowMillis));
     return !missingIds.isEmpty();
+  }
+
+  /** Returns a partition's recent inventories, with their missing IDs brought up to date. */
+  List<PeerInventory> listRecent(PartitionKey partition, long nowMillis) {
+    List<PeerInventory> peers =
+        getPeers(partition).values().stream()
+            .filter(peer -> nowMillis - peer.arrivalMillis() < MAX_AGE_MILLIS)
+            .toList();
+    peers.forEach(peer -> peer.missingIds().removeAll(index.getPartition(partition).getIds()));
+    return peers;
   }
 
   /** Returns the inventories of which this store still lacks entries. */
@@ -145,7 +159,7 @@ final class PeerInventories {
           .computeIfAbsent(entry.header().partition(), _ -> new EntryIds())
           .addEntry(entry.header());
     }
-    boolean hasComparedAll = true;
+
     for (Topic topic : metadata.listTopics()) {
       for (int partitionIndex = 0; partitionIndex < topic.partitions().size(); partitionIndex++) {
         PartitionKey partition =
@@ -156,17 +170,13 @@ final class PeerInventories {
         // durable.
         if (isCurrentStore(partition)) {
           ids = ids.copyIds().removeAll(unsyncedIds.getOrDefault(partition, new EntryIds()));
-          hasComparedAll &=
-              stores.currentStores().size() == 1
-                  || getPeers(partition).values().stream().anyMatch(peer -> !peer.isFirst());
           if (!stores.earlierStores().isEmpty() && isHandoverComplete(partition, ids, nowMillis)) {
-            releaseHandler.releaseEarlierStores(topic.name(), partitionIndex, stores);
+            coordinator.releaseEarlierStores(topic.name(), partitionIndex, stores);
           }
         }
         sendInventory(partition, stores, ids);
       }
     }
-    isCaughtUp = isCaughtUp || (hasComparedAll && listIncomplete().isEmpty());
   }
 
   private void sendInventory(PartitionKey partition, StoreSet stores, EntryIds ids) {

@@ -117,9 +117,12 @@ final class ReplicaRepair {
       pendingFetch = null;
       nextFetchMillis = Long.MAX_VALUE;
       latencyMillisByAddress.put(address, nowMillis - fetchStartMillis);
-      fetch.sources().stream()
-          .limit(reply.finishedGapCount())
-          .forEach(peer -> peer.missingIds().retainAll(new EntryIds()));
+      // Only an empty reply proves that the rest is trimmed, since an earlier part may be lost.
+      if (reply.entries().isEmpty()) {
+        fetch.sources().stream()
+            .limit(reply.finishedGapCount())
+            .forEach(peer -> peer.missingIds().retainAll(new EntryIds()));
+      }
     }
     List<Entry> entries =
         reply.entries().stream()

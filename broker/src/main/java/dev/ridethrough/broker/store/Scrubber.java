@@ -10,8 +10,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies segments in the background, each at intervals that double. It also restores the entries
- * of a segment that was unreadable for a time.
+ * Verifies the segments of earlier runs at full speed, and then all segments in the background,
+ * each at intervals that double. It also restores the entries of a segment that was unreadable for
+ * a time.
  */
 final class Scrubber {
   private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
@@ -25,6 +26,7 @@ final class Scrubber {
   private final SegmentWriter writer;
   private final EntryIndex index;
   private long nextScanMillis = Long.MIN_VALUE;
+  private boolean hasVerifiedDisk;
 
   Scrubber(DiskQueue queue, SegmentTable segments, SegmentWriter writer, EntryIndex index) {
     this.queue = queue;
@@ -42,8 +44,13 @@ final class Scrubber {
     }
   }
 
+  /** Returns whether every entry of an earlier run has been verified or has left the index. */
+  boolean hasVerifiedDisk() {
+    return hasVerifiedDisk;
+  }
+
   void doWork(long nowMillis) {
-    if (nowMillis < nextScanMillis) {
+    if (nowMillis < nextScanMillis || (!hasVerifiedDisk && verifyNextSegment(nowMillis))) {
       return;
     }
     nextScanMillis = nowMillis + IDLE_MILLIS;
@@ -66,6 +73,19 @@ final class Scrubber {
         .ifPresent(segment -> scanSegment(segment, nowMillis));
   }
 
+  /** Returns false if none remains. */
+  private boolean verifyNextSegment(long nowMillis) {
+    for (Segment segment : segments.listSegments()) {
+      if (segment.needsVerification && segment.liveBytes > 0) {
+        segment.needsVerification = false;
+        scanSegment(segment, nowMillis);
+        return true;
+      }
+    }
+    hasVerifiedDisk = true;
+    return false;
+  }
+
   private static void scheduleScan(Segment segment, long nowMillis) {
     segment.scrubIntervalMillis =
         Math.clamp(2 * segment.scrubIntervalMillis, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
@@ -84,7 +104,7 @@ final class Scrubber {
                 : segment.file.scanContent(disk, byteCount),
         Callback.of(
             content -> {
-              nextScanMillis = nowMillis + byteCount / BYTES_PER_MILLI;
+              nextScanMillis = nowMillis + (hasVerifiedDisk ? byteCount / BYTES_PER_MILLI : 0);
               if (isRecovery || content.countDamagedBytes() != segment.damagedBytes) {
                 segment.damagedBytes = content.countDamagedBytes();
                 removeOtherEntries(segment, byteCount, content.rows());

@@ -28,6 +28,9 @@ final class Segment {
   /** Whether it may hold intact entries that the index lacks, so that it must not be deleted. */
   boolean needsScan;
 
+  /** Whether it is from an earlier run, and this process has yet to scan it. */
+  boolean needsVerification;
+
   /** The bytes that the latest scan found to belong to no intact entry. */
   int damagedBytes;
 

@@ -109,10 +109,13 @@ record SegmentFile(long number, long marker) {
     return content;
   }
 
-  /** Scans the whole segment, and syncs it, as a crashed process may have left unsynced entries. */
+  /**
+   * Scans the whole segment, and makes its entries durable. It writes them again, because a failed
+   * sync leaves pages in the cache that no later sync writes.
+   */
   Content recoverContent(Disk disk) throws IOException {
     try {
-      Content content = scanContent(disk, Math.toIntExact(disk.getFileSize(getName())));
+      Content content = scanContent(disk, Math.toIntExact(disk.getFileSize(getName())), true);
       disk.syncFile(getName());
       return content;
     } catch (NoSuchFileException _) {
@@ -122,6 +125,11 @@ record SegmentFile(long number, long marker) {
 
   /** Reads and verifies the first {@code byteCount} bytes. */
   Content scanContent(Disk disk, int byteCount) throws IOException {
+    return scanContent(disk, byteCount, false);
+  }
+
+  private Content scanContent(Disk disk, int byteCount, boolean rewritesEntries)
+      throws IOException {
     List<Row> rows = new ArrayList<>();
     ByteBuffer buffer = ByteBuffer.allocate(Math.min(byteCount, SCAN_BUFFER_BYTES)).limit(0);
     int bufferPosition = 0;
@@ -132,6 +140,7 @@ record SegmentFile(long number, long marker) {
       disk.readBytes(getName(), bufferPosition + buffer.position(), buffer);
       isLastRead = buffer.hasRemaining() || bufferPosition + buffer.limit() == byteCount;
       buffer.flip();
+      List<ByteBuffer> intactRanges = new ArrayList<>();
       while (buffer.remaining() > MARKER_BYTES + (isLastRead ? 0 : Entry.MAX_BYTES)) {
         int index = buffer.position();
         Entry entry =
@@ -141,8 +150,17 @@ record SegmentFile(long number, long marker) {
         if (entry != null && entry.isIntact()) {
           rows.add(new Row(entry.header(), bufferPosition + entry.startIndex()));
           buffer.position(entry.startIndex() + entry.header().byteCount());
+          if (intactRanges.isEmpty() || intactRanges.getLast().limit() != index) {
+            intactRanges.add(ByteBuffer.wrap(buffer.array(), index, 0));
+          }
+          intactRanges.getLast().limit(buffer.position());
         } else {
           buffer.position(index + 1);
+        }
+      }
+      if (rewritesEntries) {
+        for (ByteBuffer range : intactRanges) {
+          disk.writeBytes(getName(), bufferPosition + range.position(), range);
         }
       }
     }

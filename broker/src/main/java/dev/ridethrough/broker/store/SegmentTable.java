@@ -133,6 +133,7 @@ final class SegmentTable {
     Segment segment = new Segment(files.next());
     segment.isSealed = true;
     segment.needsScan = true;
+    segment.needsVerification = true;
     segments.addFirst(segment);
     queue.submitOperation(
         segment.file::loadContent,

@@ -59,6 +59,7 @@ final class SegmentWriter {
   private boolean isWriting;
   private boolean hasFailed;
   private boolean hasCheckedSpace;
+  private long failureCount;
   private long diskUsableBytes;
   private long spaceCheckMillis = Long.MIN_VALUE;
 
@@ -78,6 +79,20 @@ final class SegmentWriter {
   /** Returns whether the usable space is known, and the latest write has not failed. */
   boolean isHealthy() {
     return !hasFailed && hasCheckedSpace;
+  }
+
+  /** Returns the number of failed writes and checks of the free space. */
+  long getFailureCount() {
+    return failureCount;
+  }
+
+  /** Tells {@code handler} whether the entries that are now in the index have become durable. */
+  void awaitSync(Consumer<Boolean> handler) {
+    if (batches.isEmpty()) {
+      handler.accept(hasCheckedSpace);
+    } else {
+      batches.add(new Batch(batches.getLast().segment(), List.of(), List.of(), 0, handler));
+    }
   }
 
   long getUsableBytes() {
@@ -150,18 +165,27 @@ final class SegmentWriter {
   void doWork(long nowMillis) {
     if (nowMillis >= spaceCheckMillis) {
       spaceCheckMillis = Long.MAX_VALUE;
-      Consumer<Long> handler =
-          byteCount -> {
-            diskUsableBytes = byteCount;
-            hasCheckedSpace = true;
-            spaceCheckMillis = nowMillis + SPACE_CHECK_INTERVAL_MILLIS;
-          };
       queue.submitOperation(
-          Disk::getUsableBytes, Callback.of(handler, _ -> handler.accept(diskUsableBytes)));
+          Disk::getUsableBytes,
+          Callback.of(
+              byteCount -> finishSpaceCheck(byteCount, true, nowMillis),
+              cause -> {
+                if (hasCheckedSpace) {
+                  LOGGER.error("The disk has failed: {}", cause.toString());
+                }
+                failureCount++;
+                finishSpaceCheck(0, false, nowMillis);
+              }));
     }
     if (!isWriting && !batches.isEmpty()) {
       writeGroup();
     }
+  }
+
+  private void finishSpaceCheck(long byteCount, boolean hasSucceeded, long startMillis) {
+    diskUsableBytes = byteCount;
+    hasCheckedSpace = hasSucceeded;
+    spaceCheckMillis = startMillis + SPACE_CHECK_INTERVAL_MILLIS;
   }
 
   private @Nullable Batch openBatch(
@@ -256,6 +280,7 @@ final class SegmentWriter {
     }
     isWriting = false;
     hasFailed = true;
+    failureCount++;
     segment.hasFailedWrite = true;
     diskUsableBytes = 0;
     activeSegment = null;

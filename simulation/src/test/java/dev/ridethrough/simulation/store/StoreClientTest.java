@@ -137,6 +137,22 @@ final class StoreClientTest {
   }
 
   @Test
+  void reportsUsageWithoutStoreThatLearnsOfNoTrim() {
+    RecordWriter writer = new RecordWriter(cluster, "s1");
+    scheduler.runFor(1_000);
+    writer.finishAppends();
+    cluster.stores.getFirst().hasLeaderContact = false;
+    cluster.trimTopic(10_000);
+    BlockClient client = cluster.startClient("s1").getAgent();
+    scheduler.runFor(1_000);
+    CompletableFuture<Long> topicBytes = new CompletableFuture<>();
+    client.getTopicBytes(StoreCluster.TOPIC, Callback.of(topicBytes::complete, _ -> {}));
+    scheduler.runFor(500);
+    assertThat(cluster.stores.getFirst().getStatus().storedBytes()).isPositive();
+    assertThat(topicBytes).isCompletedWithValue(0L);
+  }
+
+  @Test
   void reportsUsageWithoutDeadStore() {
     RecordWriter writer = new RecordWriter(cluster, "s1");
     cluster.stores.get(0).cutPower();

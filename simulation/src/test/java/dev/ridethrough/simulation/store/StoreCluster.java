@@ -9,6 +9,7 @@ import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
 import dev.ridethrough.broker.store.BlockClient;
 import dev.ridethrough.broker.store.BlockStore;
+import dev.ridethrough.broker.store.StoreCoordinator;
 import dev.ridethrough.broker.store.StoreEnvironment;
 import dev.ridethrough.broker.store.StoreStatus;
 import dev.ridethrough.core.log.InputPosition;
@@ -41,10 +42,11 @@ final class StoreCluster {
   private static final long RESERVED_DISK_BYTES = 4 << 10;
 
   /** One store's disk, and its latest process. */
-  final class StoreNode {
+  final class StoreNode implements StoreCoordinator {
     final String id;
     SimulatedDisk disk;
     SimulatedProcess<BlockStore> process;
+    boolean hasLeaderContact = true;
 
     private final Supplier<BrokerMetadata> view;
 
@@ -71,6 +73,19 @@ final class StoreCluster {
       return process.getAgent().getStatus();
     }
 
+    @Override
+    public List<String> listLiveBrokers() {
+      return stores.stream()
+          .filter(store -> hasLeaderContact && store.process.isAlive())
+          .map(store -> store.id)
+          .toList();
+    }
+
+    @Override
+    public void releaseEarlierStores(String topic, int partitionIndex, StoreSet expected) {
+      StoreCluster.this.releaseEarlierStores(topic, partitionIndex, expected);
+    }
+
     private void startProcess() {
       BlockStore.Config config = new BlockStore.Config(id, SEGMENT_BYTES, RESERVED_DISK_BYTES);
       process =
@@ -81,9 +96,10 @@ final class StoreCluster {
               node ->
                   new BlockStore(
                       config,
-                      createEnvironment(node, view),
+                      createEnvironment(
+                          node, () -> hasLeaderContact ? view.get() : BrokerMetadata.EMPTY),
+                      this,
                       _ -> disk.createQueue((SimulatedProcess<?>) node.transport())));
-      process.getAgent().setReleaseHandler(StoreCluster.this::releaseEarlierStores);
     }
   }
 
