@@ -40,6 +40,13 @@ public final class JobPlanner {
 
   /** Throws {@link JobFileException} if the file is invalid or uses unsupported SQL. */
   public static JobPlan planJob(String yaml, ClusterSize size) {
+    JobPlan plan = planStoredFile(yaml, size);
+    checkQueryTexts(parseFile(yaml), plan.source());
+    return plan;
+  }
+
+  /** Plans the file of an existing job, whose queries are not checked for ambiguous text. */
+  public static JobPlan planStoredFile(String yaml, ClusterSize size) {
     int partitionCount =
         Math.clamp(
             2L * size.workerCount(), MIN_DEFAULT_PARTITION_COUNT, Limits.MAX_PARTITION_COUNT);
@@ -160,15 +167,52 @@ public final class JobPlanner {
   /** Passes the bound query to {@code handler}, and gives the errors of both a line of the file. */
   static <T> T bindQuery(
       String name, YamlValue query, SourcePlan source, Function<LogicalQuery, T> handler) {
-    YamlValue.LocatedText text = query.getChild("sql").readUnfoldedText();
+    return readQueryText(name, query, sql -> handler.apply(bindText(sql, query, source)));
+  }
+
+  /** Refuses a query that has more than one plausible meaning. */
+  static void checkQueryTexts(YamlValue root, SourcePlan source) {
+    root.getChild("queries")
+        .readEntries()
+        .forEach((name, query) -> checkQueryText(name, query, source));
+  }
+
+  private static void checkQueryText(String name, YamlValue query, SourcePlan source) {
+    LogicalQuery bound =
+        readQueryText(
+            name,
+            query,
+            sql -> {
+              QueryText.checkTokens(sql);
+              return bindText(sql, query, source);
+            });
+    YamlValue value = query.getChild("sql");
+    try {
+      if (value.readText().contains("--")
+          && !bindText(value.readText(), query, source).equals(bound)) {
+        throw value.createError(
+            "YAML joins the line after a '--' comment to that comment, which gives another query;"
+                + " write 'sql: |'");
+      }
+    } catch (QueryException _) {
+      // The joined lines are no query, so the text has only one meaning.
+    }
+  }
+
+  private static LogicalQuery bindText(String sql, YamlValue query, SourcePlan source) {
     ZoneSnapshot timeZone =
         query
             .findChild("time_zone")
             .map(Settings::readTimeZone)
             .map(ZoneSnapshot::captureZone)
             .orElse(null);
+    return QueryBinder.bindQuery(sql, source, timeZone);
+  }
+
+  private static <T> T readQueryText(String name, YamlValue query, Function<String, T> handler) {
+    YamlValue.LocatedText text = query.getChild("sql").readUnfoldedText();
     try {
-      return handler.apply(QueryBinder.bindQuery(text.text(), source, timeZone));
+      return handler.apply(text.text());
     } catch (QueryException error) {
       throw new JobFileException(
           text.firstLineNumber() + error.getLineIndex(),

@@ -20,12 +20,6 @@ final class QueryParser {
           .withUnquotedCasing(Casing.UNCHANGED)
           .withConformance(SqlConformanceEnum.LENIENT);
 
-  /** A comment, a string, a quoted identifier, a word or any other character. */
-  private static final Pattern TOKEN =
-      Pattern.compile(
-          "--[^\\n]*|//[^\\n]*|/\\*.*?(?:\\*/|\\z)|'[^']*'|\"[^\"]*\"|`[^`]*`|[\\p{L}\\w$]+|\\S",
-          Pattern.DOTALL);
-
   /** Reserved words that are common names. They are quoted unless they are used as keywords. */
   private static final Set<String> COMMON_NAMES =
       Set.of(
@@ -64,7 +58,7 @@ final class QueryParser {
   /** Keeps every line break, so that Calcite's line numbers stay valid. */
   private static String rewriteTokens(String sql) {
     StringBuilder rewritten = new StringBuilder();
-    Matcher matcher = TOKEN.matcher(sql);
+    Matcher matcher = QueryText.TOKEN.matcher(sql);
     String previousToken = "";
     int depth = 0;
     while (matcher.find()) {
@@ -72,7 +66,7 @@ final class QueryParser {
       depth += token.equals("(") ? 1 : token.equals(")") ? -1 : 0;
       if (depth > Limits.MAX_NESTING_DEPTH) {
         throw new QueryException(
-            (int) sql.substring(0, matcher.end()).lines().count() - 1,
+            QueryText.findLineIndex(sql, matcher),
             "parentheses are nested more than %d deep".formatted(Limits.MAX_NESTING_DEPTH));
       }
       String replacement =

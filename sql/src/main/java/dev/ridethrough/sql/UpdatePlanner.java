@@ -39,6 +39,7 @@ public final class UpdatePlanner {
     fixed.checkColumns(
         columns, SourceSection.readColumns(file.getChild("source").getChild("columns")));
     target = JobPlanner.planJob(file, current.layout(), columns);
+    JobPlanner.checkQueryTexts(file, target.source());
     fixed.checkSettings(JobPlanner.planJob(currentFile, current.layout(), columns), target);
     catalog = new AggregationCatalog(target.source(), current);
     queries = new ArrayList<>(current.queries());

@@ -112,8 +112,9 @@ record YamlValue(String document, Node node, String path, int lineNumber) {
   }
 
   /**
-   * Returns a scalar with the line breaks that it has in the file. YAML folds them into spaces,
-   * which loses line numbers and lets a SQL {@code --} comment swallow the lines after it.
+   * Returns a scalar with the line breaks that it has in the file outside SQL quotes. YAML folds
+   * them into spaces, which loses line numbers and lets a SQL {@code --} comment swallow the lines
+   * after it.
    */
   LocatedText readUnfoldedText() {
     String foldedText = readText();
@@ -123,13 +124,14 @@ record YamlValue(String document, Node node, String path, int lineNumber) {
             document.offsetByCodePoints(0, node.getEndMark().orElseThrow().getIndex()));
     ScalarStyle style = ((ScalarNode) node).getScalarStyle();
     if (style == ScalarStyle.FOLDED || style == ScalarStyle.LITERAL) {
-      return new LocatedText(text.substring(text.indexOf('\n') + 1), getLineNumber(node) + 1);
+      return new LocatedText(
+          QueryText.foldQuotedTokens(text.substring(text.indexOf('\n') + 1), foldedText),
+          getLineNumber(node) + 1);
     }
     if (text.contains("\n") && foldedText.contains("--")) {
       throw createError("YAML joins these lines, so '--' would end the query; write 'sql: |'");
     }
-    boolean verbatim = style == ScalarStyle.PLAIN && node.getAnchor().isEmpty();
-    return new LocatedText(verbatim ? text : foldedText, getLineNumber(node));
+    return new LocatedText(QueryText.foldQuotedTokens(text, foldedText), getLineNumber(node));
   }
 
   private static int getLineNumber(Node node) {

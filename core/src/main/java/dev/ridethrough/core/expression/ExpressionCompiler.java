@@ -120,7 +120,16 @@ public final class ExpressionCompiler<R> {
       List<CompiledExpression<R>> operands, boolean decisiveValue, R row) {
     Object result = !decisiveValue;
     for (CompiledExpression<R> operand : operands) {
-      Object value = operand.evaluateRow(row);
+      Object value;
+      try {
+        value = operand.evaluateRow(row);
+      } catch (ArithmeticException error) {
+        if (decisiveValue || result != null) {
+          throw error;
+        }
+        // After a NULL operand the AND cannot be true, so that operand protects this one.
+        continue;
+      }
       if (value instanceof Boolean condition) {
         if (condition == decisiveValue) {
           return condition;

@@ -33,7 +33,7 @@ final class IntervalOperations {
   }
 
   static Object applyBinary(Call call, Object leftValue, Object rightValue) {
-    if (leftValue == UNKNOWN || rightValue == UNKNOWN) {
+    if (!isNumber(leftValue) || !isNumber(rightValue)) {
       return UNKNOWN;
     }
     Range left = Range.fromValue(leftValue);
@@ -42,7 +42,7 @@ final class IntervalOperations {
       case ADD, SUBTRACT, MULTIPLY -> applyToBounds(call, left, right);
       case DIVIDE, SQRT_OF_QUOTIENT ->
           right.containsZero() ? UNKNOWN : applyToBounds(call, left, right);
-      case MODULO, EXTRACT -> UNKNOWN;
+      case MODULO -> UNKNOWN;
       default -> compareRanges(call.operator(), left, right);
     };
   }
@@ -52,11 +52,14 @@ final class IntervalOperations {
     if (Objects.equals(first, second)) {
       return first;
     }
-    if ((first instanceof BigDecimal || first instanceof Range)
-        && (second instanceof BigDecimal || second instanceof Range)) {
+    if (first != null && second != null && isNumber(first) && isNumber(second)) {
       return Range.fromValue(first).addToHull(Range.fromValue(second)).toValue();
     }
     return UNKNOWN;
+  }
+
+  private static boolean isNumber(@Nullable Object value) {
+    return value instanceof BigDecimal || value instanceof Range;
   }
 
   private static Object applyToBounds(Call call, Range left, Range right) {

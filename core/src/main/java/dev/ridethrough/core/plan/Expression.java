@@ -67,7 +67,10 @@ public sealed interface Expression {
     EXTRACT,
     /** Adds to a timestamp the offset of a zone, which is a literal with a ZoneSnapshot's text. */
     AT_TIME_ZONE,
-    /** Three-valued. Operands after the first false one are not evaluated. */
+    /**
+     * Three-valued. Operands after the first false one are not evaluated. One that fails after a
+     * NULL one is NULL.
+     */
     AND,
     /** Three-valued. Operands after the first true one are not evaluated. */
     OR,

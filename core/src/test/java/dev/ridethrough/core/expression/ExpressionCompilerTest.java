@@ -49,6 +49,19 @@ class ExpressionCompilerTest {
   }
 
   @Test
+  void extractsNoBoundsFromAnApproximateTimestamp() {
+    Expression minute =
+        createCall(
+            Operator.EXTRACT,
+            ColumnType.of(Kind.BIGINT),
+            new Expression.Literal("MINUTE_OF_HOUR", ColumnType.of(Kind.VARCHAR)),
+            new Expression.ColumnReference(0, ColumnType.of(Kind.TIMESTAMP)));
+
+    assertThat(compiler.compileExpression(minute).evaluateRow(new Object[] {createRange(59_999)}))
+        .isEqualTo(Uncertain.UNKNOWN);
+  }
+
+  @Test
   void matchesLikePatternAsRegularExpressionDoes() {
     ColumnType text = ColumnType.of(Kind.VARCHAR);
     CompiledExpression<Object[]> like =
