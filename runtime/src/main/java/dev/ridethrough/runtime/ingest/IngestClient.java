@@ -26,6 +26,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Blocking calls to the {@link IngestService} on the event loop. Failures are problems. */
 final class IngestClient {
@@ -100,14 +101,16 @@ final class IngestClient {
   }
 
   IngestReply commitBatch(PreparedBatch batch) {
-    return batch.buildReply(
-        callService((service, callback) -> service.commitBatch(batch, callback)));
+    return this.<Supplier<IngestReply>>callService(
+            (service, callback) -> service.commitBatch(batch, callback))
+        .get();
   }
 
   private static ProblemException convertFailure(Throwable cause) {
     if (cause instanceof IngestRefusedException refusal) {
       return new ProblemException(
           switch (refusal.getReason()) {
+            case ANSWER_UNAVAILABLE -> Status.CONFLICT_409;
             case JOB_NOT_FOUND -> Status.NOT_FOUND_404;
             case OVERLOADED, JOB_UPDATED -> Status.TOO_MANY_REQUESTS_429;
           },

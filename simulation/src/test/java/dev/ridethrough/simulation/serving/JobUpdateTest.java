@@ -145,6 +145,23 @@ class JobUpdateTest extends GatewayFixture {
         .hasMessageContaining("has no query=large");
   }
 
+  @Test
+  void startsAddedQueryAfterNewestStoredRecordDespiteFutureRecord() {
+    cluster.startProcess("worker", Role.WORKER, "rack", WorkerNode::new);
+    awaitOutcome(submitJob(first));
+    ingestRows(
+        first,
+        List.of(
+            List.of(1L, 5_000L), List.of(2L, cluster.getScheduler().getEpochMillis() + 3_600_000)));
+
+    awaitOutcome(updateJob(first, SOURCE_TEXT.replace("totals", "renamed"), Set.of()));
+    ingestRows(first, List.of(List.of(1L, 7_000L)));
+    closeWindows(first, 8_000);
+    cluster.getScheduler().runFor(10_000);
+
+    assertThat(listResults(first, "renamed")).hasSize(1);
+  }
+
   private CompletableFuture<JobState> updateJob(
       SimulatedProcess<GatewayNode> process, String text, Set<String> discardedNames) {
     JobState job = findJob(process);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param plan the version with which the batch was parsed
  * @param attemptId identifies the attempt within the job and gateway
  * @param late null if the attempt stores no row of a closing or closed pane
- * @param isRepeat whether the ledger has the batch already, so that nothing is stored again
+ * @param answer the ledger's answer to an earlier attempt; null if it has none
  * @param rejectionLimit null if the rejected list takes all rejections of the batch
  */
 public record Admission(
@@ -24,7 +24,7 @@ public record Admission(
     BatchExtent extent,
     AcceptedRange range,
     @Nullable LateRange late,
-    boolean isRepeat,
+    @Nullable BatchAnswer answer,
     @Nullable RejectionRateLimit rejectionLimit) {
   /**
    * Returns whether {@code answer}, that of another attempt, may reject a row of the late blocks.
@@ -40,5 +40,15 @@ public record Admission(
     boolean hasRows =
         extent.minTimeMillis() <= extent.maxTimeMillis() || extent.maxTimeMillis() > 0;
     return hasRows ? Math.min(extent.maxTimeMillis(), range.untilMillis()) + 1 : 0;
+  }
+
+  /** Returns whether the ledger has the batch already, so that nothing is stored again. */
+  public boolean isRepeat() {
+    return answer != null;
+  }
+
+  /** Returns whether this is a repeat whose answer is not known to have {@code validity}. */
+  boolean needsRestoredAnswer(RowValidity validity) {
+    return answer != null && request.producer() != null && !validity.equals(answer.validity());
   }
 }

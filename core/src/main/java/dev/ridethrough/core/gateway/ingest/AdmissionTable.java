@@ -153,7 +153,7 @@ final class AdmissionTable {
     }
   }
 
-  @Nullable AcceptedRange findAnswer(BatchRequest request) {
+  @Nullable BatchAnswer findAnswer(BatchRequest request) {
     Long batchId = request.batchId();
     return batchId == null ? null : reader.getState().getBatches().findAnswer(batchId);
   }
@@ -166,12 +166,12 @@ final class AdmissionTable {
   private Admission createAdmission(JobPlan plan, BatchRequest request, BatchExtent extent) {
     LedgerState state = reader.getState();
     Long batchId = request.batchId();
-    AcceptedRange answer = findAnswer(request);
+    BatchAnswer answer = findAnswer(request);
     long futureLimitMillis = state.getTime().getFutureLimitMillis();
     long fromMillis = state.getAdmittedFromMillis();
     AcceptedRange range =
         answer != null
-            ? answer
+            ? answer.range()
             : new AcceptedRange(
                 extent.minTimeMillis() < fromMillis ? fromMillis : 0,
                 extent.maxTimeMillis() > futureLimitMillis ? futureLimitMillis : Long.MAX_VALUE);
@@ -209,7 +209,7 @@ final class AdmissionTable {
         extent,
         range,
         late,
-        answer != null,
+        answer,
         // A Kafka producer gets no answer, so the list is the only record of its rejections.
         request.sourceAdvance() == null ? rejectionLimit : null);
   }

@@ -2,9 +2,11 @@ package dev.ridethrough.core.gateway.ingest;
 
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.Commit;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.time.TimeRanges;
 import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a stored batch's commit, and decides from the ledger's state how the batch is answered.
@@ -18,19 +20,36 @@ final class BatchAnswerer {
     this.conditions = conditions;
   }
 
+  /** The commit of an attempt that is known to be superseded repeats the answer, without blocks. */
   Commit createCommit(PreparedBatch batch, BlockRanges blocks) {
     BatchRequest request = batch.admission().request();
+    BatchAnswer answer = findAnswer(request.batchId());
+    boolean isSuperseded = answer != null && batch.isSupersededBy(answer);
+
     return new Commit(
         request.batchId(),
-        batch.admission().range(),
-        batch.computeStoredPanes(),
-        batch.summary(),
+        isSuperseded ? Objects.requireNonNull(answer).range() : batch.admission().range(),
+        isSuperseded ? TimeRanges.EMPTY : batch.computeStoredPanes(),
+        isSuperseded ? null : batch.summary(),
         request.producer(),
         reusesSequence(request),
-        blocks,
+        isSuperseded ? new BlockRanges() : blocks,
         batch.admission().plan().getVersion(),
         batch.admission().computeRowsEndMillis(),
-        batch.computeLateArrival());
+        isSuperseded ? null : batch.computeLateArrival(),
+        request.batchId() == null || request.producer() == null
+            ? null
+            : createClaim(batch, answer));
+  }
+
+  private AnswerClaim createClaim(PreparedBatch batch, @Nullable BatchAnswer answer) {
+    return answer == null
+        ? new AnswerClaim(batch.validity(), reader.getState().getFirstCommits().getAddedCount())
+        : new AnswerClaim(Objects.requireNonNullElse(answer.validity(), batch.validity()), null);
+  }
+
+  private @Nullable BatchAnswer findAnswer(@Nullable Long batchId) {
+    return batchId == null ? null : reader.getState().getBatches().findAnswer(batchId);
   }
 
   /**
@@ -45,34 +64,44 @@ final class BatchAnswerer {
     ProducerState producer = reader.getState().getProducers().findProducer(headers.id());
     return producer != null
         && headers.sequence() < producer.getRun().getNextSequence()
-        && reader.getState().getBatches().findAnswer(request.batchId()) == null;
+        && findAnswer(request.batchId()) == null;
   }
 
   /** {@code closedMillis} is the closed time at the point where {@code commit} applied. */
   void answerCommit(
-      Admission admission, Commit commit, long closedMillis, Callback<AcceptedRange> callback) {
+      PreparedBatch batch, Commit commit, long closedMillis, Callback<AcceptedRange> callback) {
+    Admission admission = batch.admission();
     AcceptedRange range = commit.computeAcceptedRange(closedMillis);
     Long batchId = commit.batchId();
     if (batchId == null) {
-      answerRange(admission, commit, range, callback);
+      answerRange(batch, commit, new BatchAnswer(range, null), callback);
+      return;
+    }
+    BatchAnswer committedAnswer = findAnswer(batchId);
+    if (committedAnswer == null) {
+      callback.handleFailure(
+          new TimeoutException(
+              "the ledger received the batch's commit too late to compare it with other attempts"));
       return;
     }
     if (!admission.isRepeat()
         && range.untilMillis() < reader.getState().getTime().getNeverFutureMillis()) {
-      // A gateway that has not applied this commit would store the future rows of a repeat.
+      // Other gateways admit those rows by now without looking for an earlier answer.
       callback.handleFailure(
           new TimeoutException(
               "the clock passed the batch's future records while it was being stored"));
       return;
     }
     // Until the late rows' panes are final, another attempt at the batch could still commit them.
-    Supplier<AcceptedRange> answer =
-        () -> Objects.requireNonNullElse(reader.getState().getBatches().findAnswer(batchId), range);
+    Supplier<BatchAnswer> answer =
+        () -> Objects.requireNonNullElse(findAnswer(batchId), committedAnswer);
     conditions.awaitCondition(
         "the close of the late records' windows",
         () ->
-            admission.extent().areLateRowsBefore(answer.get(), reader.getState().getFinalMillis()),
-        () -> answerRange(admission, commit, answer.get(), callback),
+            admission
+                .extent()
+                .areLateRowsBefore(answer.get().range(), reader.getState().getFinalMillis()),
+        () -> answerRange(batch, commit, answer.get(), callback),
         callback::handleFailure);
   }
 
@@ -82,11 +111,13 @@ final class BatchAnswerer {
 
   /** The ledger ignored an attempt that stored unacknowledged rows, so its answer is not kept. */
   private static void answerRange(
-      Admission admission, Commit commit, AcceptedRange range, Callback<AcceptedRange> callback) {
-    if (admission.losesLateRows(range)
-        || commit.storedBefore(range.fromMillis())
-        || commit.range().untilMillis() > range.untilMillis()) {
+      PreparedBatch batch, Commit commit, BatchAnswer answer, Callback<AcceptedRange> callback) {
+    AcceptedRange range = answer.range();
+    if (batch.admission().losesLateRows(range) || commit.storedBefore(range.fromMillis())) {
       callback.handleFailure(createMissedCloseException());
+    } else if (!batch.canBuildReply(answer)) {
+      callback.handleFailure(
+          new IllegalStateException("a concurrent attempt at the batch rejected other records"));
     } else {
       callback.handleSuccess(range);
     }

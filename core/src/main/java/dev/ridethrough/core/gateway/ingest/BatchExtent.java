@@ -5,8 +5,8 @@ import dev.ridethrough.core.block.ValueRange;
 
 /**
  * The smallest and largest event time of a batch's valid rows. Without any, the bounds cross. The
- * largest also covers the rows that would be valid after an update, so that no update applies to
- * them and a repeat of the batch rejects them again.
+ * largest also covers the rows that would be valid after an update, so that an attempt with an
+ * outdated plan does not reject them.
  */
 public record BatchExtent(long minTimeMillis, long maxTimeMillis) {
   public static BatchExtent fromRows(RowBatch rows) {

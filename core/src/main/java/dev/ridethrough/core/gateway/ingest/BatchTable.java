@@ -3,7 +3,9 @@ package dev.ridethrough.core.gateway.ingest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,7 @@ final class BatchTable {
 
   private static final class Generation {
     final long endMillis;
-    final Long2ObjectMap<AcceptedRange> answers = new Long2ObjectOpenHashMap<>();
+    final Long2ObjectMap<BatchAnswer> answers = new Long2ObjectOpenHashMap<>();
 
     /** The answers are kept until the rows before this time can no longer be accepted. */
     long requiredUntilMillis;
@@ -38,9 +40,12 @@ final class BatchTable {
   /** Newest first. */
   private final List<Generation> generations = new ArrayList<>();
 
-  @Nullable AcceptedRange findAnswer(long batchId) {
+  /** The newest generation's distinct answers, so that equal ones share an object. */
+  private final Map<BatchAnswer, BatchAnswer> sharedAnswers = new HashMap<>();
+
+  @Nullable BatchAnswer findAnswer(long batchId) {
     for (Generation generation : generations) {
-      AcceptedRange answer = generation.answers.get(batchId);
+      BatchAnswer answer = generation.answers.get(batchId);
       if (answer != null) {
         return answer;
       }
@@ -49,20 +54,21 @@ final class BatchTable {
   }
 
   void addAttempt(long batchId, AcceptedRange range, long activeMillis) {
-    addAttempt(batchId, range, activeMillis, 0);
+    addAttempt(batchId, new BatchAnswer(range, null), activeMillis, 0);
   }
 
   /**
    * Also keeps the answer until the final time reaches {@code requiredUntilMillis}. Before that, a
    * repeat could be stored as late rows, whose block IDs differ from those of the first attempt.
    */
-  void addAttempt(long batchId, AcceptedRange range, long activeMillis, long requiredUntilMillis) {
-    AcceptedRange previous = findAnswer(batchId);
-    AcceptedRange answer = previous == null ? range : previous.mergeAttempt(range);
+  void addAttempt(long batchId, BatchAnswer attempt, long activeMillis, long requiredUntilMillis) {
+    BatchAnswer previous = findAnswer(batchId);
+    BatchAnswer answer = previous == null ? attempt : previous.mergeAttempt(attempt);
     if (generations.isEmpty() || generations.getFirst().endMillis <= activeMillis) {
       generations.addFirst(new Generation(activeMillis + GENERATION_MILLIS));
+      sharedAnswers.clear();
     }
-    AcceptedRange sharedAnswer = answer.equals(AcceptedRange.ALL) ? AcceptedRange.ALL : answer;
+    BatchAnswer sharedAnswer = sharedAnswers.computeIfAbsent(answer, _ -> answer);
     Generation newest = generations.getFirst();
     newest.answers.put(batchId, sharedAnswer);
     newest.requiredUntilMillis = Math.max(newest.requiredUntilMillis, requiredUntilMillis);

@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 final class BlockLabeler {
   /** A batch with more panes groups them, so that the size of its commit stays logarithmic. */
   private static final int MAX_UNGROUPED_PANE_COUNT = 8;
+
+  /**
+   * The most (series, log partition) pairs of a batch, so that its commit fits in a ledger entry.
+   */
+  private static final int MAX_RANGE_COUNT = 20_000;
 
   /** A block that is ready to be appended. */
   record LabeledBlock(EncodedBlock block, Series series, long sequence) {
@@ -70,6 +76,32 @@ final class BlockLabeler {
     if (blocks.isEmpty() || blocks.getFirst().paneStartMillis() < closedMillis) {
       return List.of();
     }
+    List<Series> series = selectSeries(plan, blocks, late);
+    if (blocks.size() > MAX_RANGE_COUNT && countRanges(blocks, series) > MAX_RANGE_COUNT) {
+      Series whole =
+          new Series(
+              blocks.getFirst().paneStartMillis(),
+              plan.createPaneLayout().getPaneEnd(blocks.getLast().paneStartMillis()),
+              writerId);
+      series.replaceAll(each -> each.isLate() ? each : whole);
+    }
+    List<LabeledBlock> labeledBlocks = new ArrayList<>(blocks.size());
+    for (int index = 0; index < blocks.size(); index++) {
+      labeledBlocks.add(labelBlock(blocks.get(index), series.get(index)));
+    }
+    return labeledBlocks;
+  }
+
+  private static long countRanges(List<EncodedBlock> blocks, List<Series> series) {
+    return IntStream.range(0, blocks.size())
+        .mapToObj(index -> Map.entry(series.get(index), blocks.get(index).logPartition()))
+        .distinct()
+        .count();
+  }
+
+  /** Returns the series of each block. */
+  private List<Series> selectSeries(
+      JobPlan plan, List<EncodedBlock> blocks, @Nullable LateRange late) {
     long paneMillis = plan.paneMillis();
     PaneLayout panes = plan.createPaneLayout();
     long firstStartMillis = blocks.getFirst().paneStartMillis();
@@ -79,12 +111,10 @@ final class BlockLabeler {
         endPane - firstPane > MAX_UNGROUPED_PANE_COUNT
             && blocks.stream().mapToLong(EncodedBlock::paneStartMillis).distinct().count()
                 > MAX_UNGROUPED_PANE_COUNT;
-    List<LabeledBlock> labeledBlocks = new ArrayList<>(blocks.size());
+    List<Series> series = new ArrayList<>(blocks.size());
     for (EncodedBlock block : blocks) {
       if (block.isLate()) {
-        labeledBlocks.add(
-            labelBlock(
-                block, Series.createLate(Objects.requireNonNull(late).position(), writerId)));
+        series.add(Series.createLate(Objects.requireNonNull(late).position(), writerId));
         continue;
       }
       long pane = block.paneStartMillis() / paneMillis;
@@ -100,9 +130,9 @@ final class BlockLabeler {
                 : panes.getPaneEnd(groupStartMillis - 1);
         lastMillis = groupStartMillis + paneCount * paneMillis - 1;
       }
-      labeledBlocks.add(labelBlock(block, startMillis, panes.getPaneEnd(lastMillis)));
+      series.add(new Series(startMillis, panes.getPaneEnd(lastMillis), writerId));
     }
-    return labeledBlocks;
+    return series;
   }
 
   LabeledBlock labelBlock(EncodedBlock block, long seriesStartMillis, long seriesEndMillis) {

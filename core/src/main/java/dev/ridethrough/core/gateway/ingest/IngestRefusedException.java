@@ -9,7 +9,9 @@ public final class IngestRefusedException extends RuntimeException {
     JOB_NOT_FOUND,
     OVERLOADED,
     /** The batch must be parsed again, with the new plan. */
-    JOB_UPDATED
+    JOB_UPDATED,
+    /** An earlier attempt has decided the batch, and its answer cannot be rebuilt. */
+    ANSWER_UNAVAILABLE
   }
 
   private final Reason reason;

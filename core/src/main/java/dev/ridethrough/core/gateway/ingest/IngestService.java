@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +114,11 @@ public final class IngestService implements Agent {
     findJob(jobId).ifPresent(job -> job.renewProducer(producerId));
   }
 
+  /** Restarts the running timeouts in all jobs, because requests may be waiting unread. */
+  public void renewAllProducers() {
+    jobs.values().forEach(JobIngest::renewAllProducers);
+  }
+
   /** Counts a sequence as answered, because its body was malformed. Best effort. */
   public void skipSequence(UUID jobId, String producerId, long sequence) {
     ProducerHeaders headers = new ProducerHeaders(producerId, sequence, null);
@@ -127,6 +133,7 @@ public final class IngestService implements Agent {
             new BlockRanges(),
             0,
             0,
+            null,
             null);
     findJob(jobId).ifPresent(job -> job.applyCommand(command, Callback.ignoreOutcome()));
   }
@@ -141,8 +148,11 @@ public final class IngestService implements Agent {
     callJob(jobId, callback, job -> job.admitBatch(plan, request, extent, callback));
   }
 
-  /** Stores the batch, and reports the acknowledged rows once its commit is in the ledger. */
-  public void commitBatch(PreparedBatch batch, Callback<AcceptedRange> callback) {
+  /**
+   * Stores the batch. Once its commit is in the ledger, reports a function that builds the reply on
+   * any thread.
+   */
+  public void commitBatch(PreparedBatch batch, Callback<Supplier<IngestReply>> callback) {
     callJob(batch.admission().jobId(), callback, job -> job.commitBatch(batch, callback));
   }
 
@@ -163,9 +173,7 @@ public final class IngestService implements Agent {
           PreparedBatch batch = PreparedBatch.encodeBatch(admission, rows, null);
           commitBatch(
               batch,
-              Callback.of(
-                  range -> callback.handleSuccess(batch.buildReply(range)),
-                  callback::handleFailure));
+              Callback.of(reply -> callback.handleSuccess(reply.get()), callback::handleFailure));
         };
     BatchExtent extent = BatchExtent.fromRows(rows);
     Callback<Admission> admissionCallback = Callback.of(admissionHandler, callback::handleFailure);

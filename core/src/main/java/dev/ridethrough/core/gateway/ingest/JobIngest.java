@@ -3,10 +3,8 @@ package dev.ridethrough.core.gateway.ingest;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.PeerMonitor;
-import dev.ridethrough.core.gateway.ingest.LedgerCommand.Commit;
 import dev.ridethrough.core.gateway.ingest.LedgerWriter.Submission;
 import dev.ridethrough.core.node.Callback;
-import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
@@ -18,9 +16,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,23 +29,16 @@ final class JobIngest implements LedgerReader.Listener {
   /** After a longer pause of this process, the other gateways may have closed panes without it. */
   private static final long PAUSE_MILLIS = 150;
 
-  /** Appends linger for this long after two requests have overlapped. */
-  private static final long BATCHING_MILLIS = 50;
-
   /** An own entry that has not been read back by then may be behind a failed broker. */
   private static final long OVERDUE_MILLIS = 15;
 
   private static final long SLOW_CHECK_INTERVAL_MILLIS = 100;
-
-  /** How often a batch is stored, if trims keep passing its blocks before their commit. */
-  private static final int MAX_STORE_COUNT = 4;
 
   private final NodeEnvironment environment;
   private final LedgerReader reader;
   private final LedgerWriter writer;
   private final ConditionQueue conditions;
   private final AdmissionTable admissions;
-  private final AppendLimiter limiter;
   private final AppendGroup appendGroup;
   private final EntrySchedule schedule;
   private final Sealer sealer;
@@ -56,10 +46,9 @@ final class JobIngest implements LedgerReader.Listener {
   private final RevisionSealer revisionSealer;
 
   private final SilentGateways silentGateways;
-  private final BlockLabeler labeler;
   private final NoticeWriter notices;
   private final InputMaintenance maintenance;
-  private final BatchAnswerer answerer;
+  private final BatchCommitter committer;
   private final CapacityGuard capacity;
   private final RejectedLog rejectedLog;
   private final RejectionReporter rejectionReporter;
@@ -73,7 +62,6 @@ final class JobIngest implements LedgerReader.Listener {
 
   private long workTimeMillis;
   private long slowCheckTimeMillis;
-  private long batchingEndMillis = Long.MIN_VALUE;
 
   JobIngest(
       NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers, JobState job) {
@@ -84,18 +72,27 @@ final class JobIngest implements LedgerReader.Listener {
     conditions = new ConditionQueue(environment.clock());
     rejectedLog = new RejectedLog(environment, conditions, job.getId());
     admissions = new AdmissionTable(environment, job, reader, writer, conditions);
-    limiter = new AppendLimiter(conditions, job.getPlan().layout().logPartitionCount());
     appendGroup = new AppendGroup(environment.clock());
     schedule = new EntrySchedule(environment, writer, admissions);
     updatePublisher = new UpdatePublisher(environment.clock(), controlClient, job, conditions);
     sealer = new Sealer(environment, controlClient, job, writer);
     revisionSealer = new RevisionSealer(environment, controlClient, job);
     silentGateways = new SilentGateways(environment.clock(), peers, job);
-    labeler = new BlockLabeler(writer.getWriterId());
     notices = new NoticeWriter(environment, job.getId());
     maintenance = new InputMaintenance(environment, job, this::submitCommand);
-    answerer = new BatchAnswerer(reader, conditions);
     capacity = new CapacityGuard(environment, job.getId(), job.getPlan());
+    committer =
+        new BatchCommitter(
+            environment,
+            reader,
+            writer,
+            conditions,
+            admissions,
+            appendGroup,
+            notices,
+            capacity,
+            rejectedLog,
+            this::submitCommand);
     source = new SourceIngest(environment, peers, job, this, capacity);
 
     rejectionReporter = new RejectionReporter(environment.clock(), reader, this::submitCommand);
@@ -223,142 +220,19 @@ final class JobIngest implements LedgerReader.Listener {
     writer.renewProducer(producerId);
   }
 
+  void renewAllProducers() {
+    if (getState().getProducers().getActiveCount() > 0) {
+      submitCommand(new LedgerCommand.RenewAllProducers(), _ -> {}, _ -> {});
+    }
+  }
+
   void admitBatch(
       JobPlan plan, BatchRequest request, BatchExtent extent, Callback<Admission> callback) {
     admissions.admitBatch(plan, request, extent, renewOnFailure(request, callback));
   }
 
-  void commitBatch(PreparedBatch batch, Callback<AcceptedRange> requestCallback) {
-    Admission admission = batch.admission();
-    if (admission.extent().minTimeMillis() <= admission.extent().maxTimeMillis()) {
-      appendGroup.markArrived();
-    }
-    Callback<AcceptedRange> callback =
-        rejectionReporter.countBeforeAnswer(
-            batch, renewOnFailure(admission.request(), requestCallback));
-    conditions.awaitCondition(
-        "the appends of earlier batches, or the close of the late records' windows",
-        () -> isStorable(batch),
-        () -> storeMissingRecords(batch, callback),
-        cause -> {
-          admissions.removeAttempt(admission.attemptId());
-          callback.handleFailure(cause);
-        });
-  }
-
-  private boolean isStorable(PreparedBatch batch) {
-    Admission admission = batch.admission();
-    // Until their panes are final, another attempt may acknowledge the rows that this one finds
-    // late.
-    if ((admission.request().batchId() != null || admission.request().sourceAdvance() != null)
-        && !batch.rejectedRecords().isEmpty()
-        && !admission.extent().areLateRowsBefore(admission.range(), getState().getFinalMillis())) {
-      return false;
-    }
-    // Until the earlier positions are sealed, another attempt may commit the rows of the late
-    // blocks.
-    if (admission.request().batchId() != null
-        && admission.late() != null
-        && admission.late().position() > getState().getSealedPosition()) {
-
-      return false;
-    }
-    return limiter.isBelowLimit()
-        || batch.omitStoredRecords(admissions.findAnswer(admission.request())).blocks().isEmpty();
-  }
-
-  private void storeMissingRecords(PreparedBatch batch, Callback<AcceptedRange> callback) {
-    Admission admission = batch.admission();
-    AcceptedRange answer = admissions.findAnswer(admission.request());
-    // Its commit would add the rows of the omitted late blocks to the answer.
-    if (admission.losesLateRows(answer)) {
-      admissions.removeAttempt(admission.attemptId());
-      callback.handleFailure(BatchAnswerer.createMissedCloseException());
-    } else {
-      storeBatch(batch.omitStoredRecords(answer), 1, callback);
-    }
-  }
-
-  private void storeBatch(PreparedBatch batch, int storeCount, Callback<AcceptedRange> callback) {
-    Admission admission = batch.admission();
-    SourceAdvance advance = admission.request().sourceAdvance();
-    // Rows that another reader has committed may be late by now, and must not be listed as such.
-    if (advance != null && !getState().getWatermark().getSource().canAdvance(advance)) {
-      admissions.removeAttempt(admission.attemptId());
-      callback.handleFailure(new SourceAdvance.ConflictException());
-      return;
-    }
-    batch.blocks().forEach(block -> capacity.addAppendedBytes(block.bytes().length));
-    if (!batch.rejectedRecords().isEmpty()) {
-      rejectedLog.markGrown();
-    }
-    Log.AppendMode mode = selectAppendMode(batch);
-    long byteCount = batch.sumRecordBytes();
-    limiter.acquireBytes(byteCount);
-    // Only a repetition looks for restarted offsets, which spares the first attempt the cost.
-    Function<BlockRanges, List<LedgerCommand.ResetOffsets>> restartDetector =
-        storeCount == 1 ? _ -> List.of() : getState().getManifests().createRestartDetector();
-    Consumer<BlockRanges> successHandler =
-        blocks -> {
-          limiter.releaseBytes(byteCount);
-          admissions.removeAttempt(admission.attemptId());
-          Commit commit = answerer.createCommit(batch, blocks);
-          submitCommand(
-              advance == null ? commit : new LedgerCommand.CommitSource(advance, commit),
-              submission -> {
-                if (advance != null && !submission.hasAdvancedSource()) {
-                  callback.handleFailure(new SourceAdvance.ConflictException());
-
-                } else if (submission.isOutdated()) {
-                  callback.handleFailure(
-                      new IngestRefusedException(
-                          IngestRefusedException.Reason.JOB_UPDATED,
-                          "the job was updated while the request was in flight; send it again"));
-                } else if (submission.hasMissedClose()
-                    && admissions.findAnswer(admission.request()) == null) {
-                  callback.handleFailure(BatchAnswerer.createMissedCloseException());
-
-                } else if (!submission.isTrimmed()) {
-                  notices.addCommit(blocks);
-                  answerer.answerCommit(admission, commit, submission.getClosedMillis(), callback);
-                } else if (storeCount < MAX_STORE_COUNT) {
-                  restartDetector.apply(blocks).forEach(writer::submitCommand);
-                  storeBatch(batch.copyBlocks(), storeCount + 1, callback);
-                } else {
-                  callback.handleFailure(
-                      new TimeoutException("the log was trimmed while the batch was being stored"));
-                }
-              },
-              callback::handleFailure);
-        };
-    Consumer<Exception> failureHandler =
-        cause -> {
-          limiter.releaseBytes(byteCount);
-          admissions.removeAttempt(admission.attemptId());
-          callback.handleFailure(cause);
-        };
-    Runnable append = () -> appendBatch(batch, mode, successHandler, failureHandler);
-    if (byteCount == 0) {
-      append.run();
-    } else {
-      appendGroup.addAppend(byteCount, append);
-    }
-  }
-
-  private void appendBatch(
-      PreparedBatch batch,
-      Log.AppendMode mode,
-      Consumer<BlockRanges> successHandler,
-      Consumer<Exception> failureHandler) {
-    notices.appendIfDue(getState(), true);
-    List<BlockLabeler.LabeledBlock> labeledBlocks =
-        labeler.labelBlocks(
-            batch.admission().plan(),
-            batch.blocks(),
-            batch.admission().late(),
-            getState().getClosedMillis());
-    new BatchAppender(environment.log(), batch, labeledBlocks, mode, successHandler, failureHandler)
-        .continueAppends();
+  void commitBatch(PreparedBatch batch, Callback<Supplier<IngestReply>> callback) {
+    committer.commitBatch(batch, renewOnFailure(batch.admission().request(), callback));
   }
 
   /** Applies {@code command}, waits until the panes then closing have closed, and reports. */
@@ -460,16 +334,6 @@ final class JobIngest implements LedgerReader.Listener {
     if (producer == null || producer.getRun().isBeforeStart(sequence)) {
       submitCommand(new LedgerCommand.AnnounceSequence(headers.id(), sequence), _ -> {}, _ -> {});
     }
-  }
-
-  /** A client that sends one request at a time gains nothing from a linger, so it has none. */
-  private Log.AppendMode selectAppendMode(PreparedBatch batch) {
-    long nowMillis = environment.clock().getMonotonicMillis();
-    if (!batch.blocks().isEmpty()
-        && (admissions.getAttemptCount() > 1 || writer.hasUnappliedRows())) {
-      batchingEndMillis = nowMillis + BATCHING_MILLIS;
-    }
-    return nowMillis < batchingEndMillis ? Log.AppendMode.BATCHED : Log.AppendMode.IMMEDIATE;
   }
 
   private <T> Callback<T> renewOnFailure(BatchRequest request, Callback<T> callback) {

@@ -24,7 +24,7 @@ import java.util.UUID;
 
 /** The stored form of a ledger record: a version, a tag, then the fields in declaration order. */
 final class LedgerCodec {
-  static final int VERSION = 2;
+  static final int VERSION = 3;
   private static final int ENTRY_TAG = 1;
   private static final int SNAPSHOT_TAG = 2;
   private static final int COMMIT_TAG = 1;
@@ -37,6 +37,7 @@ final class LedgerCodec {
   private static final int ANNOUNCE_SEQUENCE_TAG = 8;
   private static final int COUNT_REJECTIONS_TAG = 9;
   private static final int REPORT_REFUSAL_TAG = 10;
+  private static final int RENEW_ALL_PRODUCERS_TAG = 11;
   private static final int RELEASE_PANES_TAG = 16;
   private static final int ADOPT_BLOCKS_TAG = 17;
   private static final int REPORT_OFFSETS_TAG = 18;
@@ -137,6 +138,7 @@ final class LedgerCodec {
         if (lateArrival != null) {
           lateArrival.writeTo(writer);
         }
+        writer.writeOptional(commit.claim(), claim -> claim.writeTo(writer));
       }
       case LedgerCommand.ReportOffsets report ->
           writer
@@ -150,6 +152,7 @@ final class LedgerCodec {
           writer.writeByte(RELEASE_PANES_TAG).writeVarLong(timeMillis);
       case LedgerCommand.AdoptBlocks(BlockRanges blocks) ->
           blocks.writeTo(writer.writeByte(ADOPT_BLOCKS_TAG));
+      case LedgerCommand.RenewAllProducers() -> writer.writeByte(RENEW_ALL_PRODUCERS_TAG);
       case RenewProducer(String id) -> writer.writeByte(RENEW_PRODUCER_TAG).writeString(id);
       case AnnounceSequence(String id, long sequence) ->
           writer.writeByte(ANNOUNCE_SEQUENCE_TAG).writeString(id).writeVarLong(sequence);
@@ -208,6 +211,7 @@ final class LedgerCodec {
           new LedgerCommand.ResetOffsets(reader.readVarInt(), reader.readVarLong());
       case RELEASE_PANES_TAG -> new LedgerCommand.ReleasePanes(reader.readVarLong());
       case ADOPT_BLOCKS_TAG -> new LedgerCommand.AdoptBlocks(BlockRanges.readFrom(reader));
+      case RENEW_ALL_PRODUCERS_TAG -> new LedgerCommand.RenewAllProducers();
       case RENEW_PRODUCER_TAG -> new RenewProducer(reader.readString());
       case ANNOUNCE_SEQUENCE_TAG -> new AnnounceSequence(reader.readString(), reader.readVarLong());
       case COUNT_REJECTIONS_TAG ->
@@ -245,6 +249,7 @@ final class LedgerCodec {
         version == 1 ? new BlockRanges() : BlockRanges.readFrom(reader),
         planVersion,
         rowsEndMillis,
-        isLate ? LateArrival.readFrom(reader) : null);
+        isLate ? LateArrival.readFrom(reader) : null,
+        version >= 3 ? reader.readOptional(() -> AnswerClaim.readFrom(reader)) : null);
   }
 }

@@ -20,6 +20,7 @@ sealed interface LedgerCommand {
    * @param planVersion the version with which this attempt was parsed and encoded
    * @param rowsEndMillis follows the rows whose validity or blocks depend on that version
    * @param lateArrival null if none of them is late
+   * @param claim null for a batch without a sequence, and before format version 3
    */
   record Commit(
       @Nullable Long batchId,
@@ -31,8 +32,10 @@ sealed interface LedgerCommand {
       BlockRanges blocks,
       int planVersion,
       long rowsEndMillis,
-      @Nullable LateArrival lateArrival)
+      @Nullable LateArrival lateArrival,
+      @Nullable AnswerClaim claim)
       implements LedgerCommand {
+
     /** Returns whether it stored rows in a pane that has closed, or at a sealed position. */
     boolean missesClose(long closedMillis, long sealedPosition) {
       return storedBefore(closedMillis)
@@ -78,6 +81,11 @@ sealed interface LedgerCommand {
 
   /** Restarts the timeout of a producer whose request ingest refused, failed or delayed. */
   record RenewProducer(String producerId) implements LedgerCommand {}
+
+  /**
+   * Restarts every running timeout, because a gateway cannot read the requests that wait for it.
+   */
+  record RenewAllProducers() implements LedgerCommand {}
 
   /** Reports a request in flight whose sequence may be the lowest of a producer's first run. */
   record AnnounceSequence(String producerId, long sequence) implements LedgerCommand {}

@@ -36,6 +36,7 @@ final class LedgerState {
   private final PlanState planState;
   private final LedgerTime time = new LedgerTime();
   private final BatchTable batches = new BatchTable();
+  private final FirstCommitTable firstCommits = new FirstCommitTable(time);
   private final WriterTable writers = new WriterTable(time);
   private final RejectionTable rejections = new RejectionTable(time);
   private final ProducerTable producers;
@@ -46,6 +47,10 @@ final class LedgerState {
   private boolean needsInputUpgrade;
   private ClosedInput closedInput = ClosedInput.INITIAL;
   private long closingMillis;
+
+  /** The time of the first commit in {@code batches} without a claim. Snapshots omit both. */
+  private long unclaimedFromMillis = Long.MAX_VALUE;
+
   private final @Nullable String[] endpointErrors = new String[EndpointRole.values().length];
 
   LedgerState(JobPlan plan) {
@@ -66,7 +71,10 @@ final class LedgerState {
     if (version >= 2) {
       state.rejections.readFrom(reader);
     }
-    state.producers.readFrom(reader);
+    if (version >= 3) {
+      state.firstCommits.readFrom(reader);
+    }
+    state.producers.readFrom(reader, version);
     state.watermark.readFrom(reader, version);
     state.closedInput = ClosedInput.readFrom(reader);
     state.formatVersion = version == 1 ? 1 : reader.readByte();
@@ -91,6 +99,7 @@ final class LedgerState {
     time.writeTo(writer);
     writers.writeTo(writer);
     rejections.writeTo(writer);
+    firstCommits.writeTo(writer);
     producers.writeTo(writer);
     watermark.writeTo(writer);
     closedInput.writeTo(writer);
@@ -125,6 +134,7 @@ final class LedgerState {
     entry.commands().forEach(command -> applyCommand(command, clockMillis));
     batches.removeExpired(time.getActiveMillis(), getFinalMillis());
     rejections.removeExpired();
+    firstCommits.removeExpired();
     producers.checkTimeouts();
     producers.updateHolder(closingMillis);
     watermark.updateMode(clockMillis);
@@ -134,6 +144,9 @@ final class LedgerState {
       lateInput.advancePosition(closingMillis, clockMillis, appendTimeMillis);
     }
     long drainedMillis = writers.applyEntry(entry, previousPosition, getPosition());
+    if (formatVersion >= 3 && writers.hasNewSilentWriter()) {
+      producers.restartTimeouts();
+    }
     long closableMillis = getPlan().getLastWindowEnd(drainedMillis);
 
     if (closableMillis > getClosedMillis()) {
@@ -236,6 +249,14 @@ final class LedgerState {
     return batches;
   }
 
+  FirstCommitTable getFirstCommits() {
+    return firstCommits;
+  }
+
+  long getUnclaimedFromMillis() {
+    return unclaimedFromMillis;
+  }
+
   RejectionTable getRejections() {
     return rejections;
   }
@@ -282,6 +303,7 @@ final class LedgerState {
           producer.restartTimeout(time.getActiveMillis());
         }
       }
+      case LedgerCommand.RenewAllProducers() -> producers.restartTimeouts();
       case AnnounceSequence(String id, long sequence) -> {
         ProducerState producer = producers.registerProducer(id, closingMillis);
         if (producer != null) {
@@ -334,7 +356,15 @@ final class LedgerState {
 
       return;
     }
-    planState.addCommit(commit);
+    if (firstCommits.isSuperseded(commit)) {
+      if (firstCommits.isRepeat(commit)) {
+        applyProducerHeaders(commit);
+      }
+      return;
+    }
+    if (formatVersion < 3) {
+      planState.addCommit(commit);
+    }
     manifests.addBlocks(commit.blocks());
     if (lateInput != null && commit.lateArrival() != null) {
       lateInput.addArrival(commit.lateArrival(), time.getAppendTimeMillis());
@@ -343,19 +373,27 @@ final class LedgerState {
       AcceptedRange range = commit.computeAcceptedRange(getClosedMillis());
       batches.addAttempt(
           commit.batchId(),
-          range,
+          new BatchAnswer(range, commit.claim() == null ? null : commit.claim().validity()),
           time.getActiveMillis(),
           computeDeduplicationEnd(commit.storedPanes()));
+      if (commit.claim() == null) {
+        unclaimedFromMillis = Math.min(unclaimedFromMillis, time.getAppendTimeMillis());
+      }
     }
     closedInput = closedInput.addPanes(commit.storedPanes());
     if (commit.summary() != null) {
       watermark.addSummary(commit.summary(), commit.producer());
     }
+    applyProducerHeaders(commit);
+    firstCommits.addCommit(commit);
+  }
+
+  private void applyProducerHeaders(Commit commit) {
     ProducerHeaders headers = commit.producer();
     if (headers != null) {
       ProducerState producer = producers.registerProducer(headers.id(), closingMillis);
       if (producer != null) {
-        producer.applyCommit(headers, commit, getPlan().source(), time);
+        producer.applyCommit(headers, commit, getPlan().source(), time, formatVersion);
       }
     }
   }

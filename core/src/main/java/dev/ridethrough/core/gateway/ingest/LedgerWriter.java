@@ -8,6 +8,7 @@ import dev.ridethrough.core.node.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -22,6 +23,8 @@ final class LedgerWriter {
 
   /** The rest of a log record is enough for the renewals and the entry's own fields. */
   private static final int MAX_SUBMISSION_BYTES_PER_ENTRY = Log.MAX_RECORD_BYTES / 4 * 3;
+
+  private static final int MAX_RENEWALS_PER_ENTRY = MAX_COMMANDS_PER_ENTRY / 2;
 
   private static final long RETRY_DELAY_MILLIS = 100;
 
@@ -80,7 +83,7 @@ final class LedgerWriter {
   private final NodeEnvironment environment;
   private final LogPartition partition;
   private final Set<Submission> queue = new LinkedHashSet<>();
-  private final Set<String> renewedProducerIds = new LinkedHashSet<>();
+  private final SequencedSet<String> renewedProducerIds = new LinkedHashSet<>();
   private @Nullable SentEntry unappliedEntry;
   private long nextSequence = 1;
   private long appliedSequence;
@@ -118,7 +121,7 @@ final class LedgerWriter {
   }
 
   boolean hasCommands() {
-    return !queue.isEmpty();
+    return !queue.isEmpty() || renewedProducerIds.size() > MAX_RENEWALS_PER_ENTRY;
   }
 
   /** Returns whether a commit of stored rows is queued or in flight. */
@@ -163,7 +166,7 @@ final class LedgerWriter {
   }
 
   void renewProducer(String producerId) {
-    if (renewedProducerIds.size() < MAX_COMMANDS_PER_ENTRY / 2) {
+    if (renewedProducerIds.size() < 2 * ProducerTable.MAX_PRODUCER_COUNT) {
       renewedProducerIds.add(producerId);
     }
   }
@@ -171,8 +174,9 @@ final class LedgerWriter {
   /** Sends the queued commands. {@code drainedMillis} covers every commit that is not queued. */
   void sendEntry(boolean isAdmitting, long drainedMillis) {
     List<LedgerCommand> commands = new ArrayList<>();
-    renewedProducerIds.forEach(id -> commands.add(new LedgerCommand.RenewProducer(id)));
-    renewedProducerIds.clear();
+    while (!renewedProducerIds.isEmpty() && commands.size() < MAX_RENEWALS_PER_ENTRY) {
+      commands.add(new LedgerCommand.RenewProducer(renewedProducerIds.removeFirst()));
+    }
     List<Submission> submissions = selectSubmissions(MAX_COMMANDS_PER_ENTRY - commands.size());
     for (Submission submission : submissions) {
       queue.remove(submission);

@@ -20,7 +20,7 @@ final class PlanState {
   private JobPlan plan;
   private ControlRecord.@Nullable JobUpdated latestUpdate;
 
-  /** No update takes effect before this event time. */
+  /** No update takes effect before this event time, or before the end of a pane with rows. */
   private long rowsEndMillis;
 
   PlanState(JobPlan submittedPlan) {
@@ -66,6 +66,7 @@ final class PlanState {
     };
   }
 
+  /** Before format version 3, an update also follows the rejected rows of every commit. */
   void addCommit(LedgerCommand.Commit commit) {
     rowsEndMillis = Math.max(rowsEndMillis, commit.rowsEndMillis());
   }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param reply the answer if the ledger acknowledges the admitted range
  * @param rejections the counts for {@code reply}; null if it rejects nothing
  * @param latePanes a superset of the panes of the rows in late blocks
- * @param rows kept only if some are late or future, since another attempt can change which
+ * @param validity that of {@code reply}
+ * @param rows kept only if another attempt can change which are late, future or invalid
  */
 public record PreparedBatch(
     Admission admission,
@@ -31,6 +32,7 @@ public record PreparedBatch(
     List<byte[]> rejectedRecords,
     @Nullable EventTimeSummary summary,
     IngestReply reply,
+    RowValidity validity,
     @Nullable BatchRejections rejections,
     @Nullable RowBatch rows) {
   /** With more ranges, a commit names only the span of its panes. */
@@ -63,7 +65,11 @@ public record PreparedBatch(
     EventTimeSummary summary =
         EventTimeSummary.fromRows(
             rows, 0, rows.getRowCount(), range.untilMillis(), request.contentHash());
-    RowBatch keptRows = admission.extent().isWithin(range) ? null : rows;
+    RowValidity validity = RowValidity.fromReply(reply);
+    RowBatch keptRows =
+        admission.extent().isWithin(range) && !admission.needsRestoredAnswer(validity)
+            ? null
+            : rows;
     return new PreparedBatch(
         admission,
         blocks,
@@ -71,6 +77,7 @@ public record PreparedBatch(
         rejectedRecords,
         summary,
         reply,
+        validity,
         BatchRejections.fromReply(admission.plan(), reply, rows),
         keptRows);
   }
@@ -91,6 +98,39 @@ public record PreparedBatch(
         : BatchRejections.fromReply(admission.plan(), buildReply(acceptedRange), rows);
   }
 
+  /** Returns whether {@link #buildReply} gives {@code answer}. */
+  boolean canBuildReply(BatchAnswer answer) {
+    return hasValidityOf(answer)
+        && (rows != null
+            || answer.range().equals(admission.range())
+            || (!admission.isRepeat() && admission.extent().isWithin(answer.range())));
+  }
+
+  /** Returns whether {@code answer} has other invalid or future rows than this attempt. */
+  boolean isSupersededBy(BatchAnswer answer) {
+    return !hasValidityOf(answer)
+        || answer.range().untilMillis() != admission.range().untilMillis();
+  }
+
+  private boolean hasValidityOf(BatchAnswer answer) {
+    return answer.validity() == null || answer.validity().equals(validity);
+  }
+
+  /** Returns this repeat with the reply of its first attempt. */
+  PreparedBatch replaceReply(IngestReply firstReply) {
+    RowValidity firstValidity = RowValidity.fromReply(firstReply);
+    return new PreparedBatch(
+        admission,
+        blocks,
+        latePanes,
+        rejectedRecords,
+        firstValidity.equals(validity) ? summary : null,
+        firstReply,
+        firstValidity,
+        BatchRejections.fromReply(admission.plan(), firstReply, rows),
+        null);
+  }
+
   /** Returns the size of the log records. */
   public long sumRecordBytes() {
     return blocks.stream().mapToLong(block -> block.bytes().length).sum()
@@ -98,17 +138,25 @@ public record PreparedBatch(
   }
 
   /** Omits what is already in the log if another attempt has been committed with {@code answer}. */
-  PreparedBatch omitStoredRecords(@Nullable AcceptedRange answer) {
+  PreparedBatch omitStoredRecords(@Nullable BatchAnswer answer) {
     if (answer == null) {
       return this;
     }
     // That attempt has stored the rows of the late blocks, possibly under other block IDs.
     List<EncodedBlock> missingBlocks =
-        answer.equals(admission.range())
+        answer.range().equals(admission.range()) || isSupersededBy(answer)
             ? List.of()
             : blocks.stream().filter(block -> !block.isLate()).toList();
     return new PreparedBatch(
-        admission, missingBlocks, TimeRanges.EMPTY, List.of(), summary, reply, rejections, rows);
+        admission,
+        missingBlocks,
+        TimeRanges.EMPTY,
+        List.of(),
+        summary,
+        reply,
+        validity,
+        rejections,
+        rows);
   }
 
   /** Returns a batch that stores this one's blocks again, under new labels. */
@@ -120,6 +168,7 @@ public record PreparedBatch(
         List.of(),
         summary,
         reply,
+        validity,
         rejections,
         rows);
   }

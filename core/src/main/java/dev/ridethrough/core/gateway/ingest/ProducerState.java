@@ -25,6 +25,11 @@ final class ProducerState {
   private long runStartActiveMillis;
   private boolean isTimedOut;
 
+  /**
+   * Whether a gap has restarted the timeout since the watermark moved or the producer timed out.
+   */
+  private boolean isRenewedByGap;
+
   ProducerState(String id, long watermarkMillis, long activeMillis) {
     this(id, new SequenceRun());
     this.watermarkMillis = watermarkMillis;
@@ -36,7 +41,7 @@ final class ProducerState {
     this.run = run;
   }
 
-  static ProducerState readFrom(ByteReader reader) {
+  static ProducerState readFrom(ByteReader reader, int formatVersion) {
     ProducerState producer = new ProducerState(reader.readString(), SequenceRun.readFrom(reader));
     producer.origin = Origin.values()[reader.readByte()];
     producer.watermarkMillis = reader.readVarLong();
@@ -44,6 +49,7 @@ final class ProducerState {
     producer.commitActiveMillis = reader.readVarLong();
     producer.runStartActiveMillis = reader.readVarLong();
     producer.isTimedOut = reader.readBoolean();
+    producer.isRenewedByGap = formatVersion >= 3 && reader.readBoolean();
     return producer;
   }
 
@@ -54,7 +60,8 @@ final class ProducerState {
         .writeVarLong(renewalActiveMillis)
         .writeVarLong(commitActiveMillis)
         .writeVarLong(runStartActiveMillis)
-        .writeBoolean(isTimedOut);
+        .writeBoolean(isTimedOut)
+        .writeBoolean(isRenewedByGap);
   }
 
   String getId() {
@@ -95,6 +102,30 @@ final class ProducerState {
   }
 
   void applyCommit(
+      ProducerHeaders headers,
+      LedgerCommand.Commit commit,
+      SourcePlan source,
+      LedgerTime time,
+      int formatVersion) {
+    boolean hadGap = run.hasGap();
+    boolean isResuming = isTimedOut && commit.storedPanes().hasAny();
+    addToRun(headers, commit, source, time);
+    // A request without rows, such as a malformed one, does not withdraw a declared watermark.
+    boolean keepsDeclared = formatVersion >= 3 && origin == Origin.DECLARED;
+    if (headers.watermarkMillis() != null) {
+      updateWatermark(headers.watermarkMillis(), Origin.DECLARED, time);
+    } else if (commit.summary() != null || (headers.sequence() != null && !keepsDeclared)) {
+      deriveWatermark(source, time);
+    }
+    // A missing sequence gets a whole timeout, however long the producer was idle before.
+    boolean opensGap = !hadGap && run.hasGap() && !isRenewedByGap;
+    if (formatVersion >= 3 && (isResuming || opensGap)) {
+      restartTimeout(time.getActiveMillis());
+      isRenewedByGap = opensGap;
+    }
+  }
+
+  private void addToRun(
       ProducerHeaders headers, LedgerCommand.Commit commit, SourcePlan source, LedgerTime time) {
     commitActiveMillis = time.getActiveMillis();
     boolean isRecentRun =
@@ -112,11 +143,6 @@ final class ProducerState {
         headers.sequence(), commit, isRecentRun, time.getAppendTimeMillis())) {
       origin = Origin.PROVISIONAL;
       restartTimeout(time.getActiveMillis());
-    }
-    if (headers.watermarkMillis() != null) {
-      updateWatermark(headers.watermarkMillis(), Origin.DECLARED, time);
-    } else if (commit.summary() != null || headers.sequence() != null) {
-      deriveWatermark(source, time);
     }
   }
 
@@ -136,6 +162,7 @@ final class ProducerState {
       renewalActiveMillis = Math.min(renewalActiveMillis, commitActiveMillis);
     }
     isTimedOut = renewalActiveMillis <= expiryMillis;
+    isRenewedByGap &= !isTimedOut;
   }
 
   private void deriveWatermark(SourcePlan source, LedgerTime time) {
@@ -159,6 +186,7 @@ final class ProducerState {
       return;
     }
     if (newMillis != watermarkMillis) {
+      isRenewedByGap = false;
       restartTimeout(time.getActiveMillis());
     }
     watermarkMillis = newMillis;

@@ -26,9 +26,9 @@ final class ProducerTable {
     this.time = time;
   }
 
-  void readFrom(ByteReader reader) {
+  void readFrom(ByteReader reader, int formatVersion) {
     reader
-        .readList(() -> ProducerState.readFrom(reader))
+        .readList(() -> ProducerState.readFrom(reader, formatVersion))
         .forEach(producer -> producers.put(producer.getId(), producer));
   }
 

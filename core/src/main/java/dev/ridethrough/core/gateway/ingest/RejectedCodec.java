@@ -22,7 +22,7 @@ final class RejectedCodec {
   private static final int MAX_ROWS_PER_RECORD = 1_000;
 
   /** Beyond the rate limit, this many rows of each batch are kept. */
-  private static final int SAMPLE_ROW_COUNT = 100;
+  static final int SAMPLE_ROW_COUNT = 100;
 
   private static final int TARGET_RECORD_BYTES = 256 << 10;
   private static final int MAX_MESSAGE_LENGTH = 4_096;

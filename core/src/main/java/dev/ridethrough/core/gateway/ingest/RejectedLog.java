@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /** Reads pages of a job's rejected topic, and keeps the topic within its size limit. */
 final class RejectedLog {
@@ -61,6 +62,43 @@ final class RejectedLog {
                     readRange(
                         Math.max(startOffset, range.startOffset()), range.endOffset(), callback),
                 callback::handleFailure));
+  }
+
+  /**
+   * Visits the present entries, oldest first, and reports whether earlier ones have been deleted.
+   */
+  void scanRecords(Consumer<RejectedRecord> visitor, Callback<Boolean> callback) {
+    environment
+        .log()
+        .getOffsetRange(
+            partition,
+            Callback.of(
+                range ->
+                    scanRange(
+                        range.startOffset(),
+                        range.endOffset(),
+                        range.startOffset() > 0,
+                        visitor,
+                        callback),
+                callback::handleFailure));
+  }
+
+  private void scanRange(
+      long startOffset,
+      long endOffset,
+      boolean isTrimmed,
+      Consumer<RejectedRecord> visitor,
+      Callback<Boolean> callback) {
+    Consumer<RejectedPage> pageHandler =
+        page -> {
+          page.records().forEach(visitor);
+          if (page.nextOffset() == null) {
+            callback.handleSuccess(isTrimmed);
+          } else {
+            scanRange(page.nextOffset(), endOffset, isTrimmed, visitor, callback);
+          }
+        };
+    readRange(startOffset, endOffset, Callback.of(pageHandler, callback::handleFailure));
   }
 
   private void trimIfLarge(long topicBytes) {

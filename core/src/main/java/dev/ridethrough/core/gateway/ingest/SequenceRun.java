@@ -60,6 +60,11 @@ final class SequenceRun {
     return tracker;
   }
 
+  /** Returns whether an answered sequence waits for an earlier one. */
+  boolean hasGap() {
+    return !pendingByStart.isEmpty();
+  }
+
   /** Returns whether sequences are answered, and nothing shows whether earlier ones exist. */
   boolean isStartUndecided() {
     return nextSequence == 0 && firstSequence > 0 && !pendingByStart.isEmpty();

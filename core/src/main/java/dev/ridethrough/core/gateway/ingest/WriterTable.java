@@ -28,6 +28,7 @@ final class WriterTable {
 
   private final LedgerTime time;
   private final Map<Long, Writer> writers = new TreeMap<>();
+  private boolean hasNewSilentWriter;
 
   WriterTable(LedgerTime time) {
     this.time = time;
@@ -75,6 +76,11 @@ final class WriterTable {
     return true;
   }
 
+  /** Returns whether the latest entry timed out a writer that had stopped writing entries. */
+  boolean hasNewSilentWriter() {
+    return hasNewSilentWriter;
+  }
+
   /** Returns the time up to which the writer lets panes close. */
   long getDrainedMillis(long writerId) {
     Writer writer = writers.get(writerId);
@@ -104,11 +110,15 @@ final class WriterTable {
         .removeIf(writer -> activeMillis - writer.entryActiveMillis > BatchTable.RETENTION_MILLIS);
 
     long minDrainedMillis = closingMillis;
+    hasNewSilentWriter = false;
     for (Writer writer : writers.values()) {
       if (writer.drainedMillis >= previousClosingMillis) {
         writer.progressActiveMillis = activeMillis;
       }
-      writer.isAdmitting &= !hasTimedOut(writer, activeMillis);
+      if (writer.isAdmitting && hasTimedOut(writer, activeMillis)) {
+        writer.isAdmitting = false;
+        hasNewSilentWriter |= activeMillis - writer.entryActiveMillis >= SILENCE_TIMEOUT_MILLIS;
+      }
       if (writer.isAdmitting) {
         minDrainedMillis = Math.min(minDrainedMillis, writer.drainedMillis);
       }

@@ -39,6 +39,7 @@ class LedgerFormatTest {
                   new BlockRanges(),
                   0,
                   0,
+                  null,
                   null),
               new LedgerCommand.RenewProducer("a"),
               new LedgerCommand.DeleteProducer("b"),

@@ -32,6 +32,7 @@ class SequenceRunTest {
               new BlockRanges(),
               0,
               0,
+              null,
               null),
           true,
           1_700_000_000_000L);

@@ -1,0 +1,140 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.block.Rejection;
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.node.Callback;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds the first answer to a batch from the rejected list, for a repeat whose parse is not
+ * known to have found the same rows invalid. The list has a batch's invalid rows before its commit.
+ */
+final class AnswerRestorer {
+  /** An attempt lists its rejections at most this long before its commit. */
+  private static final long MAX_LISTING_LEAD_MILLIS = 120_000;
+
+  private final PreparedBatch batch;
+  private final RowBatch rows;
+  private final ProducerHeaders producer;
+  private final @Nullable RowValidity expectedValidity;
+  private final Instant earliestListingTime;
+
+  /** The entries with the batch's producer and sequence. Some may belong to another body. */
+  private final NavigableMap<Integer, Rejection> sequenceEntries = new TreeMap<>();
+
+  /** Those that also have the text of the batch's row. */
+  private final NavigableMap<Integer, Rejection> matchingEntries = new TreeMap<>();
+
+  private boolean hasEarlierEntry;
+
+  /**
+   * {@code unclaimedFromMillis} is at most the time of any commit without an {@link AnswerClaim}.
+   */
+  AnswerRestorer(PreparedBatch batch, long unclaimedFromMillis) {
+    this.batch = batch;
+    rows = Objects.requireNonNull(batch.rows());
+    producer = Objects.requireNonNull(batch.admission().request().producer());
+    expectedValidity = Objects.requireNonNull(batch.admission().answer()).validity();
+    earliestListingTime =
+        expectedValidity == null
+            ? Instant.ofEpochMilli(unclaimedFromMillis - MAX_LISTING_LEAD_MILLIS)
+            : Instant.MIN;
+  }
+
+  /** Reports the batch with its first answer, or fails with {@code ANSWER_UNAVAILABLE}. */
+  void restoreAnswer(RejectedLog rejectedLog, Callback<PreparedBatch> callback) {
+    rejectedLog.scanRecords(
+        this::addEntry,
+        Callback.of(
+            isTrimmed ->
+                findReply(isTrimmed)
+                    .ifPresentOrElse(
+                        reply -> callback.handleSuccess(batch.replaceReply(reply)),
+                        () -> callback.handleFailure(createUnavailableException())),
+            callback::handleFailure));
+  }
+
+  private void addEntry(RejectedRecord entry) {
+    if (entry.rejectedAt().isBefore(earliestListingTime)) {
+      hasEarlierEntry = true;
+    } else if (producer.id().equals(entry.producerId())
+        && Objects.equals(producer.sequence(), entry.producerSequence())
+        && entry.index() < rows.getRowCount()) {
+      Rejection rejection = new Rejection(entry.index(), entry.reason(), entry.message());
+      sequenceEntries.put(entry.index(), rejection);
+      if (entry.record().equals(rows.getRowText(entry.index()))) {
+        matchingEntries.put(entry.index(), rejection);
+      }
+    }
+  }
+
+  private Optional<IngestReply> findReply(boolean isTrimmed) {
+    if (expectedValidity == null) {
+      return isTrimmed && !hasEarlierEntry ? Optional.empty() : findUnclaimedReply();
+    }
+    // The text of an Arrow row is made of its parsed values, so it can differ between parses.
+    return Stream.<Map<Integer, Rejection>>of(matchingEntries, sequenceEntries, Map.of())
+        .flatMap(entries -> buildReply(entries).stream())
+        .filter(reply -> RowValidity.fromReply(reply).equals(expectedValidity))
+        .findFirst();
+  }
+
+  /** Without a hash to verify it, the list decides only where it is unambiguous. */
+  private Optional<IngestReply> findUnclaimedReply() {
+    NavigableMap<Integer, Rejection> entries = new TreeMap<>(matchingEntries);
+    for (Rejection entry : sequenceEntries.values()) {
+      if (entry.reason() == Rejection.Reason.INVALID
+          && entries.putIfAbsent(entry.index(), entry) == null
+          && !rows.isRejected(entry.index())) {
+        return Optional.empty();
+      }
+    }
+    if (entries.size() < RejectedCodec.SAMPLE_ROW_COUNT) {
+      return buildReply(entries);
+    }
+    // The list may have only the first rejections. The parse must agree with all of those.
+    boolean agreesWithList =
+        IntStream.rangeClosed(0, entries.lastKey())
+            .allMatch(row -> isInvalid(entries.get(row)) == rows.isRejected(row));
+    return agreesWithList ? Optional.of(batch.reply()) : Optional.empty();
+  }
+
+  /** Returns the reply in which exactly the invalid rows of {@code entries} are invalid. */
+  private Optional<IngestReply> buildReply(Map<Integer, Rejection> entries) {
+    boolean hasTimeLimit = !batch.admission().range().equals(AcceptedRange.ALL);
+    Map<Integer, Rejection> rejections = new TreeMap<>(entries);
+    rejections.values().removeIf(entry -> !isInvalid(entry));
+    for (Rejection rejection : batch.reply().rejections()) {
+      if (!isInvalid(rejection)) {
+        rejections.putIfAbsent(rejection.index(), rejection);
+      } else if (hasTimeLimit && !rejections.containsKey(rejection.index())) {
+        // This parse has no event time for the row, which may have been late or future.
+        return Optional.empty();
+      }
+    }
+    return Optional.of(
+        new IngestReply(rows.getRowCount() - rejections.size(), List.copyOf(rejections.values())));
+  }
+
+  private static boolean isInvalid(@Nullable Rejection rejection) {
+    return rejection != null && rejection.reason() == Rejection.Reason.INVALID;
+  }
+
+  private IngestRefusedException createUnavailableException() {
+    return new IngestRefusedException(
+        IngestRefusedException.Reason.ANSWER_UNAVAILABLE,
+        ("this body was already answered for Producer-Id=%s and Producer-Sequence=%d, with another"
+             + " Content-Type, job version or release. That answer stands, and cannot be repeated."
+             + " Send the records that it rejected with a new sequence")
+            .formatted(producer.id(), producer.sequence()));
+  }
+}

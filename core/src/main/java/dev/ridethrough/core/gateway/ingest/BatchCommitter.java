@@ -1,0 +1,228 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.gateway.ingest.LedgerCommand.Commit;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.NodeEnvironment;
+import java.util.List;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Takes each admitted batch of one job through its appends and its commit to its answer. */
+final class BatchCommitter {
+  /** Appends linger for this long after two requests have overlapped. */
+  private static final long BATCHING_MILLIS = 50;
+
+  /** How often a batch is stored, if trims keep passing its blocks before their commit. */
+  private static final int MAX_STORE_COUNT = 4;
+
+  private final NodeEnvironment environment;
+  private final LedgerReader reader;
+  private final LedgerWriter writer;
+  private final ConditionQueue conditions;
+  private final AdmissionTable admissions;
+  private final AppendGroup appendGroup;
+  private final NoticeWriter notices;
+  private final CapacityGuard capacity;
+  private final RejectedLog rejectedLog;
+  private final CommandSubmitter submitter;
+  private final AppendLimiter limiter;
+  private final BlockLabeler labeler;
+  private final BatchAnswerer answerer;
+  private final RejectionReporter rejectionReporter;
+  private long batchingEndMillis = Long.MIN_VALUE;
+
+  BatchCommitter(
+      NodeEnvironment environment,
+      LedgerReader reader,
+      LedgerWriter writer,
+      ConditionQueue conditions,
+      AdmissionTable admissions,
+      AppendGroup appendGroup,
+      NoticeWriter notices,
+      CapacityGuard capacity,
+      RejectedLog rejectedLog,
+      CommandSubmitter submitter) {
+    this.environment = environment;
+    this.reader = reader;
+    this.writer = writer;
+    this.conditions = conditions;
+    this.admissions = admissions;
+    this.appendGroup = appendGroup;
+    this.notices = notices;
+    this.capacity = capacity;
+    this.rejectedLog = rejectedLog;
+    this.submitter = submitter;
+    limiter =
+        new AppendLimiter(conditions, reader.getState().getPlan().layout().logPartitionCount());
+    labeler = new BlockLabeler(writer.getWriterId());
+    answerer = new BatchAnswerer(reader, conditions);
+    rejectionReporter = new RejectionReporter(environment.clock(), reader, submitter);
+  }
+
+  /** Reports a function that builds the reply, which may run on any thread. */
+  void commitBatch(PreparedBatch batch, Callback<Supplier<IngestReply>> callback) {
+    Admission admission = batch.admission();
+    if (admission.extent().minTimeMillis() <= admission.extent().maxTimeMillis()) {
+      appendGroup.markArrived();
+    }
+    if (admission.needsRestoredAnswer(batch.validity())) {
+      new AnswerRestorer(batch, reader.getState().getUnclaimedFromMillis())
+          .restoreAnswer(
+              rejectedLog,
+              Callback.of(
+                  restored -> awaitStorable(restored, callback),
+                  cause -> failAttempt(admission, cause, callback)));
+    } else {
+      awaitStorable(batch, callback);
+    }
+  }
+
+  private void awaitStorable(PreparedBatch batch, Callback<Supplier<IngestReply>> requestCallback) {
+    Callback<AcceptedRange> callback =
+        rejectionReporter.countBeforeAnswer(
+            batch,
+            Callback.of(
+                range -> requestCallback.handleSuccess(() -> batch.buildReply(range)),
+                requestCallback::handleFailure));
+    conditions.awaitCondition(
+        "the appends of earlier batches, or the close of the late records' windows",
+        () -> isStorable(batch),
+        () -> storeMissingRecords(batch, callback),
+        cause -> failAttempt(batch.admission(), cause, callback));
+  }
+
+  private void failAttempt(Admission admission, Exception cause, Callback<?> callback) {
+    admissions.removeAttempt(admission.attemptId());
+    callback.handleFailure(cause);
+  }
+
+  private boolean isStorable(PreparedBatch batch) {
+    Admission admission = batch.admission();
+    // Until their panes are final, another attempt may acknowledge the rows that this one finds
+    // late.
+    if ((admission.request().batchId() != null || admission.request().sourceAdvance() != null)
+        && !batch.rejectedRecords().isEmpty()
+        && !admission
+            .extent()
+            .areLateRowsBefore(admission.range(), reader.getState().getFinalMillis())) {
+      return false;
+    }
+    // Until the earlier positions are sealed, another attempt may commit the rows of the late
+    // blocks.
+    if (admission.request().batchId() != null
+        && admission.late() != null
+        && admission.late().position() > reader.getState().getSealedPosition()) {
+
+      return false;
+    }
+    return limiter.isBelowLimit()
+        || batch.omitStoredRecords(admissions.findAnswer(admission.request())).blocks().isEmpty();
+  }
+
+  private void storeMissingRecords(PreparedBatch batch, Callback<AcceptedRange> callback) {
+    Admission admission = batch.admission();
+    BatchAnswer answer = admissions.findAnswer(admission.request());
+    // Its commit would add the rows of the omitted late blocks to the answer.
+    if (answer != null && admission.losesLateRows(answer.range())) {
+      admissions.removeAttempt(admission.attemptId());
+      callback.handleFailure(BatchAnswerer.createMissedCloseException());
+    } else {
+      storeBatch(batch.omitStoredRecords(answer), 1, callback);
+    }
+  }
+
+  private void storeBatch(PreparedBatch batch, int storeCount, Callback<AcceptedRange> callback) {
+    Admission admission = batch.admission();
+    SourceAdvance advance = admission.request().sourceAdvance();
+    // Rows that another reader has committed may be late by now, and must not be listed as such.
+    if (advance != null && !reader.getState().getWatermark().getSource().canAdvance(advance)) {
+      admissions.removeAttempt(admission.attemptId());
+      callback.handleFailure(new SourceAdvance.ConflictException());
+      return;
+    }
+    batch.blocks().forEach(block -> capacity.addAppendedBytes(block.bytes().length));
+    if (!batch.rejectedRecords().isEmpty()) {
+      rejectedLog.markGrown();
+    }
+    Log.AppendMode mode = selectAppendMode(batch);
+    long byteCount = batch.sumRecordBytes();
+    limiter.acquireBytes(byteCount);
+    // Only a repetition looks for restarted offsets, which spares the first attempt the cost.
+    Function<BlockRanges, List<LedgerCommand.ResetOffsets>> restartDetector =
+        storeCount == 1 ? _ -> List.of() : reader.getState().getManifests().createRestartDetector();
+    Consumer<BlockRanges> successHandler =
+        blocks -> {
+          limiter.releaseBytes(byteCount);
+          admissions.removeAttempt(admission.attemptId());
+          Commit commit = answerer.createCommit(batch, blocks);
+          submitter.submitCommand(
+              advance == null ? commit : new LedgerCommand.CommitSource(advance, commit),
+              submission -> {
+                if (advance != null && !submission.hasAdvancedSource()) {
+                  callback.handleFailure(new SourceAdvance.ConflictException());
+
+                } else if (submission.isOutdated()) {
+                  callback.handleFailure(
+                      new IngestRefusedException(
+                          IngestRefusedException.Reason.JOB_UPDATED,
+                          "the job was updated while the request was in flight; send it again"));
+                } else if (submission.hasMissedClose()
+                    && admissions.findAnswer(admission.request()) == null) {
+                  callback.handleFailure(BatchAnswerer.createMissedCloseException());
+
+                } else if (!submission.isTrimmed()) {
+                  notices.addCommit(blocks);
+                  answerer.answerCommit(batch, commit, submission.getClosedMillis(), callback);
+                } else if (storeCount < MAX_STORE_COUNT) {
+                  restartDetector.apply(blocks).forEach(writer::submitCommand);
+                  storeBatch(batch.copyBlocks(), storeCount + 1, callback);
+                } else {
+                  callback.handleFailure(
+                      new TimeoutException("the log was trimmed while the batch was being stored"));
+                }
+              },
+              callback::handleFailure);
+        };
+    Consumer<Exception> failureHandler =
+        cause -> {
+          limiter.releaseBytes(byteCount);
+          admissions.removeAttempt(admission.attemptId());
+          callback.handleFailure(cause);
+        };
+    Runnable append = () -> appendBatch(batch, mode, successHandler, failureHandler);
+    if (byteCount == 0) {
+      append.run();
+    } else {
+      appendGroup.addAppend(byteCount, append);
+    }
+  }
+
+  private void appendBatch(
+      PreparedBatch batch,
+      Log.AppendMode mode,
+      Consumer<BlockRanges> successHandler,
+      Consumer<Exception> failureHandler) {
+    notices.appendIfDue(reader.getState(), true);
+    List<BlockLabeler.LabeledBlock> labeledBlocks =
+        labeler.labelBlocks(
+            batch.admission().plan(),
+            batch.blocks(),
+            batch.admission().late(),
+            reader.getState().getClosedMillis());
+    new BatchAppender(environment.log(), batch, labeledBlocks, mode, successHandler, failureHandler)
+        .continueAppends();
+  }
+
+  /** A client that sends one request at a time gains nothing from a linger, so it has none. */
+  private Log.AppendMode selectAppendMode(PreparedBatch batch) {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (!batch.blocks().isEmpty()
+        && (admissions.getAttemptCount() > 1 || writer.hasUnappliedRows())) {
+      batchingEndMillis = nowMillis + BATCHING_MILLIS;
+    }
+    return nowMillis < batchingEndMillis ? Log.AppendMode.BATCHED : Log.AppendMode.IMMEDIATE;
+  }
+}

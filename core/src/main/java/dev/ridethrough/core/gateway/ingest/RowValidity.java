@@ -1,0 +1,34 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.ridethrough.core.block.Rejection;
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+
+/**
+ * Identifies which records of a batch one parse found invalid. Two parses of one body can differ,
+ * by its content type, the job's version or the release.
+ *
+ * @param invalidRowsHash a hash of the invalid rows' indexes; 0 if there is none
+ */
+public record RowValidity(int rowCount, long invalidRowsHash) {
+  static RowValidity fromReply(IngestReply reply) {
+    long hash = 0;
+    for (Rejection rejection : reply.rejections()) {
+      if (rejection.reason() == Rejection.Reason.INVALID) {
+        hash = Hashing.xxh3_64().hashLongLongToLong(hash, rejection.index());
+      }
+    }
+    return new RowValidity(reply.acceptedCount() + reply.rejections().size(), hash);
+  }
+
+  static RowValidity readFrom(ByteReader reader) {
+    return new RowValidity(reader.readVarInt(), reader.readBoolean() ? reader.readLong() : 0);
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer
+        .writeVarLong(rowCount)
+        .writeOptional(invalidRowsHash == 0 ? null : invalidRowsHash, writer::writeLong);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.ridethrough.simulation.ingest;
+
+import static dev.ridethrough.simulation.ingest.IngestFixture.HISTORY_MILLIS;
+import static dev.ridethrough.simulation.ingest.IngestFixture.JOB_ID;
+import static dev.ridethrough.simulation.ingest.IngestFixture.createHeaders;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A named producer that sends in order loses no record to a close. */
+class ProducerHoldTest {
+  private final IngestFixture fixture = new IngestFixture();
+
+  @Test
+  void keepsDeclaredWatermarkAfterMalformedRequest() {
+    fixture.postHistory(new ProducerHeaders("a", 0L, HISTORY_MILLIS), 1, 41, 42);
+    fixture.callGateway(0, (gateway, _) -> gateway.service().skipSequence(JOB_ID, "a", 1));
+
+    assertThat(fixture.runAndGetSealed(2_000)).isEqualTo(HISTORY_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {9_000, 12_000})
+  void givesMissingSequenceWholeTimeoutAfterIdlePeriod(long idleMillis) {
+    fixture.postHistory(createHeaders("a", 0), 1, 2);
+    fixture.scheduler.runFor(idleMillis);
+    fixture.postHistory(createHeaders("a", 2), 31, 32);
+    fixture.scheduler.runFor(8_000);
+
+    assertThat(fixture.postHistory(createHeaders("a", 1), 3, 4)).isEmpty();
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 30_000);
+  }
+
+  @Test
+  void holdsUnchangedDeclaredWatermarkOfResumingProducer() {
+    fixture.postHeartbeat("a", HISTORY_MILLIS);
+    fixture.scheduler.runFor(12_000);
+    fixture.postHistory(new ProducerHeaders("a", 0L, HISTORY_MILLIS), 1, 41, 42);
+
+    assertThat(fixture.runAndGetSealed(8_000)).isEqualTo(HISTORY_MILLIS);
+  }
+
+  @Test
+  void timesOutProducerWhoseWatermarkStandsStillDespiteReorderedSequences() {
+    fixture.postHistory(new ProducerHeaders("a", 0L, HISTORY_MILLIS), 41, 42);
+    for (long sequence = 1; sequence < 24; sequence += 2) {
+      fixture.postHistory(new ProducerHeaders("a", sequence + 1, HISTORY_MILLIS), 43);
+      fixture.postHistory(new ProducerHeaders("a", sequence, HISTORY_MILLIS), 43);
+      fixture.scheduler.runFor(1_000);
+    }
+
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 40_000);
+  }
+
+  @Test
+  void renewsMoreProducersThanFitInOneEntry() {
+    List<String> ids = IntStream.range(0, 2_500).mapToObj(index -> "p" + index).toList();
+    fixture.callGateway(
+        0, (gateway, _) -> ids.forEach(id -> gateway.service().renewProducer(JOB_ID, id)));
+    fixture.scheduler.runFor(1_500);
+
+    assertThat(fixture.getStatus(1).producers().size()).isEqualTo(ids.size());
+  }
+
+  @Test
+  void restartsTimeoutsWhenCloseTimesOutSilentGateway() {
+    fixture.postHeartbeat("a", HISTORY_MILLIS + 20_000);
+    fixture.scheduler.runFor(6_000);
+    fixture.postBatch(
+        1, fixture.createBatch(null, HISTORY_MILLIS + 51_000, HISTORY_MILLIS + 52_000));
+    fixture.postHeartbeat("b", HISTORY_MILLIS + 40_000);
+    fixture.scheduler.runFor(3_000);
+    fixture.getGateway(1).pauseProcess(60_000);
+    fixture.postHeartbeat("a", HISTORY_MILLIS + 50_000);
+
+    assertThat(fixture.runAndGetSealed(9_000)).isEqualTo(HISTORY_MILLIS + 40_000);
+    assertThat(fixture.runAndGetSealed(6_000)).isEqualTo(HISTORY_MILLIS + 50_000);
+  }
+}
