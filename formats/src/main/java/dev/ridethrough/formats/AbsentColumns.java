@@ -56,12 +56,18 @@ final class AbsentColumns {
             .boxed()
             .toList();
     boolean isLarge = recordCount >= MIN_LARGE_BATCH_RECORDS;
-    boolean lacksAll = isLarge && absentColumns.containsAll(schema.aggregatedColumns());
+    boolean lacksAll =
+        isLarge && schema.lacksAllAggregatedColumns(column -> absentCounts[column] < recordCount);
     for (int column : absentColumns) {
       String name = schema.getColumnName(column);
       boolean mayBeRenamed = schema.aggregatedColumns().contains(column) && !rowsByKey.isEmpty();
       if (mayBeRenamed) {
-        rejectRows(batch, name, key -> lacksAll || ColumnNames.isWordSubset(key, name));
+        rejectRows(
+            batch,
+            name,
+            key ->
+                lacksAll
+                    || (schema.isAlwaysAggregated(column) && ColumnNames.isWordSubset(key, name)));
       }
       if ((isLarge || mayBeRenamed) && batch.getRejectedCount() < batch.getRowCount()) {
         batch.addWarning(describeAbsence(name) + ", so that column is NULL");

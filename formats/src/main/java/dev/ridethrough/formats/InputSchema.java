@@ -8,48 +8,85 @@ import dev.ridethrough.core.plan.Measure;
 import dev.ridethrough.core.plan.SourcePlan;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
  * The parts of a job that decide how its input is parsed.
  *
- * @param aggregatedColumns the source columns without which a SUM, AVG, MIN or MAX is NULL
+ * @param aggregatedColumnLists for the submitted queries, and for the queries after each update,
+ *     the source columns without which a SUM, AVG, MIN or MAX is NULL
  * @param requiredColumnCount a header may omit the later columns, which updates have added
  */
 public record InputSchema(
-    SourcePlan source, long paneMillis, List<Integer> aggregatedColumns, int requiredColumnCount) {
+    SourcePlan source,
+    long paneMillis,
+    List<List<Integer>> aggregatedColumnLists,
+    int requiredColumnCount) {
   private static final Set<Operator> NULL_HANDLING_OPERATORS =
       Set.of(Operator.CASE, Operator.COALESCE, Operator.IS_NULL, Operator.AND, Operator.OR);
 
   /** Creates the schema of a job that has not been updated. */
   public InputSchema(SourcePlan source, long paneMillis, List<Integer> aggregatedColumns) {
-    this(source, paneMillis, aggregatedColumns, source.columns().size());
+    this(source, paneMillis, List.of(aggregatedColumns), source.columns().size());
   }
 
-  /** Only the submitted queries count, so that an update changes no row's validity. */
   public static InputSchema fromPlan(JobPlan plan) {
     InputEpoch submission = plan.history().epochs().getFirst();
-    List<Integer> aggregatedColumns =
-        submission.queryIndexes().stream()
-            .flatMap(index -> plan.queries().get(index).reductions().stream())
-            .map(reduction -> plan.aggregations().get(reduction.aggregationIndex()))
-            .flatMap(aggregation -> aggregation.measures().stream())
-            .filter(measure -> measure.kind() != Measure.Kind.COUNT)
-            .flatMap(measure -> Stream.ofNullable(measure.columnIndex()))
-            .flatMap(column -> streamSourceColumns(plan, column))
+    List<List<Integer>> aggregatedColumnLists =
+        Stream.concat(
+                plan.history().epochs().stream().map(InputEpoch::queryIndexes),
+                Stream.of(plan.listCurrentQueryIndexes()))
+            .map(queryIndexes -> listAggregatedColumns(plan, queryIndexes))
             .distinct()
             .toList();
     return new InputSchema(
-        plan.source(), submission.paneMillis(), aggregatedColumns, submission.sourceColumnCount());
+        plan.source(),
+        submission.paneMillis(),
+        aggregatedColumnLists,
+        submission.sourceColumnCount());
   }
 
   /** {@code updatedSource} has further columns, which are optional. */
   public InputSchema withSource(SourcePlan updatedSource) {
-    return new InputSchema(updatedSource, paneMillis, aggregatedColumns, requiredColumnCount);
+    return new InputSchema(updatedSource, paneMillis, aggregatedColumnLists, requiredColumnCount);
+  }
+
+  /** Returns the aggregated columns of the submitted queries. */
+  public List<Integer> aggregatedColumns() {
+    return aggregatedColumnLists.getFirst();
+  }
+
+  /** Returns whether no update has stopped aggregating {@code column}. */
+  boolean isAlwaysAggregated(int column) {
+    return aggregatedColumnLists.stream().allMatch(columns -> columns.contains(column));
+  }
+
+  /** Must hold before and after every update, so that no update makes a valid record invalid. */
+  boolean lacksAllAggregatedColumns(IntPredicate isPresent) {
+    return aggregatedColumnLists.stream()
+        .allMatch(
+            columns ->
+                !columns.isEmpty()
+                    && columns.stream()
+                        .noneMatch(
+                            column -> column < source.columns().size() && isPresent.test(column)));
   }
 
   String getColumnName(int column) {
     return source.columns().get(column).name();
+  }
+
+  private static List<Integer> listAggregatedColumns(JobPlan plan, List<Integer> queryIndexes) {
+    return queryIndexes.stream()
+        .flatMap(index -> plan.queries().get(index).reductions().stream())
+        .map(reduction -> plan.aggregations().get(reduction.aggregationIndex()))
+        .flatMap(aggregation -> aggregation.measures().stream())
+        .filter(measure -> measure.kind() != Measure.Kind.COUNT)
+        .flatMap(measure -> Stream.ofNullable(measure.columnIndex()))
+        .flatMap(column -> streamSourceColumns(plan, column))
+        .distinct()
+        .toList();
   }
 
   private static Stream<Integer> streamSourceColumns(JobPlan plan, int logColumn) {

@@ -75,7 +75,7 @@ final class RecordTarget {
   /** Returns a reader of whole records, which refuses all if no sum could have a value. */
   FieldReader createRecordReader(FieldReader fields) {
     List<Integer> aggregatedColumns = builder.getSchema().aggregatedColumns();
-    if (!aggregatedColumns.isEmpty() && aggregatedColumns.stream().noneMatch(schemaColumns::get)) {
+    if (builder.getSchema().lacksAllAggregatedColumns(schemaColumns::get)) {
       return FieldReader.createRefusal(
           ("the message's schema has no field %s (undeclared fields: %s); name the column by its"
                   + " field's path, or use COALESCE if it is optional")

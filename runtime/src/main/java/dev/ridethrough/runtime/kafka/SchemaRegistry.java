@@ -29,7 +29,18 @@ final class SchemaRegistry implements SchemaResolver {
   /** A replica of the registry may lack a new schema for this long. */
   static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(10);
 
-  /** After one ID has proved unknown, others are rejected at once for this long. */
+  /** Applies instead to an ID that follows the registry's last one, as a lagging replica's does. */
+  static final Duration NEW_ID_TIMEOUT = Duration.ofMinutes(10);
+
+  /** A registry assigns ascending IDs. This many on each side show whether an ID is its next. */
+  private static final int ADJACENT_ID_COUNT = 8;
+
+  /** Larger IDs come from arbitrary bytes, and are not worth the requests for adjacent IDs. */
+  private static final int MAX_NEW_ID = 1 << 24;
+
+  /**
+   * After one ID has proved unknown, others that are not new are rejected at once for this long.
+   */
   private static final Duration UNKNOWN_ID_PERIOD = Duration.ofMinutes(1);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
@@ -47,7 +58,7 @@ final class SchemaRegistry implements SchemaResolver {
   private long cachedCharacterCount;
 
   /** When the registry first and last answered that it has no schema with an ID. */
-  private record Absence(long firstNanos, long lastNanos) {}
+  private record Absence(long firstNanos, long lastNanos, Duration timeout, boolean isFinal) {}
 
   private final Map<Integer, Absence> absences = new HashMap<>();
   private long rejectionEndNanos;
@@ -83,35 +94,76 @@ final class SchemaRegistry implements SchemaResolver {
     }
     try {
       JsonNode response = fetchJson("/schemas/ids/" + schemaId);
-      if (response != null) {
-        return parseAndCache(schemaId, response);
+      if (response == null) {
+        absence = extendAbsence(schemaId, absence, nowNanos);
+        // The registry may have caught up before it answered for the adjacent IDs.
+        response = absence.isFinal ? fetchJson("/schemas/ids/" + schemaId) : null;
+        if (response == null) {
+          if (absences.size() == MAX_CACHED_COUNT) {
+            absences.clear();
+          }
+          absences.put(schemaId, absence);
+          return handleAbsence(schemaId, absence);
+        }
       }
+      absences.remove(schemaId);
+      return parseAndCache(schemaId, response);
     } catch (IOException | IllegalArgumentException e) {
       failure =
           "cannot get the schema with id=%d from schema_registry=%s: %s"
               .formatted(schemaId, urls.get(preferredUrlIndex), e.getMessage());
       retryNanos = nanoClock.getAsLong() + RETRY_DELAY.toNanos();
+      // A registry that returns from an outage may have to catch up first.
+      absences.values().removeIf(each -> !each.isFinal);
+      rejectionEndNanos = nowNanos;
       throw new SchemaUnavailableException(failure);
     }
-    if (absences.size() == MAX_CACHED_COUNT) {
-      absences.clear();
+  }
+
+  /**
+   * Adds an answer that {@code schemaId} does not exist. A long time without one restarts the
+   * timeout.
+   */
+  private Absence extendAbsence(int schemaId, @Nullable Absence previous, long nowNanos)
+      throws IOException {
+    boolean isContinued =
+        previous != null
+            && (previous.isFinal || nowNanos - previous.lastNanos <= previous.timeout.toNanos());
+    long firstNanos = previous != null && isContinued ? previous.firstNanos : nowNanos;
+    boolean isNew = followsLastId(schemaId);
+    Duration timeout = isNew ? NEW_ID_TIMEOUT : REPLICATION_TIMEOUT;
+    boolean hasExpired = nowNanos - firstNanos >= timeout.toNanos();
+    if (hasExpired) {
+      rejectionEndNanos = nowNanos + UNKNOWN_ID_PERIOD.toNanos();
     }
-    absence = new Absence(absence == null ? nowNanos : absence.firstNanos, nowNanos);
-    absences.put(schemaId, absence);
-    return handleAbsence(schemaId, absence);
+    return new Absence(
+        firstNanos, nowNanos, timeout, hasExpired || (!isNew && nowNanos - rejectionEndNanos < 0));
+  }
+
+  private boolean followsLastId(int schemaId) throws IOException {
+    return schemaId > 0
+        && schemaId <= MAX_NEW_ID
+        && (schemaId <= ADJACENT_ID_COUNT || hasAdjacentSchema(schemaId, -1))
+        && !hasAdjacentSchema(schemaId, 1);
+  }
+
+  private boolean hasAdjacentSchema(int schemaId, int direction) throws IOException {
+    for (int distance = 1; distance <= ADJACENT_ID_COUNT; distance++) {
+      if (fetchJson("/schemas/ids/" + (schemaId + direction * distance)) != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A message that merely starts with a zero byte must not stop the source for good. */
   private @Nullable WriterSchema handleAbsence(int schemaId, Absence absence) {
-    if (absence.lastNanos - absence.firstNanos >= REPLICATION_TIMEOUT.toNanos()) {
-      rejectionEndNanos = absence.lastNanos + UNKNOWN_ID_PERIOD.toNanos();
-    }
-    if (absence.lastNanos - rejectionEndNanos < 0) {
+    if (absence.isFinal) {
       return null;
     }
     throw new SchemaUnavailableException(
         "schema_registry=%s has no schema with id=%d; its messages are rejected after %d s"
-            .formatted(urls.get(preferredUrlIndex), schemaId, REPLICATION_TIMEOUT.toSeconds()));
+            .formatted(urls.get(preferredUrlIndex), schemaId, absence.timeout.toSeconds()));
   }
 
   private WriterSchema parseAndCache(int schemaId, JsonNode response) throws IOException {
@@ -177,19 +229,25 @@ final class SchemaRegistry implements SchemaResolver {
     return response;
   }
 
-  /** Tries each URL once. Returns null if the registry answers that it has no such schema. */
+  /** Tries each URL once. Returns null if all that answer have no such schema. */
   private @Nullable JsonNode fetchJson(String path) throws IOException {
-    for (int attemptCount = 1; ; attemptCount++) {
+    boolean isAbsent = false;
+    for (int attemptCount = 1; attemptCount <= urls.size(); attemptCount++) {
       try {
         URI uri = URI.create(urls.get(preferredUrlIndex) + path);
-        return parseResponse(path, connection.sendRequest(uri));
+        JsonNode response = parseResponse(path, connection.sendRequest(uri));
+        if (response != null) {
+          return response;
+        }
+        isAbsent = true;
       } catch (IOException e) {
-        if (attemptCount == urls.size()) {
+        if (attemptCount == urls.size() && !isAbsent) {
           throw e;
         }
-        preferredUrlIndex = (preferredUrlIndex + 1) % urls.size();
       }
+      preferredUrlIndex = (preferredUrlIndex + 1) % urls.size();
     }
+    return null;
   }
 
   /** An error quotes nothing of the body, since a job file may name any server. */

@@ -147,15 +147,55 @@ class SchemaRegistryTest {
   @Test
   void waitsForAReplicaBeforeItReportsAnAbsence() {
     SchemaRegistry registry = createRegistry(url, Map.of());
-    assertThatThrownBy(() -> registry.findSchema(2))
-        .hasMessageContaining("has no schema with id=2");
+    assertThatThrownBy(() -> registry.findSchema(200))
+        .hasMessageContaining("has no schema with id=200");
     nowNanos += SchemaRegistry.REPLICATION_TIMEOUT.toNanos();
-
-    assertThat(registry.findSchema(2)).isNull();
-    assertThat(registry.findSchema(3)).isNull();
-
+    assertThat(registry.findSchema(200)).isNull();
+    assertThat(registry.findSchema(300)).isNull();
     nowNanos += Duration.ofMinutes(2).toNanos();
-    assertThatThrownBy(() -> registry.findSchema(4)).isInstanceOf(SchemaUnavailableException.class);
+    assertThatThrownBy(() -> registry.findSchema(400))
+        .isInstanceOf(SchemaUnavailableException.class);
+  }
+
+  @Test
+  void doesNotCountAnOutageAsAnAbsence() {
+    SchemaRegistry registry = createRegistry(url, Map.of());
+    assertUnavailableFor(registry, 200, 2);
+    failureStatus = 503;
+    assertUnavailableFor(registry, 200, 12);
+    failureStatus = 404;
+    assertUnavailableFor(registry, 200, 10);
+    assertThat(registry.findSchema(200)).isNull();
+  }
+
+  @Test
+  void waitsLongerForTheIdAfterTheLastOneOfALaggingRegistry() {
+    Object schema = bodiesByTarget.get("/schemas/ids/1");
+    bodiesByTarget.put("/schemas/ids/100", schema);
+    SchemaRegistry registry = createRegistry(url, Map.of());
+    assertUnavailableFor(registry, 99, 10);
+    assertThat(registry.findSchema(99)).isNull();
+    assertUnavailableFor(registry, 102, 15);
+    bodiesByTarget.put("/schemas/ids/102", schema);
+    assertThat(registry.findSchema(102)).isNotNull();
+  }
+
+  @Test
+  void rejectsANewIdAfterItsTimeout() {
+    SchemaRegistry registry = createRegistry(url, Map.of());
+    for (;
+        nowNanos < SchemaRegistry.NEW_ID_TIMEOUT.toNanos();
+        nowNanos += Duration.ofMinutes(2).toNanos()) {
+      assertThatThrownBy(() -> registry.findSchema(2)).hasMessageContaining("rejected after 600 s");
+    }
+    assertThat(registry.findSchema(2)).isNull();
+  }
+
+  @Test
+  void asksTheOtherUrlsForASchemaThatOneLacks() throws IOException {
+    HttpServer lagging = HttpServer.create(ADDRESS, 0);
+    String laggingUrl = startServer("http", lagging) + "/empty";
+    assertThat(createRegistry(laggingUrl + "," + url, Map.of()).findSchema(1)).isNotNull();
   }
 
   @Test
@@ -228,6 +268,14 @@ class SchemaRegistryTest {
     assertThatThrownBy(() -> createRegistry(secureUrl, Map.of()).findSchema(1))
         .hasMessageContaining("SSLHandshakeException");
     assertThat(createRegistry(secureUrl, properties).findSchema(1)).isNotNull();
+  }
+
+  private void assertUnavailableFor(SchemaRegistry registry, int schemaId, int durationSeconds) {
+    for (int second = 0; second < durationSeconds; second += 2) {
+      assertThatThrownBy(() -> registry.findSchema(schemaId))
+          .isInstanceOf(SchemaUnavailableException.class);
+      nowNanos += Duration.ofSeconds(2).toNanos();
+    }
   }
 
   private SchemaRegistry createRegistry(String urls, Map<String, Object> properties) {
