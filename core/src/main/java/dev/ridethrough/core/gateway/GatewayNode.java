@@ -269,7 +269,7 @@ public final class GatewayNode implements Agent {
                 input ->
                     new ClosedWindows(
                         input.closedTimeMillis(),
-                        job.isLive() ? input.populatedTimes() : TimeRanges.EMPTY,
+                        job.isLive() ? input.onTimePanes() : TimeRanges.EMPTY,
                         job.findLostPanes().intersectRanges(input.populatedTimes()),
                         input::getClosedAtMillis))
             .ifPresent(windows -> resultService.publishOverdueWindows(job.getId(), windows));

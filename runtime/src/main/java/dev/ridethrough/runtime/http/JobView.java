@@ -153,7 +153,7 @@ record JobView(
         ingest == null ? null : ingest.closedUntil(),
         findCompletedUntil(job, job::getFinishedEnds),
         ingest == null ? null : ingest.lateUntil(),
-        findCompletedUntil(job, job.getRevisions()::findFinalEnds),
+        findCompletedUntil(job, index -> findFinalEnds(gateway, job, index)),
         ingest == null ? null : ingest.holdingProducer(),
         ingest == null ? null : ingest.sourceError(),
         ingest == null ? null : ingest.sinkError(),
@@ -186,6 +186,16 @@ record JobView(
         plan.getVersion(),
         UpdateView.listUpdates(plan),
         job.getSourceText());
+  }
+
+  /** A window is final only once the results topic says so, which follows the control topic. */
+  private static TimeRanges findFinalEnds(GatewayNode gateway, JobState job, int queryIndex) {
+    TimeRanges ends = job.getRevisions().findFinalEnds(queryIndex);
+    if (!job.getPlan().source().allowsLateness()) {
+      return ends;
+    }
+    TimeRanges servedEnds = gateway.getResultService().getFinalEnds(job.getId(), queryIndex);
+    return ends.subtractRanges(job.getPlan().getActiveEnds(queryIndex).subtractRanges(servedEnds));
   }
 
   /** Returns the time up to which every window is in {@code endsByQuery}. */

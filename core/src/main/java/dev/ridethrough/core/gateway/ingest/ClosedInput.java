@@ -3,7 +3,6 @@ package dev.ridethrough.core.gateway.ingest;
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
-import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,11 +12,16 @@ import java.util.List;
  *
  * @param populatedTimes covers the panes with acknowledged rows, closed or not; the oldest ranges
  *     are dropped
+ * @param onTimePanes the same without the panes that hold only late rows of earlier windows
  * @param recentCloses oldest first; the oldest are dropped
  */
 public record ClosedInput(
-    long closedTimeMillis, TimeRanges populatedTimes, List<Seal> recentCloses) {
-  static final ClosedInput INITIAL = new ClosedInput(0, TimeRanges.EMPTY, List.of());
+    long closedTimeMillis,
+    TimeRanges populatedTimes,
+    TimeRanges onTimePanes,
+    List<Seal> recentCloses) {
+  static final ClosedInput INITIAL =
+      new ClosedInput(0, TimeRanges.EMPTY, TimeRanges.EMPTY, List.of());
 
   private static final int MAX_HISTORY_LENGTH = 1024;
 
@@ -33,33 +37,52 @@ public record ClosedInput(
             .formatted(windowEndMillis, closedTimeMillis));
   }
 
-  static ClosedInput readFrom(ByteReader reader) {
+  static ClosedInput readFrom(ByteReader reader, int version) {
+    long closedTimeMillis = reader.readVarLong();
+    TimeRanges populatedTimes = TimeRanges.readFrom(reader);
     return new ClosedInput(
-        reader.readVarLong(),
-        TimeRanges.readFrom(reader),
+        closedTimeMillis,
+        populatedTimes,
+        version < 3 ? populatedTimes : TimeRanges.readFrom(reader),
         reader.readList(() -> new Seal(reader.readVarLong(), reader.readSignedVarLong())));
   }
 
   void writeTo(ByteWriter writer) {
     populatedTimes.writeTo(writer.writeVarLong(closedTimeMillis));
+    onTimePanes.writeTo(writer);
     writer.writeList(
         recentCloses,
         close ->
             writer.writeVarLong(close.timeMillis()).writeSignedVarLong(close.closedAtMillis()));
   }
 
-  ClosedInput addPanes(TimeRanges panes) {
-    if (populatedTimes.containsAll(panes)) {
-      return this;
-    }
-    List<TimeRange> ranges = keepNewest(populatedTimes.addRanges(panes).ranges());
-    return new ClosedInput(closedTimeMillis, new TimeRanges(ranges), recentCloses);
+  ClosedInput addPanes(LedgerCommand.Commit commit) {
+    TimeRanges panes = commit.storedPanes();
+    TimeRanges onTimeSpans =
+        commit.lateArrival() == null
+            ? panes
+            : commit.blocks().rangesBySeries().keySet().stream()
+                .filter(series -> !series.isLate())
+                .map(series -> TimeRanges.of(series.startMillis(), series.endMillis()))
+                .reduce(TimeRanges.EMPTY, TimeRanges::addRanges)
+                .intersectRanges(panes);
+    return new ClosedInput(
+        closedTimeMillis,
+        addNewest(populatedTimes, panes),
+        addNewest(onTimePanes, onTimeSpans),
+        recentCloses);
+  }
+
+  private static TimeRanges addNewest(TimeRanges times, TimeRanges addedTimes) {
+    return times.containsAll(addedTimes)
+        ? times
+        : new TimeRanges(keepNewest(times.addRanges(addedTimes).ranges()));
   }
 
   ClosedInput addClose(Seal close) {
     List<Seal> closes = new ArrayList<>(recentCloses);
     closes.add(close);
-    return new ClosedInput(close.timeMillis(), populatedTimes, keepNewest(closes));
+    return new ClosedInput(close.timeMillis(), populatedTimes, onTimePanes, keepNewest(closes));
   }
 
   private static <T> List<T> keepNewest(List<T> history) {

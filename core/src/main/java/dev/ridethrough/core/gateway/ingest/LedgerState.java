@@ -76,7 +76,7 @@ final class LedgerState {
     }
     state.producers.readFrom(reader, version);
     state.watermark.readFrom(reader, version);
-    state.closedInput = ClosedInput.readFrom(reader);
+    state.closedInput = ClosedInput.readFrom(reader, version);
     state.formatVersion = version == 1 ? 1 : reader.readByte();
     state.needsInputUpgrade = version == 1 || reader.readBoolean();
     if (version > 1) {
@@ -380,7 +380,7 @@ final class LedgerState {
         unclaimedFromMillis = Math.min(unclaimedFromMillis, time.getAppendTimeMillis());
       }
     }
-    closedInput = closedInput.addPanes(commit.storedPanes());
+    closedInput = closedInput.addPanes(commit);
     if (commit.summary() != null) {
       watermark.addSummary(commit.summary(), commit.producer());
     }

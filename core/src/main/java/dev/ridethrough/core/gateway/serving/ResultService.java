@@ -179,6 +179,14 @@ public final class ResultService implements Agent {
                         job.exceedsMemoryLimit() ? "the gateway's heap" : "a backfill"));
   }
 
+  /** Returns the window ends whose results this gateway serves as final, with allowed lateness. */
+  public TimeRanges getFinalEnds(UUID jobId, int queryIndex) {
+    JobResults job = jobs.get(jobId);
+    return job == null || queryIndex >= job.getPlan().queries().size()
+        ? TimeRanges.EMPTY
+        : job.getQuery(queryIndex).getFinalEnds();
+  }
+
   public List<QuerySummary> summarizeQueries(UUID jobId) {
     JobResults job = jobs.get(jobId);
     List<QuerySummary> summaries = new ArrayList<>();
