@@ -11,9 +11,13 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.config.SaslConfigs;
+import org.apache.kafka.common.config.types.Password;
+import org.apache.kafka.common.security.JaasContext;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
@@ -105,6 +109,16 @@ public final class KafkaClientSettings {
     return new KafkaClientSettings(properties);
   }
 
+  /**
+   * Returns settings with one bootstrap server that has responded as a Kafka broker, or throws
+   * {@link KafkaException}. A client for servers from a job file needs these.
+   */
+  public KafkaClientSettings selectVerifiedServer() {
+    Map<String, Object> properties = new HashMap<>(connectionProperties);
+    properties.put("bootstrap.servers", ProtocolProbe.findServer(createAdminProperties()));
+    return new KafkaClientSettings(properties);
+  }
+
   public Duration getRequestTimeout() {
     return Duration.ofMillis(getNumber(mergeProperties(Map.of()), REQUEST_TIMEOUT_KEY, 0));
   }
@@ -162,7 +176,7 @@ public final class KafkaClientSettings {
     return properties;
   }
 
-  private static void raiseProperty(Map<String, Object> properties, String key, long minValue) {
+  public static void raiseProperty(Map<String, Object> properties, String key, long minValue) {
     long value = Math.max(getNumber(properties, key, 0), minValue);
     properties.put(key, (int) Math.min(value, Integer.MAX_VALUE));
   }
@@ -190,11 +204,27 @@ public final class KafkaClientSettings {
       throw new ConfigException(
           "transactional.id must not be set, because each writer has its own");
     }
+    if (fileProperties.get(SaslConfigs.SASL_JAAS_CONFIG) instanceof String text
+        && !text.isBlank()) {
+      checkJaasConfig(text);
+    }
     Map<String, Object> properties = new HashMap<>(fileProperties);
     // The configuration classes require an address, but do not resolve it.
     properties.putIfAbsent("bootstrap.servers", "unused.invalid:1");
     KafkaClientSettings settings = new KafkaClientSettings(properties);
     ProducerConfig _ = new ProducerConfig(settings.createProducerProperties());
     ConsumerConfig _ = new ConsumerConfig(settings.createConsumerProperties());
+  }
+
+  /** Drops Kafka's own error, which quotes parts of the text and so of the password. */
+  private static void checkJaasConfig(String text) {
+    try {
+      JaasContext _ =
+          JaasContext.loadClientContext(Map.of(SaslConfigs.SASL_JAAS_CONFIG, new Password(text)));
+    } catch (IllegalArgumentException | KafkaException _) {
+      throw new ConfigException(
+          "sasl.jaas.config is invalid; expected one permitted login module as MODULE required"
+              + " KEY=\"VALUE\" ...; with a quote in a value written as \\\\\"");
+    }
   }
 }

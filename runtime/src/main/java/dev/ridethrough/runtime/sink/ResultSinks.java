@@ -12,7 +12,9 @@ import dev.ridethrough.runtime.http.AgentCaller;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import io.prometheus.metrics.core.metrics.Counter;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -37,6 +39,9 @@ public final class ResultSinks {
   private static final int MIN_MESSAGE_BYTES = 2 << 10;
   private static final double POOL_SHARE = 0.4;
 
+  /** Kafka's default {@code transaction.max.timeout.ms}. */
+  private static final Duration MAX_TRANSACTION_TIMEOUT = Duration.ofMinutes(15);
+
   /** The producer's buffer, and as much for the fragments and the message that are in progress. */
   private static final long SESSION_BYTES = 2L * SinkTopic.BUFFER_BYTES;
 
@@ -46,6 +51,7 @@ public final class ResultSinks {
   private final AgentCaller caller;
   private final Map<UUID, Thread> threadsByJobId = new HashMap<>();
   private final Map<UUID, Integer> maxMessageBytesByJobId = new ConcurrentHashMap<>();
+  private final Map<UUID, Duration> transactionTimeoutsByJobId = new ConcurrentHashMap<>();
   private final Counter failures =
       Counter.builder()
           .name("ridethrough_sink_failures_total")
@@ -71,6 +77,7 @@ public final class ResultSinks {
       Map<UUID, JobState> ownedJobs =
           caller.readState(() -> findOwnedJobs(gateway.getMember().getControlClient().getState()));
       maxMessageBytesByJobId.keySet().retainAll(ownedJobs.keySet());
+      transactionTimeoutsByJobId.keySet().retainAll(ownedJobs.keySet());
       threadsByJobId.values().removeIf(thread -> !thread.isAlive());
       threadsByJobId.forEach(
           (jobId, thread) -> {
@@ -119,11 +126,13 @@ public final class ResultSinks {
               .formatted(SESSION_BYTES));
       return;
     }
+    Duration timeout =
+        transactionTimeoutsByJobId.getOrDefault(jobId, SinkTopic.MIN_TRANSACTION_TIMEOUT);
     try (memory;
         SinkTopic topic =
-            new SinkTopic(settings.chooseSettings(sink), sink.topic(), jobId, maxMessageBytes)) {
-      new SinkSession(runtime, gateway.getResultService(), topic)
-          .copyResults(job, () -> reportError(jobId, null));
+            new SinkTopic(
+                settings.chooseSettings(sink), sink.topic(), jobId, maxMessageBytes, timeout)) {
+      copyResults(job, topic, timeout);
     } catch (InterruptedException | InterruptException e) {
       LOGGER.info("Stopped writing job={} to topic={}", plan.name(), sink.topic());
     } catch (ExecutionException | RuntimeException e) {
@@ -132,6 +141,23 @@ public final class ResultSinks {
         maxMessageBytesByJobId.put(jobId, Math.max(MIN_MESSAGE_BYTES, maxMessageBytes / 2));
       }
       reportFailure(jobId, plan, e.getMessage());
+    }
+  }
+
+  private void copyResults(JobState job, SinkTopic topic, Duration timeout)
+      throws ExecutionException, InterruptedException {
+    try {
+      new SinkSession(runtime, gateway.getResultService(), topic)
+          .copyResults(job, () -> reportError(job.getId(), null));
+    } finally {
+      if (!topic.hasFencedWriters()) {
+        // The brokers refuse a timeout above their own limit at this step.
+        transactionTimeoutsByJobId.remove(job.getId());
+      } else if (topic.getTransactionAge().compareTo(timeout.dividedBy(2)) > 0) {
+        transactionTimeoutsByJobId.put(
+            job.getId(),
+            Collections.min(List.of(timeout.multipliedBy(4), MAX_TRANSACTION_TIMEOUT)));
+      }
     }
   }
 

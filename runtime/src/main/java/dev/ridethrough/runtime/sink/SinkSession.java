@@ -52,10 +52,8 @@ final class SinkSession {
           .get();
       followPlan(job, polls);
       List<Subscription.Batch> batches = takeBatches(polls);
-      if (!batches.isEmpty()) {
-        topic.writeBatches(
-            batches, result -> new RecordLoader(new AgentCaller(runtime), results, result));
-      }
+      topic.writeBatches(
+          batches, result -> new RecordLoader(new AgentCaller(runtime), results, result));
       progressHandler.run();
     }
   }

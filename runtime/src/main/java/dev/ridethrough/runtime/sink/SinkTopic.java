@@ -26,6 +26,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A user's topic with one transactional writer for each job. A query's stream position is the
@@ -48,23 +49,39 @@ final class SinkTopic implements AutoCloseable {
           "max.request.size",
           BUFFER_BYTES,
           "buffer.memory",
-          BUFFER_BYTES,
-          "max.block.ms",
-          20_000,
-          "transaction.timeout.ms",
-          30_000);
+          BUFFER_BYTES);
+
+  static final Duration MIN_TRANSACTION_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Kafka expires a position after {@code offsets.retention.minutes}, which is at least 1. */
+  private static final Duration POSITION_RENEWAL_INTERVAL = Duration.ofSeconds(20);
 
   private final TopicPartition firstPartition;
   private final int maxMessageBytes;
   private final Admin admin;
   private final KafkaProducer<byte[], byte[]> producer;
+  private final Map<String, StreamPosition> storedPositions = new HashMap<>();
+  private long nextRenewalNanos = System.nanoTime();
+  private @Nullable Long transactionStartNanos;
+  private boolean hasFencedWriters;
 
-  SinkTopic(KafkaClientSettings settings, String topic, UUID jobId, int maxMessageBytes) {
+  SinkTopic(
+      KafkaClientSettings settings,
+      String topic,
+      UUID jobId,
+      int maxMessageBytes,
+      Duration transactionTimeout) {
     this.maxMessageBytes = maxMessageBytes;
     firstPartition = new TopicPartition(topic, 0);
-    KafkaClientSettings distantSettings = settings.raiseTimeouts(Duration.ofSeconds(3));
+    KafkaClientSettings distantSettings =
+        settings.raiseTimeouts(transactionTimeout.dividedBy(10)).selectVerifiedServer();
+    int deliveryTimeoutMillis = (int) transactionTimeout.toMillis() / 3 * 2;
     Map<String, Object> properties =
-        distantSettings.createProducerProperties(Map.of("delivery.timeout.ms", 20_000));
+        distantSettings.createProducerProperties(
+            Map.of("delivery.timeout.ms", deliveryTimeoutMillis));
+    KafkaClientSettings.raiseProperty(properties, "max.block.ms", deliveryTimeoutMillis);
+    KafkaClientSettings.raiseProperty(
+        properties, "transaction.timeout.ms", transactionTimeout.toMillis());
     properties.putAll(PRODUCER_PROPERTIES);
     properties.put("transactional.id", "ridethrough." + jobId + ".sink");
     admin = Admin.create(distantSettings.createAdminProperties());
@@ -91,6 +108,18 @@ final class SinkTopic implements AutoCloseable {
           .get();
     }
     producer.initTransactions();
+    hasFencedWriters = true;
+  }
+
+  boolean hasFencedWriters() {
+    return hasFencedWriters;
+  }
+
+  /** Returns the age of the uncommitted transaction, or zero. */
+  Duration getTransactionAge() {
+    return transactionStartNanos == null
+        ? Duration.ZERO
+        : Duration.ofNanos(System.nanoTime() - transactionStartNanos);
   }
 
   /** Without a stored position, the current version of every retained window is written. */
@@ -102,17 +131,29 @@ final class SinkTopic implements AutoCloseable {
             .partitionsToOffsetAndMetadata()
             .get()
             .get(firstPartition);
-    return offset == null
-        ? StreamPosition.ofFirstVersion(query.jobId())
-        : StreamPosition.parseEventId(offset.metadata());
+    if (offset == null) {
+      return StreamPosition.ofFirstVersion(query.jobId());
+    }
+    StreamPosition position = StreamPosition.parseEventId(offset.metadata());
+    storedPositions.put(formatGroupId(query), position);
+    return position;
   }
 
+  /** Also stores the other queries' positions again when that is due. */
   @SuppressWarnings("removal") // Only a consumer creates group metadata otherwise.
   void writeBatches(
       List<Subscription.Batch> batches,
       Function<ServedResult, IntFunction<byte[]>> recordSourceFactory) {
-    producer.beginTransaction();
     Map<String, StreamPosition> positionsByGroupId = new HashMap<>();
+    if (System.nanoTime() - nextRenewalNanos >= 0) {
+      nextRenewalNanos = System.nanoTime() + POSITION_RENEWAL_INTERVAL.toNanos();
+      positionsByGroupId.putAll(storedPositions);
+    }
+    if (batches.isEmpty() && positionsByGroupId.isEmpty()) {
+      return;
+    }
+    transactionStartNanos = System.nanoTime();
+    producer.beginTransaction();
     for (Subscription.Batch batch : batches) {
       batch.results().forEach(result -> sendResult(result, recordSourceFactory.apply(result)));
       positionsByGroupId.put(formatGroupId(batch.next().query()), batch.next().position());
@@ -123,6 +164,8 @@ final class SinkTopic implements AutoCloseable {
                 Map.of(firstPartition, new OffsetAndMetadata(0, position.formatEventId())),
                 new ConsumerGroupMetadata(groupId)));
     producer.commitTransaction();
+    transactionStartNanos = null;
+    storedPositions.putAll(positionsByGroupId);
   }
 
   @Override

@@ -76,4 +76,24 @@ class KafkaClientSettingsTest {
     assertThat(settings.filterBootstrapServers(List.of(new Node(3, "d", 1))))
         .isEqualTo("a:1,b:1,[::1]:1");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "username=\"u\" password=\"x\\\"Tr0ub4dor\";",
+        "username=\"u password=\"Tr0ub4dor\";"
+      })
+  void refusesInvalidJaasTextWithoutQuotingIt(String options, @TempDir Path directory)
+      throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("kafka.properties"),
+            "sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required "
+                + options);
+
+    assertThatThrownBy(() -> KafkaClientSettings.fromConnection("a.invalid:1", file))
+        .hasMessageContaining("sasl.jaas.config is invalid")
+        .satisfies(
+            error -> assertThat(KafkaErrors.describeCauses(error)).doesNotContain("Tr0ub4dor"));
+  }
 }

@@ -29,9 +29,16 @@ final class ThrottledKafkaProxy implements AutoCloseable {
   private final Lock linkLock = new ReentrantLock(true);
   private final ServerSocket listener;
   private final int brokerPort;
+  private final boolean throttlesRequests;
   private final long bytesPerSecond;
 
   ThrottledKafkaProxy(int brokerPort, long bytesPerSecond) throws IOException {
+    this(brokerPort, bytesPerSecond, false);
+  }
+
+  ThrottledKafkaProxy(int brokerPort, long bytesPerSecond, boolean throttlesRequests)
+      throws IOException {
+    this.throttlesRequests = throttlesRequests;
     this.listener = new ServerSocket(0, 0, InetAddress.ofLiteral(HOST));
     this.brokerPort = brokerPort;
     this.bytesPerSecond = bytesPerSecond;
@@ -58,8 +65,7 @@ final class ThrottledKafkaProxy implements AutoCloseable {
   private Void relayConnection(Socket client) throws IOException {
     try (client;
         Socket broker = new Socket(listener.getInetAddress(), brokerPort)) {
-      Future<?> _ =
-          executor.submit(() -> client.getInputStream().transferTo(broker.getOutputStream()));
+      Future<?> _ = executor.submit(() -> relayRequests(client, broker));
       DataInputStream input = new DataInputStream(broker.getInputStream());
       DataOutputStream output = new DataOutputStream(client.getOutputStream());
       while (true) {
@@ -75,6 +81,17 @@ final class ThrottledKafkaProxy implements AutoCloseable {
         }
       }
     }
+  }
+
+  private Void relayRequests(Socket client, Socket broker) throws IOException {
+    byte[] chunk = new byte[CHUNK_BYTES];
+    for (int byteCount; (byteCount = client.getInputStream().read(chunk)) >= 0; ) {
+      if (throttlesRequests) {
+        waitForBandwidth(byteCount);
+      }
+      broker.getOutputStream().write(chunk, 0, byteCount);
+    }
+    return null;
   }
 
   private void waitForBandwidth(int byteCount) {

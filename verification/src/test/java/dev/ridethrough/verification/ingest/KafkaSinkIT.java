@@ -1,0 +1,138 @@
+package dev.ridethrough.verification.ingest;
+
+import static dev.ridethrough.verification.ingest.CountingJob.HISTORY_MILLIS;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.verification.SharedCluster;
+import dev.ridethrough.verification.Waits;
+import dev.ridethrough.verification.cluster.ClusterOptions;
+import dev.ridethrough.verification.cluster.LocalCluster;
+import dev.ridethrough.verification.http.ApiClient;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.junit.jupiter.api.Test;
+
+class KafkaSinkIT {
+  private static final String JOB_FILE =
+      """
+      name: %1$s
+      source:
+        name: events
+        columns: {id: BIGINT, ts: TIMESTAMP}
+        partition_key: id
+        event_time: ts
+      results: {kafka: {topic: %1$s, bootstrap_servers: "%2$s"}}
+      queries:
+        counts:
+          sql: >
+            SELECT id, COUNT(*) AS n FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))
+            GROUP BY window_start, window_end, id
+      """;
+
+  @Test
+  void reportsAServerOfAnotherProtocol() throws Exception {
+    try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        LocalCluster cluster =
+            LocalCluster.startCluster(
+                ClusterOptions.ofSize(1, 1, 1, 1)
+                    .withExtraArguments("--gateway-java-options=-Xmx512m"))) {
+      Thread.startVirtualThread(new FutureTask<>(() -> answerInHttp(server)));
+      ApiClient gateway = cluster.getGateway(0);
+
+      publishResult(gateway, "http", "127.0.0.1:" + server.getLocalPort(), 1);
+
+      Waits.waitUntil(
+          "sink_error",
+          Duration.ofMinutes(1),
+          () -> gateway.getJobStatus("http").hasNonNull("sink_error"));
+      assertThat(gateway.getJobStatus("http").get("sink_error").asString())
+          .contains("another protocol");
+    }
+  }
+
+  /** Deleting the group has the effect of Kafka's expiry, which takes at least a minute. */
+  @Test
+  void storesThePositionOfAQuietQueryAgain() throws Exception {
+    LocalCluster cluster = SharedCluster.getCluster();
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getKafkaServers()));
+        CountingJob job =
+            new CountingJob(cluster.getGateway(0), SharedCluster.createJobName("quiet"))) {
+      String groupId = publishResult(job.gateway(), job.name(), cluster.getKafkaServers(), 1);
+      Waits.waitUntil("a position", Duration.ofMinutes(1), () -> hasPosition(admin, groupId));
+
+      admin.deleteConsumerGroups(List.of(groupId)).all().get();
+
+      assertThat(Waits.pollCondition(Duration.ofMinutes(1), () -> hasPosition(admin, groupId)))
+          .isTrue();
+    }
+  }
+
+  @Test
+  void commitsAResultThatTakesLongerThanTheFirstTransactionTimeout() throws Exception {
+    LocalCluster cluster = SharedCluster.getCluster();
+    int brokerPort = URI.create("kafka://" + cluster.getKafkaServers()).getPort();
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getKafkaServers()));
+        ThrottledKafkaProxy proxy = new ThrottledKafkaProxy(brokerPort, 160_000, true);
+        CountingJob job =
+            new CountingJob(cluster.getGateway(0), SharedCluster.createJobName("slow"))) {
+      String groupId = publishResult(job.gateway(), job.name(), proxy.getAddress(), 400_000);
+
+      assertThat(Waits.pollCondition(Duration.ofMinutes(3), () -> hasPosition(admin, groupId)))
+          .isTrue();
+    }
+  }
+
+  /** Submits a job, closes one window, and returns the consumer group of its position. */
+  private static String publishResult(
+      ApiClient gateway, String name, String servers, int groupCount) {
+    String jobId =
+        gateway
+            .submitJob(JOB_FILE.formatted(name, servers))
+            .requireStatus(201)
+            .parseJson()
+            .get("id")
+            .asString();
+    String body =
+        new Random(1)
+            .longs(groupCount)
+            .mapToObj(id -> id + "," + HISTORY_MILLIS)
+            .collect(Collectors.joining("\n", "id,ts\n", ""));
+    gateway.postRecords(name, "text/csv", body).requireStatus(200);
+    gateway.postWatermark(name, HISTORY_MILLIS + 1_000).requireStatus(200);
+    return "ridethrough." + jobId + ".sink.0";
+  }
+
+  /** A position commits together with the messages of its result. */
+  private static boolean hasPosition(Admin admin, String groupId) {
+    return !admin
+        .listConsumerGroupOffsets(groupId)
+        .partitionsToOffsetAndMetadata()
+        .toCompletionStage()
+        .toCompletableFuture()
+        .join()
+        .isEmpty();
+  }
+
+  private static Void answerInHttp(ServerSocket server) throws Exception {
+    while (true) {
+      try (Socket client = server.accept()) {
+        client.getOutputStream().write("HTTP/1.1 400 Bad Request\r\n\r\n".getBytes(US_ASCII));
+        client.getInputStream().readAllBytes();
+      } catch (java.net.SocketException error) {
+        if (server.isClosed()) {
+          throw error;
+        }
+      }
+    }
+  }
+}
