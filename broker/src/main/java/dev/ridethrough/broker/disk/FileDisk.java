@@ -28,6 +28,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   public FileDisk(Path directory) throws IOException {
     this.directory = directory.toAbsolutePath();
     createDirectory(this.directory);
+    PrivateDirectories.createDirectory(this.directory);
   }
 
   private static void createDirectory(Path directory) throws IOException {

@@ -3,6 +3,7 @@ package dev.ridethrough.cli.cluster;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.ridethrough.broker.disk.PrivateDirectories;
 import dev.ridethrough.migration.Migration;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.JsonFiles;
@@ -27,7 +28,7 @@ public final class ClusterDirectory {
 
   public static ClusterDirectory createDirectory(Path directory) {
     try {
-      Files.createDirectories(directory.resolve("logs"));
+      PrivateDirectories.createDirectory(directory.resolve("logs"));
       Files.createDirectories(directory.resolve("witness"));
       return new ClusterDirectory(directory.toRealPath());
     } catch (IOException e) {

@@ -1,5 +1,6 @@
 package dev.ridethrough.cli.cluster;
 
+import dev.ridethrough.broker.disk.PrivateDirectories;
 import dev.ridethrough.cli.cluster.ClusterLauncher.Lifetime;
 import dev.ridethrough.cli.config.LoggingConfigurator;
 import java.io.File;
@@ -55,7 +56,7 @@ final class NodeProcesses {
     environment.put("JAVA_HOME", System.getProperty("java.home"));
     environment.put(LoggingConfigurator.LOG_FILE_VARIABLE, directory.getLogFile(node).toString());
     try {
-      Files.createDirectories(Path.of(node.dataDir()));
+      PrivateDirectories.createDirectory(Path.of(node.dataDir()));
       return builder.start();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot start " + node.id(), e);
