@@ -110,7 +110,7 @@ final class ProtocolProbe {
                               serversByConnectionId.remove(id),
                               state.exception() == null
                                   ? "it is unreachable or speaks another protocol; check the port"
-                                        + " and security.protocol"
+                                      + " and security.protocol"
                                   : KafkaErrors.describeCauses(state.exception())));
       selector.connected().stream()
           .filter(serversByConnectionId::containsKey)

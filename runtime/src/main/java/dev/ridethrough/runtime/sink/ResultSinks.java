@@ -12,6 +12,7 @@ import dev.ridethrough.runtime.http.AgentCaller;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import io.prometheus.metrics.core.metrics.Counter;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
