@@ -29,16 +29,21 @@ final class JournalFiles {
     this.witness = witness;
   }
 
-  /** Reads the intact prefix of the newest file that has one. */
+  /**
+   * Reads the intact prefix of the newest file that has one. After a failed sync it may exist only
+   * in the page cache, where no later sync finds it. So it is durable only once it is rewritten.
+   */
   Recovery recoverState(Disk disk) throws IOException {
     List<String> names = listFiles(disk);
     JournalFrame state = null;
     for (int index = names.size() - 1; index >= 0 && state == null; index--) {
       state = readFile(disk, names.get(index));
-      fileNumber = state == null ? 0 : Long.parseLong(names.get(index).substring("raft-".length()));
+      fileNumber = state == null ? 0 : parseNumber(names.get(index));
     }
     // Only the very first write can be torn without leaving an older file.
     isDamaged |= state == null && !names.isEmpty() && !names.equals(List.of(formatName(1)));
+    // A file that cannot be read now may be the last durable one, so its number is not reused.
+    fileNumber = isDamaged ? parseNumber(names.getLast()) : fileNumber;
     return new Recovery(state, judgeDisk(state, WitnessRecord.readRecord(witness)));
   }
 
@@ -61,8 +66,6 @@ final class JournalFiles {
   private @Nullable JournalFrame readFile(Disk disk, String name) {
     ByteBuffer file;
     try {
-      // The previous process may have ended between a write and its sync.
-      disk.syncFile(name);
       file = ByteBuffer.allocate(Math.toIntExact(disk.getFileSize(name)));
       disk.readBytes(name, 0, file);
     } catch (IOException _) {
@@ -92,7 +95,7 @@ final class JournalFiles {
       throws IOException {
     String name = formatName(startsFile ? fileNumber + 1 : fileNumber);
     if (startsFile) {
-      deleteOtherFiles(disk);
+      disk.deleteFile(name);
       position = 0;
       fileBytes = 0;
     }
@@ -124,6 +127,10 @@ final class JournalFiles {
 
   private static List<String> listFiles(Disk disk) throws IOException {
     return disk.listFiles().stream().filter(FILE_NAME.asMatchPredicate()).toList();
+  }
+
+  private static long parseNumber(String name) {
+    return Long.parseLong(name.substring("raft-".length()));
   }
 
   private static String formatName(long fileNumber) {
