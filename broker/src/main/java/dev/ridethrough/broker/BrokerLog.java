@@ -39,7 +39,12 @@ public final class BrokerLog implements Log, Agent {
     orderedClient = new OrderedClient(bootstrapAddresses, clock, random, transport);
     blockClient =
         new BlockClient(
-            new StoreEnvironment(clock, random, transport, memory, orderedClient::getMetadata),
+            new StoreEnvironment(
+                clock,
+                random,
+                new ClusterTransport(transport, orderedClient::getClusterId, false),
+                memory,
+                orderedClient::getMetadata),
             rack);
   }
 

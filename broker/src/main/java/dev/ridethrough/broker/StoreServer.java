@@ -11,6 +11,7 @@ import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.Transport;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** A broker's {@link BlockStore}, and the client through which it follows Raft's metadata. */
@@ -20,22 +21,30 @@ public final class StoreServer implements Agent {
   private final BlockStore store;
 
   /**
+   * @param clusterIdSupplier returns the ID of the disk's cluster. While it returns 0, the store
+   *     neither answers nor deletes anything.
    * @param queueFactory returns a new queue on the store's disk, given a name for its thread
    */
   public StoreServer(
       BlockStore.Config config,
       List<String> bootstrapAddresses,
+      LongSupplier clusterIdSupplier,
       Clock clock,
       RandomGenerator random,
       Transport transport,
       MemoryPool memory,
       Function<String, DiskQueue> queueFactory) {
-    client = new OrderedClient(bootstrapAddresses, clock, random, transport);
+    client = new OrderedClient(bootstrapAddresses, clock, random, transport, clusterIdSupplier);
     coordinator = new RaftStoreCoordinator(client);
     store =
         new BlockStore(
             config,
-            new StoreEnvironment(clock, random, transport, memory, coordinator::getMetadata),
+            new StoreEnvironment(
+                clock,
+                random,
+                new ClusterTransport(transport, clusterIdSupplier, true),
+                memory,
+                coordinator::getMetadata),
             coordinator,
             queueFactory);
   }

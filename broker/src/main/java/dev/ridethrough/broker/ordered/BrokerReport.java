@@ -2,6 +2,7 @@ package dev.ridethrough.broker.ordered;
 
 import dev.ridethrough.broker.raft.RecordCodec;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What a broker attaches to its Raft reports.
@@ -9,6 +10,7 @@ import java.util.List;
  * @param completeIndex the last commit index at which it held every referenced blob
  * @param syncedChunks the unreleased chunks whose files it has synced
  * @param liveAddresses the brokers from which it receives reports
+ * @param process is empty if the broker has yet to be upgraded
  */
 record BrokerReport(
     String brokerId,
@@ -17,6 +19,24 @@ record BrokerReport(
     long usableBytes,
     long completeIndex,
     List<BlobId> syncedChunks,
-    List<String> liveAddresses) {
+    List<String> liveAddresses,
+    Optional<ProcessState> process) {
+  /**
+   * The state of a broker's process.
+   *
+   * @param id is random
+   * @param hasNewDisk whether it started on an empty disk, and no leader has accepted it since
+   * @param acceptedIds from the leader: the registered processes to which no vote is due to move
+   */
+  record ProcessState(
+      long id,
+      boolean hasNewDisk,
+      boolean isJournalHealthy,
+      List<Long> acceptedIds,
+      List<Silence> silences) {}
+
+  /** How long no broker has heard from {@code address}. */
+  record Silence(String address, long durationMillis) {}
+
   static final RecordCodec<BrokerReport> CODEC = new RecordCodec<>(BrokerReport.class);
 }

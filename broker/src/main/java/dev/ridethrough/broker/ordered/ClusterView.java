@@ -83,14 +83,18 @@ final class ClusterView {
     isRefreshRequested = true;
   }
 
+  void recordLiveBrokers(Message.Status received) {
+    reportedLiveBrokerIds = received.liveBrokerIds();
+    reportMillis = clock.getMonotonicMillis();
+  }
+
   void handleStatus(String address, Message.Status received) {
     received
         .metadata()
         .filter(latest -> latest.version() > metadata.version())
         .ifPresent(latest -> metadata = latest);
     epoch = Math.max(epoch, received.epoch());
-    reportedLiveBrokerIds = received.liveBrokerIds();
-    reportMillis = clock.getMonotonicMillis();
+    recordLiveBrokers(received);
     if (received.leaderAddress().isPresent() && received.members().index() >= members.index()) {
       members = received.members();
       if (members.voters().contains(address)) {

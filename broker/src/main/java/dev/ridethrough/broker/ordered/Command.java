@@ -54,7 +54,8 @@ sealed interface Command
           SetBrokerState,
           RegisterBroker,
           SetAbsentBrokers,
-          SetVoters {}
+          SetVoters,
+          DrainBroker {}
 
   record ReadMetadata() implements MetadataCommand {}
 
@@ -73,6 +74,9 @@ sealed interface Command
       implements MetadataCommand {}
 
   record SetBrokerState(String brokerId, BrokerState state) implements MetadataCommand {}
+
+  /** Sets the state DRAINING, unless that would lose one of three racks. */
+  record DrainBroker(String brokerId) implements MetadataCommand {}
 
   record RegisterBroker(String brokerId, String address, String rack) implements MetadataCommand {}
 

@@ -6,13 +6,13 @@ import dev.ridethrough.broker.raft.Members;
 import dev.ridethrough.broker.raft.PeerReport;
 import dev.ridethrough.broker.raft.RaftReplica;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -31,8 +31,14 @@ final class LeaderDuties {
   private final ServerContext context;
   private final RandomGenerator random;
   private final Supplier<Map<String, BrokerReport>> liveReportSupplier;
-  private final Map<String, Long> contactMillis = new HashMap<>();
+
+  /** How long each broker has been silent while there was a leader. Followers count it too. */
+  private final Map<String, Long> silenceMillis = new TreeMap<>();
+
   private final Set<String> refusedAddresses = new HashSet<>();
+  private List<Long> acceptedProcessIds = List.of();
+  private long proposedEpoch;
+  private long silenceCheckMillis;
   private int term;
   private boolean isWarm;
   private boolean isProposalPending;
@@ -53,6 +59,22 @@ final class LeaderDuties {
     isProposalPending = false;
   }
 
+  /** Returns the registered processes to which no vote is due to move. */
+  List<Long> listAcceptedProcessIds() {
+    return term == context.raft().getTerm() ? acceptedProcessIds : List.of();
+  }
+
+  List<BrokerReport.Silence> listSilences() {
+    return silenceMillis.entrySet().stream()
+        .map(entry -> new BrokerReport.Silence(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** Returns the epoch after all entries of this leader's log. */
+  long getProposedEpoch() {
+    return Math.max(proposedEpoch, context.state().getEpoch());
+  }
+
   void runDuties() {
     RaftReplica raft = context.raft();
     long nowMillis = raft.getPeers().getActiveMillis();
@@ -61,8 +83,12 @@ final class LeaderDuties {
       isWarm = true;
       Map<String, BrokerReport> reports = liveReportSupplier.get();
       VoterPlanner planner = createPlanner(reports);
-      planMetadataChanges(reports, planner, nowMillis);
+      planMetadataChanges(reports, planner);
       planner.planStep();
+    }
+    if (nowMillis >= silenceCheckMillis + INTERVAL_MILLIS) {
+      measureSilence(raft.findLeaderAddress().isPresent() ? nowMillis - silenceCheckMillis : 0);
+      silenceCheckMillis = nowMillis;
     }
     if (nowMillis < runMillis || !raft.canPropose()) {
       return;
@@ -72,14 +98,15 @@ final class LeaderDuties {
       term = raft.getTerm();
       isProposalPending = false;
       epochEndMillis = nowMillis + EPOCH_MILLIS;
-      contactMillis.clear();
-    }
-    if (isProposalPending || raft.isChangingMembers()) {
-      return;
+      proposedEpoch = 0;
     }
     Map<String, BrokerReport> reports = liveReportSupplier.get();
     VoterPlanner planner = createPlanner(reports);
-    List<Command> commands = planMetadataChanges(reports, planner, nowMillis);
+    acceptProcesses(reports, planner);
+    if (isProposalPending || raft.isChangingMembers()) {
+      return;
+    }
+    List<Command> commands = planMetadataChanges(reports, planner);
     if (context.state().getClusterId() == 0) {
       commands.add(new Command.InitializeCluster(random.nextLong(1, Long.MAX_VALUE)));
     }
@@ -91,7 +118,8 @@ final class LeaderDuties {
     }
     if (nowMillis >= epochEndMillis) {
       epochEndMillis = nowMillis + EPOCH_MILLIS;
-      commands.add(new Command.AdvanceEpoch(context.state().getEpoch() + 1));
+      proposedEpoch = context.state().getEpoch() + 1;
+      commands.add(new Command.AdvanceEpoch(proposedEpoch));
     }
     releaseChunks(reports, planner.members().voters(), commands);
     if (!commands.isEmpty()) {
@@ -105,10 +133,10 @@ final class LeaderDuties {
   }
 
   private List<Command> planMetadataChanges(
-      Map<String, BrokerReport> reports, VoterPlanner planner, long nowMillis) {
+      Map<String, BrokerReport> reports, VoterPlanner planner) {
     List<Command> commands = new ArrayList<>();
     registerBrokers(reports, commands);
-    updateAbsentBrokers(reports, nowMillis, commands);
+    updateAbsentBrokers(reports, commands);
     updateVoters(planner, commands);
     return commands;
   }
@@ -139,13 +167,44 @@ final class LeaderDuties {
     Set<String> complete = new HashSet<>(current);
     complete.removeIf(
         address -> Objects.requireNonNull(reports.get(address)).completeIndex() < members.index());
+    Set<String> writable = new HashSet<>(reports.keySet());
+    reports.forEach(
+        (address, report) ->
+            report
+                .process()
+                .filter(process -> !process.isJournalHealthy())
+                .ifPresent(_ -> writable.remove(address)));
     return new VoterPlanner(
         members,
         context.state().getMetadata().brokers(),
         context.state().listAbsentAddresses(),
         reports.keySet(),
+        writable,
         current,
         complete);
+  }
+
+  private void acceptProcesses(Map<String, BrokerReport> reports, VoterPlanner planner) {
+    List<Long> processIds = new ArrayList<>();
+    for (Broker broker : planner.brokers()) {
+      BrokerReport report = reports.get(broker.address());
+      if (report != null
+          && report.brokerId().equals(broker.id())
+          && !reusesRemovedId(broker, report)
+          && !planner.isVoteDue(broker.address())) {
+        report.process().ifPresent(process -> processIds.add(process.id()));
+      }
+    }
+    acceptedProcessIds = processIds;
+  }
+
+  /** A broker on a new disk has only the ID in common with the one that was removed. */
+  private boolean reusesRemovedId(Broker known, BrokerReport report) {
+    return known.state() == BrokerState.REMOVED
+        && report
+            .process()
+            .filter(process -> process.hasNewDisk() && !acceptedProcessIds.contains(process.id()))
+            .isPresent();
   }
 
   private void registerBrokers(Map<String, BrokerReport> reports, List<Command> commands) {
@@ -167,27 +226,34 @@ final class LeaderDuties {
               || !known.address().equals(address)
               || !known.rack().equals(report.rack())) {
             commands.add(new Command.RegisterBroker(report.brokerId(), address, report.rack()));
+          } else if (reusesRemovedId(known, report)) {
+            commands.add(new Command.SetBrokerState(known.id(), BrokerState.ACTIVE));
           }
         });
   }
 
-  private void updateAbsentBrokers(
-      Map<String, BrokerReport> reports, long nowMillis, List<Command> commands) {
+  private void measureSilence(long elapsedMillis) {
+    Map<String, BrokerReport> reports = liveReportSupplier.get();
     Set<String> live = new HashSet<>(reports.keySet());
     reports.values().forEach(report -> live.addAll(report.liveAddresses()));
-    live.forEach(address -> contactMillis.put(address, nowMillis));
     Set<String> silent = new TreeSet<>(context.raft().getMembers().voters());
     context.state().getMetadata().brokers().forEach(broker -> silent.add(broker.address()));
     silent.removeAll(live);
+    silenceMillis.keySet().retainAll(silent);
+    silent.forEach(address -> silenceMillis.merge(address, elapsedMillis, Long::sum));
+  }
+
+  /** Uses the other brokers' measurements too, since this one may have restarted. */
+  private void updateAbsentBrokers(Map<String, BrokerReport> reports, List<Command> commands) {
+    measureSilence(0);
     List<String> previous = context.state().listAbsentAddresses();
-    List<String> absent =
-        silent.stream()
-            .filter(
-                address ->
-                    previous.contains(address)
-                        || nowMillis - contactMillis.computeIfAbsent(address, _ -> nowMillis)
-                            >= ABSENCE_TIMEOUT_MILLIS)
-            .toList();
+    Set<String> expired = new HashSet<>(previous);
+    reports.values().stream()
+        .flatMap(report -> report.process().stream())
+        .flatMap(process -> process.silences().stream())
+        .filter(silence -> silence.durationMillis() >= ABSENCE_TIMEOUT_MILLIS)
+        .forEach(silence -> expired.add(silence.address()));
+    List<String> absent = silenceMillis.keySet().stream().filter(expired::contains).toList();
     if (!absent.equals(previous)) {
       LOGGER.warn("The brokers that have been silent for 2 minutes are now {}", absent);
       commands.add(new Command.SetAbsentBrokers(absent));

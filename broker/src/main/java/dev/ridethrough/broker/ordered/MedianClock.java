@@ -1,42 +1,74 @@
 package dev.ridethrough.broker.ordered;
 
 import dev.ridethrough.core.node.Clock;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * This machine's wall clock, limited to the range of the other voters' clocks. Of three voters that
- * is the median, so one wrong clock changes no append time. See {@code
- * journal/wall-clock-steps.md}.
+ * The median of the voters' wall clocks, so that one wrong clock changes no append time. Of two
+ * clocks that is the lower. If they are far apart, it is the one that has not jumped, and otherwise
+ * there is no time. See {@code journal/wall-clock-steps.md}.
  */
 final class MedianClock {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MedianClock.class);
+
+  /** An append time that is this far behind makes no current record a future one. */
+  private static final long MAX_DIFFERENCE_MILLIS = 20_000;
+
   private final Clock clock;
 
   /** The difference between each peer's time and this machine's monotonic clock. */
   private final Map<String, Long> offsetsMillis = new HashMap<>();
 
+  /** That difference for the last time on which enough clocks agreed. */
+  private @Nullable Long confirmedOffsetMillis;
+
+  private boolean isUnconfirmed;
+
   MedianClock(Clock clock) {
     this.clock = clock;
   }
 
-  void recordPeerTime(String address, long epochMillis) {
+  void recordPeerTime(String address, long epochMillis, List<String> voters) {
     offsetsMillis.put(address, epochMillis - clock.getMonotonicMillis());
+    // A follower needs the confirmed offset too, once it leads.
+    boolean wasUnconfirmed = isUnconfirmed;
+    isUnconfirmed = findEpochMillis(voters).isEmpty() && !offsetsMillis.isEmpty();
+    if (isUnconfirmed && !wasUnconfirmed) {
+      LOGGER.warn(
+          "This machine's clock and that of {} differ by over {} ms; records are appended only once"
+              + " they agree, or a third voter runs",
+          offsetsMillis.keySet(),
+          MAX_DIFFERENCE_MILLIS);
+    }
   }
 
-  void retainPeers(Collection<String> addresses) {
-    offsetsMillis.keySet().retainAll(addresses);
-  }
-
-  long getEpochMillis() {
-    if (offsetsMillis.size() < 2) {
-      return clock.getEpochMillis();
+  OptionalLong findEpochMillis(List<String> voters) {
+    offsetsMillis.keySet().retainAll(voters);
+    if (offsetsMillis.isEmpty()) {
+      return voters.size() == 1 ? OptionalLong.of(clock.getEpochMillis()) : OptionalLong.empty();
     }
     long monotonicMillis = clock.getMonotonicMillis();
-    return Math.clamp(
-        clock.getEpochMillis(),
-        monotonicMillis + Collections.min(offsetsMillis.values()),
-        monotonicMillis + Collections.max(offsetsMillis.values()));
+    List<Long> offsets = new ArrayList<>(offsetsMillis.values());
+    offsets.add(clock.getEpochMillis() - monotonicMillis);
+    Collections.sort(offsets);
+    if (offsets.size() > 2 || offsets.getLast() - offsets.getFirst() <= MAX_DIFFERENCE_MILLIS) {
+      confirmedOffsetMillis = offsets.get((offsets.size() - 1) / 2);
+      return OptionalLong.of(monotonicMillis + confirmedOffsetMillis);
+    }
+    for (long offsetMillis : offsets) {
+      if (confirmedOffsetMillis != null
+          && Math.abs(offsetMillis - confirmedOffsetMillis) <= MAX_DIFFERENCE_MILLIS) {
+        return OptionalLong.of(monotonicMillis + offsetMillis);
+      }
+    }
+    return OptionalLong.empty();
   }
 }

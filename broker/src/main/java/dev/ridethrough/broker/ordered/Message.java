@@ -6,15 +6,29 @@ import java.util.Optional;
 
 /** What clients and brokers exchange about ordered topics. Any message may be lost or repeated. */
 @SuppressWarnings("ArrayRecordComponent")
-sealed interface Message {
+sealed interface Message
+    permits Message.Response,
+        Message.Submit,
+        Message.Forward,
+        Message.StatusRequest,
+        Message.StorePayload,
+        Message.BlobRequest,
+        Message.BlobCopy,
+        Message.Fetch,
+        Message.HistoryQuery {
   /** A message from a broker to a client. */
-  sealed interface Response extends Message {}
+  sealed interface Response extends Message
+      permits Reply, Status, PayloadSynced, Records, LostHistory, HistoryAnswer {}
 
-  /** Asks a voter to have the request committed, and to reply when it applies the request. */
-  record Submit(Request request) implements Message {}
+  /**
+   * Asks a voter to have the request committed, and to reply when it applies the request.
+   *
+   * @param firstEpoch no copy of the request was applied in an earlier epoch
+   */
+  record Submit(Request request, Optional<Long> firstEpoch) implements Message {}
 
   /** A request that a follower passes to the leader. */
-  record Forward(Request request) implements Message {}
+  record Forward(Submit submit) implements Message {}
 
   /** Has a {@code status} after a {@link Command.MetadataCommand}. */
   record Reply(Request.Id id, Outcome outcome, boolean isFromLeader, Optional<Status> status)
@@ -56,4 +70,11 @@ sealed interface Message {
       int readerCount,
       List<StoredRecord> records)
       implements Response {}
+
+  record HistoryQuery(HistoryPosition position) implements Message {}
+
+  record HistoryAnswer(HistoryPosition position, boolean isCommitted) implements Response {}
+
+  /** States that the cluster no longer has a commit that the client has seen. */
+  record LostHistory(HistoryPosition position) implements Response {}
 }

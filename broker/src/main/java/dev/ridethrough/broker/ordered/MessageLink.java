@@ -7,8 +7,8 @@ import dev.ridethrough.core.node.Transport;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,14 +18,29 @@ final class MessageLink {
   private static final int VERSION = 1;
   static final int MIN_BULK_BYTES = 128 << 10;
 
-  private record Envelope(int version, Message message) {}
+  /**
+   * The cluster of a message's sender, and the latest commit that it has seen.
+   *
+   * @param clusterId is 0 while the sender does not know it
+   */
+  record Origin(long clusterId, HistoryPosition position) {}
+
+  interface Receiver {
+    /** {@code origin} is empty if the sender has yet to be upgraded. */
+    void handleMessage(String address, Message message, Optional<Origin> origin);
+  }
+
+  private record Envelope(int version, Message message, Optional<Origin> origin) {}
 
   private static final RecordCodec<Envelope> ENVELOPES = new RecordCodec<>(Envelope.class);
 
   private final Transport transport;
+  private final Function<Message, Optional<Origin>> originFactory;
 
-  MessageLink(Transport transport) {
+  /** A message for which {@code originFactory} returns no origin is dropped. */
+  MessageLink(Transport transport, Function<Message, Optional<Origin>> originFactory) {
     this.transport = transport;
+    this.originFactory = originFactory;
   }
 
   void sendMessage(String address, Message message) {
@@ -33,12 +48,17 @@ final class MessageLink {
   }
 
   void sendMessage(Collection<String> addresses, Message message) {
+    originFactory.apply(message).ifPresent(origin -> sendMessage(addresses, message, origin));
+  }
+
+  void sendMessage(Collection<String> addresses, Message message, Origin origin) {
     if (addresses.isEmpty()) {
       return;
     }
     int expectedBytes =
         message instanceof Message.Records reply ? StoredRecord.sumInlineBytes(reply.records()) : 0;
-    byte[] bytes = ENVELOPES.encodeValue(new Envelope(VERSION, message), expectedBytes);
+    byte[] bytes =
+        ENVELOPES.encodeValue(new Envelope(VERSION, message, Optional.of(origin)), expectedBytes);
     Transport.Channel channel =
         switch (message) {
           case Message.Response _ ->
@@ -52,16 +72,17 @@ final class MessageLink {
   }
 
   void setHandler(
-      Transport.Channel channel,
-      BiConsumer<String, Message> messageHandler,
-      Consumer<String> disconnectHandler) {
+      Transport.Channel channel, Receiver receiver, Consumer<String> disconnectHandler) {
     transport.setHandler(
         channel,
         new Transport.Handler() {
           @Override
           public void handleMessage(String senderAddress, byte[] bytes) {
             decodeMessage(senderAddress, bytes)
-                .ifPresent(message -> messageHandler.accept(senderAddress, message));
+                .ifPresent(
+                    envelope ->
+                        receiver.handleMessage(
+                            senderAddress, envelope.message(), envelope.origin()));
           }
 
           @Override
@@ -71,13 +92,13 @@ final class MessageLink {
         });
   }
 
-  private static Optional<Message> decodeMessage(String senderAddress, byte[] bytes) {
+  private static Optional<Envelope> decodeMessage(String senderAddress, byte[] bytes) {
     try {
       long version = new ByteReader(bytes).readSignedVarLong();
       if (version != VERSION) {
         throw new FormatException("version=%d, expected %d".formatted(version, VERSION));
       }
-      return Optional.of(ENVELOPES.decodeValue(bytes).message());
+      return Optional.of(ENVELOPES.decodeValue(bytes));
     } catch (FormatException cause) {
       LOGGER.warn("Ignoring a message from {}: {}", senderAddress, cause.getMessage());
       return Optional.empty();

@@ -39,6 +39,7 @@ final class MetadataState {
       case Command.TrimInput trim -> trimInput(trim);
       case Command.ReleaseStores release -> releaseStores(release);
       case Command.SetBrokerState change -> setBrokerState(change.brokerId(), change.state());
+      case Command.DrainBroker drain -> drainBroker(drain.brokerId());
       case Command.RegisterBroker registration -> registerBroker(registration);
       case Command.SetAbsentBrokers(List<String> addresses) -> {
         absentAddresses = addresses;
@@ -140,6 +141,27 @@ final class MetadataState {
     }
     partitions.set(index, new StoreSet(release.expectedStores().currentStores(), List.of()));
     return replaceTopic(topic.withPartitions(partitions));
+  }
+
+  private Outcome drainBroker(String brokerId) {
+    List<Broker> active =
+        metadata.brokers().stream().filter(broker -> broker.state() == BrokerState.ACTIVE).toList();
+    List<Broker> remaining =
+        active.stream().filter(broker -> !broker.id().equals(brokerId)).toList();
+    if (remaining.size() < Math.min(StoreAssigner.COPY_COUNT, active.size())
+        || countRacks(remaining) < Math.min(StoreAssigner.COPY_COUNT, countRacks(active))) {
+      return Outcome.fromError(
+          "draining broker=%s would leave %d brokers in %d racks; add a broker in rack=%s first",
+          brokerId,
+          remaining.size(),
+          countRacks(remaining),
+          metadata.findBroker(brokerId).orElseThrow().rack());
+    }
+    return setBrokerState(brokerId, BrokerState.DRAINING);
+  }
+
+  private static long countRacks(List<Broker> brokers) {
+    return brokers.stream().map(Broker::rack).distinct().count();
   }
 
   private Outcome setBrokerState(String brokerId, BrokerState state) {

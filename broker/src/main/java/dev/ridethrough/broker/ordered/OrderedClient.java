@@ -16,36 +16,56 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A client of the ordered topics and the metadata, confined to one event loop. Methods with the
- * names of {@link Log}'s have its contracts. Each call takes effect at most once unless a message
- * is delayed for half a minute, and all calls with a callback are linearizable.
+ * names of {@link Log}'s have its contracts. Each call takes effect at most once, and all calls
+ * with a callback are linearizable.
+ *
+ * <p>It throws on the event loop once the brokers have lost a commit that it has seen.
  */
 public final class OrderedClient implements Agent {
   private final Clock clock;
   private final RandomGenerator random;
+  private final ClusterBinding binding;
   private final MessageLink link;
   private final ClusterView view;
   private final RequestSender sender;
   private final PayloadUploader uploader;
   private final AppendWindow window;
+  private final HistoryChecker historyChecker;
   private final Map<Long, OrderedCursor> cursors = new LinkedHashMap<>();
   private final Map<Command, List<Callback<Long>>> trimCallbacks = new HashMap<>();
+  private boolean wasBound;
 
+  /** Uses the cluster to which most of {@code bootstrapAddresses} belong. */
   public OrderedClient(
       List<String> bootstrapAddresses, Clock clock, RandomGenerator random, Transport transport) {
+    this(bootstrapAddresses, clock, random, transport, null);
+  }
+
+  /** Uses only the cluster that {@code clusterIdSupplier} names, and none while it returns 0. */
+  public OrderedClient(
+      List<String> bootstrapAddresses,
+      Clock clock,
+      RandomGenerator random,
+      Transport transport,
+      @Nullable LongSupplier clusterIdSupplier) {
     this.clock = clock;
     this.random = random;
     long clientId = random.nextLong(1, Long.MAX_VALUE);
-    link = new MessageLink(transport);
+    binding = new ClusterBinding(bootstrapAddresses.size(), clock, clusterIdSupplier);
+    link = new MessageLink(transport, binding::createOrigin);
     view = new ClusterView(bootstrapAddresses, clock, link, clientId);
     sender = new RequestSender(clientId, clock, link, view);
     uploader = new PayloadUploader(clientId, clock, link, view);
+    historyChecker = new HistoryChecker(link, view);
     window = new AppendWindow(clock, view);
     link.setHandler(Transport.Channel.ORDERED_REPLY, this::handleMessage, sender::handleDisconnect);
     link.setHandler(Transport.Channel.ORDERED_BULK_REPLY, this::handleMessage, _ -> {});
@@ -54,9 +74,16 @@ public final class OrderedClient implements Agent {
   @Override
   public int doWork() {
     long nowMillis = clock.getMonotonicMillis();
+    if (!wasBound && binding.isBound()) {
+      // The link has dropped everything but the status requests.
+      wasBound = true;
+      sender.retryAtOnce();
+      cursors.values().forEach(OrderedCursor::restartFetch);
+    }
     view.pollStatus(nowMillis, isDelayTolerant());
     sender.retryRequests(nowMillis);
     uploader.retryUploads(nowMillis);
+    historyChecker.sendQueries(nowMillis);
     window.advanceQueues(nowMillis);
     cursors.values().removeIf(OrderedCursor::isClosed);
     cursors.values().forEach(cursor -> cursor.retryFetch(nowMillis));
@@ -72,7 +99,18 @@ public final class OrderedClient implements Agent {
     return !cursors.isEmpty();
   }
 
-  private void handleMessage(String address, Message message) {
+  private void handleMessage(String address, Message message, Optional<MessageLink.Origin> origin) {
+    if (binding.admitResponse(address, message, origin)) {
+      handleResponse(address, message);
+    } else if (message instanceof Message.Status status) {
+      binding.checkVoters(view.listVoters());
+      if (origin.filter(sender -> sender.clusterId() == 0).isPresent()) {
+        view.recordLiveBrokers(status);
+      }
+    }
+  }
+
+  private void handleResponse(String address, Message message) {
     switch (message) {
       case Message.Reply reply -> {
         reply.status().ifPresent(status -> view.handleStatus(address, status));
@@ -90,8 +128,28 @@ public final class OrderedClient implements Agent {
         status.leaderAddress().filter(address::equals).ifPresent(sender::handleLeaderContact);
       }
       case Message.PayloadSynced synced -> uploader.handleSync(address, synced.id());
+      case Message.HistoryAnswer answer -> historyChecker.handleAnswer(answer);
       default -> {}
     }
+  }
+
+  /** Returns the ID of this client's cluster, or 0 while it is unknown. */
+  public long getClusterId() {
+    return binding.getClusterId();
+  }
+
+  /** Returns the latest commit that this client has seen. In a callback it covers that call. */
+  public HistoryPosition getHistoryPosition() {
+    return binding.getPosition();
+  }
+
+  /** Reports whether the committed history has {@code position}, within its last 1,024 terms. */
+  public void checkHistory(HistoryPosition position, Callback<Boolean> callback) {
+    // After the read, only a voter that has applied every earlier commit answers this client.
+    listTopics(
+        Callback.of(
+            _ -> historyChecker.addQuery(position, callback, clock.getMonotonicMillis()),
+            callback::handleFailure));
   }
 
   /** Returns the cached metadata. It includes this client's own changes in their callbacks. */
@@ -249,10 +307,16 @@ public final class OrderedClient implements Agent {
 
   /**
    * Changes a broker's state, and reports the metadata version. Its partitions and its vote then
-   * move by themselves. Fails if too few active brokers would remain.
+   * move by themselves. Fails with a {@link RefusedCommandException} if too few active brokers
+   * would remain.
    */
   public void setBrokerState(String brokerId, BrokerState state, Callback<Long> callback) {
     submitCommand(new Command.SetBrokerState(brokerId, state), List::getFirst, callback);
+  }
+
+  /** Like {@link #setBrokerState} with DRAINING, but also refuses to lose one of three racks. */
+  public void drainBroker(String brokerId, Callback<Long> callback) {
+    submitCommand(new Command.DrainBroker(brokerId), List::getFirst, callback);
   }
 
   private <T> void submitCommand(

@@ -94,6 +94,11 @@ final class OrderedCursor implements LogCursor {
     return isClosed;
   }
 
+  void restartFetch() {
+    isFetching = false;
+    startFetch();
+  }
+
   private void startFetch() {
     if (!isFetching && bufferedBytes < FETCH_BYTES) {
       long nowMillis = clock.getMonotonicMillis();

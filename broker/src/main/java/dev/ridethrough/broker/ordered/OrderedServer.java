@@ -9,6 +9,7 @@ import dev.ridethrough.core.node.Transport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +45,9 @@ public final class OrderedServer implements Agent {
   /**
    * The state of a server.
    *
-   * @param isReady whether it knows a leader and, if it is a voter, has caught up with the leader's
-   *     log and has copied its blobs
+   * @param isReady whether it knows a leader, has stored the cluster's ID, can write its journal,
+   *     and votes if it is due to. A voter must also have caught up with the leader's log, and have
+   *     copied its blobs.
    */
   public record ServerStatus(
       boolean isVoter,
@@ -68,16 +70,22 @@ public final class OrderedServer implements Agent {
   private final StatusService statuses;
   private final RequestRouter router;
   private final LeaderDuties duties;
+  private final ClientFilter clientFilter;
+  private final long processId;
   private final Map<String, BrokerReport> peerReports = new HashMap<>();
 
   /** The log index whose blobs a voter must have copied before it is ready. */
   private long readyIndex = Long.MAX_VALUE;
 
+  private boolean wasAccepted;
+  private volatile long confirmedClusterId;
+
   public OrderedServer(
       Config config, Clock clock, RandomGenerator random, Transport transport, Storage storage) {
     this.config = config;
     this.clock = clock;
-    link = new MessageLink(transport);
+    processId = random.nextLong();
+    link = new MessageLink(transport, this::createOrigin);
     state = new OrderedState(new StateListener());
     appendClock = new MedianClock(clock);
     RaftReplica.Config raftConfig =
@@ -95,16 +103,20 @@ public final class OrderedServer implements Agent {
     statuses = new StatusService(context, this::collectLiveReports);
     router = new RequestRouter(context, () -> statuses.createStatus(0));
     duties = new LeaderDuties(context, random, this::collectLiveReports);
-    link.setHandler(Transport.Channel.ORDERED, this::handleMessage, _ -> {});
-    link.setHandler(Transport.Channel.ORDERED_BULK, this::handleMessage, _ -> {});
+    clientFilter = new ClientFilter(context, statuses, this::handleMessage);
+    link.setHandler(Transport.Channel.ORDERED, clientFilter, _ -> {});
+    link.setHandler(Transport.Channel.ORDERED_BULK, clientFilter, _ -> {});
   }
 
   @Override
   public int doWork() {
     long nowMillis = clock.getMonotonicMillis();
     raft.checkTimers(nowMillis);
+    confirmedClusterId = raft.getConfirmedClusterId();
     duties.runDuties();
-    router.routeRequests(nowMillis, appendClock);
+    wasAccepted = wasAccepted || isAccepted();
+    clientFilter.releaseMessages(nowMillis);
+    router.routeRequests(nowMillis, appendClock, duties.getProposedEpoch());
     raft.writeJournal();
     int remainingCount = fetches.answerFetches(nowMillis);
     repair.repairBlobs(nowMillis);
@@ -120,15 +132,55 @@ public final class OrderedServer implements Agent {
     return raft.getMembers().voters().contains(config.address());
   }
 
+  /** Returns whether the leader has registered this process, and plans to give it no vote. */
+  private boolean isAccepted() {
+    if (raft.isLeader()) {
+      return true;
+    }
+    return raft.findLeaderAddress()
+        .map(peerReports::get)
+        .filter(
+            report ->
+                report
+                    .process()
+                    .map(leader -> leader.acceptedIds().contains(processId))
+                    .orElse(true))
+        .isPresent();
+  }
+
+  /**
+   * Returns the ID of the disk's cluster, or 0 until other brokers have confirmed it. Callable from
+   * any thread.
+   */
+  public long getConfirmedClusterId() {
+    return confirmedClusterId;
+  }
+
+  /** Only a response to a message that passed the {@link ClientFilter} has a position. */
+  private Optional<MessageLink.Origin> createOrigin(Message message) {
+    HistoryPosition position =
+        switch (message) {
+          case Message.Reply _, Message.Records _, Message.Status _ ->
+              state
+                  .getHistory()
+                  .getPosition(Math.max(state.getEntryIndex(), raft.getCommitIndex()));
+          default -> HistoryPosition.START;
+        };
+    return Optional.of(new MessageLink.Origin(raft.getConfirmedClusterId(), position));
+  }
+
   /** Must be called on the server's event loop. */
   public ServerStatus getStatus() {
     boolean isVoter = isVoter();
     boolean isReady =
         raft.findLeaderAddress().isPresent()
-            && (!isVoter
-                || (raft.isCurrent()
+            && raft.isClusterIdStored()
+            && raft.isJournalHealthy()
+            && (isVoter
+                ? raft.isCurrent()
                     && state.getClusterId() != 0
-                    && repair.getCompleteIndex() >= readyIndex));
+                    && repair.getCompleteIndex() >= readyIndex
+                : isAccepted());
     return new ServerStatus(
         isVoter,
         raft.isLeader(),
@@ -145,14 +197,21 @@ public final class OrderedServer implements Agent {
 
   private void handleMessage(String address, Message message) {
     switch (message) {
-      case Message.Submit submit -> router.handleRequest(submit.request(), address);
-      case Message.Forward forward -> router.handleRequest(forward.request(), null);
+      case Message.Submit submit -> router.handleRequest(submit, address);
+      case Message.Forward forward -> router.handleRequest(forward.submit(), null);
       case Message.Fetch fetch -> fetches.handleFetch(address, fetch);
       case Message.StatusRequest request ->
           statuses.handleRequest(address, request.metadataVersion());
       case Message.StorePayload payload -> storePayload(address, payload.id(), payload.content());
       case Message.BlobRequest request -> repair.handleRequest(address, request.id());
       case Message.BlobCopy copy -> repair.handleCopy(address, copy.id(), copy.content());
+      case Message.HistoryQuery(HistoryPosition position) ->
+          link.sendMessage(
+              address,
+              new Message.HistoryAnswer(
+                  position,
+                  position.index() <= raft.getCommitIndex()
+                      && state.getHistory().getPosition(position.index()).equals(position)));
       case Message.Response _ -> {}
     }
   }
@@ -172,7 +231,14 @@ public final class OrderedServer implements Agent {
         blobs.getUsableBytes(),
         repair.getCompleteIndex(),
         state.getUnreleasedChunks().keySet().stream().filter(blobs::isSynced).toList(),
-        raft.getPeers().listLiveAddresses());
+        raft.getPeers().listLiveAddresses(),
+        Optional.of(
+            new BrokerReport.ProcessState(
+                processId,
+                raft.hasNewDisk() && !wasAccepted,
+                raft.isJournalHealthy(),
+                duties.listAcceptedProcessIds(),
+                duties.listSilences())));
   }
 
   private Map<String, BrokerReport> collectLiveReports() {
@@ -193,8 +259,7 @@ public final class OrderedServer implements Agent {
     public void handleAttachment(String address, byte[] attachment) {
       BrokerReport report = BrokerReport.CODEC.decodeValue(attachment);
       peerReports.put(address, report);
-      appendClock.recordPeerTime(address, report.epochMillis());
-      appendClock.retainPeers(raft.getMembers().voters());
+      appendClock.recordPeerTime(address, report.epochMillis(), raft.getMembers().voters());
     }
   }
 

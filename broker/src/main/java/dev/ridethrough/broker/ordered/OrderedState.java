@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,17 @@ import org.jspecify.annotations.Nullable;
  * majority of the voters have synced its file.
  */
 final class OrderedState implements ReplicatedState {
-  /** One Raft entry. {@code timeMillis} is the append time of its records. */
-  record Entry(long timeMillis, List<Request> requests) {}
+  /**
+   * One Raft entry.
+   *
+   * @param timeMillis the append time of its records
+   * @param termId is present in a leader's first entry
+   */
+  record Entry(long timeMillis, List<Request> requests, Optional<Long> termId) {
+    Entry(long timeMillis, List<Request> requests) {
+      this(timeMillis, requests, Optional.empty());
+    }
+  }
 
   private record UnreleasedChunk(BlobId id, byte[] content) {}
 
@@ -30,7 +40,8 @@ final class OrderedState implements ReplicatedState {
       List<String> absentAddresses,
       List<SessionTable.SessionSnapshot> sessions,
       List<OrderedTopic.Snapshot> topics,
-      List<UnreleasedChunk> chunks) {}
+      List<UnreleasedChunk> chunks,
+      Optional<List<HistoryPosition>> termStarts) {}
 
   /** Observes the state on one broker. It must not call Raft. */
   interface Listener {
@@ -50,6 +61,8 @@ final class OrderedState implements ReplicatedState {
   private final SessionTable sessions = new SessionTable();
   private final Map<String, OrderedTopic> topics = new LinkedHashMap<>();
   private final Map<BlobId, byte[]> unreleasedChunks = new LinkedHashMap<>();
+  private final TermHistory history = new TermHistory();
+  private long entryIndex;
   private long clusterId;
   private long epoch;
 
@@ -76,6 +89,15 @@ final class OrderedState implements ReplicatedState {
   /** Returns whether no later entry can add a reference to {@code blob}. */
   boolean isExpired(BlobId blob) {
     return blob.epoch() < epoch - 1;
+  }
+
+  TermHistory getHistory() {
+    return history;
+  }
+
+  /** Returns the index of the last entry that this process has applied, or is applying. */
+  long getEntryIndex() {
+    return entryIndex;
   }
 
   BrokerMetadata getMetadata() {
@@ -105,10 +127,17 @@ final class OrderedState implements ReplicatedState {
   }
 
   @Override
-  public void applyEntry(byte[] bytes) {
+  public byte[] encodeTermEntry(long termId) {
+    return encodeEntry(new Entry(0, List.of(), Optional.of(termId)));
+  }
+
+  @Override
+  public void applyEntry(long index, byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     reader.checkVersion("Raft entry", VERSION);
     Entry entry = ENTRIES.readValue(reader);
+    entryIndex = index;
+    entry.termId().ifPresent(termId -> history.addTerm(new HistoryPosition(termId, index)));
     for (Request request : entry.requests()) {
       Outcome outcome = sessions.findOutcome(request.id());
       if (outcome == null) {
@@ -195,7 +224,8 @@ final class OrderedState implements ReplicatedState {
             topics.values().stream().map(OrderedTopic::createSnapshot).toList(),
             unreleasedChunks.entrySet().stream()
                 .map(entry -> new UnreleasedChunk(entry.getKey(), entry.getValue()))
-                .toList()));
+                .toList(),
+            Optional.of(history.createSnapshot())));
     return writer.toByteArray();
   }
 
@@ -208,6 +238,7 @@ final class OrderedState implements ReplicatedState {
     epoch = snapshot.epoch();
     metadata.restoreSnapshot(snapshot.metadata(), snapshot.absentAddresses());
     sessions.restoreSnapshot(snapshot.sessions());
+    history.restoreSnapshot(snapshot.termStarts().orElse(List.of()));
     topics.clear();
     snapshot.topics().forEach(topic -> topics.put(topic.name(), new OrderedTopic(topic)));
     unreleasedChunks.clear();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class RequestRouter {
   private static final class PendingRequest {
     final Request request;
     final long expiryMillis;
+    Optional<Long> firstEpoch = Optional.empty();
     @Nullable String clientAddress;
 
     PendingRequest(Request request, long expiryMillis) {
@@ -52,7 +54,8 @@ final class RequestRouter {
   }
 
   /** {@code clientAddress} is null for a forwarded request, which is never forwarded again. */
-  void handleRequest(Request request, @Nullable String clientAddress) {
+  void handleRequest(Message.Submit submit, @Nullable String clientAddress) {
+    Request request = submit.request();
     Outcome outcome = context.state().findOutcome(request.id());
     if (outcome != null) {
       sendReply(clientAddress, request, outcome);
@@ -71,6 +74,7 @@ final class RequestRouter {
     } else if (!context.raft().isLeader()) {
       unsentRequests.put(request.id(), request);
     }
+    pending.firstEpoch = submit.firstEpoch();
     if (clientAddress != null) {
       pending.clientAddress = clientAddress;
     }
@@ -104,7 +108,10 @@ final class RequestRouter {
     }
   }
 
-  void routeRequests(long nowMillis, MedianClock appendClock) {
+  /**
+   * On the leader, {@code epoch} is that in which an entry that is proposed now will be applied.
+   */
+  void routeRequests(long nowMillis, MedianClock appendClock, long epoch) {
     while (!pendingRequests.isEmpty()
         && pendingRequests.firstEntry().getValue().expiryMillis <= nowMillis) {
       removeRequest(pendingRequests.firstEntry().getKey());
@@ -117,41 +124,55 @@ final class RequestRouter {
     }
     String leaderAddress = route.leaderAddress().orElse(null);
     if (context.address().equals(leaderAddress)) {
-      proposeRequests(appendClock);
+      proposeRequests(appendClock, epoch);
     } else if (leaderAddress != null) {
       for (Request request : unsentRequests.values()) {
-        if (Objects.requireNonNull(pendingRequests.get(request.id())).clientAddress != null) {
-          context.link().sendMessage(leaderAddress, new Message.Forward(request));
+        PendingRequest pending = getPendingRequest(request);
+        if (pending.clientAddress != null) {
+          context
+              .link()
+              .sendMessage(
+                  leaderAddress,
+                  new Message.Forward(new Message.Submit(request, pending.firstEpoch)));
         }
       }
       unsentRequests.clear();
     }
   }
 
-  private void proposeRequests(MedianClock appendClock) {
+  private PendingRequest getPendingRequest(Request request) {
+    return Objects.requireNonNull(pendingRequests.get(request.id()));
+  }
+
+  private void proposeRequests(MedianClock appendClock, long epoch) {
     // The entry that sets the cluster's ID also registers the first brokers.
     while (!unsentRequests.isEmpty()
         && context.raft().canPropose()
         && context.state().getClusterId() != 0) {
-      List<Request> batch = takeBatch();
+      OptionalLong timeMillis = appendClock.findEpochMillis(context.raft().getMembers().voters());
+      List<Request> batch = takeBatch(timeMillis.isPresent(), epoch);
       if (batch.isEmpty()) {
         return;
       }
       context
           .raft()
           .proposeEntry(
-              OrderedState.encodeEntry(
-                  new OrderedState.Entry(appendClock.getEpochMillis(), batch)));
+              OrderedState.encodeEntry(new OrderedState.Entry(timeMillis.orElse(0), batch)));
     }
   }
 
-  private List<Request> takeBatch() {
-    boolean acceptsRecords = context.state().getUnreleasedChunks().size() < MAX_UNRELEASED_CHUNKS;
+  private List<Request> takeBatch(boolean hasAppendTime, long epoch) {
+    boolean acceptsRecords =
+        hasAppendTime && context.state().getUnreleasedChunks().size() < MAX_UNRELEASED_CHUNKS;
     List<Request> batch = new ArrayList<>();
     Iterator<Request> requests = unsentRequests.values().iterator();
     for (int byteCount = 0; byteCount < ENTRY_BYTES && requests.hasNext(); ) {
       Request request = requests.next();
-      if (acceptsRecords
+      if (getPendingRequest(request).firstEpoch.orElse(epoch) < epoch - 1) {
+        // Its session may have expired, so it could be applied a second time.
+        requests.remove();
+        removeRequest(request.id());
+      } else if (acceptsRecords
           || !(request.command() instanceof Command.Append
               || request.command() instanceof Command.Import)) {
         requests.remove();

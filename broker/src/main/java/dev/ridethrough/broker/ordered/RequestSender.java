@@ -2,9 +2,9 @@ package dev.ridethrough.broker.ordered;
 
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
-import java.io.IOException;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +18,15 @@ final class RequestSender {
   private static final class Call {
     final Request request;
     final Callback<List<Long>> callback;
+    final long firstEpoch;
     final long deadlineMillis;
     long retryMillis;
     long retryDelayMillis = HEDGE_DELAY_MILLIS;
 
-    Call(Request request, Callback<List<Long>> callback, long nowMillis) {
+    Call(Request request, Callback<List<Long>> callback, long firstEpoch, long nowMillis) {
       this.request = request;
       this.callback = callback;
+      this.firstEpoch = firstEpoch;
       deadlineMillis = nowMillis + TIMEOUT_MILLIS;
       retryMillis = nowMillis + HEDGE_DELAY_MILLIS;
     }
@@ -56,12 +58,18 @@ final class RequestSender {
             new Request.Id(clientId, sequence),
             calls.isEmpty() ? sequence : calls.firstKey(),
             command);
-    Call call = new Call(request, callback, clock.getMonotonicMillis());
+    Call call = new Call(request, callback, view.getEpoch(), clock.getMonotonicMillis());
     calls.put(sequence, call);
     checkMillis = Math.min(checkMillis, call.retryMillis);
     link.sendMessage(
         preferredAddress == null ? view.listVoters() : List.of(preferredAddress),
-        new Message.Submit(request));
+        createSubmit(call));
+  }
+
+  /** A call is shorter than an epoch, which also bounds it if the client's epoch was stale. */
+  private Message.Submit createSubmit(Call call) {
+    return new Message.Submit(
+        call.request, Optional.of(Math.max(call.firstEpoch, view.getEpoch() - 1)));
   }
 
   void handleReply(String address, Message.Reply reply) {
@@ -77,7 +85,7 @@ final class RequestSender {
           .outcome()
           .error()
           .ifPresentOrElse(
-              error -> call.callback.handleFailure(new IOException(error)),
+              error -> call.callback.handleFailure(new RefusedCommandException(error)),
               () -> call.callback.handleSuccess(reply.outcome().values()));
     }
   }
@@ -89,9 +97,13 @@ final class RequestSender {
   void handleDisconnect(String address) {
     if (address.equals(preferredAddress)) {
       preferredAddress = null;
-      checkMillis = Long.MIN_VALUE;
-      calls.values().forEach(call -> call.retryMillis = Long.MIN_VALUE);
+      retryAtOnce();
     }
+  }
+
+  void retryAtOnce() {
+    checkMillis = Long.MIN_VALUE;
+    calls.values().forEach(call -> call.retryMillis = Long.MIN_VALUE);
   }
 
   void retryRequests(long nowMillis) {
@@ -114,7 +126,7 @@ final class RequestSender {
         call.retryDelayMillis = Math.min(MAX_RETRY_DELAY_MILLIS, 3 * call.retryDelayMillis);
         call.retryMillis = nowMillis + call.retryDelayMillis;
         preferredAddress = null;
-        link.sendMessage(view.listVoters(), new Message.Submit(call.request));
+        link.sendMessage(view.listVoters(), createSubmit(call));
       }
       checkMillis = Math.min(checkMillis, call.retryMillis);
     }

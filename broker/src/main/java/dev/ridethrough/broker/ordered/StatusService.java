@@ -55,6 +55,20 @@ final class StatusService {
     context.link().sendMessage(address, createStatus(knownMetadataVersion));
   }
 
+  /** Answers a client whose history this broker cannot confirm. */
+  void sendWithoutMetadata(String address) {
+    sendWithoutPosition(List.of(address), createStatus(Long.MAX_VALUE));
+  }
+
+  private void sendWithoutPosition(Collection<String> addresses, Message.Status status) {
+    context
+        .link()
+        .sendMessage(
+            addresses,
+            status,
+            new MessageLink.Origin(context.raft().getConfirmedClusterId(), HistoryPosition.START));
+  }
+
   /** Trim times change often and are not urgent, so they wait for a client's next request. */
   void pushChanges(long nowMillis) {
     while (!expiryMillisByClient.isEmpty()
@@ -65,7 +79,7 @@ final class StatusService {
     if (metadata.version() != checkedMetadata.version()) {
       if (!metadata.brokers().equals(checkedMetadata.brokers())
           || !mapPartitions(metadata).equals(mapPartitions(checkedMetadata))) {
-        context.link().sendMessage(expiryMillisByClient.keySet(), createStatus(0));
+        sendWithoutPosition(expiryMillisByClient.keySet(), createStatus(0));
       }
       checkedMetadata = metadata;
     }

@@ -13,10 +13,12 @@ import java.util.Set;
 
 /**
  * Chooses the next step towards three voters on active brokers in three racks. A replacement
- * catches up as a learner, and is promoted after the voter that it replaces has left.
+ * catches up as a learner, and is promoted before a live voter leaves, so that every configuration
+ * on the way survives a failure.
  *
  * @param liveAddresses the brokers from which the leader receives reports, and the leader
- * @param currentAddresses those whose log has reached the present configuration
+ * @param writableAddresses those that can write their journal
+ * @param currentAddresses the live ones whose log has reached the present configuration
  * @param completeAddresses those that also hold every blob
  */
 record VoterPlanner(
@@ -24,6 +26,7 @@ record VoterPlanner(
     List<Broker> brokers,
     Collection<String> absentAddresses,
     Set<String> liveAddresses,
+    Set<String> writableAddresses,
     Set<String> currentAddresses,
     Set<String> completeAddresses) {
   record Step(String address, MembershipChangeMode mode) {}
@@ -31,25 +34,26 @@ record VoterPlanner(
   Optional<Step> planStep() {
     List<String> voters = members.voters();
     String leaving = findLeavingVoter().orElse(null);
-    List<String> staying = voters.stream().filter(voter -> !voter.equals(leaving)).toList();
+    if (voters.size() > Members.MAX_VOTER_COUNT) {
+      return Optional.of(
+          new Step(
+              leaving == null ? voters.getLast() : leaving, MembershipChangeMode.REMOVE_MEMBER));
+    }
     boolean hasVacancy = voters.size() < Members.MAX_VOTER_COUNT;
-    String candidate =
-        hasVacancy || leaving != null
-            ? findCandidate(staying).map(Broker::address).orElse(null)
-            : null;
+    String candidate = findSuccessor().orElse(null);
     for (String learner : members.learners()) {
       if (!learner.equals(candidate)) {
         return Optional.of(new Step(learner, MembershipChangeMode.REMOVE_MEMBER));
       }
     }
-    // A starting broker waits for the report of every member, so a lost voter leaves first.
+    List<String> staying = listStayingVoters();
+    boolean canReplace = currentAddresses.containsAll(staying);
+    // A starting broker waits for the report of every voter, so a lost one leaves first.
     if (leaving != null
         && !hasVacancy
-        && currentAddresses.containsAll(staying)
-        && (isLost(leaving)
-            || (candidate != null
-                && members.hasMember(candidate)
-                && completeAddresses.contains(candidate)))) {
+        && isLost(leaving)
+        && canReplace
+        && writableAddresses.containsAll(staying)) {
       return Optional.of(new Step(leaving, MembershipChangeMode.REMOVE_MEMBER));
     }
     if (candidate == null) {
@@ -58,8 +62,31 @@ record VoterPlanner(
     if (!members.hasMember(candidate)) {
       return Optional.of(new Step(candidate, MembershipChangeMode.ADD_LEARNER));
     }
-    return hasVacancy && currentAddresses.contains(candidate)
+    boolean isPromotable =
+        hasVacancy
+            ? currentAddresses.contains(candidate)
+            : canReplace && completeAddresses.contains(candidate);
+    return isPromotable
         ? Optional.of(new Step(candidate, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER))
+        : Optional.empty();
+  }
+
+  /** Returns whether a vote is due to move to the broker at {@code address}. */
+  boolean isVoteDue(String address) {
+    return members.voters().size() == 1
+        ? findBroker(address).filter(this::isCandidate).isPresent()
+        : findSuccessor().filter(address::equals).isPresent();
+  }
+
+  private List<String> listStayingVoters() {
+    String leaving = findLeavingVoter().orElse(null);
+    return members.voters().stream().filter(voter -> !voter.equals(leaving)).toList();
+  }
+
+  private Optional<String> findSuccessor() {
+    List<String> staying = listStayingVoters();
+    return staying.size() < Members.MAX_VOTER_COUNT
+        ? findCandidate(staying).map(Broker::address)
         : Optional.empty();
   }
 
@@ -78,14 +105,21 @@ record VoterPlanner(
   private boolean isLost(String address) {
     return absentAddresses.contains(address)
         || getState(address) == BrokerState.REMOVED
-        || (getState(address) == BrokerState.DRAINING && !liveAddresses.contains(address));
+        || (!liveAddresses.contains(address)
+            && (getState(address) == BrokerState.DRAINING || hasMoved(address)));
+  }
+
+  /** A broker that registers at a new address leaves its vote at one that belongs to no broker. */
+  private boolean hasMoved(String address) {
+    return findBroker(address).isEmpty() && brokers.stream().anyMatch(this::isCandidate);
   }
 
   private Optional<String> findLeavingVoter() {
     List<String> voters = members.voters();
     List<String> racks = voters.stream().map(this::getRack).toList();
-    boolean hasUnusedRack =
-        findCandidate(voters).filter(broker -> !racks.contains(broker.rack())).isPresent();
+    boolean canLeaveRack =
+        voters.size() > Members.MAX_VOTER_COUNT
+            || findCandidate(voters).filter(broker -> !racks.contains(broker.rack())).isPresent();
     return voters.stream()
         .filter(this::isLost)
         .findFirst()
@@ -98,18 +132,20 @@ record VoterPlanner(
             () ->
                 voters.stream()
                     .filter(
-                        voter -> hasUnusedRack && Collections.frequency(racks, getRack(voter)) > 1)
+                        voter -> canLeaveRack && Collections.frequency(racks, getRack(voter)) > 1)
                     .findFirst());
+  }
+
+  private boolean isCandidate(Broker broker) {
+    return broker.state() == BrokerState.ACTIVE
+        && writableAddresses.contains(broker.address())
+        && !members.voters().contains(broker.address());
   }
 
   private Optional<Broker> findCandidate(List<String> stayingVoters) {
     List<String> racks = stayingVoters.stream().map(this::getRack).toList();
     return brokers.stream()
-        .filter(
-            broker ->
-                broker.state() == BrokerState.ACTIVE
-                    && liveAddresses.contains(broker.address())
-                    && !members.voters().contains(broker.address()))
+        .filter(this::isCandidate)
         .min(
             Comparator.comparing((Broker broker) -> racks.contains(broker.rack()))
                 .thenComparing(broker -> !members.hasMember(broker.address())));

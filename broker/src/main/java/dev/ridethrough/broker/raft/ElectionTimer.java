@@ -160,7 +160,9 @@ final class ElectionTimer {
       node.toFollower(term);
     }
     if (node.state().leaderElectionQuorumSize() == 1) {
-      node.toSingletonLeader();
+      // The library's toSingletonLeader would commit the term's entry before it is synced.
+      node.state().toCandidate();
+      node.toLeader();
     } else {
       node.runPreVote();
     }

@@ -27,12 +27,19 @@ record JournalFrame(
     Members initialMembers,
     @Nullable SnapshotChunk snapshot,
     long firstIndex,
-    List<LogEntry> entries) {
+    List<LogEntry> entries,
+    ClusterIdentity identity) {
   private static final int MAGIC = 0xF7_52_41_46;
-  private static final int VERSION = 1;
+
+  /** Version 1 has no identity, and its snapshots and entries have no term IDs. */
+  private static final int VERSION = 2;
 
   /** The magic number, the length of the body, and the body's CRC32C. */
   private static final int HEADER_BYTES = 12;
+
+  static JournalFrame createWithoutLog(int term, Members members, ClusterIdentity identity) {
+    return new JournalFrame(0, 0, term, null, 0, members, null, 1, List.of(), identity);
+  }
 
   byte[] encodeFrame() {
     ByteWriter writer = new ByteWriter(1024).writeRawBytes(new byte[HEADER_BYTES], 0, HEADER_BYTES);
@@ -43,6 +50,7 @@ record JournalFrame(
     writer
         .writeVarLong(firstIndex)
         .writeList(entries, entry -> RaftCodec.writeEntry(writer, entry));
+    ClusterIdentity.CODEC.writeValue(writer, identity);
     byte[] bytes = writer.toByteArray();
     int bodyBytes = bytes.length - HEADER_BYTES;
     ByteBuffer.wrap(bytes)
@@ -70,7 +78,7 @@ record JournalFrame(
   static JournalFrame decodeFrame(ByteBuffer file, int position, int frameBytes) {
     ByteReader reader =
         new ByteReader(file.array(), position + HEADER_BYTES, frameBytes - HEADER_BYTES);
-    reader.checkVersion("Raft journal", VERSION);
+    int version = reader.readVersion("Raft journal", VERSION);
     return new JournalFrame(
         reader.readLong(),
         reader.readVarLong(),
@@ -80,7 +88,8 @@ record JournalFrame(
         RaftCodec.MEMBERS.readValue(reader),
         reader.readOptional(() -> RaftCodec.readSnapshot(reader)),
         reader.readVarLong(),
-        reader.readList(() -> RaftCodec.readEntry(reader)));
+        reader.readList(() -> RaftCodec.readEntry(reader)),
+        version == 1 ? ClusterIdentity.NONE : ClusterIdentity.CODEC.readValue(reader));
   }
 
   private static int computeChecksum(byte[] bytes, int startIndex, int byteCount) {
@@ -106,7 +115,8 @@ record JournalFrame(
         initialMembers,
         snapshot,
         firstIndex,
-        entries);
+        entries,
+        next.identity);
   }
 
   /** Converts a frame that holds the whole state. */

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /** The addresses of a Raft configuration, and the index of the entry that set it. */
 public record Members(long index, List<String> voters, List<String> learners) {
-  /** MicroRaft commits on two of four voters, which is unsafe during a change of members. */
+  /** There is one more between a successor's promotion and its predecessor's removal. */
   public static final int MAX_VOTER_COUNT = 3;
 
   static Members fromEndpoints(

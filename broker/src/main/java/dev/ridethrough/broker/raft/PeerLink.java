@@ -27,20 +27,20 @@ final class PeerLink {
     /** Reports a process that has not heard of this one, or that this one has not heard of. */
     void handleNewPeer(String address);
 
-    void handleReport(String address, long incarnation, PeerReport report);
+    void handleReport(String address, long clusterId, long incarnation, PeerReport report);
 
     void handleRaftMessage(RaftMessage message);
   }
 
   private final Transport transport;
-  private final ReplicatedState state;
+  private final IdentityTracker identity;
   private final long incarnation;
   private final Map<String, Long> peerIncarnations = new HashMap<>();
   private final Set<String> foreignAddresses = new HashSet<>();
 
-  PeerLink(Transport transport, ReplicatedState state, long incarnation) {
+  PeerLink(Transport transport, IdentityTracker identity, long incarnation) {
     this.transport = transport;
-    this.state = state;
+    this.identity = identity;
     this.incarnation = incarnation;
   }
 
@@ -64,7 +64,7 @@ final class PeerLink {
   private ByteWriter startMessage(String address) {
     return new ByteWriter(512)
         .writeByte(VERSION)
-        .writeLong(state.getClusterId())
+        .writeLong(identity.getClusterId())
         .writeLong(incarnation)
         .writeLong(peerIncarnations.getOrDefault(address, 0L));
   }
@@ -73,7 +73,8 @@ final class PeerLink {
     ByteReader reader = new ByteReader(message);
     try {
       reader.checkVersion("Raft message", VERSION);
-      if (isForeign(address, reader.readLong())) {
+      long clusterId = reader.readLong();
+      if (isForeign(address, clusterId)) {
         return;
       }
       long peerIncarnation = reader.readLong();
@@ -83,7 +84,7 @@ final class PeerLink {
       if (reader.readLong() != incarnation) {
         receiver.handleNewPeer(address);
       } else if (reader.readBoolean()) {
-        receiver.handleReport(address, peerIncarnation, REPORTS.readValue(reader));
+        receiver.handleReport(address, clusterId, peerIncarnation, REPORTS.readValue(reader));
       } else {
         receiver.handleRaftMessage(RaftCodec.readMessage(reader, new MemberEndpoint(address)));
       }
@@ -94,13 +95,13 @@ final class PeerLink {
 
   private boolean isForeign(String address, long clusterId) {
     boolean isForeign =
-        clusterId != 0 && state.getClusterId() != 0 && clusterId != state.getClusterId();
+        clusterId != 0 && identity.getClusterId() != 0 && clusterId != identity.getClusterId();
     if (isForeign && foreignAddresses.add(address)) {
       LOGGER.error(
           "Ignoring the broker at {}: its data directory has clusterId={}, expected {}",
           address,
           clusterId,
-          state.getClusterId());
+          identity.getClusterId());
     }
     return isForeign;
   }

@@ -1,12 +1,15 @@
 package dev.ridethrough.broker.raft;
 
 import io.microraft.RaftRole;
+import java.util.Optional;
 
 /**
  * What a broker periodically tells the others. The leader's reports are its heartbeats.
  *
  * @param sequence grows with every report of one process
+ * @param position covers every entry that this broker has counted, or can count, as committed
  * @param attachment opaque to this package
+ * @param knownMembers those of the broker's {@link ClusterIdentity}, which its log may lack
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record PeerReport(
@@ -18,7 +21,8 @@ public record PeerReport(
     Members committedMembers,
     Members effectiveMembers,
     DiskState diskState,
-    byte[] attachment) {
+    byte[] attachment,
+    Optional<Members> knownMembers) {
   /** Whether a member's log holds every committed entry that the member ever acknowledged. */
   public enum DiskState {
     CURRENT,

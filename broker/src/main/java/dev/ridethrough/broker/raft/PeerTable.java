@@ -14,7 +14,7 @@ public final class PeerTable {
   private static final long MAX_STEP_MILLIS = 2 * Agent.IDLE_INTERVAL_MILLIS;
   private static final long LIVENESS_TIMEOUT_MILLIS = 2_000;
 
-  private record Receipt(long incarnation, PeerReport report, long activeMillis) {}
+  private record Receipt(long clusterId, long incarnation, PeerReport report, long activeMillis) {}
 
   private final Map<String, Receipt> receipts = new TreeMap<>();
   private long stepMillis;
@@ -30,19 +30,30 @@ public final class PeerTable {
   }
 
   /** Records a report that was created after this process started. Returns false if it is stale. */
-  boolean recordReport(String address, long incarnation, PeerReport report) {
+  boolean recordReport(String address, long clusterId, long incarnation, PeerReport report) {
     Receipt previous = receipts.get(address);
     if (previous != null
         && previous.incarnation == incarnation
         && previous.report.sequence() >= report.sequence()) {
       return false;
     }
-    receipts.put(address, new Receipt(incarnation, report, activeMillis));
+    receipts.put(address, new Receipt(clusterId, incarnation, report, activeMillis));
     return true;
   }
 
   public Optional<PeerReport> findReport(String address) {
     return Optional.ofNullable(receipts.get(address)).map(Receipt::report);
+  }
+
+  /** Returns 0 if the broker has not reported, or belongs to no cluster yet. */
+  long getClusterId(String address) {
+    Receipt receipt = receipts.get(address);
+    return receipt == null ? 0 : receipt.clusterId;
+  }
+
+  /** Forgets the reports of other clusters, which a broker accepts until it knows its own. */
+  void retainCluster(long clusterId) {
+    receipts.values().removeIf(receipt -> receipt.clusterId != 0 && receipt.clusterId != clusterId);
   }
 
   List<PeerReport> listReports() {

@@ -31,6 +31,7 @@ final class RaftJournal implements RaftStore {
   private static final long REWRITE_INTERVAL_MILLIS = 30_000;
 
   private static final long MAX_VOTE_DELAY_MILLIS = 2_000;
+  private static final long WRITE_TIMEOUT_MILLIS = 5_000;
   private static final int MAX_WAITING_ACTIONS = 256;
 
   private final DiskQueue disk;
@@ -44,6 +45,8 @@ final class RaftJournal implements RaftStore {
   private @Nullable List<Runnable> currentFrameActions;
 
   private @Nullable JournalFrame lastFrame;
+  private ClusterIdentity identity = ClusterIdentity.NONE;
+  private LogPosition storedPosition = LogPosition.EMPTY;
   private long sequence;
   private long firstChangedIndex = Long.MAX_VALUE;
   private long snapshotIndex;
@@ -70,6 +73,27 @@ final class RaftJournal implements RaftStore {
 
   boolean isDurable() {
     return !isChanged && currentFrameActions == null;
+  }
+
+  /** Returns false while writes fail or hang. */
+  boolean isHealthy() {
+    return !hasFailed
+        && (currentFrameActions == null
+            || clock.getMonotonicMillis() < writeMillis + WRITE_TIMEOUT_MILLIS);
+  }
+
+  /** Returns the end of the log that was last synced, or else restored. */
+  LogPosition getStoredPosition() {
+    return storedPosition;
+  }
+
+  void setRestoredPosition(LogPosition position) {
+    storedPosition = position;
+  }
+
+  void setIdentity(ClusterIdentity latest) {
+    isChanged |= !latest.equals(identity);
+    identity = latest;
   }
 
   int getDurableTerm() {
@@ -114,6 +138,7 @@ final class RaftJournal implements RaftStore {
       return;
     }
     JournalFrame frame = captureFrame(state, startsFile);
+    LogPosition position = LogPosition.fromLog(state.log());
     List<Runnable> actions = nextFrameActions;
     currentFrameActions = actions;
     nextFrameActions = new ArrayList<>();
@@ -127,7 +152,7 @@ final class RaftJournal implements RaftStore {
           files.writeFrame(target, frame, startsFile, isCurrent);
           return frame;
         },
-        Callback.of(_ -> handleSync(frame, actions), this::handleFailure));
+        Callback.of(_ -> handleSync(frame, position, actions), this::handleFailure));
   }
 
   private JournalFrame captureFrame(RaftState state, boolean startsFile) {
@@ -146,10 +171,11 @@ final class RaftJournal implements RaftStore {
             ? (SnapshotChunk) ((List<?>) log.snapshotEntry().getOperation()).getFirst()
             : null,
         firstIndex,
-        firstIndex > lastIndex ? List.of() : log.getLogEntriesBetween(firstIndex, lastIndex));
+        firstIndex > lastIndex ? List.of() : log.getLogEntriesBetween(firstIndex, lastIndex),
+        identity);
   }
 
-  private void handleSync(JournalFrame frame, List<Runnable> actions) {
+  private void handleSync(JournalFrame frame, LogPosition position, List<Runnable> actions) {
     if (lastFrame != null && frame.term() > lastFrame.term()) {
       long nowMillis = clock.getMonotonicMillis();
       voteDeadlineMillis =
@@ -157,6 +183,7 @@ final class RaftJournal implements RaftStore {
     }
     currentFrameActions = null;
     lastFrame = frame;
+    storedPosition = position;
     hasFailed = false;
     actions.forEach(Runnable::run);
     durabilityListener.accept(frame);

@@ -22,15 +22,18 @@ import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.random.RandomGenerator;
 
 /**
- * One MicroRaft node on an event loop. The library decides every vote, append and commit; this
- * class only delays or drops its messages, and tells it how far the journal is synced. See {@code
- * journal/raft-library.md} for each use of the library's implementation classes.
+ * One MicroRaft node on an event loop. The library decides every vote and append, and every commit
+ * but those of {@link MajorityCommit}; this class only delays or drops its messages, and tells it
+ * how far the journal is synced. See {@code journal/raft-library.md} for each use of the library's
+ * implementation classes.
  */
 final class RaftMember implements io.microraft.transport.Transport {
   private static final long COMMIT_BROADCAST_INTERVAL_MILLIS = 200;
@@ -51,6 +54,7 @@ final class RaftMember implements io.microraft.transport.Transport {
       PeerLink link,
       DiskQueue disk,
       JournalFiles files,
+      IdentityTracker identity,
       ReplicatedState state) {}
 
   private final Context context;
@@ -79,7 +83,7 @@ final class RaftMember implements io.microraft.transport.Transport {
             this::handleSync);
     executor = new InlineExecutor(context.clock());
     timer = new ElectionTimer(context.peers(), context.random(), restored.term());
-    machine = new StateMachineAdapter(context.state());
+    machine = new StateMachineAdapter(context.state(), context.random());
     node =
         (RaftNodeImpl)
             RaftNode.newBuilder()
@@ -95,10 +99,17 @@ final class RaftMember implements io.microraft.transport.Transport {
                 .build();
     state = node.state();
     node.start().join();
+    if (state.role() == RaftRole.LEADER) {
+      // The library lets the only voter lead at once, although its disk may be old.
+      node.toFollower(state.term());
+      node.leader(null);
+    }
+    machine.markStarted();
     if (restored.commitIndex() > state.commitIndex()) {
       state.commitIndex(restored.commitIndex());
       node.applyLogEntries();
     }
+    journal.setRestoredPosition(getPosition());
   }
 
   RaftState getState() {
@@ -106,8 +117,33 @@ final class RaftMember implements io.microraft.transport.Transport {
   }
 
   LogPosition getPosition() {
-    return new LogPosition(
-        state.log().lastLogOrSnapshotTerm(), state.log().lastLogOrSnapshotIndex());
+    return LogPosition.fromLog(state.log());
+  }
+
+  private LogPosition getCommittedPosition() {
+    RaftLog log = state.log();
+    BaseLogEntry committed =
+        state.commitIndex() == log.snapshotIndex()
+            ? log.snapshotEntry()
+            : log.getLogEntry(state.commitIndex());
+    return new LogPosition(committed.getTerm(), state.commitIndex());
+  }
+
+  /**
+   * Leaves out the uncommitted entries that a former leader cannot sync. It has acknowledged none
+   * of them, and cannot campaign with them, so a fence that required them would admit no candidate.
+   */
+  LogPosition getReportedPosition() {
+    if (state.role() == RaftRole.LEADER || journal.isHealthy()) {
+      return getPosition();
+    }
+    LogPosition required =
+        Collections.max(List.of(journal.getStoredPosition(), getCommittedPosition()));
+    return Collections.min(List.of(required, getPosition()));
+  }
+
+  boolean isJournalHealthy() {
+    return journal.isHealthy();
   }
 
   /** Gives up the vote in every term up to {@code term}, in which the member may have voted. */
@@ -122,15 +158,9 @@ final class RaftMember implements io.microraft.transport.Transport {
 
   /** Returns whether this member leads, and has applied the entries of all earlier terms. */
   boolean isEstablishedLeader() {
-    if (state.role() != RaftRole.LEADER || !fence.isAdmitted()) {
-      return false;
-    }
-    RaftLog log = state.log();
-    BaseLogEntry committed =
-        state.commitIndex() == log.snapshotIndex()
-            ? log.snapshotEntry()
-            : log.getLogEntry(state.commitIndex());
-    return committed.getTerm() == state.term();
+    return state.role() == RaftRole.LEADER
+        && fence.isAdmitted()
+        && getCommittedPosition().term() == state.term();
   }
 
   boolean canPropose() {
@@ -172,17 +202,19 @@ final class RaftMember implements io.microraft.transport.Transport {
   void writeJournal() {
     machine.checkFailure();
     if (fence.isAdmitted()) {
+      journal.setIdentity(context.identity().getIdentity());
       journal.writeChanges(state, fence.isCurrent());
     }
   }
 
   /** A leader only appends, so a frame of its own term holds a prefix of its log. */
   private void handleSync(JournalFrame frame) {
+    context.identity().handleSync(frame);
     LeaderState leader = state.leaderState();
     long lastIndex = frame.firstIndex() + frame.entries().size() - 1;
     if (leader != null && frame.term() == state.term() && lastIndex > leader.flushedLogIndex()) {
       leader.flushedLogIndex(lastIndex);
-      node.tryAdvanceCommitIndex();
+      MajorityCommit.tryAdvanceCommitIndex(node);
     }
   }
 
@@ -206,6 +238,13 @@ final class RaftMember implements io.microraft.transport.Transport {
   }
 
   void handleReport(String address, PeerReport report) {
+    // A recovering voter may wait until all others have reached its term.
+    if (fence.isAdmitted()
+        && report.term() > state.term()
+        && report.diskState() != PeerReport.DiskState.CURRENT
+        && state.isVotingMember(new MemberEndpoint(address))) {
+      node.toFollower(report.term());
+    }
     if (isFollowing(address) && report.term() >= state.term()) {
       if (report.role() == RaftRole.LEADER) {
         timer.recordLeaderContact();
@@ -237,6 +276,9 @@ final class RaftMember implements io.microraft.transport.Transport {
       // The library ignores the term of a refusal, so the only eligible log could stay behind for
       // ever.
       node.toFollower(message.getTerm());
+    }
+    if (message instanceof AppendEntriesSuccessResponse response) {
+      MajorityCommit.interceptResponse(node, response);
     }
     node.handle(message);
     if (message instanceof InstallSnapshotRequest request

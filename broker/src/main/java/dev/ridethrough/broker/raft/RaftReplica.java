@@ -58,6 +58,7 @@ public final class RaftReplica {
   private final Config config;
   private final RaftMember.Context context;
   private final PeerTable peers = new PeerTable();
+  private final IdentityTracker identity;
   private final Attachments attachments;
   private final Members foundingMembers;
   private final Map<String, Long> nextReportMillis = new TreeMap<>();
@@ -74,6 +75,8 @@ public final class RaftReplica {
   private long reportSequence;
   private long discoveryMillis = Long.MIN_VALUE;
   private boolean wasLeader;
+  private boolean hasKnownLeader;
+  private boolean hasNewDisk;
 
   public RaftReplica(
       Config config,
@@ -90,11 +93,12 @@ public final class RaftReplica {
             config.bootstrapAddresses().stream().limit(Members.MAX_VOTER_COUNT).toList(),
             List.of());
     convertedMembers = foundingMembers;
-    PeerLink link = new PeerLink(transport, state, random.nextLong());
+    identity = new IdentityTracker(state);
+    PeerLink link = new PeerLink(transport, identity, random.nextLong());
     JournalFiles files = new JournalFiles(config.witness());
     context =
         new RaftMember.Context(
-            config.address(), clock, random, peers, link, config.disk(), files, state);
+            config.address(), clock, random, peers, link, config.disk(), files, identity, state);
     PeerHandler handler = new PeerHandler();
     transport.setHandler(Transport.Channel.RAFT, handler);
     transport.setHandler(Transport.Channel.RAFT_SNAPSHOT, handler::handleMessage);
@@ -111,9 +115,11 @@ public final class RaftReplica {
   }
 
   private void handleRecovery(JournalFiles.Recovery recovery) {
-    fence = new RecoveryFence(config.address(), peers, recovery.diskState(), config.trustsDisk());
+    fence = new RecoveryFence(config, peers, recovery.diskState());
     JournalFrame restored = recovery.state();
+    hasNewDisk = restored == null && recovery.diskState() == PeerReport.DiskState.EMPTY;
     if (restored != null) {
+      identity.setIdentity(restored.identity());
       restoredTerm = restored.term();
       member = restored.hasEmptyLog() ? null : new RaftMember(context, fence, restored);
     }
@@ -133,15 +139,37 @@ public final class RaftReplica {
             new RaftMember(
                 context,
                 fence,
-                new JournalFrame(
-                    0, 0, admission.term(), null, 0, admission.members(), null, 1, List.of()));
+                JournalFrame.createWithoutLog(
+                    admission.term(), admission.members(), identity.getIdentity()));
       }
       member.forfeitVotes(admission.term());
     }
     if (member != null) {
       member.checkTimers(nowMillis);
     }
+    findLeaderAddress().ifPresent(this::updateIdentity);
+    if (member == null && hasKnownLeader && !getMembers().hasMember(config.address())) {
+      identity.writeWithoutLog(context, restoredTerm, nowMillis);
+    }
     sendReports(fence, nowMillis);
+  }
+
+  /** A broker on an empty disk joins the cluster of the first leader that it hears from. */
+  private void updateIdentity(String leaderAddress) {
+    hasKnownLeader = true;
+    long clusterId =
+        identity.getClusterId() != 0 ? identity.getClusterId() : peers.getClusterId(leaderAddress);
+    if (clusterId != identity.getIdentity().clusterId()) {
+      peers.retainCluster(clusterId);
+    }
+    Members members =
+        peers
+            .findReport(leaderAddress)
+            .map(PeerReport::committedMembers)
+            .orElseGet(this::getMembers);
+    if (clusterId != 0) {
+      identity.setIdentity(new ClusterIdentity(clusterId, members));
+    }
   }
 
   /** Starts to sync what this step has changed. Call it at the end of every step. */
@@ -199,12 +227,15 @@ public final class RaftReplica {
         ++reportSequence,
         getTerm(),
         member == null ? RaftRole.LEARNER : member.getState().role(),
-        member == null ? LogPosition.EMPTY : member.getPosition(),
+        member == null ? LogPosition.EMPTY : member.getReportedPosition(),
         getCommitIndex() > 0,
         getOwnMembers(),
         getEffectiveMembers(),
         recoveryFence.getDiskState(),
-        attachments.createAttachment());
+        attachments.createAttachment(),
+        Optional.of(identity.getIdentity())
+            .filter(known -> known.clusterId() != 0)
+            .map(ClusterIdentity::members));
   }
 
   private Members getOwnMembers() {
@@ -235,6 +266,30 @@ public final class RaftReplica {
   /** Returns the latest committed configuration that this broker has heard of. */
   public Members getMembers() {
     return peers.findLatestMembers(getOwnMembers());
+  }
+
+  /** Returns 0 until the admission or a leader shows that the disk is not another cluster's. */
+  public long getConfirmedClusterId() {
+    return hasKnownLeader || (fence != null && fence.isAdmitted()) ? identity.getClusterId() : 0;
+  }
+
+  public boolean isClusterIdStored() {
+    return identity.isStored();
+  }
+
+  /** Returns whether this process started on a disk without a journal. */
+  public boolean hasNewDisk() {
+    return hasNewDisk;
+  }
+
+  /** Returns false while writes to the journal fail or hang. */
+  public boolean isJournalHealthy() {
+    return member == null || member.isJournalHealthy();
+  }
+
+  /** Returns the index of the last entry, which may be uncommitted. */
+  public long getLastIndex() {
+    return member == null ? 0 : member.getPosition().index();
   }
 
   public boolean isChangingMembers() {
@@ -327,8 +382,8 @@ public final class RaftReplica {
     }
 
     @Override
-    public void handleReport(String address, long incarnation, PeerReport report) {
-      if (!peers.recordReport(address, incarnation, report)) {
+    public void handleReport(String address, long clusterId, long incarnation, PeerReport report) {
+      if (!peers.recordReport(address, clusterId, incarnation, report)) {
         return;
       }
       attachments.handleAttachment(address, report.attachment());
@@ -343,7 +398,7 @@ public final class RaftReplica {
             "the data directory is older than the voters %s; delete it, and list those in --bootstrap-servers"
                 .formatted(report.committedMembers().voters()));
       }
-      fence.recordPosition(address, report.position());
+      fence.recordPosition(address, report.term(), report.position());
       member.handleReport(address, report);
     }
 

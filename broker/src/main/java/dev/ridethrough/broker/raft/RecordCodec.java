@@ -17,6 +17,9 @@ import java.util.Optional;
  * A binary encoding that follows a type's declaration: a record is its components in order, and a
  * sealed interface or an enum is the index of its case. So the declarations of a stored type are
  * its format, and a stored sealed interface needs a {@code permits} clause.
+ *
+ * <p>A decoder ignores trailing bytes, and reads an Optional beyond the end as empty. So an
+ * Optional can be added at the end of a message without breaking a rolling upgrade.
  */
 public final class RecordCodec<T> {
   private interface Encoder {
@@ -128,7 +131,10 @@ public final class RecordCodec<T> {
             (writer, value) ->
                 writer.writeOptional(
                     ((Optional<?>) value).orElse(null), item -> element.writeValue(writer, item)),
-            reader -> Optional.ofNullable(reader.readOptional(() -> element.readValue(reader))))
+            reader ->
+                reader.getRemainingBytes() == 0
+                    ? Optional.empty()
+                    : Optional.ofNullable(reader.readOptional(() -> element.readValue(reader))))
         : new Coder(
             (writer, value) ->
                 writer.writeList((List<?>) value, item -> element.writeValue(writer, item)),

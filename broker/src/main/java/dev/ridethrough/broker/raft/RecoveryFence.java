@@ -1,13 +1,17 @@
 package dev.ridethrough.broker.raft;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,26 +31,34 @@ final class RecoveryFence {
   /** How long the only voter listens for brokers that joined after its disk was last current. */
   private static final long DISCOVERY_MILLIS = 700;
 
+  /** Exceeds the terms that a silent learner can have spent on elections that no voter saw. */
+  private static final int SKIPPED_TERM_COUNT = 100;
+
   /** The term and, for an empty log, the configuration with which the member starts. */
   record Admission(int term, Members members) {}
 
   private final String address;
+  private final List<String> bootstrapAddresses;
   private final PeerTable peers;
   private final boolean trustsDisk;
 
   /** The lowest position that each other voter has reported since the admission. */
   private final Map<String, LogPosition> positions = new HashMap<>();
 
+  /** The voters whose position counts only once they have reached {@code admissionTerm}. */
+  private final Set<String> laggingVoters = new HashSet<>();
+
+  private int admissionTerm;
   private PeerReport.DiskState diskState;
   private boolean isAdmitted;
   private String loggedReason = "";
 
-  RecoveryFence(
-      String address, PeerTable peers, PeerReport.DiskState diskState, boolean trustsDisk) {
-    this.address = address;
+  RecoveryFence(RaftReplica.Config config, PeerTable peers, PeerReport.DiskState diskState) {
+    address = config.address();
+    bootstrapAddresses = config.bootstrapAddresses();
     this.peers = peers;
     this.diskState = diskState;
-    this.trustsDisk = trustsDisk;
+    trustsDisk = config.trustsDisk();
     isAdmitted = isCurrent();
   }
 
@@ -73,28 +85,43 @@ final class RecoveryFence {
         && peers.getActiveMillis() < DISCOVERY_MILLIS) {
       return null;
     }
-    Set<String> silentAddresses = new TreeSet<>(best.committedMembers().listAddresses());
-    silentAddresses.addAll(best.effectiveMembers().listAddresses());
+    Optional<Members> knownMembers =
+        Stream.concat(Stream.of(own), peers.listReports().stream())
+            .flatMap(report -> report.knownMembers().stream())
+            .max(Comparator.comparing(Members::index));
+    Set<String> voters = new TreeSet<>(best.committedMembers().voters());
+    voters.addAll(best.effectiveMembers().voters());
+    Set<String> requiredAddresses = new TreeSet<>(voters);
+    requiredAddresses.addAll(listOtherRequiredAddresses(best, knownMembers));
+    Set<String> silentAddresses = new TreeSet<>(requiredAddresses);
+    silentAddresses.addAll(best.committedMembers().learners());
+    silentAddresses.addAll(best.effectiveMembers().learners());
     Map<String, PeerReport> reports = new TreeMap<>(Map.of(address, own));
     silentAddresses.forEach(
         member -> peers.findReport(member).ifPresent(report -> reports.put(member, report)));
     silentAddresses.removeAll(reports.keySet());
+    // Beside three voters, a learner's promotion commits on two of them, so one would report it.
+    boolean skipsLearner =
+        voters.contains(address)
+            && best.effectiveMembers().voters().size() >= Members.MAX_VOTER_COUNT
+            && peers.getActiveMillis() >= REPORT_TIMEOUT_MILLIS
+            && silentAddresses.retainAll(requiredAddresses);
     String reason =
         silentAddresses.isEmpty()
-            ? describeLostMajority(best, reports)
+            ? describeLostMajority(best, reports, knownMembers.isPresent())
             : "the brokers %s have yet to confirm that this disk is current"
                 .formatted(silentAddresses);
     if (reason != null && !overridesWait(reason)) {
       return null;
     }
-    for (Members members : List.of(best.committedMembers(), best.effectiveMembers())) {
-      members
-          .voters()
-          .forEach(
-              voter ->
-                  peers
-                      .findReport(voter)
-                      .ifPresent(report -> positions.put(voter, report.position())));
+    voters.forEach(
+        voter ->
+            peers.findReport(voter).ifPresent(report -> positions.put(voter, report.position())));
+    admissionTerm = reports.values().stream().mapToInt(PeerReport::term).max().orElseThrow();
+    if (skipsLearner) {
+      // It may lead with a promotion that only this disk held, until the voters leave its term.
+      admissionTerm += SKIPPED_TERM_COUNT;
+      laggingVoters.addAll(positions.keySet());
     }
     if (diskState == PeerReport.DiskState.DAMAGED) {
       LOGGER.warn(
@@ -102,9 +129,21 @@ final class RecoveryFence {
           own.position());
     }
     isAdmitted = true;
-    return new Admission(
-        reports.values().stream().mapToInt(PeerReport::term).max().orElseThrow(),
-        best.committedMembers());
+    return new Admission(admissionTerm, best.committedMembers());
+  }
+
+  /** Returns the brokers outside {@code best}'s configuration that may hold a longer log. */
+  private List<String> listOtherRequiredAddresses(PeerReport best, Optional<Members> knownMembers) {
+    List<String> addresses = new ArrayList<>();
+    knownMembers
+        .filter(members -> members.index() >= best.committedMembers().index())
+        .ifPresent(members -> addresses.addAll(members.voters()));
+    // No other voter's disk would show that the votes have moved since.
+    if (best.position().equals(LogPosition.EMPTY)
+        || best.effectiveMembers().voters().equals(List.of(address))) {
+      addresses.addAll(bootstrapAddresses);
+    }
+    return addresses;
   }
 
   private boolean overridesWait(String reason) {
@@ -118,15 +157,16 @@ final class RecoveryFence {
     return trustsDisk;
   }
 
-  private @Nullable String describeLostMajority(PeerReport best, Map<String, PeerReport> reports) {
+  private @Nullable String describeLostMajority(
+      PeerReport best, Map<String, PeerReport> reports, boolean isFounded) {
     List<String> voters = best.effectiveMembers().voters();
     List<String> damagedVoters = listVoters(voters, reports, PeerReport.DiskState.DAMAGED);
     List<String> lostVoters = new ArrayList<>(damagedVoters);
     // Empty disks are normal until the first commit.
-    if (best.hasCommitted() || !damagedVoters.isEmpty()) {
+    if (isFounded || best.hasCommitted() || !damagedVoters.isEmpty()) {
       lostVoters.addAll(listVoters(voters, reports, PeerReport.DiskState.EMPTY));
     }
-    if (lostVoters.size() <= voters.size() / 2) {
+    if (lostVoters.size() <= Math.min(1, voters.size() / 2)) {
       return null;
     }
     String reason =
@@ -148,14 +188,19 @@ final class RecoveryFence {
   }
 
   /** A peer's log shrinks when it drops uncommitted entries, which no candidate may ever reach. */
-  void recordPosition(String peerAddress, LogPosition position) {
+  void recordPosition(String peerAddress, int term, LogPosition position) {
+    if (term >= admissionTerm && laggingVoters.remove(peerAddress)) {
+      positions.put(peerAddress, position);
+    }
     positions.computeIfPresent(
         peerAddress, (_, lowest) -> position.isBefore(lowest) ? position : lowest);
   }
 
   /** Returns whether the member may vote for a log that ends at {@code position}, also its own. */
   boolean permitsCandidate(LogPosition position) {
-    return isAdmitted && positions.values().stream().noneMatch(position::isBefore);
+    return isAdmitted
+        && laggingVoters.isEmpty()
+        && positions.values().stream().noneMatch(position::isBefore);
   }
 
   /** Lifts the fence once the member's own log has caught up, and returns whether it just did. */

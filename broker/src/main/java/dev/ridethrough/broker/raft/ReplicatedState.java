@@ -3,7 +3,10 @@ package dev.ridethrough.broker.raft;
 /** The deterministic state machine that Raft replicates. */
 public interface ReplicatedState {
   /** Applies a committed entry, which is never empty. */
-  void applyEntry(byte[] entry);
+  void applyEntry(long index, byte[] entry);
+
+  /** Returns a leader's first entry. {@code termId} is random and positive. */
+  byte[] encodeTermEntry(long termId);
 
   byte[] encodeSnapshot();
 

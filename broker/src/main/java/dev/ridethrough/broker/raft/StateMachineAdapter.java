@@ -3,6 +3,7 @@ package dev.ridethrough.broker.raft;
 import io.microraft.statemachine.StateMachine;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a {@link ReplicatedState} to MicroRaft, which would log its failures and continue. */
@@ -10,10 +11,13 @@ final class StateMachineAdapter implements StateMachine {
   private static final byte[] EMPTY_ENTRY = {};
 
   private final ReplicatedState state;
+  private final RandomGenerator random;
   private @Nullable Throwable failure;
+  private boolean hasStarted;
 
-  StateMachineAdapter(ReplicatedState state) {
+  StateMachineAdapter(ReplicatedState state, RandomGenerator random) {
     this.state = state;
+    this.random = random;
   }
 
   /** Throws if any call has failed, since the state may then differ from that of the others. */
@@ -21,6 +25,11 @@ final class StateMachineAdapter implements StateMachine {
     if (failure != null) {
       throw new IllegalStateException("the replicated state machine failed", failure);
     }
+  }
+
+  /** Until this call, a term has no entry, so its leader commits nothing. */
+  void markStarted() {
+    hasStarted = true;
   }
 
   private void runChecked(Runnable action) {
@@ -36,7 +45,7 @@ final class StateMachineAdapter implements StateMachine {
   @Override
   public Object runOperation(long commitIndex, Object operation) {
     if (operation instanceof byte[] entry && entry.length > 0) {
-      runChecked(() -> state.applyEntry(entry));
+      runChecked(() -> state.applyEntry(commitIndex, entry));
     }
     return EMPTY_ENTRY;
   }
@@ -52,7 +61,7 @@ final class StateMachineAdapter implements StateMachine {
   }
 
   @Override
-  public Object getNewTermOperation() {
-    return EMPTY_ENTRY;
+  public @Nullable Object getNewTermOperation() {
+    return hasStarted ? state.encodeTermEntry(random.nextLong(1, Long.MAX_VALUE)) : null;
   }
 }

@@ -85,7 +85,8 @@ public final class BrokerServer {
   public void startServer(SenderFilter senderFilter) throws IOException {
     OrderedServer orderedServer =
         createOrderedServer(new LoopTransport(transport, raftLoop, senderFilter));
-    StoreServer store = createStore(new LoopTransport(transport, storeLoop, senderFilter));
+    StoreServer store =
+        createStore(new LoopTransport(transport, storeLoop, senderFilter), orderedServer);
     raftLoop.startAgent(orderedServer);
     storeLoop.startAgent(
         () -> {
@@ -127,11 +128,13 @@ public final class BrokerServer {
             witness == null ? null : new FileDisk(witness)));
   }
 
-  private StoreServer createStore(Transport storeTransport) throws IOException {
+  private StoreServer createStore(Transport storeTransport, OrderedServer orderedServer)
+      throws IOException {
     Disk disk = new FileDisk(files.dataDirectory().resolve("blocks"));
     return new StoreServer(
         BlockStore.Config.createDefault(config.id()),
         BrokerPorts.listTransportAddresses(config),
+        orderedServer::getConfirmedClusterId,
         new SystemClock(),
         createRandom(),
         storeTransport,

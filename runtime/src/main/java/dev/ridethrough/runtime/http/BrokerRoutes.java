@@ -3,6 +3,8 @@ package dev.ridethrough.runtime.http;
 import dev.ridethrough.broker.BrokerLog;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
 import dev.ridethrough.broker.ordered.OrderedClient;
+import dev.ridethrough.broker.ordered.RefusedCommandException;
+import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.runtime.config.NodeConfig;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import io.helidon.http.Status;
@@ -13,11 +15,10 @@ import io.helidon.webserver.http.ServerResponse;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Lists, drains and removes brokers, under {@code /v1/brokers}. */
 final class BrokerRoutes implements HttpService {
-  private static final int COPY_COUNT = 3;
-
   private final NodeConfig config;
   private final NodeRuntime runtime;
   private final AgentCaller caller;
@@ -52,21 +53,7 @@ final class BrokerRoutes implements HttpService {
   }
 
   private void drainBroker(ServerRequest request, ServerResponse response) {
-    BrokerView broker = findBroker(request);
-    List<BrokerView> active =
-        caller.readState(this::listBrokers).stream()
-            .filter(other -> other.state() == BrokerView.State.ACTIVE)
-            .toList();
-    List<BrokerView> remaining =
-        active.stream().filter(other -> !other.id().equals(broker.id())).toList();
-    if (remaining.size() < Math.min(COPY_COUNT, active.size())
-        || countRacks(remaining) < Math.min(COPY_COUNT, countRacks(active))) {
-      throw new ProblemException(
-          Status.CONFLICT_409,
-          "draining broker=%s would leave %d brokers in %d racks; add a broker in rack=%s first"
-              .formatted(broker.id(), remaining.size(), countRacks(remaining), broker.rack()));
-    }
-    setState(broker, BrokerState.DRAINING, response);
+    setState(findBroker(request), BrokerState.DRAINING, response);
   }
 
   private void removeBroker(ServerRequest request, ServerResponse response) {
@@ -78,14 +65,33 @@ final class BrokerRoutes implements HttpService {
     setState(broker, BrokerState.REMOVED, response);
   }
 
-  private static long countRacks(List<BrokerView> brokers) {
-    return brokers.stream().map(BrokerView::rack).distinct().count();
-  }
-
   private void setState(BrokerView broker, BrokerState state, ServerResponse response) {
     OrderedClient client = Objects.requireNonNull(runtime.findBrokerLog()).getOrderedClient();
-    caller.<Long>callAgent(callback -> client.setBrokerState(broker.id(), state, callback));
+    Optional<String> refusal =
+        caller.callAgent(
+            callback -> {
+              if (state == BrokerState.DRAINING) {
+                client.drainBroker(broker.id(), extractRefusal(callback));
+              } else {
+                client.setBrokerState(broker.id(), state, extractRefusal(callback));
+              }
+            });
+    if (refusal.isPresent()) {
+      throw new ProblemException(Status.CONFLICT_409, refusal.get());
+    }
     response.status(Status.NO_CONTENT_204).send();
+  }
+
+  private static Callback<Long> extractRefusal(Callback<Optional<String>> callback) {
+    return Callback.of(
+        _ -> callback.handleSuccess(Optional.empty()),
+        cause -> {
+          if (cause instanceof RefusedCommandException) {
+            callback.handleSuccess(Optional.ofNullable(cause.getMessage()));
+          } else {
+            callback.handleFailure(cause);
+          }
+        });
   }
 
   /** The listing of topics refreshes the metadata. */

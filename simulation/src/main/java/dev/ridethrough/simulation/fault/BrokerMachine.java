@@ -120,7 +120,7 @@ final class BrokerMachine {
 
   private Servers createServers(NodeEnvironment node) {
     SimulatedProcess<?> owner = (SimulatedProcess<?>) node.transport();
-    return new Servers(
+    OrderedServer ordered =
         new OrderedServer(
             new OrderedServer.Config(
                 id, node.identity().address(), rack, bootstrapAddresses, false),
@@ -130,10 +130,13 @@ final class BrokerMachine {
             new OrderedServer.Storage(
                 disks.ordered().createQueue(owner),
                 disks.ordered().createQueue(owner),
-                volatileMemory)),
+                volatileMemory));
+    return new Servers(
+        ordered,
         new StoreServer(
             new BlockStore.Config(id, SEGMENT_BYTES, RESERVED_DISK_BYTES),
             bootstrapAddresses,
+            ordered::getConfirmedClusterId,
             node.clock(),
             node.random(),
             owner,

@@ -34,6 +34,7 @@ final class OrderedCluster {
   /** One broker's machine. */
   static final class Machine {
     final String id;
+    String hostName;
     SimulatedDisk disk;
     SimulatedDisk memory;
     SimulatedProcess<OrderedServer> process;
@@ -41,6 +42,7 @@ final class OrderedCluster {
 
     Machine(String id) {
       this.id = id;
+      hostName = id;
     }
 
     OrderedServer.ServerStatus getStatus() {
@@ -56,7 +58,7 @@ final class OrderedCluster {
   final SimulatedCluster simulation;
   final Scheduler scheduler;
   final List<Machine> machines = new ArrayList<>();
-  private final List<String> bootstrapAddresses;
+  private List<String> bootstrapAddresses;
   private final Map<Connection, Long> stallEndMicros = new HashMap<>();
   long rackDelayMillis;
 
@@ -66,12 +68,17 @@ final class OrderedCluster {
   OrderedCluster(long seed, int brokerCount) {
     simulation = new SimulatedCluster(seed);
     scheduler = simulation.getScheduler();
-    bootstrapAddresses =
-        IntStream.range(0, brokerCount).mapToObj(index -> "broker" + index + ".invalid:1").toList();
+    setBootstrapCount(brokerCount);
     for (int index = 0; index < brokerCount; index++) {
       addBroker();
     }
     waitUntilHealthy();
+  }
+
+  /** Makes the processes that start from now on list the first {@code brokerCount} brokers. */
+  void setBootstrapCount(int brokerCount) {
+    bootstrapAddresses =
+        IntStream.range(0, brokerCount).mapToObj(index -> "broker" + index + ".invalid:1").toList();
   }
 
   static String getRack(String name) {
@@ -99,7 +106,7 @@ final class OrderedCluster {
                 task -> owner.getFirst().submitTask(task), () -> owner.getFirst().isAlive());
     machine.process =
         simulation.startProcess(
-            machine.id,
+            machine.hostName,
             NodeIdentity.Role.WORKER,
             getRack(machine.id),
             environment ->

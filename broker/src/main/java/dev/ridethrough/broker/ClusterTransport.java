@@ -1,0 +1,75 @@
+package dev.ridethrough.broker;
+
+import dev.ridethrough.core.node.Transport;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Confines the messages of block stores to one cluster, since topic IDs are unique only there. The
+ * cluster's ID is a trailer, which the messages' decoder ignores. A node that has yet to be
+ * upgraded sends none.
+ *
+ * @param clusterIdSupplier returns 0 while the ID is unknown
+ * @param requiresClusterId whether to drop every message until then
+ */
+record ClusterTransport(
+    Transport transport, LongSupplier clusterIdSupplier, boolean requiresClusterId)
+    implements Transport {
+  private static final long MAGIC = 0xF7_43_4C_55_53_54_45_52L;
+  private static final int TRAILER_BYTES = 2 * Long.BYTES;
+
+  @Override
+  public void setHandler(Channel channel, Handler handler) {
+    transport.setHandler(
+        channel,
+        new Handler() {
+          @Override
+          public void handleMessage(String senderAddress, byte[] message) {
+            if (admitsMessage(message)) {
+              handler.handleMessage(senderAddress, message);
+            }
+          }
+
+          @Override
+          public void handleDisconnect(String address) {
+            handler.handleDisconnect(address);
+          }
+
+          @Override
+          public boolean requiresStep() {
+            return handler.requiresStep();
+          }
+        });
+  }
+
+  private boolean admitsMessage(byte[] message) {
+    long clusterId = clusterIdSupplier.getAsLong();
+    if (clusterId == 0) {
+      return !requiresClusterId;
+    }
+    ByteBuffer buffer = ByteBuffer.wrap(message);
+    int trailerIndex = message.length - TRAILER_BYTES;
+    boolean hasTrailer = trailerIndex >= 0 && buffer.getLong(trailerIndex) == MAGIC;
+    long senderClusterId = hasTrailer ? buffer.getLong(trailerIndex + Long.BYTES) : 0;
+    return senderClusterId == 0 || senderClusterId == clusterId;
+  }
+
+  @Override
+  public void sendMessage(String address, Channel channel, byte[] message) {
+    sendParts(address, channel, List.of(ByteBuffer.wrap(message)));
+  }
+
+  @Override
+  public void sendParts(String address, Channel channel, List<ByteBuffer> parts) {
+    List<ByteBuffer> extendedParts = new ArrayList<>(parts.size() + 1);
+    extendedParts.addAll(parts);
+    extendedParts.add(
+        ByteBuffer.allocate(TRAILER_BYTES)
+            .putLong(MAGIC)
+            .putLong(clusterIdSupplier.getAsLong())
+            .flip());
+    transport.sendParts(address, channel, extendedParts);
+  }
+}

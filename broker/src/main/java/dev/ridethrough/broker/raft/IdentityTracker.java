@@ -1,0 +1,55 @@
+package dev.ridethrough.broker.raft;
+
+import dev.ridethrough.core.node.Callback;
+
+/** A broker's {@link ClusterIdentity}, and whether its disk holds the cluster's ID. */
+final class IdentityTracker {
+  private static final long RETRY_DELAY_MILLIS = 200;
+
+  private final ReplicatedState state;
+  private ClusterIdentity identity = ClusterIdentity.NONE;
+  private long writeMillis = Long.MIN_VALUE;
+  private boolean isStored;
+
+  IdentityTracker(ReplicatedState state) {
+    this.state = state;
+  }
+
+  /** Returns 0 until the log, the disk or a leader has named the cluster. */
+  long getClusterId() {
+    return state.getClusterId() != 0 ? state.getClusterId() : identity.clusterId();
+  }
+
+  ClusterIdentity getIdentity() {
+    return identity;
+  }
+
+  void setIdentity(ClusterIdentity latest) {
+    identity = latest;
+  }
+
+  boolean isStored() {
+    return isStored || state.getClusterId() != 0;
+  }
+
+  void handleSync(JournalFrame frame) {
+    isStored |= frame.identity().clusterId() != 0;
+  }
+
+  /** Stores the identity for a broker without a {@link RaftMember}, unless it is stored. */
+  void writeWithoutLog(RaftMember.Context context, int term, long nowMillis) {
+    if (isStored || identity.clusterId() == 0 || nowMillis < writeMillis) {
+      return;
+    }
+    writeMillis = Long.MAX_VALUE;
+    JournalFrame frame = JournalFrame.createWithoutLog(term, identity.members(), identity);
+    context
+        .disk()
+        .submitOperation(
+            disk -> {
+              context.files().writeFrame(disk, frame, true, false);
+              return frame;
+            },
+            Callback.of(this::handleSync, _ -> writeMillis = nowMillis + RETRY_DELAY_MILLIS));
+  }
+}

@@ -1,0 +1,48 @@
+package dev.ridethrough.simulation.ordered;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One wrong clock changes no append time while the third voter is down. */
+class AppendTimeTest extends OrderedScenario {
+  private void restartTwoVoters() {
+    startCluster(1, 3);
+    cluster.machines.forEach(machine -> machine.process.killProcess());
+    cluster.machines.subList(0, 2).forEach(cluster::startBroker);
+  }
+
+  private void checkAppendTime() {
+    appendRecord();
+    assertThat(cluster.scheduler.getEpochMillis() - writer.getAgent().lastTimestampMillis)
+        .isBetween(0L, 100L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,3600000", "true,-3600000", "false,3600000", "false,-3600000", "true,5000"})
+  void ignoresTheClockThatJumps(boolean isLeader, long skewMillis) {
+    restartTwoVoters();
+    int leaderIndex = cluster.machines.indexOf(cluster.getLeader());
+    getMachine(isLeader ? leaderIndex : 1 - leaderIndex)
+        .process
+        .getClock()
+        .setSkewMillis(skewMillis);
+    cluster.scheduler.runFor(1_000);
+    checkAppendTime();
+    cluster.scheduler.runFor(130_000);
+    checkAppendTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, 3_600_000})
+  void waitsForAThirdClockIfTwoHaveNeverAgreed(long skewMillis) {
+    restartTwoVoters();
+    getMachine(0).process.getClock().setSkewMillis(skewMillis);
+    assertThat(tryAppend()).isFalse();
+    cluster.startBroker(getMachine(2));
+    cluster.scheduler.runFor(1_000);
+    checkAppendTime();
+  }
+}
