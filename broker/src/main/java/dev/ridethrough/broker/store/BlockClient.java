@@ -95,6 +95,11 @@ public final class BlockClient implements Agent {
     usage.getUsableBytes(callback);
   }
 
+  /** Reports the room for appends that leave out the fullest store, if two racks remain. */
+  public void getQuorumUsableBytes(Callback<Long> callback) {
+    usage.getQuorumUsableBytes(callback);
+  }
+
   @Override
   public int doWork() {
     long nowMillis = clock.getMonotonicMillis();

@@ -1,8 +1,10 @@
 package dev.ridethrough.broker.store;
 
+import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.node.Log;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -68,6 +70,15 @@ record Entry(EntryHeader header, byte[] buffer, int startIndex) {
     int checkedBytes = header.byteCount() - Integer.BYTES;
     return computeChecksum(buffer, startIndex, checkedBytes)
         == ByteBuffer.wrap(buffer).getInt(startIndex + checkedBytes);
+  }
+
+  /** Returns whether it holds only manifests and notices. */
+  boolean isDerived() {
+    List<LogRecord> records = new ArrayList<>(2);
+    readRecords(records::add);
+    return records.stream()
+        .allMatch(
+            record -> InputRecordCodec.isDerived(buffer, record.startIndex(), record.byteCount()));
   }
 
   ByteBuffer wrapBytes() {

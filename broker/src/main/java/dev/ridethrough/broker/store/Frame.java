@@ -39,7 +39,11 @@ final class Frame {
         break;
       }
     }
-    return syncedStores.size() >= Math.min(2, stores.size())
+    return isQuorum(syncedStores, stores);
+  }
+
+  static boolean isQuorum(Collection<Broker> syncedStores, List<Broker> stores) {
+    return syncedStores.size() >= Math.clamp(stores.size(), 1, 2)
         && (spansRacks(syncedStores) || !spansRacks(stores));
   }
 

@@ -2,6 +2,7 @@ package dev.ridethrough.broker.store;
 
 import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.store.StoreMessage.AppendReply;
+import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
@@ -25,15 +26,20 @@ final class FrameAppender {
   private static final long MAX_PENDING_BYTES = 64 << 20;
   private static final double MEMORY_SHARE = 0.5;
 
+  /** Stores trim and discard whole entries, so only records with equal keys share one. */
+  private record EntryKey(PartitionKey partition, long timestampMillis, boolean isDerived) {}
+
+  /** Manifests have frames of their own, which a full store still takes. */
+  private record FrameKey(List<String> storeIds, boolean hasManifests) {}
+
   /** The records of one future entry. */
   private static final class EntryDraft {
-    final PartitionKey partition;
+    final EntryKey key;
     final List<PendingRecord> records = new ArrayList<>(2);
     int byteCount = Entry.OVERHEAD_BYTES;
-    long timestampMillis = Long.MIN_VALUE;
 
-    EntryDraft(PartitionKey partition) {
-      this.partition = partition;
+    EntryDraft(EntryKey key) {
+      this.key = key;
     }
   }
 
@@ -41,20 +47,21 @@ final class FrameAppender {
   private static final class FrameDraft {
     final List<PendingRecord> records = new ArrayList<>();
     final List<EntryDraft> entries = new ArrayList<>();
-    final Map<PartitionKey, EntryDraft> openEntries = new HashMap<>();
+    final Map<EntryKey, EntryDraft> openEntries = new HashMap<>();
     int byteCount;
 
     void addRecord(PartitionKey partition, PendingRecord record) {
-      EntryDraft entry = openEntries.get(partition);
+      boolean isDerived = InputRecordCodec.isDerived(record.value(), 0, record.value().length);
+      EntryKey key = new EntryKey(partition, record.timestampMillis(), isDerived);
+      EntryDraft entry = openEntries.get(key);
       if (entry == null || entry.byteCount + record.getEncodedBytes() > Entry.MAX_BYTES) {
-        entry = new EntryDraft(partition);
+        entry = new EntryDraft(key);
         entries.add(entry);
-        openEntries.put(partition, entry);
+        openEntries.put(key, entry);
         byteCount += entry.byteCount;
       }
       entry.records.add(record);
       entry.byteCount += record.getEncodedBytes();
-      entry.timestampMillis = Math.max(entry.timestampMillis, record.timestampMillis());
       records.add(record);
       byteCount += record.getEncodedBytes();
     }
@@ -151,7 +158,7 @@ final class FrameAppender {
     long roomBytes =
         Math.clamp(reservation.getLimitBytes(), FRAME_BYTES, MAX_PENDING_BYTES)
             - reservation.getSizeBytes();
-    Map<List<String>, FrameDraft> drafts = new LinkedHashMap<>();
+    Map<FrameKey, FrameDraft> drafts = new LinkedHashMap<>();
     long byteCount = 0;
     while (!queuedRecords.isEmpty() && byteCount < Math.min(roomBytes, MAX_STEP_BYTES)) {
       PendingRecord record = queuedRecords.removeFirst();
@@ -161,15 +168,16 @@ final class FrameAppender {
         unroutedRecords.add(record);
         continue;
       }
-      FrameDraft draft = drafts.computeIfAbsent(storeIds, _ -> new FrameDraft());
+      FrameKey key = new FrameKey(storeIds, InputRecordCodec.isManifest(record.value()));
+      FrameDraft draft = drafts.computeIfAbsent(key, _ -> new FrameDraft());
       draft.addRecord(partition, record);
       byteCount += record.getEncodedBytes();
       if (draft.byteCount >= FRAME_BYTES) {
-        drafts.remove(storeIds);
+        drafts.remove(key);
         addFrame(storeIds, draft, nowMillis);
       }
     }
-    drafts.forEach((storeIds, draft) -> addFrame(storeIds, draft, nowMillis));
+    drafts.forEach((key, draft) -> addFrame(key.storeIds(), draft, nowMillis));
     return byteCount >= MAX_STEP_BYTES;
   }
 
@@ -179,10 +187,15 @@ final class FrameAppender {
     MessageParts message =
         MessageCodec.startAppend(frameId, metadata.getVersion(), draft.byteCount);
     for (EntryDraft entry : draft.entries) {
-      long sequence = entryCounts.merge(entry.partition, 1L, Long::sum) - 1;
+      long sequence = entryCounts.merge(entry.key.partition(), 1L, Long::sum) - 1;
       Entry.writeEntry(
           new EntryHeader(
-              entry.partition, writerId, sequence, offset, entry.timestampMillis, entry.byteCount),
+              entry.key.partition(),
+              writerId,
+              sequence,
+              offset,
+              entry.key.timestampMillis(),
+              entry.byteCount),
           entry.records,
           message);
     }

@@ -25,12 +25,6 @@ final class SegmentWriter {
   private static final long MAX_QUEUED_BYTES = 256 << 20;
   private static final int MAX_BATCH_BYTES = 16 << 20;
 
-  /**
-   * A batch up to this size may use half of the disk's reserve: without manifests, no window
-   * finishes and frees space.
-   */
-  private static final int SMALL_BATCH_BYTES = 256 << 10;
-
   private static final int MAX_SEGMENT_ENTRY_COUNT = 16_384;
   private static final double MEMORY_SHARE = 0.4;
   private static final long SPACE_CHECK_INTERVAL_MILLIS = 500;
@@ -117,8 +111,9 @@ final class SegmentWriter {
    * @param arrivalOffset the store's {@link OffsetClock}, or 0 for copies from a peer
    */
   void appendEntries(List<Entry> entries, long arrivalOffset, Consumer<Boolean> handler) {
+    // Without manifests, no window finishes and frees space.
     long usableBytes =
-        Entry.sumBytes(entries) <= SMALL_BATCH_BYTES
+        getUsableBytes() < MAX_BATCH_BYTES && entries.stream().allMatch(Entry::isDerived)
             ? getBytesAbove(config.reservedDiskBytes() / 2)
             : getUsableBytes();
     Batch batch = index.exceedsMemoryShare(1) ? null : openBatch(entries, usableBytes, handler);

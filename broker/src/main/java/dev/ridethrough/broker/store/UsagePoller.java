@@ -8,11 +8,12 @@ import dev.ridethrough.broker.store.StoreMessage.UsageRequest;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Transport.Channel;
 import java.util.Arrays;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -25,7 +26,7 @@ final class UsagePoller {
       long deadlineMillis,
       int storeCount,
       Map<String, UsageReply> replies,
-      Consumer<Collection<UsageReply>> handler) {}
+      Consumer<Map<String, UsageReply>> handler) {}
 
   private final StoreEnvironment environment;
   private final MetadataView metadata;
@@ -39,12 +40,33 @@ final class UsagePoller {
   }
 
   void getUsableBytes(Callback<Long> callback) {
+    startPoll(0, 0, replies -> callback.handleSuccess(findMinUsableBytes(replies)));
+  }
+
+  void getQuorumUsableBytes(Callback<Long> callback) {
     startPoll(
         0,
         0,
-        replies ->
-            callback.handleSuccess(
-                replies.stream().mapToLong(UsageReply::usableBytes).min().orElse(Long.MAX_VALUE)));
+        replies -> {
+          Map<String, UsageReply> others = new TreeMap<>(replies);
+          others.entrySet().stream()
+              .min(Comparator.comparingLong(entry -> entry.getValue().usableBytes()))
+              .map(Map.Entry::getKey)
+              .ifPresent(others::remove);
+          List<Broker> brokers = metadata.listBrokers();
+          boolean isQuorum =
+              Frame.isQuorum(
+                  brokers.stream().filter(broker -> others.containsKey(broker.address())).toList(),
+                  brokers);
+          callback.handleSuccess(findMinUsableBytes(isQuorum ? others : replies));
+        });
+  }
+
+  private static long findMinUsableBytes(Map<String, UsageReply> replies) {
+    return replies.values().stream()
+        .mapToLong(UsageReply::usableBytes)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   void getTopicBytes(String name, Callback<Long> callback) {
@@ -54,7 +76,7 @@ final class UsagePoller {
         topic == null ? 0 : MetadataView.computeStoredId(topic),
         partitionBytes.length,
         replies -> {
-          for (UsageReply reply : replies) {
+          for (UsageReply reply : replies.values()) {
             Arrays.setAll(
                 partitionBytes,
                 index -> Math.max(partitionBytes[index], reply.partitionBytes().get(index)));
@@ -84,12 +106,12 @@ final class UsagePoller {
         poll -> nowMillis >= poll.deadlineMillis() || poll.replies().size() >= poll.storeCount();
     List<Poll> finishedPolls = polls.values().stream().filter(isFinished).toList();
     polls.values().removeIf(isFinished);
-    finishedPolls.forEach(poll -> poll.handler().accept(poll.replies().values()));
+    finishedPolls.forEach(poll -> poll.handler().accept(poll.replies()));
     return finishedPolls.size();
   }
 
   private void startPoll(
-      long topicId, int partitionCount, Consumer<Collection<UsageReply>> handler) {
+      long topicId, int partitionCount, Consumer<Map<String, UsageReply>> handler) {
     UsageRequest request =
         new UsageRequest(environment.random().nextLong(), topicId, partitionCount);
     List<Broker> stores =

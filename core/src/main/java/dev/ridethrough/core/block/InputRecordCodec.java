@@ -80,6 +80,23 @@ public final class InputRecordCodec {
     return finishRecord(writer);
   }
 
+  /**
+   * Returns whether the bytes are an intact manifest or notice. These follow from the ledger, so a
+   * gateway replaces one that the log loses.
+   */
+  public static boolean isDerived(byte[] bytes, int startIndex, int byteCount) {
+    return byteCount > PREFIX_BYTES
+        && bytes[startIndex] == VERSION
+        && bytes[startIndex + 1] != BLOCK_TAG
+        && wrapBytes(bytes).getInt(startIndex + CHECKSUM_INDEX)
+            == computeChecksum(bytes, startIndex, byteCount);
+  }
+
+  /** Returns whether the record is a manifest of a close or of a revision. */
+  public static boolean isManifest(byte[] record) {
+    return isDerived(record, 0, record.length) && record[1] != NOTICE_TAG;
+  }
+
   /** Overwrites the label of an encoded block, in constant time. */
   public static void labelBlock(byte[] block, Series series, long sequence) {
     ByteBuffer buffer = wrapBytes(block);

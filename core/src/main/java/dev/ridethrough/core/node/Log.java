@@ -92,6 +92,11 @@ public interface Log {
   /** Reports the least free disk space of any live broker, or Long.MAX_VALUE if none tells. */
   void getUsableBytes(Callback<Long> callback);
 
+  /** As {@link #getUsableBytes}, without the fullest broker if appends can succeed without it. */
+  default void getQuorumUsableBytes(Callback<Long> callback) {
+    getUsableBytes(callback);
+  }
+
   /** Returns the bytes that one cursor fetches ahead of its reader, in one or two round trips. */
   int getFetchLimitBytes();
 

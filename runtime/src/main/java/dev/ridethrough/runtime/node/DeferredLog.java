@@ -7,6 +7,9 @@ import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.Log.AppendMode;
+import dev.ridethrough.core.node.Log.OffsetRange;
+import dev.ridethrough.core.node.Log.ReadClass;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
@@ -110,6 +113,11 @@ final class DeferredLog implements Log {
   @Override
   public void getUsableBytes(Callback<Long> callback) {
     forwardCall(callback, log -> log.getUsableBytes(callback));
+  }
+
+  @Override
+  public void getQuorumUsableBytes(Callback<Long> callback) {
+    forwardCall(callback, log -> log.getQuorumUsableBytes(callback));
   }
 
   @Override

@@ -8,6 +8,9 @@ import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.Log.AppendMode;
+import dev.ridethrough.core.node.Log.OffsetRange;
+import dev.ridethrough.core.node.Log.ReadClass;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +96,11 @@ final class ObservedBrokerLog implements Log {
   @Override
   public void getUsableBytes(Callback<Long> callback) {
     log.getUsableBytes(callback);
+  }
+
+  @Override
+  public void getQuorumUsableBytes(Callback<Long> callback) {
+    log.getQuorumUsableBytes(callback);
   }
 
   @Override

@@ -323,7 +323,7 @@ class AcknowledgementTest {
   @Test
   void refusesRecordsWhileABrokersDiskIsFullAndKeepsTheProducersHold() {
     fixture.postHistory(createHeaders("a", 0), 1, 2);
-    fixture.cluster.getBroker().setUsableBytes(100L << 20);
+    fixture.cluster.getBroker().setUsableBytes(50L << 20);
     fixture.scheduler.runFor(2_000);
     fixture.postHistory(null, 21, 22, 23, 24);
     IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 1), HISTORY_MILLIS + 3_000);
@@ -332,7 +332,7 @@ class AcknowledgementTest {
       fixture.scheduler.runFor(1_000);
       assertThat(attempt.exceptionNow())
           .isInstanceOf(IngestRefusedException.class)
-          .hasMessageContaining("104857600 bytes of free disk space");
+          .hasMessageContaining("52428800 bytes of free disk space");
     }
     assertThat(fixture.listCountedKeys()).hasSize(6);
 

@@ -7,7 +7,6 @@ import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
 import dev.ridethrough.broker.store.BlockClient;
 import dev.ridethrough.core.log.InputPosition;
-import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.Transport.Channel;
@@ -34,24 +33,6 @@ final class StoreClientTest {
     RecordWriter writer = new RecordWriter(cluster, "s0");
     assertThat(writer.finishAppends()).isEmpty();
     assertThat(writer.getFailureCount()).isPositive();
-  }
-
-  @Test
-  void storesSmallRecordAfterReportingNoRoom() {
-    cluster.stores.forEach(store -> store.disk.setCapacityBytes(store.disk.getUsedBytes() + 3_500));
-    BlockClient client = cluster.startClient("s0").getAgent();
-    scheduler.runFor(1_000);
-    CompletableFuture<Long> usableBytes = new CompletableFuture<>();
-    CompletableFuture<Long> offset = new CompletableFuture<>();
-    client.getUsableBytes(Callback.of(usableBytes::complete, _ -> {}));
-    client.appendRecord(
-        new LogPartition(StoreCluster.TOPIC, 0),
-        0,
-        new byte[100],
-        Callback.of(offset::complete, _ -> {}));
-    scheduler.runFor(500);
-    assertThat(usableBytes).isCompletedWithValue(0L);
-    assertThat(offset).isCompleted();
   }
 
   @Test

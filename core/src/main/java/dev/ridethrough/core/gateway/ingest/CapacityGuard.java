@@ -19,6 +19,9 @@ final class CapacityGuard {
   /** The disk space kept for seals, results and the control topic, which let the log shrink. */
   private static final long DISK_RESERVE_BYTES = 128L << 20;
 
+  /** Producers that hold the oldest open window may use the rest, as only a close frees space. */
+  private static final long HOLDER_DISK_RESERVE_BYTES = 64L << 20;
+
   /** The reserve grows by this many polling intervals of appends, for the other gateways' too. */
   private static final int RESERVED_INTERVAL_COUNT = 4;
 
@@ -27,6 +30,7 @@ final class CapacityGuard {
   private final long maxLogBytes;
   private long logBytes;
   private long usableBytes = Long.MAX_VALUE;
+  private long quorumUsableBytes = Long.MAX_VALUE;
   private long appendedBytes;
   private long previousAppendedBytes;
   private long nextPollTimeMillis = Long.MIN_VALUE;
@@ -55,12 +59,9 @@ final class CapacityGuard {
   /** Returns why a request with records must be refused, or null if it may proceed. */
   @Nullable String findRefusal(LedgerState state, @Nullable String producerId, long clockMillis) {
     pollIfDue();
-    long reserveBytes =
-        DISK_RESERVE_BYTES
-            + RESERVED_INTERVAL_COUNT * Math.max(appendedBytes, previousAppendedBytes);
-    if (usableBytes < reserveBytes) {
-      return "a broker has %d bytes of free disk space, below the reserve of %d bytes"
-          .formatted(usableBytes, reserveBytes);
+    String diskRefusal = findDiskRefusal(state, producerId, clockMillis);
+    if (diskRefusal != null) {
+      return diskRefusal;
     }
     if (logBytes >= maxLogBytes || (isNearLimit() && !isHolder(state, producerId, clockMillis))) {
       return ("the input log holds %d bytes of at most %d; it shrinks once its oldest windows"
@@ -82,6 +83,42 @@ final class CapacityGuard {
     return state.getWatermark().isLive() ? null : resultRefusal;
   }
 
+  private @Nullable String findDiskRefusal(
+      LedgerState state, @Nullable String producerId, long clockMillis) {
+    long inFlightBytes = RESERVED_INTERVAL_COUNT * Math.max(appendedBytes, previousAppendedBytes);
+    long reserveBytes = DISK_RESERVE_BYTES + inFlightBytes;
+    if (usableBytes >= reserveBytes) {
+      return null;
+    }
+    String refusal =
+        "a broker has %d bytes of free disk space, below the reserve of %d bytes"
+            .formatted(usableBytes, reserveBytes);
+    if (!holdsOldestWindow(state, producerId, clockMillis)) {
+      return refusal;
+    }
+    return quorumUsableBytes >= HOLDER_DISK_RESERVE_BYTES + inFlightBytes
+        ? null
+        : refusal
+            + "; no further window can close, so unless closed windows still await their"
+            + " exact results, enlarge the brokers' disks or cancel a job";
+  }
+
+  /** Returns whether the job's next close waits for records of this producer. */
+  private static boolean holdsOldestWindow(
+      LedgerState state, @Nullable String producerId, long clockMillis) {
+    ProducerState producer =
+        producerId == null ? null : state.getProducers().findProducer(producerId);
+    String holderName = state.getWatermark().findHolderName(clockMillis);
+    if (holderName == null) {
+      // The clock closes a live job's windows, and any producer's records those of a backfill.
+      return !state.getWatermark().isLive();
+    }
+    return holderName.equals(producerId)
+        || (producer != null
+            && state.getPlan().getLastWindowEnd(producer.getWatermarkMillis())
+                <= state.getClosingMillis());
+  }
+
   private static boolean isHolder(
       LedgerState state, @Nullable String producerId, long clockMillis) {
     return producerId != null
@@ -100,6 +137,7 @@ final class CapacityGuard {
     Log log = environment.log();
     log.getTopicBytes(inputTopic, startPoll(byteCount -> logBytes = byteCount + appendedBytes));
     log.getUsableBytes(startPoll(byteCount -> usableBytes = byteCount));
+    log.getQuorumUsableBytes(startPoll(byteCount -> quorumUsableBytes = byteCount));
   }
 
   private Callback<Long> startPoll(LongConsumer resultHandler) {

@@ -1,0 +1,76 @@
+package dev.ridethrough.simulation.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.broker.store.BlockClient;
+import dev.ridethrough.core.block.BlockSet;
+import dev.ridethrough.core.block.InputRecordCodec;
+import dev.ridethrough.core.block.Manifest;
+import dev.ridethrough.core.block.Seal;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.node.Callback;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What frees a store's disk is never blocked by what fills it. */
+final class StoreCapacityTest {
+  private final StoreCluster cluster = new StoreCluster(1, 3);
+  private final BlockClient client = cluster.startClient("s0").getAgent();
+
+  @Test
+  void recordOfALaterWindowDoesNotRetainItsBatch() {
+    appendRecord(1_000, new byte[10_000]);
+    appendRecord(9_000, new byte[100]);
+    cluster.scheduler.runFor(1_000);
+    cluster.trimTopic(2_000);
+    cluster.scheduler.runFor(1_000);
+    assertThat(cluster.stores.getFirst().getStatus().storedBytes()).isBetween(100L, 200L);
+  }
+
+  @Test
+  void fullStoreTakesManifestsButNoBlocks() {
+    cluster.stores.forEach(store -> store.disk.setCapacityBytes(store.disk.getUsedBytes() + 3_500));
+    cluster.scheduler.runFor(1_000);
+    CompletableFuture<Long> usableBytes = new CompletableFuture<>();
+    client.getUsableBytes(Callback.of(usableBytes::complete, _ -> {}));
+    CompletableFuture<Long> smallBlock = appendRecord(0, new byte[100]);
+    cluster.scheduler.runFor(500);
+    CompletableFuture<Long> largeBlock = appendRecord(0, new byte[300_000]);
+    CompletableFuture<Long> manifest =
+        appendRecord(
+            0, InputRecordCodec.encodeManifest(new Manifest(0, new Seal(1, 1), new BlockSet(), 0)));
+    cluster.scheduler.runFor(500);
+
+    assertThat(usableBytes).isCompletedWithValue(0L);
+    assertThat(manifest).isCompleted();
+    assertThat(smallBlock).isNotDone();
+    assertThat(largeBlock).isNotDone();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void quorumHasRoomWithoutOneFullStoreUnlessAnotherIsDead(boolean hasDeadStore) {
+    cluster.stores.getFirst().disk.setCapacityBytes(0);
+    if (hasDeadStore) {
+      cluster.stores.getLast().cutPower();
+    }
+    cluster.scheduler.runFor(1_000);
+    CompletableFuture<Long> usableBytes = new CompletableFuture<>();
+    client.getQuorumUsableBytes(Callback.of(usableBytes::complete, _ -> {}));
+    cluster.scheduler.runFor(500);
+    assertThat(usableBytes)
+        .isCompletedWithValueMatching(byteCount -> (byteCount == 0) == hasDeadStore);
+  }
+
+  private CompletableFuture<Long> appendRecord(long timestampMillis, byte[] value) {
+    CompletableFuture<Long> offset = new CompletableFuture<>();
+    client.appendRecord(
+        new LogPartition(StoreCluster.TOPIC, 0),
+        timestampMillis,
+        value,
+        Callback.of(offset::complete, _ -> {}));
+    return offset;
+  }
+}
