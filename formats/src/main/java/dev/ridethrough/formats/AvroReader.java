@@ -4,9 +4,12 @@ import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.formats.RecordTarget.Cell;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
@@ -73,9 +76,20 @@ final class AvroReader {
 
   private FieldReader compileParent(Schema schema, String path) {
     if (schema.getType() == Schema.Type.RECORD) {
+      List<String> names =
+          target.selectFieldNames(
+              path,
+              schema.getFields().stream().flatMap(field -> streamNames(schema, field)).toList());
       FieldReader[] fields =
           schema.getFields().stream()
-              .map(field -> compileValue(field.schema(), selectPath(schema, field, path)))
+              .map(
+                  field ->
+                      compileField(
+                          field.schema(),
+                          streamNames(schema, field)
+                              .filter(names::contains)
+                              .map(name -> RecordTarget.joinPath(path, name))
+                              .toList()))
               .toArray(FieldReader[]::new);
       return input -> {
         for (FieldReader field : fields) {
@@ -94,6 +108,9 @@ final class AvroReader {
               String key = isMap ? readKey(item) : Long.toString(index);
               String itemPath = RecordTarget.joinPath(path, key);
               if (target.isDeclared(itemPath)) {
+                if (isMap) {
+                  target.checkMapKey(itemPath);
+                }
                 readers
                     .computeIfAbsent(
                         ColumnNames.normalizeName(key), _ -> compileValue(itemSchema, itemPath))
@@ -104,19 +121,46 @@ final class AvroReader {
             });
   }
 
-  /** A renamed field still fills the column of its old name, which it lists as an alias. */
-  private String selectPath(Schema record, Schema.Field field, String parentPath) {
-    return Stream.concat(
-            Stream.of(field.name()),
-            field.aliases().stream().filter(alias -> record.getField(alias) == null))
-        .map(name -> RecordTarget.joinPath(parentPath, name))
-        .filter(target::isDeclared)
-        .findFirst()
-        .orElse(RecordTarget.joinPath(parentPath, field.name()));
+  /** A renamed field also fills the columns of its old names, which it lists as aliases. */
+  private static Stream<String> streamNames(Schema record, Schema.Field field) {
+    Set<String> aliases = new TreeSet<>(Comparator.comparing(ColumnNames::normalizeName));
+    aliases.addAll(field.aliases());
+    aliases.removeIf(
+        alias -> record.getFields().stream().anyMatch(each -> each.name().equalsIgnoreCase(alias)));
+    return Stream.concat(Stream.of(field.name()), aliases.stream());
+  }
+
+  /** Returns a reader that reads the same bytes once for each declared path. */
+  private FieldReader compileField(Schema schema, List<String> paths) {
+    List<FieldReader> readers =
+        paths.stream().filter(target::isDeclared).map(path -> compileValue(schema, path)).toList();
+    if (readers.isEmpty()) {
+      paths.stream().limit(1).forEach(target::bindColumn);
+      return input -> skipValue(schema, input, 0);
+    }
+    return readers.stream()
+        .reduce(
+            (first, second) ->
+                input -> {
+                  first.readValue(
+                      new ByteReader(
+                          input.getBuffer(), input.getPosition(), input.getRemainingBytes()));
+                  second.readValue(input);
+                })
+        .orElseThrow();
   }
 
   private static FieldReader compileScalar(Schema schema, Cell cell) {
     LogicalType logicalType = schema.getLogicalType();
+    // Avro's parser ignores an invalid annotation, and with it the scale.
+    if (logicalType == null
+        && "decimal".equals(schema.getProp(LogicalType.LOGICAL_TYPE_PROP))
+        && schema.getType() != Schema.Type.STRING) {
+      return _ -> {
+        throw cell.createTypeError(
+            schema.getType().getName() + " with an invalid decimal annotation");
+      };
+    }
     return switch (schema.getType()) {
       case BOOLEAN -> input -> cell.setBoolean(input.readBoolean());
       case INT, LONG -> compileInteger(logicalType == null ? "" : logicalType.getName(), cell);
@@ -160,7 +204,10 @@ final class AvroReader {
             long highBits = Long.reverseBytes(input.readLong());
             cell.setText(new UUID(highBits, Long.reverseBytes(input.readLong())).toString());
           };
-      case null, default -> input -> cell.readText(input, readByteCount(schema, input));
+      case null, default ->
+          schema.getType() == Schema.Type.STRING
+              ? input -> cell.readText(input, readLength(input))
+              : input -> cell.readBytes(input, readByteCount(schema, input));
     };
   }
 

@@ -110,6 +110,11 @@ final class ColumnNames {
     return columns;
   }
 
+  /** Returns whether a column's name is or continues {@code path} in the same letter case. */
+  boolean hasSpelling(String path) {
+    return names.stream().anyMatch(name -> name.equals(path) || name.startsWith(path + "."));
+  }
+
   /** Returns whether an undeclared field may be a misspelling of {@code column}. */
   boolean resemblesColumn(String fieldName, int column) {
     String name = names.get(column);

@@ -19,6 +19,7 @@ final class CsvFieldScanner {
   private int valueStart;
   private int valueEnd;
   private boolean malformed;
+  private boolean hasLineBreak;
 
   CsvFieldScanner(byte[] body, byte separator) {
     this.body = body;
@@ -48,6 +49,15 @@ final class CsvFieldScanner {
   /** Returns whether the field's quotes are unbalanced. It then extends to the end of its line. */
   boolean isMalformed() {
     return malformed;
+  }
+
+  /** Returns whether a quoted field since {@link #clearLineBreak} had several lines. */
+  boolean hasLineBreak() {
+    return hasLineBreak;
+  }
+
+  void clearLineBreak() {
+    hasLineBreak = false;
   }
 
   byte[] getValueBytes() {
@@ -102,6 +112,7 @@ final class CsvFieldScanner {
       return valueEnd;
     }
     valueEnd = position;
+    hasLineBreak |= Utf8.findLineEnd(body, valueStart, valueEnd) < valueEnd;
     if (hasEscapes) {
       unescapeQuotes();
     }

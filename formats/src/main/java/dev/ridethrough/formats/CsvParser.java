@@ -2,6 +2,7 @@ package dev.ridethrough.formats;
 
 import dev.ridethrough.core.plan.SourcePlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -121,6 +122,7 @@ final class CsvParser {
   private int parseRecord(int start) {
     error = null;
     int fieldCount = 0;
+    fields.clearLineBreak();
     int end = start - 1;
     do {
       int column =
@@ -134,6 +136,11 @@ final class CsvParser {
     if (fieldCount != fieldColumns.length && !QUOTE_ERROR.equals(error)) {
       error = describeFieldCount(fieldCount);
     }
+    if (error == null && fields.hasLineBreak() && enclosesRecord(start, end)) {
+      error =
+          "a quoted field spans a line that looks like another record; close its quote, or send"
+              + " such text as JSON";
+    }
     if (converter != null && error == null) {
       error = converter.appendEventTime();
     }
@@ -143,6 +150,32 @@ final class CsvParser {
       builder.finishInvalidRow(error);
     }
     return end;
+  }
+
+  /** Returns whether a later line of a record has the header's fields and a valid event time. */
+  private boolean enclosesRecord(int start, int end) {
+    String separator = Pattern.quote(String.valueOf(source.textFormat().separator()));
+    return new String(body, start, end - start, StandardCharsets.UTF_8)
+        .lines()
+        .skip(1)
+        .map(line -> line.split(separator, -1))
+        .anyMatch(values -> values.length == fieldColumns.length && hasValidEventTime(values));
+  }
+
+  private boolean hasValidEventTime(String[] values) {
+    try {
+      for (int index = 0; index < values.length; index++) {
+        if (fieldColumns[index] == source.eventTimeIndex()) {
+          builder
+              .getParser(fieldColumns[index])
+              .getTimestamps()
+              .parseTimestamp(values[index].strip());
+        }
+      }
+      return true;
+    } catch (InvalidRecordException _) {
+      return false;
+    }
   }
 
   private int parseField(int column, int start) {

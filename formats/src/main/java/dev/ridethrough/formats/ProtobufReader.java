@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class ProtobufReader implements FieldReader {
   private static final int MAX_DEPTH = 100;
   private static final int TAG_TYPE_BITS = 3;
+  private static final String DECIMAL_TYPE = "confluent.type.Decimal";
 
   /** Gives a column the value that a message omits. */
   private interface DefaultSetter {
@@ -48,11 +49,23 @@ final class ProtobufReader implements FieldReader {
     this.target = target;
     for (FieldDescriptor field : type.getFields()) {
       String path = paths.apply(field);
-      if (path == null || field.getType() == FieldDescriptor.Type.GROUP) {
+      if (path == null) {
         continue;
       }
       if (!target.isDeclared(path)) {
         target.bindColumn(path);
+      } else if (field.getType() == FieldDescriptor.Type.GROUP) {
+        target.bindNestedColumns(path);
+        readersByTag.put(
+            computeTag(field),
+            FieldReader.createRefusal(
+                path
+                    + " has the group encoding, which is not supported; use a length-prefixed"
+                    + " message"));
+      } else if (hasUnknownType(field, path)) {
+        target.refuseSchema(
+            "%s is of type %s, which the registry does not define; register its file as a reference"
+                .formatted(path, field.getMessageType().getFullName()));
       } else if (field.isRepeated()) {
         addRepeatedField(field, path);
       } else {
@@ -105,7 +118,21 @@ final class ProtobufReader implements FieldReader {
   }
 
   private static FieldReader compileMessage(Descriptor type, String path, RecordTarget target) {
-    return new ProtobufReader(type, field -> RecordTarget.joinPath(path, field.getName()), target);
+    List<String> names =
+        target.selectFieldNames(
+            path, type.getFields().stream().map(FieldDescriptor::getName).toList());
+    return new ProtobufReader(
+        type,
+        field ->
+            names.contains(field.getName()) ? RecordTarget.joinPath(path, field.getName()) : null,
+        target);
+  }
+
+  private boolean hasUnknownType(FieldDescriptor field, String path) {
+    return field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+        && field.getMessageType().isPlaceholder()
+        && (!field.getMessageType().getFullName().equals(DECIMAL_TYPE)
+            || (target.isParent(path) && !field.isRepeated()));
   }
 
   private FieldReader compileValue(FieldDescriptor field, String path) {
@@ -127,7 +154,7 @@ final class ProtobufReader implements FieldReader {
     Cell cell = Objects.requireNonNull(target.bindColumn(path));
     return switch (type.getFullName()) {
       case "google.protobuf.Timestamp" -> input -> readTimestamp(input, cell);
-      case "confluent.type.Decimal" -> input -> readDecimal(input, cell);
+      case DECIMAL_TYPE -> input -> readDecimal(input, cell);
       default -> target.refuseCompound(path, type.getFullName());
     };
   }
@@ -137,7 +164,8 @@ final class ProtobufReader implements FieldReader {
       case DOUBLE -> input -> cell.setFloat(Double.longBitsToDouble(input.readLong()), false);
       case FLOAT -> input -> cell.setFloat(Float.intBitsToFloat(input.readInt()), true);
       case BOOL -> input -> cell.setBoolean(input.readVarLong() != 0);
-      case STRING, BYTES -> input -> cell.readText(input, input.readVarInt());
+      case STRING -> input -> cell.readText(input, input.readVarInt());
+      case BYTES -> input -> cell.readBytes(input, input.readVarInt());
       case ENUM -> input -> setEnum(field, (int) input.readVarLong(), cell);
       default -> {
         ToLongFunction<ByteReader> integer = selectIntegerReader(field);
@@ -171,7 +199,7 @@ final class ProtobufReader implements FieldReader {
         field.getJavaType() != FieldDescriptor.JavaType.MESSAGE
             && field.getRealContainingOneof() == null
             && (!field.hasPresence()
-                || field.hasDefaultValue()
+                || (field.isRequired() && field.hasDefaultValue())
                 || field.getContainingType().getOptions().getMapEntry());
     Cell cell = hasDefault ? target.bindColumn(path) : null;
     if (cell != null && !cell.isEventTime()) {
@@ -272,6 +300,7 @@ final class ProtobufReader implements FieldReader {
       String key = formatKey(keyField, findField(entry, computeTag(keyField)));
       String entryPath = RecordTarget.joinPath(path, key);
       if (target.isDeclared(entryPath)) {
+        target.checkMapKey(entryPath);
         readers
             .computeIfAbsent(
                 ColumnNames.normalizeName(key),

@@ -9,7 +9,10 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,12 @@ final class RecordTarget {
   private final BitSet schemaColumns = new BitSet();
 
   private final List<String> undeclaredPaths = new ArrayList<>();
+
+  /** The declared map entries of the current record, by their normalized paths. */
+  private final Map<String, String> mapEntryPaths = new HashMap<>();
+
+  /** Why no record of the schema can be read. */
+  private @Nullable String schemaError;
 
   RecordTarget(BatchBuilder builder) {
     this.builder = builder;
@@ -50,13 +59,50 @@ final class RecordTarget {
   @Nullable Cell bindColumn(String path) {
     int column = names.findColumn(path);
     if (column == ColumnNames.UNDECLARED) {
-      if (undeclaredPaths.size() < MAX_LISTED_FIELDS) {
-        undeclaredPaths.add(Utf8.quoteText(path));
-      }
+      undeclaredPaths.add(path);
       return null;
     }
     schemaColumns.set(column);
     return new Cell(column);
+  }
+
+  /**
+   * Returns the names of one record's fields, without those that differ only in letter case from a
+   * field that has the column's own spelling.
+   */
+  List<String> selectFieldNames(String parentPath, List<String> fieldNames) {
+    List<String> selectedNames = new ArrayList<>();
+    for (List<String> spellings :
+        fieldNames.stream().collect(Collectors.groupingBy(ColumnNames::normalizeName)).values()) {
+      String path = joinPath(parentPath, spellings.getFirst());
+      if (spellings.size() == 1 || !isDeclared(path)) {
+        selectedNames.addAll(spellings);
+        continue;
+      }
+      List<String> exactNames =
+          spellings.stream().filter(name -> names.hasSpelling(joinPath(parentPath, name))).toList();
+      if (exactNames.size() != 1) {
+        refuseSchema(
+            "the message's schema has several fields for %s: %s; remove or rename all but one"
+                .formatted(path, String.join(", ", spellings)));
+      }
+      selectedNames.addAll(exactNames);
+    }
+    return selectedNames;
+  }
+
+  /** Rejects a record with two map keys that differ only in letter case, as in JSON. */
+  void checkMapKey(String entryPath) throws InvalidRecordException {
+    String earlierPath = mapEntryPaths.put(ColumnNames.normalizeName(entryPath), entryPath);
+    if (earlierPath != null && !earlierPath.equals(entryPath)) {
+      throw new InvalidRecordException(
+          "the record has both %s and %s; remove or rename one"
+              .formatted(Utf8.quoteText(earlierPath), Utf8.quoteText(entryPath)));
+    }
+  }
+
+  void refuseSchema(String cause) {
+    schemaError = cause;
   }
 
   /** Counts every column below a map or an array as one that the schema has. */
@@ -75,23 +121,46 @@ final class RecordTarget {
   /** Returns a reader of whole records, which refuses all if no sum could have a value. */
   FieldReader createRecordReader(FieldReader fields) {
     List<Integer> aggregatedColumns = builder.getSchema().aggregatedColumns();
-    if (builder.getSchema().lacksAllAggregatedColumns(schemaColumns::get)) {
+    if (schemaError == null && builder.getSchema().lacksAllAggregatedColumns(schemaColumns::get)) {
       return FieldReader.createRefusal(
           ("the message's schema has no field %s (undeclared fields: %s); name the column by its"
                   + " field's path, or use COALESCE if it is optional")
               .formatted(
                   builder.getSchema().getColumnName(aggregatedColumns.getFirst()),
-                  String.join(", ", undeclaredPaths)));
+                  undeclaredPaths.stream()
+                      .limit(MAX_LISTED_FIELDS)
+                      .map(Utf8::quoteText)
+                      .collect(Collectors.joining(", "))));
     }
+    aggregatedColumns.stream()
+        .filter(column -> column < builder.getRequiredColumnCount() && !schemaColumns.get(column))
+        .forEach(this::checkAbsentColumn);
     int[] columns = schemaColumns.stream().toArray();
     return input -> {
+      mapEntryPaths.clear();
       fields.readValue(input);
+      if (schemaError != null) {
+        throw new InvalidRecordException(schemaError);
+      }
       for (int column : columns) {
         if (!builder.hasValue(column)) {
           builder.getVector(column).appendNull();
         }
       }
     };
+  }
+
+  /** Applies the rule for JSON keys to an aggregated column that the schema lacks. */
+  private void checkAbsentColumn(int column) {
+    String name = builder.getSchema().getColumnName(column);
+    undeclaredPaths.stream()
+        .filter(path -> ColumnNames.isWordSubset(path, name))
+        .findFirst()
+        .ifPresent(
+            path ->
+                refuseSchema(
+                    "the message's schema has no field %s, but has %s; rename the field or the column, or use COALESCE if it is optional"
+                        .formatted(name, Utf8.quoteText(path))));
   }
 
   /** Removes the values of the columns at and below {@code path}. */
@@ -156,6 +225,20 @@ final class RecordTarget {
     void readText(ByteReader input, int byteCount) throws InvalidRecordException {
       int start = input.skipBytes(byteCount);
       parser.appendText(clearValue(), input.getBuffer(), start, start + byteCount);
+    }
+
+    /** Bytes may be a binary number that happens to consist of digits, so only text takes them. */
+    void readBytes(ByteReader input, int byteCount) throws InvalidRecordException {
+      if (!vector.isText()) {
+        throw createTypeError("bytes without a valid decimal annotation");
+      }
+      readText(input, byteCount);
+    }
+
+    InvalidRecordException createTypeError(String typeName) {
+      return new InvalidRecordException(
+          "%s is of type %s, which a %s column cannot read; correct the schema"
+              .formatted(parser.getColumn().name(), typeName, vector.getType()));
     }
 
     /** Reads an unscaled value in big-endian two's complement. */

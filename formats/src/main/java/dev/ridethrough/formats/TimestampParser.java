@@ -42,8 +42,11 @@ final class TimestampParser {
   private static final ValueRange USUAL_MILLIS =
       new ValueRange(1_000_000_000_000L, 9_999_999_999_999L);
 
-  /** Matches a pattern that ends with a quoted literal for UTC. */
-  private static final Pattern UTC_LITERAL = Pattern.compile(".*' ?(Z|UTC|GMT)'");
+  private static final Pattern QUOTED_LITERAL = Pattern.compile("'([^']*)'");
+
+  /** Finds a name of UTC in a pattern's literal, unless an offset follows, as in GMT+1. */
+  private static final Pattern UTC_LITERAL =
+      Pattern.compile("(?i)(\\b(Z|UTC|GMT)|\\+00(:?00)?)(?![\\w:]|[+-]\\d)");
 
   private static final DateTimeFormatter ISO_FORMATTER =
       new DateTimeFormatterBuilder()
@@ -60,7 +63,7 @@ final class TimestampParser {
   private final @Nullable DateTimeFormatter patternFormatter;
   private final @Nullable ZoneId zone;
   private final List<ZoneNames> zoneFields;
-  private final boolean hasUtcLiteral;
+  private final List<String> utcLiterals;
   private final long millisPerUnit;
   private boolean hasUnusualNumber;
 
@@ -78,7 +81,13 @@ final class TimestampParser {
                 .toFormatter(Locale.ENGLISH)
                 .withResolverStyle(ResolverStyle.STRICT);
     zoneFields = declaredFormat == null ? List.of() : ZoneNames.listFields(declaredFormat);
-    hasUtcLiteral = declaredFormat != null && UTC_LITERAL.matcher(declaredFormat).matches();
+    utcLiterals =
+        QUOTED_LITERAL
+            .matcher(declaredFormat == null ? "" : declaredFormat)
+            .results()
+            .map(literal -> literal.group(1).toUpperCase(Locale.ROOT))
+            .filter(UTC_LITERAL.asPredicate())
+            .toList();
   }
 
   /** Returns whether a number that may be a date was read as milliseconds by default. */
@@ -107,7 +116,13 @@ final class TimestampParser {
 
   long parseTimestamp(String text) throws InvalidRecordException {
     if (patternFormatter == null && NumberConverter.isNumber(text)) {
-      return convertEpochNumber(new BigDecimal(text));
+      BigDecimal number = new BigDecimal(text);
+      long millis = convertEpochNumber(number);
+      // A spreadsheet writes E+09 after rounding, and Java writes E9 with every digit.
+      if (text.indexOf('+') > 0) {
+        NumberConverter.checkFloatingInteger(number.multiply(BigDecimal.valueOf(millisPerUnit)));
+      }
+      return millis;
     }
     try {
       return resolveFields(text, parseFields(text));
@@ -120,10 +135,12 @@ final class TimestampParser {
     }
   }
 
-  /** Converts a time without an offset in the declared zone, or in UTC if none is declared. */
+  /** Converts a time without an offset in the declared zone. */
   long convertLocalMillis(long localMillis) throws InvalidRecordException {
     if (zone == null) {
-      return checkRange(localMillis);
+      throw new InvalidRecordException(
+          "is of a type without a time zone; use a type with one, or set source.time_zone, such as"
+              + " UTC");
     }
     long epochSecond = Math.floorDiv(checkRange(localMillis), 1000);
     int nanos = Math.floorMod(localMillis, 1000) * 1_000_000;
@@ -221,7 +238,8 @@ final class TimestampParser {
           zoneFields.stream().flatMap(field -> field.findName(text).stream()).findFirst();
       return ZoneNames.resolveName(name.orElse(parsedZone.getId()), localTime, parsedZone, zone);
     }
-    if (hasUtcLiteral) {
+    // A literal in an optional section may be absent from the text.
+    if (utcLiterals.stream().anyMatch(text.toUpperCase(Locale.ROOT)::contains)) {
       return ZoneOffset.UTC;
     }
     if (zone == null) {

@@ -113,7 +113,10 @@ final class ValueParser {
     }
   }
 
-  /** Appends the shortest decimal that identifies {@code value} as a float or as a double. */
+  /**
+   * Appends {@code value} if a DECIMAL column holds it exactly, and else the shortest decimal that
+   * identifies it as a float or as a double.
+   */
   void appendFloat(ColumnVector target, double value, boolean isSingle)
       throws InvalidRecordException {
     if (!(Math.abs(value) < (isSingle ? 1L << 24 : 1L << 53))) {
@@ -122,9 +125,13 @@ final class ValueParser {
           "is not finite, or too large to be exact in floating point; send an integer type");
     }
     if (value != (long) value || !tryAppendNumber(target, (long) value, 0)) {
+      // A binary fraction has as many decimal digits as binary ones.
+      double shifted = Math.scalb(value, column.type().scale());
       appendDecimal(
           target,
-          new BigDecimal(isSingle ? Float.toString((float) value) : Double.toString(value)));
+          shifted == Math.rint(shifted)
+              ? new BigDecimal(value)
+              : new BigDecimal(isSingle ? Float.toString((float) value) : Double.toString(value)));
     }
   }
 
@@ -140,7 +147,7 @@ final class ValueParser {
     }
   }
 
-  /** Appends to a TIMESTAMP column. A local time is in the job's time zone, or else in UTC. */
+  /** Appends to a TIMESTAMP column. A local time is in the job's time zone. */
   void appendTime(ColumnVector target, long millis, boolean isLocal) throws InvalidRecordException {
     try {
       target.appendLong(

@@ -6,7 +6,6 @@ import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.WrappersProto;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,7 +44,7 @@ public sealed interface WriterSchema {
   /** The same for documents that are each a {@code FileDescriptorProto} in Base64. */
   static WriterSchema parseProtobuf(List<Document> documents) {
     SequencedMap<String, FileDescriptor> files = new LinkedHashMap<>();
-    files.put(WrappersProto.getDescriptor().getName(), WrappersProto.getDescriptor());
+    BuiltInProtobufFiles.FILES.forEach(file -> files.put(file.getName(), file));
     for (Document document : documents) {
       try {
         FileDescriptorProto.Builder proto =
@@ -54,7 +53,7 @@ public sealed interface WriterSchema {
             .setName(document.name)
             .getMessageTypeBuilderList()
             .forEach(WriterSchema::clearBuiltInEnums);
-        // A registry does not list its built-in files. Their types become messages without fields.
+        // A type of any other unlisted file becomes a placeholder, which no column can read.
         FileDescriptor[] dependencies = files.values().toArray(FileDescriptor[]::new);
         files.putLast(document.name, FileDescriptor.buildFrom(proto.build(), dependencies, true));
       } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
@@ -72,7 +71,7 @@ public sealed interface WriterSchema {
     message.getNestedTypeBuilderList().forEach(WriterSchema::clearBuiltInEnums);
     message.getFieldBuilderList().stream()
         .filter(field -> field.getType() == FieldDescriptorProto.Type.TYPE_ENUM)
-        .filter(field -> field.getTypeName().matches("\\.?google\\..*"))
+        .filter(field -> field.getTypeName().matches("\\.?google\\.(?!protobuf\\.|type\\.).*"))
         .forEach(field -> field.clearType().clearDefaultValue().clearOptions());
   }
 }

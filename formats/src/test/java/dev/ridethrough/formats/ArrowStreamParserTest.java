@@ -36,7 +36,9 @@ class ArrowStreamParserTest {
         "polars"
       })
   void readsSameRowsFromEveryEncoding(String fixture) {
-    RowBatch batch = parseStream(readArrowFixture(fixture));
+    TextFormat format = new TextFormat(',', null, "UTC", '.', List.of(), List.of());
+    RowBatch batch =
+        ArrowStreamParser.parseStream(readArrowFixture(fixture), TestSources.createSchema(format));
     assertThat(batch.listRejections()).isEmpty();
     assertThat(listValidRows(batch))
         .containsExactly(

@@ -14,11 +14,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.avro.Conversions;
@@ -32,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Avro's own writer produces the messages. */
 class AvroMessageTest {
@@ -238,5 +242,101 @@ class AvroMessageTest {
       throw new UncheckedIOException(e);
     }
     return output.toByteArray();
+  }
+
+  @Test
+  void fillsTheColumnsOfANameAndOfItsAlias() {
+    WriterSchema.Avro writer = parseSchema("{'name': 'energy', 'aliases': ['wh'], 'type': 'long'}");
+    InputSchema schema =
+        createSchema(List.of(2), "id BIGINT", "ts TIMESTAMP", "wh BIGINT", "energy VARCHAR");
+
+    assertThat(listValidRows(parsePayloads(schema, writer, encodeRecord(writer, 5L))))
+        .containsExactly(List.of(7L, TIME_MILLIS, 5L, "5"));
+  }
+
+  @Test
+  void prefersTheExactSpellingAndRejectsAnAmbiguousOne() {
+    WriterSchema.Avro writer =
+        parseSchema(
+            "{'name': 'mwh', 'type': 'long'}",
+            "{'name': 'MWh', 'type': 'long'}",
+            "{'name': 'tags', 'type': {'type': 'map', 'values': 'long'}}");
+    byte[] payload = encodeRecord(writer, 5L, 0L, Map.of("kw", 1L, "KW", 2L));
+    InputSchema schema = createSchema(List.of(), "id BIGINT", "ts TIMESTAMP", "mwh BIGINT");
+
+    assertThat(listValidRows(parsePayloads(schema, writer, payload)))
+        .containsExactly(List.of(7L, TIME_MILLIS, 5L));
+    assertRejection(writer, "MWH BIGINT", List.of(2), payload, "several fields");
+    assertRejection(writer, "tags.kw BIGINT", List.of(), payload, "has both");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'logicalType': 'decimal', 'scale': 2",
+        "'logicalType': 'decimal', 'precision': 4, 'scale': '2'",
+        "'doc': 'cents'"
+      })
+  void rejectsBytesWithoutAValidDecimalAnnotation(String annotation) {
+    WriterSchema.Avro writer =
+        parseSchema("{'name': 'v', 'type': {'type': 'bytes', %s}}".formatted(annotation));
+
+    assertRejection(
+        writer,
+        "v DECIMAL",
+        List.of(),
+        encodeRecord(writer, ByteBuffer.wrap(new byte[] {53})),
+        "decimal annotation");
+  }
+
+  @Test
+  void readsTheValuesThatAvroWrites() {
+    WriterSchema.Avro writer =
+        parseSchema(
+            "{'name': 'a', 'type': ['null', 'long', 'int']}",
+            "{'name': 'skipped', 'type': {'type': 'array', 'items': 'string'}}",
+            "{'name': 'b', 'type': {'type': 'bytes', 'logicalType': 'decimal', 'precision': 10,"
+                + " 'scale': 2}}",
+            "{'name': 'c', 'type': 'float'}",
+            "{'name': 'd', 'type': {'type': 'array', 'items': 'double'}}",
+            "{'name': 'e', 'type': {'type': 'map', 'values': 'string'}}");
+    InputSchema schema =
+        createSchema(
+            List.of(),
+            "id BIGINT",
+            "ts TIMESTAMP",
+            "a BIGINT",
+            "b DECIMAL",
+            "c DECIMAL",
+            "d.1 DECIMAL",
+            "e.k VARCHAR");
+    Random random = new Random(1);
+    for (int trial = 0; trial < 2000; trial++) {
+      Long integer = trial % 5 == 0 ? null : random.nextLong() >> random.nextInt(64);
+      long cents = random.nextInt() >> random.nextInt(32);
+      long quarters = random.nextInt() >> random.nextInt(8, 32);
+      String text = Character.toString(random.nextInt(0xD800)).repeat(random.nextInt(100));
+      byte[] payload =
+          encodeRecord(
+              writer,
+              integer,
+              Collections.nCopies(trial % 4, text),
+              ByteBuffer.wrap(BigInteger.valueOf(cents).toByteArray()),
+              quarters / 4f,
+              List.of(0.0, cents / 100.0),
+              Map.of("j", "", "k", text));
+
+      assertThat(listValidRows(parsePayloads(schema, writer, payload)))
+          .containsExactly(
+              Arrays.asList(7L, TIME_MILLIS, integer, cents, 25 * quarters, cents, text));
+    }
+  }
+
+  @Test
+  void rejectsASchemaThatSpellsAnAggregatedColumnDifferently() {
+    WriterSchema.Avro writer = parseSchema("{'name': 'energyWh', 'type': 'long'}");
+
+    assertRejection(
+        writer, "energy_wh BIGINT", List.of(0, 2), encodeRecord(writer, 5L), "but has 'energyWh'");
   }
 }

@@ -18,7 +18,9 @@ import dev.ridethrough.formats.WriterSchema.Document;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -111,7 +113,7 @@ class ProtobufMessageTest {
     "wrapped BIGINT, 0, null",
     "decimal DECIMAL, -2560, null",
     "meter.serial VARCHAR, m, null",
-    "meter.rating BIGINT, 4000000000, null",
+    "meter.rating BIGINT, null, null",
     "phases.1 DECIMAL, 250, null",
     "meters.1.serial VARCHAR, b, null",
     "counts.x INT, 8, null",
@@ -191,6 +193,91 @@ class ProtobufMessageTest {
     assertThatThrownBy(
             () -> WriterSchema.parseProtobuf(List.of(new Document("root", "syntax = \"proto3\";"))))
         .hasMessageContaining("format=serialized");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      value = {
+        "type_name: '.google.protobuf.Duration' | v.seconds BIGINT | 1a02081e | [1, 2, 30]",
+        "type_name: '.google.type.Money' | v.units BIGINT | 1a021002 | [1, 2, 2]",
+        "type: TYPE_ENUM type_name: '.google.type.DayOfWeek' | v VARCHAR | 1801 | [1, 2, MONDAY]",
+        "type: TYPE_ENUM type_name: '.google.rpc.Code' | v INT | 1801 | does not define",
+        "type_name: '.other.Power' | v.kw INT | 1a020801 | does not define",
+        "type: TYPE_GROUP type_name: '.M' | v.id INT | 1b08011c | group encoding",
+        "type: TYPE_BYTES | v INT | 1a0135 | of type bytes"
+      })
+  void readsABuiltInTypeAndRejectsAnUnreadableOne(
+      String type, String column, String fieldHex, String expected) {
+    String file =
+        """
+        dependency: ['google/protobuf/duration.proto', 'google/type/money.proto',
+          'google/type/dayofweek.proto', 'google/rpc/code.proto']
+        message_type { name: 'M' field { name: 'id' number: 1 type: TYPE_INT64 }
+          field { name: 'ts' number: 2 type: TYPE_INT64 } field { name: 'v' number: 3 %s } }
+        """
+            .formatted(type);
+
+    RowBatch batch =
+        parsePayloads(
+            createSchema(List.of(), "id BIGINT", "ts TIMESTAMP", column),
+            WriterSchema.parseProtobuf(List.of(encodeFile("root", file))),
+            HexFormat.of().parseHex("0008011002" + fieldHex));
+
+    assertThat(listValidRows(batch) + " " + batch.listRejections()).contains(expected);
+  }
+
+  @Test
+  void readsTheValuesThatProtobufWrites() throws Exception {
+    InputSchema schema =
+        createSchema(
+            List.of(),
+            "id BIGINT",
+            "ts TIMESTAMP",
+            "int32 INT",
+            "sint32 INT",
+            "uint64 VARCHAR",
+            "fixed32 BIGINT",
+            "sfixed64 BIGINT",
+            "float DECIMAL",
+            "wrapped BIGINT",
+            "phases.1 DECIMAL",
+            "counts.x INT");
+    Random random = new Random(1);
+    for (int trial = 0; trial < 500; trial++) {
+      long wide = random.nextLong() >> random.nextInt(64);
+      long narrow = random.nextInt() >> random.nextInt(32);
+      long unsigned = Integer.toUnsignedLong((int) narrow);
+      String text =
+          """
+          id: %1$d ts { seconds: %4$d } int32: %2$d sint32: %2$d uint64: %3$s fixed32: %4$d
+          sfixed64: %1$d float: %5$s wrapped { value: %1$d } phases: [0, %6$s]
+          counts { key: 'x' value: %2$d }
+          """
+              .formatted(
+                  wide,
+                  narrow,
+                  Long.toUnsignedString(wide),
+                  unsigned,
+                  (narrow >> 8) / 4.0,
+                  narrow / 100.0);
+
+      assertThat(listValidRows(parsePayloads(schema, writer, encodeReading(text))))
+          .containsExactly(
+              List.of(
+                  wide,
+                  unsigned * 1000,
+                  narrow,
+                  narrow,
+                  Long.toUnsignedString(wide),
+                  unsigned,
+                  wide,
+                  25 * (narrow >> 8),
+                  wide,
+                  narrow,
+                  narrow));
+    }
   }
 
   private static byte[] encodeReading(String... texts) throws Exception {

@@ -1,0 +1,90 @@
+package dev.ridethrough.formats;
+
+import static dev.ridethrough.formats.TestSources.listValidRows;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.plan.TextFormat;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A value is read as its sender meant it, or is rejected. */
+class MisreadInputTest {
+  private static TimestampParser createParser(String format, String zone) {
+    return new TimestampParser(new TextFormat(',', format, zone, '.', List.of(), List.of()));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '~',
+      value = {
+        "yyyyMMdd'T'HHmmss['Z'], 20260701T120000Z",
+        "yyyyMMdd'T'HHmmss['Z'], 20260701T140000",
+        "EEE MMM dd HH:mm:ss 'UTC' yyyy, Wed Jul 01 12:00:00 UTC 2026",
+        "dd/MM/yyyy HH:mm' (UTC)', 01/07/2026 12:00 (UTC)",
+        "dd/MM/yyyy HH:mm'+00:00', 01/07/2026 12:00+00:00",
+        "dd/MM/yyyy HH:mm 'GMT+2', 01/07/2026 14:00 GMT+2"
+      })
+  void readsAUtcLiteralAnywhereInAPattern(String pattern, String text) throws Exception {
+    assertThat(Instant.ofEpochMilli(createParser(pattern, "Europe/Berlin").parseTimestamp(text)))
+        .isEqualTo("2026-07-01T12:00:00Z");
+  }
+
+  @Test
+  void rejectsEpochSecondsThatASpreadsheetHasRounded() throws Exception {
+    TimestampParser parser = createParser("epoch_seconds", null);
+
+    assertThat(parser.parseTimestamp("1.76761234E9")).isEqualTo(1_767_612_340_000L);
+    assertThatThrownBy(() -> parser.parseTimestamp("1.76761E+09"))
+        .hasMessageContaining("lost digits");
+  }
+
+  @Test
+  void rejectsABinaryLocalTimeWithoutAZone() throws Exception {
+    assertThat(createParser(null, "UTC").convertLocalMillis(5)).isEqualTo(5);
+    assertThatThrownBy(() -> createParser(null, null).convertLocalMillis(5))
+        .hasMessageContaining("source.time_zone");
+  }
+
+  @Test
+  void rejectsAQuotedFieldThatEnclosesRecords() {
+    String body =
+        """
+        id,ts,count,price,flag,name
+        1,1000,1,1,t,"open
+        2,2000,1,1,t,b
+        3,3000,1,1,t,5"
+        4,4000,1,1,t,"two
+        lines, with, as, many, commas, too"
+        """;
+
+    RowBatch batch = TestSources.parseBody(InputFormat.CSV, body);
+
+    assertThat(listValidRows(batch)).map(List::getFirst).containsExactly(4L);
+    assertThat(batch.listRejections().getFirst().message()).contains("looks like another record");
+  }
+
+  @Test
+  @ExpectedToFail("with short panes, spreadsheet serials cannot be told from milliseconds")
+  void rejectsSpreadsheetSerialsWithShortPanes() {
+    RowBatch batch = TestSources.parseBody(InputFormat.CSV, TestSources.HEADER + "1,46393,1,1,a,t");
+
+    assertThat(listValidRows(batch)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("a misspelled key cannot be told from an undeclared one")
+  void rejectsAKeyWithATypoInItsFirstLetters() {
+    InputSchema schema =
+        TestMessages.createSchema(List.of(2), "id BIGINT", "ts TIMESTAMP", "energy_wh BIGINT");
+    byte[] body = "{\"id\": 1, \"ts\": 5, \"enrgy_wh\": 7}".getBytes(UTF_8);
+
+    assertThat(listValidRows(BatchParser.parseBatch(InputFormat.NDJSON, body, schema))).isEmpty();
+  }
+}
