@@ -1,7 +1,9 @@
 package dev.ridethrough.client;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,10 @@ public record BatchReply(
    */
   public record Rejection(int index, String reason, String message) {}
 
-  private record Body(@Nullable Long accepted, @Nullable List<Rejection> rejected) {}
+  /** The records from {@code index} on; one if {@code count} is null. */
+  private record RejectedRange(int index, @Nullable Integer count, String reason, String message) {}
+
+  private record Body(@Nullable Long accepted, @Nullable List<RejectedRange> rejected) {}
 
   /** Throws {@link ClientException} if the batch was refused as a whole. */
   static BatchReply fromResponse(Response response) {
@@ -35,7 +40,18 @@ public record BatchReply(
     }
     return new BatchReply(
         body.accepted(),
-        body.rejected() == null ? List.of() : Collections.unmodifiableList(body.rejected()),
+        body.rejected() == null ? List.of() : expandRanges(body.rejected()),
         response.followsUnknownAttempt());
+  }
+
+  private static List<Rejection> expandRanges(List<RejectedRange> ranges) {
+    List<Rejection> rejections = new ArrayList<>();
+    for (RejectedRange range : ranges) {
+      int recordCount = Objects.requireNonNullElse(range.count, 1);
+      for (int offset = 0; offset < recordCount; offset++) {
+        rejections.add(new Rejection(range.index + offset, range.reason, range.message));
+      }
+    }
+    return Collections.unmodifiableList(rejections);
   }
 }

@@ -30,6 +30,9 @@ public final class Producer implements AutoCloseable {
   private static final int INITIAL_IN_FLIGHT_LIMIT = 4;
   private static final long SLOW_BATCH_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Gateways forget a producer after 10 idle minutes. */
+  private static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(5);
+
   /** Totals since the producer was created. */
   public record Totals(long acceptedCount, long rejectedCount) {}
 
@@ -59,6 +62,7 @@ public final class Producer implements AutoCloseable {
   private long openSequence;
   private int inFlightCount;
   private int inFlightLimit;
+  private long answerNanos = System.nanoTime() - MAX_IDLE_NANOS;
   private boolean closed;
   private @Nullable Throwable failure;
 
@@ -115,7 +119,7 @@ public final class Producer implements AutoCloseable {
   /** Blocks until every record added before this call is acknowledged or reported as rejected. */
   public synchronized Totals flushRecords() {
     long endSequence = openBatch.size() == 0 ? openSequence : openSequence + 1;
-    waitUntil(() -> openSequence >= endSequence || inFlightCount < inFlightLimit);
+    waitUntil(() -> openSequence >= endSequence || canStartRequest());
     if (openSequence < endSequence) {
       sendOpenBatch();
     }
@@ -168,7 +172,7 @@ public final class Producer implements AutoCloseable {
   }
 
   private synchronized void sendPendingWork() {
-    if (failure != null || closed || inFlightCount >= inFlightLimit) {
+    if (failure != null || closed || !canStartRequest()) {
       return;
     }
     if (openBatch.size() > 0) {
@@ -178,8 +182,18 @@ public final class Producer implements AutoCloseable {
     }
   }
 
+  /**
+   * A gateway that does not know this producer cannot tell that a batch has overtaken another. So
+   * without a declared watermark, a batch is sent alone until one has been answered recently.
+   */
+  private boolean canStartRequest() {
+    boolean isKnown =
+        declaredWatermark.isPresent() || System.nanoTime() - answerNanos < MAX_IDLE_NANOS;
+    return inFlightCount < (isKnown ? inFlightLimit : 1);
+  }
+
   private void sendFullBatch() {
-    if (openBatch.size() >= batchBytes && inFlightCount < inFlightLimit && failure == null) {
+    if (openBatch.size() >= batchBytes && canStartRequest() && failure == null) {
       sendOpenBatch();
     }
   }
@@ -242,6 +256,7 @@ public final class Producer implements AutoCloseable {
       }
     }
     synchronized (this) {
+      answerNanos = System.nanoTime();
       watermarksBySequence.remove(batch.sequence());
       totals =
           new Totals(

@@ -70,13 +70,22 @@ public final class GenerateCommand implements Callable<Integer> {
   private void waitForCompletion(CompletableFuture<Void> completion)
       throws InterruptedException, ExecutionException {
     long previousCount = 0;
+    long previousRejectedCount = 0;
     while (true) {
       try {
         completion.get(PROGRESS_INTERVAL_SECONDS, TimeUnit.SECONDS);
         return;
       } catch (TimeoutException _) {
         long count = acceptedCount.sum();
-        if (count == previousCount) {
+        long newRejectedCount = rejectedCount.sum() - previousRejectedCount;
+        if (count == previousCount && newRejectedCount > 0) {
+          spec.commandLine()
+              .getErr()
+              .printf(
+                  "all %,d readings of the last %d s were rejected; the job's status has the"
+                      + " reasons%n",
+                  newRejectedCount, PROGRESS_INTERVAL_SECONDS);
+        } else if (count == previousCount) {
           spec.commandLine()
               .getErr()
               .printf(
@@ -90,6 +99,7 @@ public final class GenerateCommand implements Callable<Integer> {
                   (count - previousCount) / PROGRESS_INTERVAL_SECONDS, formatCounts());
         }
         previousCount = count;
+        previousRejectedCount += newRejectedCount;
       }
     }
   }

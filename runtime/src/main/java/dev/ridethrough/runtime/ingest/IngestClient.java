@@ -90,6 +90,16 @@ final class IngestClient {
         });
   }
 
+  /** Returns without waiting for {@code action}. */
+  void submitAction(Consumer<IngestService> action) {
+    var _ =
+        runtime.supplyAsync(
+            () -> {
+              action.accept(service);
+              return true;
+            });
+  }
+
   /** Only the job's ID and plan may be read outside the event loop. */
   JobState resolveJob(String name) {
     return callService((service, callback) -> service.resolveJob(name, callback));
@@ -118,7 +128,8 @@ final class IngestClient {
     }
     return new ProblemException(
         Status.SERVICE_UNAVAILABLE_503,
-        "the outcome is unknown (%s); send the request again with the same headers"
+        ("the outcome is unknown (%s); send the request again with the same headers, which counts"
+             + " it once if they include Producer-Sequence")
             .formatted(Objects.requireNonNullElse(cause.getMessage(), cause.toString())));
   }
 }

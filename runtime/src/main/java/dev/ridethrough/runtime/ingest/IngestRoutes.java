@@ -21,6 +21,9 @@ import io.helidon.webserver.http.ServerResponse;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -42,6 +45,10 @@ public final class IngestRoutes implements HttpService {
   private final MemoryPool pool;
   private final IngestCounters counters = new IngestCounters();
   private final SourceSupervisor sources;
+  private final HoldRenewer holds;
+  private final ScheduledExecutorService holdTimer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("hold-renewer").daemon().factory());
 
   /** {@code jobFinder} finds a job by name after a control barrier. */
   public IngestRoutes(
@@ -52,6 +59,10 @@ public final class IngestRoutes implements HttpService {
     this.jobFinder = jobFinder;
     client = new IngestClient(runtime, service);
     pool = runtime.getEnvironment().memory();
+    holds =
+        new HoldRenewer(
+            Thread::startVirtualThread,
+            () -> client.submitAction(IngestService::renewAllProducers));
     sources = new SourceSupervisor(client, counters, settings, pool);
   }
 
@@ -62,7 +73,7 @@ public final class IngestRoutes implements HttpService {
   @Override
   public void routing(HttpRules rules) {
     rules
-        .post("/{job}/records", new RecordsHandler(client, jobFinder, counters, pool))
+        .post("/{job}/records", new RecordsHandler(client, jobFinder, counters, holds, pool))
         .post("/{job}/watermark", this::closeWindows)
         .delete("/{job}/producers/{+id}", this::deleteProducer)
         .get("/{job}/rejected", REJECTED_READS.wrapHandler(pool, this::sendRejectedPage));
@@ -71,10 +82,14 @@ public final class IngestRoutes implements HttpService {
   @Override
   public void beforeStart() {
     sources.startReaders();
+    var _ =
+        holdTimer.scheduleWithFixedDelay(
+            holds::checkRequests, 0, HoldRenewer.CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   @Override
   public void afterStop() {
+    holdTimer.shutdownNow();
     sources.stopReaders();
   }
 

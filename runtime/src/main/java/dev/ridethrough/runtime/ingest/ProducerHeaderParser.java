@@ -32,6 +32,10 @@ final class ProducerHeaderParser {
       }
       return null;
     }
+    // The server decodes each byte above 127 as U+FFFD, which would make different IDs equal.
+    if (!StandardCharsets.US_ASCII.newEncoder().canEncode(id)) {
+      throw createBadRequest("Producer-Id has a character that is not ASCII; percent-encode it");
+    }
     return new ProducerHeaders(
         checkId(id),
         sequence == null ? null : parseSequence(sequence),

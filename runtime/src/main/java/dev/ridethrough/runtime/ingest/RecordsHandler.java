@@ -4,7 +4,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import dev.ridethrough.core.block.AddedColumnReader;
-import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.expression.DerivedColumnEvaluator;
@@ -23,6 +22,7 @@ import dev.ridethrough.runtime.http.JobPrecondition;
 import dev.ridethrough.runtime.http.JsonResponses;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.http.ReadBufferChain;
+import io.helidon.http.HeaderName;
 import io.helidon.http.HeaderNames;
 import io.helidon.http.Status;
 import io.helidon.webserver.http.Handler;
@@ -54,6 +54,8 @@ final class RecordsHandler implements Handler {
   /** A row's sort indexes, or its rejection. */
   private static final int ROW_BYTES = 40;
 
+  private static final HeaderName PREFER = HeaderNames.create("Prefer");
+
   private static final Set<Status> MALFORMED_STATUSES =
       Set.of(
           Status.BAD_REQUEST_400,
@@ -70,12 +72,14 @@ final class RecordsHandler implements Handler {
 
   private record RejectedBody(
       int accepted,
-      @JsonSerialize(using = RejectionListSerializer.class) List<Rejection> rejected,
+      @JsonSerialize(using = RejectionListSerializer.class)
+          RejectionListSerializer.RejectionList rejected,
       @JsonInclude(Include.NON_EMPTY) List<String> warnings) {}
 
   private final IngestClient client;
   private final Function<String, JobState> jobFinder;
   private final IngestCounters counters;
+  private final HoldRenewer holds;
   private final ArrivalOrder arrivalOrder = new ArrivalOrder();
 
   // Two budgets, so that bodies that wait to be parsed cannot take the memory that parsing needs.
@@ -86,7 +90,9 @@ final class RecordsHandler implements Handler {
       IngestClient client,
       Function<String, JobState> jobFinder,
       IngestCounters counters,
+      HoldRenewer holds,
       MemoryPool pool) {
+    this.holds = holds;
     this.jobFinder = jobFinder;
     this.client = client;
     this.counters = counters;
@@ -100,10 +106,11 @@ final class RecordsHandler implements Handler {
     Target target = resolveTarget(request, producer);
     ArrivalOrder.Turn turn =
         arrivalOrder.takeTurn(target.jobId, producer == null && !target.isLive);
-    try (MemoryBudget.Reservation bodyMemory = bodyBudget.createReservation();
+    try (HoldRenewer.Hold hold = holds.trackRequest(() -> renewProducer(target, producer));
+        MemoryBudget.Reservation bodyMemory = bodyBudget.createReservation();
         MemoryBudget.Reservation rowMemory = rowBudget.createReservation()) {
       PreparedRequest prepared =
-          prepareRequest(request, producer, target, turn, bodyMemory, rowMemory);
+          prepareRequest(request, producer, target, turn, hold, bodyMemory, rowMemory);
       PreparedBatch batch = prepared.batch;
       if (batch.rows() == null) {
         // The body and the parsed rows are garbage by now; only the log records await the commit.
@@ -114,7 +121,9 @@ final class RecordsHandler implements Handler {
       }
       IngestReply reply = client.commitBatch(batch);
       counters.countReply(batch.admission(), reply);
-      sendReply(response, reply, prepared.warnings);
+      // A client that does not read its reply must not keep its hold.
+      hold.close();
+      sendReply(request, response, reply, prepared.warnings);
     } catch (ProblemException problem) {
       if (!target.plan.isHidden()) {
         counters.countProblem(problem.getStatus());
@@ -137,9 +146,10 @@ final class RecordsHandler implements Handler {
       @Nullable ProducerHeaders producer,
       Target target,
       ArrivalOrder.Turn turn,
+      HoldRenewer.Hold hold,
       MemoryBudget.Reservation bodyMemory,
       MemoryBudget.Reservation rowMemory) {
-    byte[] body = readBody(request, target, bodyMemory);
+    byte[] body = readBody(request, target, hold, bodyMemory);
     BatchRequest batch = new BatchRequest(producer, Hashing.xxh3_64().hashBytesToLong(body));
     RowBatch rows = parseBody(getContentType(request), body, target, rowMemory);
     BatchExtent extent = BatchExtent.fromRows(rows);
@@ -191,17 +201,27 @@ final class RecordsHandler implements Handler {
     return request.headers().first(HeaderNames.CONTENT_TYPE).orElse("");
   }
 
-  private static byte[] readBody(
-      ServerRequest request, Target target, MemoryBudget.Reservation memory) {
+  private byte[] readBody(
+      ServerRequest request,
+      Target target,
+      HoldRenewer.Hold hold,
+      MemoryBudget.Reservation memory) {
     if (target.refusal.isPresent()) {
       throw new ProblemException(Status.TOO_MANY_REQUESTS_429, target.refusal.get());
     }
     if (!request.content().hasEntity()) {
       return new byte[0];
     }
+    if (holds.isOverloaded()) {
+      throw new ProblemException(
+          Status.TOO_MANY_REQUESTS_429,
+          "the gateway is overloaded: requests wait several seconds for a CPU");
+    }
     byte[] body =
         BodyReader.readBody(
-            () -> ReadBufferChain.openBody(request), request.headers().contentLength(), memory);
+            () -> hold.watchBody(ReadBufferChain.openBody(request)),
+            request.headers().contentLength(),
+            memory);
     if (body.length > 0 && !BatchParser.supportsContentType(getContentType(request))) {
       throw new ProblemException(
           Status.UNSUPPORTED_MEDIA_TYPE_415,
@@ -237,23 +257,37 @@ final class RecordsHandler implements Handler {
   private void recordProblem(Target target, ProducerHeaders producer, Status status) {
     Long sequence = producer.sequence();
     if (status.equals(Status.TOO_MANY_REQUESTS_429) || status.equals(Status.REQUEST_TIMEOUT_408)) {
-      client.runService(service -> service.renewProducer(target.jobId, producer.id()));
+      renewProducer(target, producer);
     } else if (MALFORMED_STATUSES.contains(status) && sequence != null) {
       client.runService(service -> service.skipSequence(target.jobId, producer.id(), sequence));
     }
   }
 
-  private static void sendReply(ServerResponse response, IngestReply reply, List<String> warnings)
+  private void renewProducer(Target target, @Nullable ProducerHeaders producer) {
+    if (producer != null) {
+      client.submitAction(service -> service.renewProducer(target.jobId, producer.id()));
+    }
+  }
+
+  private static void sendReply(
+      ServerRequest request, ServerResponse response, IngestReply reply, List<String> warnings)
       throws IOException {
     if (reply.rejections().isEmpty()) {
       JsonResponses.sendJson(
           response, Status.OK_200, new AcceptedBody(reply.acceptedCount(), warnings));
       return;
     }
+    boolean usesRanges =
+        request.headers().values(PREFER).stream()
+            .map(String::strip)
+            .anyMatch("rejection-ranges"::equalsIgnoreCase);
     // Streamed, because the list of rejections can be much larger than the request.
     JsonResponses.streamJson(
         response,
         Status.create(422),
-        new RejectedBody(reply.acceptedCount(), reply.rejections(), warnings));
+        new RejectedBody(
+            reply.acceptedCount(),
+            new RejectionListSerializer.RejectionList(reply.rejections(), usesRanges),
+            warnings));
   }
 }

@@ -9,14 +9,18 @@ import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
 
 /** Encodes a reason and a message once for each run of rejections that share them. */
-final class RejectionListSerializer extends ValueSerializer<List<Rejection>> {
+final class RejectionListSerializer extends ValueSerializer<RejectionListSerializer.RejectionList> {
+  /** With {@code usesRanges}, consecutive records with one message share an entry with a count. */
+  record RejectionList(List<Rejection> rejections, boolean usesRanges) {}
+
+  private static final SerializedString COUNT = new SerializedString("count");
   private static final SerializedString INDEX = new SerializedString("index");
   private static final SerializedString REASON = new SerializedString("reason");
   private static final SerializedString MESSAGE = new SerializedString("message");
 
   @Override
-  public void serialize(
-      List<Rejection> rejections, JsonGenerator generator, SerializationContext context) {
+  public void serialize(RejectionList list, JsonGenerator generator, SerializationContext context) {
+    List<Rejection> rejections = list.rejections;
     generator.writeStartArray();
     int index = 0;
     while (index < rejections.size()) {
@@ -26,6 +30,10 @@ final class RejectionListSerializer extends ValueSerializer<List<Rejection>> {
       SerializedString message = new SerializedString(first.message());
       do {
         generator.writeStartObject().writeName(INDEX).writeNumber(rejections.get(index).index());
+        int recordCount = list.usesRanges ? measureRange(rejections, index) : 1;
+        if (list.usesRanges) {
+          generator.writeName(COUNT).writeNumber(recordCount);
+        }
         generator.writeName(REASON).writeString(reason).writeName(MESSAGE);
         // An invalid row's message quotes input, in which SerializedString refuses a lone
         // surrogate.
@@ -35,11 +43,24 @@ final class RejectionListSerializer extends ValueSerializer<List<Rejection>> {
           generator.writeString(message);
         }
         generator.writeEndObject();
-        index++;
-      } while (index < rejections.size()
-          && rejections.get(index).reason() == first.reason()
-          && rejections.get(index).message().equals(first.message()));
+        index += recordCount;
+      } while (index < rejections.size() && hasSameCause(rejections.get(index), first));
     }
     generator.writeEndArray();
+  }
+
+  private static int measureRange(List<Rejection> rejections, int startIndex) {
+    Rejection first = rejections.get(startIndex);
+    int endIndex = startIndex + 1;
+    while (endIndex < rejections.size()
+        && rejections.get(endIndex).index() - first.index() == endIndex - startIndex
+        && hasSameCause(rejections.get(endIndex), first)) {
+      endIndex++;
+    }
+    return endIndex - startIndex;
+  }
+
+  private static boolean hasSameCause(Rejection first, Rejection second) {
+    return first.reason() == second.reason() && first.message().equals(second.message());
   }
 }

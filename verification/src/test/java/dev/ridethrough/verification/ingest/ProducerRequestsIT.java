@@ -1,0 +1,142 @@
+package dev.ridethrough.verification.ingest;
+
+import static dev.ridethrough.verification.ingest.CountingJob.CSV_HEADER;
+import static dev.ridethrough.verification.ingest.CountingJob.HISTORY_MILLIS;
+import static dev.ridethrough.verification.ingest.CountingJob.createHeaders;
+import static dev.ridethrough.verification.ingest.CountingJob.formatHistory;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.verification.SharedCluster;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** The identity, the answers and the hold of a named producer, over HTTP. */
+class ProducerRequestsIT {
+  private static final String TIMEOUT_SETTING = "producer_timeout: 4s";
+
+  private final CountingJob job =
+      CountingJob.submitJob(
+          SharedCluster.getCluster().getGateway(0),
+          SharedCluster.createJobName("requests"),
+          TIMEOUT_SETTING);
+
+  @AfterEach
+  void deleteJob() {
+    job.close();
+  }
+
+  @Test
+  void refusesRepeatWithCorrectedContentTypeUntilItHasNewSequence() {
+    String body = formatHistory(0, 1);
+    job.gateway()
+        .postRecords(job.name(), "application/x-ndjson", body, createHeaders("p", 0))
+        .requireStatus(422);
+
+    job.postCsv(body, createHeaders("p", 0)).requireStatus(409);
+    job.postCsv(body, createHeaders("p", 1)).requireStatus(200);
+
+    job.closeWindows(HISTORY_MILLIS + 2_000);
+    assertThat(job.waitForRowCount(HISTORY_MILLIS)).isEqualTo(2);
+  }
+
+  @Test
+  void repeatsAnswerAfterAddedColumnHasMadeRecordValid() {
+    String body =
+        """
+        {"id": 1, "ts": %d, "amount": 1}
+        {"id": 2, "ts": %d, "amounts": 1}
+        """
+            .formatted(HISTORY_MILLIS, HISTORY_MILLIS + 60_000);
+    Supplier<JsonNode> attempt =
+        () ->
+            job.gateway()
+                .postRecords(job.name(), "application/x-ndjson", body, createHeaders("p", 0))
+                .requireStatus(422)
+                .parseJson()
+                .get("rejected");
+    JsonNode rejections = attempt.get();
+
+    job.addColumn("amounts: BIGINT", TIMEOUT_SETTING);
+
+    assertThat(attempt.get()).isEqualTo(rejections);
+  }
+
+  @Test
+  void refusesProducerIdThatIsNotAscii() throws IOException {
+    try (Socket socket = startRequest("東京-1", 0)) {
+      assertThat(readResponse(socket)).contains(" 400 ", "not ASCII");
+    }
+  }
+
+  @Test
+  void keepsHoldDuringSlowUpload() throws IOException, InterruptedException {
+    byte[] chunk = "1,%d,1\n".formatted(HISTORY_MILLIS).repeat(500).getBytes(UTF_8);
+    job.postCsv(CSV_HEADER, "Producer-Id", "p", "Producer-Watermark", Long.toString(HISTORY_MILLIS))
+        .requireStatus(200);
+
+    try (Socket socket = startRequest("p", CSV_HEADER.length() + 60 * chunk.length)) {
+      socket.getOutputStream().write(CSV_HEADER.getBytes(UTF_8));
+      job.postCsv(formatHistory(9_000, 9_001)).requireStatus(200);
+      for (int index = 0; index < 60; index++) {
+        socket.getOutputStream().write(chunk);
+        Thread.sleep(100);
+      }
+
+      assertThat(readResponse(socket).lines().findFirst()).contains("HTTP/1.1 200 OK");
+    }
+  }
+
+  @Test
+  void answersConsecutiveRejectionsAsRangesOnRequest() {
+    job.closeWindows(HISTORY_MILLIS);
+
+    JsonNode reply =
+        job.postCsv(
+                formatHistory(-1, -2, -3, 0, -4) + "7,yesterday,1\n",
+                "Prefer",
+                "wait=10, rejection-ranges")
+            .requireStatus(422)
+            .parseJson();
+
+    assertThat(
+            reply
+                .get("rejected")
+                .valueStream()
+                .map(
+                    range ->
+                        range.get("index")
+                            + "+"
+                            + range.get("count")
+                            + " "
+                            + range.get("reason").asString()))
+        .containsExactly("0+3 late", "4+1 late", "5+1 invalid");
+  }
+
+  private Socket startRequest(String producerId, int bodyBytes) throws IOException {
+    URI url = job.gateway().getBaseUrl();
+    Socket socket = new Socket(url.getHost(), url.getPort());
+    socket.setSoTimeout(30_000);
+    String head =
+        String.join(
+            "\r\n",
+            "POST " + job.getPath("/records") + " HTTP/1.1",
+            "Host: " + url.getAuthority(),
+            "Connection: close",
+            "Content-Type: text/csv",
+            "Content-Length: " + bodyBytes,
+            "Producer-Id: " + producerId,
+            "\r\n");
+    socket.getOutputStream().write(head.getBytes(UTF_8));
+    return socket;
+  }
+
+  private static String readResponse(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), UTF_8);
+  }
+}
