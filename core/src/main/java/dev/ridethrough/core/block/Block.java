@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
  * column is an index into {@code JobPlan.listLogColumns()}.
  */
 public final class Block implements InputRecord {
+  /** The block, its series and the headers of its arrays. */
+  private static final int VIEW_BYTES = 160;
+
+  /** A {@link PackedColumn} with its {@link PackedLongs}. */
+  private static final int COLUMN_VIEW_BYTES = 100;
+
   private final byte[] bytes;
   private final int byteCount;
   private final List<Column> schema;
@@ -221,5 +227,12 @@ public final class Block implements InputRecord {
       firstRows[index + 1] = (int) endRow;
     }
     return firstRows;
+  }
+
+  /** Returns the heap size of this view without its record, which a small block's view exceeds. */
+  public long estimateViewBytes() {
+    return VIEW_BYTES
+        + (long) Integer.BYTES * firstRows.length
+        + (long) COLUMN_VIEW_BYTES * columns.length;
   }
 }

@@ -42,6 +42,9 @@ final class CommitFilter {
   /** A block that this many lists have omitted has probably lost its writer. */
   private static final int STALE_OMISSION_COUNT = 64;
 
+  /** A {@link PendingBlock}, its {@link LogRecord} and its slot in a queue. */
+  private static final int ENTRY_BYTES = 96;
+
   private static final class PendingBlock {
     LogRecord record;
     Block block;
@@ -50,6 +53,10 @@ final class CommitFilter {
     PendingBlock(LogRecord record, Block block) {
       this.record = record;
       this.block = block;
+    }
+
+    long estimateHeapBytes() {
+      return record.byteCount() + ENTRY_BYTES + block.estimateViewBytes();
     }
   }
 
@@ -162,7 +169,7 @@ final class CommitFilter {
         return next.block;
       }
       postponedBlocks.addLast(next);
-      postponedBytes += next.record.byteCount();
+      postponedBytes += next.estimateHeapBytes();
     }
     return null;
   }
@@ -216,7 +223,7 @@ final class CommitFilter {
       return;
     }
     pendingBlocks.addLast(pending);
-    pendingBytes += pending.record.byteCount();
+    pendingBytes += pending.estimateHeapBytes();
     while (pendingBytes > getMaxPendingBytes()) {
       removeOldestBlock();
     }
@@ -248,7 +255,7 @@ final class CommitFilter {
 
   private PendingBlock removeOldestBlock() {
     PendingBlock oldest = pendingBlocks.removeFirst();
-    pendingBytes -= oldest.record.byteCount();
+    pendingBytes -= oldest.estimateHeapBytes();
     return oldest;
   }
 }
