@@ -128,8 +128,8 @@ final class IngestClient {
     }
     return new ProblemException(
         Status.SERVICE_UNAVAILABLE_503,
-        ("the outcome is unknown (%s); send the request again with the same headers, which counts"
-             + " it once if they include Producer-Sequence")
+        ("the outcome is unknown (%s); send the request again with the same headers, which"
+                + " counts it once if they include Producer-Sequence")
             .formatted(Objects.requireNonNullElse(cause.getMessage(), cause.toString())));
   }
 }
