@@ -89,6 +89,8 @@ paths:
     get:
       operationId: getJobDefinition
       summary: Get the job file, with the ingest right
+      parameters:
+        - {name: plans, in: query, schema: {const: true}, description: "Adds `plans`, an opaque string for `ridethrough ingest`."}
       responses:
         "200":
           description: The current file, and that of version 0.

@@ -129,6 +129,11 @@ public final class RidethroughClient {
         json.path("submitted_definition").asString());
   }
 
+  /** Returns the job's definition with its opaque "plans", which `ridethrough ingest` needs. */
+  public JsonNode getJobPlans(String job) {
+    return getJson(ApiRequest.formatJobPath(job) + "/definition?plans=true");
+  }
+
   /** Deletes a job with its input and results. */
   public void deleteJob(String job) {
     deleteResource(

@@ -3,23 +3,25 @@ package dev.ridethrough.cli.job;
 import dev.ridethrough.cli.load.FileLoader;
 import dev.ridethrough.cli.load.InputFile;
 import dev.ridethrough.cli.load.PreparedInput;
+import dev.ridethrough.cli.load.ProgressDirectory;
 import dev.ridethrough.cli.load.RejectionSummary;
-import dev.ridethrough.client.JobFile;
 import dev.ridethrough.client.RidethroughClient;
+import dev.ridethrough.core.plan.InputPlans;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.formats.InputFormat;
 import dev.ridethrough.runtime.config.ConfigurationException;
-import dev.ridethrough.sql.JobPlanner;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -69,7 +71,7 @@ public final class IngestCommand implements Callable<Integer> {
 
   @Option(
       names = "--allow-overlap",
-      description = "Load a changed file although its earlier version covered the same period.")
+      description = "Load the input although some of its records may be counted twice.")
   private boolean allowOverlap;
 
   @Option(
@@ -103,14 +105,15 @@ public final class IngestCommand implements Callable<Integer> {
         < paths.size()) {
       throw new ConfigurationException("a file is listed twice, and would be counted twice");
     }
-    JobFile jobFile = gateways.createClient().getJobFile(job);
-    JobPlan submittedPlan = JobCommand.planJob("job=" + job, jobFile.submittedText());
-    JobPlan plan =
-        jobFile.version() == 0
-            ? submittedPlan
-            : JobPlanner.planUpdatedFile(jobFile.text(), submittedPlan);
-    try (PreparedInput input = new PreparedInput(submittedPlan, plan, temporaryDirectory)) {
-      input.readFiles(files);
+    JsonNode definition = gateways.createClient().getJobPlans(job);
+    InputPlans plans = readPlans(definition);
+    UUID jobId = UUID.fromString(definition.path("id").asString());
+    ProgressDirectory progressDirectory =
+        new ProgressDirectory(stateDirectory.resolve(jobId.toString()));
+    JobPlan plan = plans.current();
+    try (PreparedInput input =
+        new PreparedInput(plans.submitted(), plan, temporaryDirectory, dryRun)) {
+      input.readFiles(files, progressDirectory::hasProgress);
       input
           .listWarnings()
           .forEach(warning -> System.err.println(TextTable.escapeText("Warning: " + warning)));
@@ -118,10 +121,8 @@ public final class IngestCommand implements Callable<Integer> {
         output.printf(Locale.ROOT, "%,d records are valid.%n", input.getEventTimes().getCount());
         return printRejections(input.getInvalidSummary(), files);
       }
-      RidethroughClient client = gateways.createClient(_ -> {}).withJobId(jobFile.id());
-      FileLoader loader =
-          new FileLoader(
-              client, job, input, files, stateDirectory.resolve(jobFile.id().toString()));
+      RidethroughClient client = gateways.createClient(_ -> {}).withJobId(jobId);
+      FileLoader loader = new FileLoader(client, job, input, files, progressDirectory);
       if (!allowOverlap) {
         loader.checkOverlap();
       }
@@ -137,6 +138,15 @@ public final class IngestCommand implements Callable<Integer> {
     } finally {
       output.flush();
     }
+  }
+
+  private static InputPlans readPlans(JsonNode definition) {
+    if (!definition.has("plans")) {
+      throw new ConfigurationException(
+          "the gateway runs an earlier release; upgrade all gateways, or use the command of that"
+              + " release");
+    }
+    return InputPlans.decodePlans(Base64.getDecoder().decode(definition.path("plans").asString()));
   }
 
   private void printAcceptedCount(FileLoader.Report report) {

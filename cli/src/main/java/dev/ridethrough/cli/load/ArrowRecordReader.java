@@ -4,10 +4,9 @@ import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.core.plan.InputEpoch;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.formats.ArrowStreamSplitter;
-import dev.ridethrough.formats.BatchParser;
-import dev.ridethrough.formats.InputFormat;
-import dev.ridethrough.formats.InputSchema;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
@@ -20,7 +19,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Converts an Arrow stream to one JSON line for each record, so that it can be sorted. */
 record ArrowRecordReader(
-    InputSchema schema, int fileIndex, NullColumns nullColumns, RecordSink sink) {
+    RecordValidator validator, int fileIndex, NullColumns nullColumns, RecordSink sink) {
   private static final int PART_BYTES = 4 << 20;
   private static final JsonMapper MAPPER = new JsonMapper();
 
@@ -28,7 +27,7 @@ record ArrowRecordReader(
     ArrowStreamSplitter splitter = new ArrowStreamSplitter(input, PART_BYTES);
     long recordNumber = 1;
     while (splitter.hasNextPart()) {
-      RowBatch batch = BatchParser.parseBatch(InputFormat.ARROW, splitter.readPart(), schema);
+      RowBatch batch = validator.checkArrow(splitter.readPart());
       Iterator<Rejection> rejections = batch.listRejections().iterator();
       for (int row = 0; row < batch.getRowCount(); row++) {
         boolean rejected = batch.isRejected(row);
@@ -43,16 +42,33 @@ record ArrowRecordReader(
     }
   }
 
+  /**
+   * Omits an added column if it is NULL or not yet read, so that an update changes no sent text.
+   */
   private byte[] encodeRow(RowBatch batch, int row) {
+    JobPlan plan = validator.plan();
     Map<String, @Nullable Object> record = new LinkedHashMap<>();
-    for (int index = 0; index < batch.getColumnCount(); index++) {
-      Column column = schema.source().columns().get(index);
+    int columnCount = countReadColumns(batch.getEventTimeMillis(row));
+    for (int index = 0; index < columnCount; index++) {
+      Column column = plan.source().columns().get(index);
       Object value = batch.getColumn(index).getValue(row);
-      record.put(
-          column.name(),
-          value instanceof Long stored ? convertValue(column.type(), stored) : value);
+      if (value != null || index < plan.getSubmittedColumnCount()) {
+        record.put(
+            column.name(),
+            value instanceof Long stored ? convertValue(column.type(), stored) : value);
+      }
     }
     return MAPPER.writeValueAsBytes(record);
+  }
+
+  private int countReadColumns(long timeMillis) {
+    int columnCount = 0;
+    for (InputEpoch epoch : validator.plan().history().epochs()) {
+      if (epoch.fromMillis() <= timeMillis) {
+        columnCount = epoch.sourceColumnCount();
+      }
+    }
+    return columnCount;
   }
 
   /** A timestamp becomes ISO 8601, which is accepted whatever format the job declares. */

@@ -4,20 +4,17 @@ import dev.ridethrough.client.BatchReply;
 import dev.ridethrough.client.EncodedBatch;
 import dev.ridethrough.client.RidethroughClient;
 import dev.ridethrough.runtime.config.ConfigurationException;
-import dev.ridethrough.runtime.config.JsonFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Sends prepared input to a job, resuming where an earlier run stopped.
@@ -31,76 +28,85 @@ public final class FileLoader {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
   private static final Duration FAST_BATCH_TIME = Duration.ofMillis(500);
 
+  /** Gateways keep a batch's answer for somewhat longer than this. */
+  private static final Duration ANSWER_RETENTION = Duration.ofMinutes(9);
+
   /** The outcome. {@code resumedCount} of the accepted records were sent by earlier runs. */
   public record Report(LoadProgress progress, long resumedCount, RejectionSummary rejections) {}
 
   private final RidethroughClient client;
   private final String job;
   private final PreparedInput input;
-  private final Path jobDirectory;
+  private final List<InputFile> files;
+  private final ProgressDirectory directory;
+  private final Map<String, LoadProgress> earlierLoads;
+  private final String contentId;
   private final String producerId;
-  private final Path progressFile;
 
   /** Held from sending a group until its answers are stored. */
   private final ReentrantLock batchLock = new ReentrantLock(true);
 
   private LoadProgress progress;
   private long sequence;
+  private long recordCount;
   private boolean isLinkFast;
 
-  /** {@code jobDirectory} holds the progress files of this job, and of no other of its name. */
   public FileLoader(
       RidethroughClient client,
       String job,
       PreparedInput input,
       List<InputFile> files,
-      Path jobDirectory) {
+      ProgressDirectory directory)
+      throws IOException {
     this.client = client;
     this.job = job;
     this.input = input;
-    this.jobDirectory = jobDirectory;
-    producerId = "file-" + input.getContentId();
-    progressFile = jobDirectory.resolve(producerId + ".json");
+    this.files = files;
+    this.directory = directory;
+    earlierLoads = directory.readAllProgress();
+    contentId = chooseContentId(input, earlierLoads);
+    producerId = "file-" + contentId;
     progress =
         LoadProgress.createInitial(
             files.stream()
                 .map(file -> file.path().toAbsolutePath().normalize().toString())
-                .toList());
+                .toList(),
+            input.getFingerprint());
   }
 
-  /** Throws if an earlier, different version of one of the files covered some of the same time. */
-  public void checkOverlap() throws IOException {
-    if (Files.exists(progressFile) || !Files.isDirectory(jobDirectory)) {
+  /** Throws if two files are copies, or if another load may have counted some of the records. */
+  public void checkOverlap() {
+    if (earlierLoads.containsKey(contentId)) {
       return;
     }
-    try (Stream<Path> paths = Files.list(jobDirectory)) {
-      for (Path path : paths.filter(file -> file.toString().endsWith(".json")).toList()) {
-        LoadProgress other = readProgress(path).orElseThrow();
-        if (other.paths().stream()
-                .anyMatch(name -> !name.endsWith("/-") && progress.paths().contains(name))
-            && other.acceptedRange().startMillis() <= input.getEventTimes().getMax()
-            && input.getEventTimes().getMin() < other.acceptedRange().endMillis()) {
-          throw new ConfigurationException(
-              ("job=%s already has %d records of the same period from %s, and this input differs"
-                      + " from that one, so records in both could be counted twice; load only the"
-                      + " new records from another file, or set --allow-overlap")
-                  .formatted(job, other.acceptedCount(), String.join(", ", other.paths())));
-        }
+    checkDuplicateFiles();
+    InputFingerprint fingerprint = input.getFingerprint();
+    for (LoadProgress other : earlierLoads.values()) {
+      boolean isRelated =
+          other.paths().stream()
+                  .anyMatch(name -> !name.endsWith("/-") && progress.paths().contains(name))
+              || (other.fingerprint() != null && other.fingerprint().sharesRecord(fingerprint));
+      if (isRelated
+          && other.mayCoverTimes(input.getEventTimes().getMin(), input.getEventTimes().getMax())) {
+        throw new ConfigurationException(
+            ("job=%s has already been sent records of the same period from %s, and this input"
+                    + " differs from that one, so records in both could be counted twice; load only"
+                    + " the new records from another file, or set --allow-overlap")
+                .formatted(job, String.join(", ", other.paths())));
       }
     }
   }
 
   public Report loadInput() throws IOException {
-    Files.createDirectories(jobDirectory);
-    try (FileChannel lockFile =
-        FileChannel.open(
-            jobDirectory.resolve(producerId + ".lock"),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE)) {
+    try (FileChannel lockFile = directory.openLockFile(contentId)) {
       if (lockFile.tryLock() == null) {
         throw new ConfigurationException("another process is loading this input into job=" + job);
       }
-      progress = readProgress(progressFile).orElse(progress);
+      progress =
+          directory
+              .readProgress(contentId)
+              .map(stored -> stored.reorderFiles(input.getFingerprint()))
+              .orElse(progress);
       long resumedCount = progress.acceptedCount();
       Runtime.getRuntime().addShutdownHook(new Thread(this::awaitBatchInFlight));
       if (progress.nextSequence() == 0) {
@@ -110,6 +116,32 @@ public final class FileLoader {
       client.deleteProducer(job, producerId);
       return new Report(
           progress, resumedCount, input.getInvalidSummary().mergeSummary(progress.rejections()));
+    }
+  }
+
+  /** An added column can change the text of unsent records, and with it the input's own ID. */
+  private static String chooseContentId(PreparedInput input, Map<String, LoadProgress> loads) {
+    if (!loads.containsKey(input.getContentId())) {
+      for (Map.Entry<String, LoadProgress> load : loads.entrySet()) {
+        InputFingerprint fingerprint = load.getValue().fingerprint();
+        if (fingerprint != null && fingerprint.hasSameFiles(input.getFingerprint())) {
+          return load.getKey();
+        }
+      }
+    }
+    return input.getContentId();
+  }
+
+  private void checkDuplicateFiles() {
+    Map<Long, InputFile> filesByHash = new HashMap<>();
+    for (int index = 0; index < files.size(); index++) {
+      FileContent content = input.listContents().get(index);
+      InputFile original = filesByHash.put(content.getHashSum(), files.get(index));
+      if (original != null && !content.isEmpty()) {
+        throw new ConfigurationException(
+            "%s and %s have the same records, which would be counted twice; omit one, or set --allow-overlap"
+                .formatted(original.path(), files.get(index).path()));
+      }
     }
   }
 
@@ -126,6 +158,7 @@ public final class FileLoader {
                   }));
       sender.awaitCompletion();
     }
+    checkAnsweredCount();
   }
 
   /** Uses another producer, because the content ID does not cover the invalid records. */
@@ -133,10 +166,16 @@ public final class FileLoader {
     List<byte[]> bodies = input.listInvalidBodies();
     String sampleProducerId = producerId + "-invalid";
     for (int index = 0; index < bodies.size(); index++) {
-      client.sendBatch(
-          job,
-          new EncodedBatch(
-              sampleProducerId, index, null, input.getContentType(), bodies.get(index)));
+      BatchReply reply =
+          client.sendBatch(
+              job,
+              new EncodedBatch(
+                  sampleProducerId, index, null, input.getContentType(), bodies.get(index)));
+      if (reply.acceptedCount() > 0) {
+        throw new ConfigurationException(
+            "job=%s has accepted %d records that were invalid when the input was read, so it was updated meanwhile or runs another release; no other record was sent"
+                .formatted(job, reply.acceptedCount()));
+      }
     }
     if (!bodies.isEmpty()) {
       client.deleteProducer(job, sampleProducerId);
@@ -146,17 +185,42 @@ public final class FileLoader {
   private void sendUnansweredBatches(List<PreparedInput.Batch> group) {
     int answeredCount = Math.clamp(progress.nextSequence() - sequence, 0, group.size());
     sequence += group.size();
+    recordCount += countRecords(group.subList(0, answeredCount));
     if (answeredCount == group.size()) {
       return;
     }
     List<PreparedInput.Batch> batches = group.subList(answeredCount, group.size());
+    checkAnsweredCount();
+    recordCount += countRecords(batches);
     batchLock.lock();
     try {
-      JsonFiles.writeFile(progressFile, LoadProgress.FORMAT_VERSION, progress.markInFlight());
-      progress = progress.addReplies(batches, sendBatches(batches));
-      JsonFiles.writeFile(progressFile, LoadProgress.FORMAT_VERSION, progress);
+      LoadProgress inFlight = progress.markInFlight(batches);
+      directory.writeProgress(contentId, inFlight);
+      Instant expiry = Instant.now().plus(ANSWER_RETENTION);
+      List<BatchReply> replies = sendBatches(batches);
+      // After a suspension of this process, a retry may come too late for the first answer.
+      boolean mayBeCounted =
+          Instant.now().isAfter(expiry)
+              && replies.stream().anyMatch(BatchReply::followsUnknownAttempt);
+      progress = (mayBeCounted ? inFlight : progress).addReplies(batches, replies);
+      directory.writeProgress(contentId, progress);
     } finally {
       batchLock.unlock();
+    }
+  }
+
+  private static long countRecords(List<PreparedInput.Batch> batches) {
+    return batches.stream().mapToLong(batch -> batch.records().size()).sum();
+  }
+
+  /** Throws unless the skipped batches have as many records as those that earlier runs sent. */
+  private void checkAnsweredCount() {
+    if (recordCount != progress.countAnsweredRecords()) {
+      throw new ConfigurationException(
+          ("the batches that an earlier run sent had %d records and now have %d, so other records"
+                  + " are valid now; nothing was sent. Load only the missing records from another"
+                  + " file")
+              .formatted(progress.countAnsweredRecords(), recordCount));
     }
   }
 
@@ -190,9 +254,5 @@ public final class FileLoader {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
-  }
-
-  private static Optional<LoadProgress> readProgress(Path file) {
-    return JsonFiles.readFile(file, LoadProgress.FORMAT_VERSION, LoadProgress.class);
   }
 }

@@ -11,12 +11,11 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.function.LongConsumer;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A file to load, or standard input if {@code path} is "-". Either may be gzipped. */
 public record InputFile(Path path, InputFormat format) {
-  private static final int BUFFER_BYTES = 1 << 16;
+
   private static final byte[] GZIP_MAGIC = {0x1F, (byte) 0x8B};
 
   /** Takes the format from the extension if {@code declaredFormat} is null. */
@@ -58,7 +57,7 @@ public record InputFile(Path path, InputFormat format) {
     PushbackInputStream input = new PushbackInputStream(counted, GZIP_MAGIC.length);
     byte[] prefix = input.readNBytes(GZIP_MAGIC.length);
     input.unread(prefix);
-    return Arrays.equals(prefix, GZIP_MAGIC) ? new GZIPInputStream(input, BUFFER_BYTES) : input;
+    return Arrays.equals(prefix, GZIP_MAGIC) ? new GzipMemberStream(input) : input;
   }
 
   private boolean isStandardInput() {

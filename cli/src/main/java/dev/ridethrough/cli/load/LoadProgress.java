@@ -4,6 +4,7 @@ import dev.ridethrough.client.BatchReply;
 import dev.ridethrough.core.time.TimeRange;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far one input has been loaded into one job. It is stored after each answered group of
@@ -12,7 +13,9 @@ import java.util.List;
  * @param paths the absolute paths of the input files
  * @param nextSequence the first batch without a recorded answer
  * @param inFlight whether the group at {@code nextSequence} may have been sent
- * @param acceptedRange the event times of the acknowledged records
+ * @param acceptedRange the event times of the acknowledged and the unconfirmed records
+ * @param inFlightRange the event times of the group in flight; null in version 1
+ * @param fingerprint null if the load began with version 1
  */
 public record LoadProgress(
     List<String> paths,
@@ -20,17 +23,64 @@ public record LoadProgress(
     boolean inFlight,
     long acceptedCount,
     TimeRange acceptedRange,
-    RejectionSummary rejections) {
+    RejectionSummary rejections,
+    @Nullable TimeRange inFlightRange,
+    @Nullable InputFingerprint fingerprint) {
   /** Any change to how batches are cut changes their identity, and needs a new version. */
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
-  static LoadProgress createInitial(List<String> paths) {
+  static LoadProgress createInitial(List<String> paths, InputFingerprint fingerprint) {
     return new LoadProgress(
-        paths, 0, false, 0, new TimeRange(Long.MAX_VALUE, 0), RejectionSummary.createEmpty());
+        paths,
+        0,
+        false,
+        0,
+        new TimeRange(Long.MAX_VALUE, 0),
+        RejectionSummary.createEmpty(),
+        null,
+        fingerprint);
   }
 
-  LoadProgress markInFlight() {
-    return new LoadProgress(paths, nextSequence, true, acceptedCount, acceptedRange, rejections);
+  LoadProgress markInFlight(List<PreparedInput.Batch> batches) {
+    TimeRange range =
+        new TimeRange(
+            batches.getFirst().records().getFirst().timeMillis(),
+            batches.getLast().records().getLast().timeMillis() + 1);
+    return new LoadProgress(
+        paths, nextSequence, true, acceptedCount, acceptedRange, rejections, range, fingerprint);
+  }
+
+  /** Makes the rejections refer to the same files in the order of {@code current}. */
+  LoadProgress reorderFiles(InputFingerprint current) {
+    if (fingerprint == null || !fingerprint.hasSameFiles(current)) {
+      return this;
+    }
+    List<String> digests = fingerprint.fileDigests();
+    RejectionSummary reordered =
+        rejections.mapFileIndexes(
+            index ->
+                current.fileDigests().indexOf(digests.get(Math.min(index, digests.size() - 1))));
+    return new LoadProgress(
+        paths,
+        nextSequence,
+        inFlight,
+        acceptedCount,
+        acceptedRange,
+        reordered,
+        inFlightRange,
+        current);
+  }
+
+  /** Returns whether a record with a time in the closed interval may have been counted. */
+  boolean mayCoverTimes(long minMillis, long maxMillis) {
+    if (inFlight && (inFlightRange == null || overlapsTimes(inFlightRange, minMillis, maxMillis))) {
+      return true;
+    }
+    return overlapsTimes(acceptedRange, minMillis, maxMillis);
+  }
+
+  long countAnsweredRecords() {
+    return acceptedCount + rejections.counts().values().stream().mapToLong(Long::longValue).sum();
   }
 
   /**
@@ -44,7 +94,7 @@ public record LoadProgress(
       BitSet acceptedIndexes = new BitSet();
       acceptedIndexes.set(0, records.size());
       for (BatchReply.Rejection rejection : replies.get(index).rejections()) {
-        acceptedIndexes.clear(rejection.index());
+        acceptedIndexes.set(rejection.index(), isUnconfirmed(rejection));
         addRejection(records.get(rejection.index()), rejection);
       }
       if (!acceptedIndexes.isEmpty()) {
@@ -59,15 +109,25 @@ public record LoadProgress(
         false,
         acceptedCount + replies.stream().mapToLong(BatchReply::acceptedCount).sum(),
         new TimeRange(startMillis, endMillis),
-        rejections);
+        rejections,
+        null,
+        fingerprint);
+  }
+
+  private static boolean overlapsTimes(TimeRange range, long minMillis, long maxMillis) {
+    return range.startMillis() <= maxMillis && minMillis < range.endMillis();
+  }
+
+  private boolean isUnconfirmed(BatchReply.Rejection rejection) {
+    return inFlight && rejection.reason().equals(RejectionSummary.LATE);
   }
 
   private void addRejection(FileRecord record, BatchReply.Rejection rejection) {
-    if (inFlight && rejection.reason().equals(RejectionSummary.LATE)) {
+    if (isUnconfirmed(rejection)) {
       rejections.addRejection(
           record,
           RejectionSummary.UNCONFIRMED,
-          "it was in flight when an earlier run stopped, and its window has closed since;"
+          "it was in flight when the command was stopped, and its window has closed since;"
               + " it is counted at most once");
     } else {
       rejections.addRejection(record, rejection.reason(), rejection.message());

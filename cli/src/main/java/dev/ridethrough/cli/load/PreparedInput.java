@@ -1,19 +1,17 @@
 package dev.ridethrough.cli.load;
 
-import com.dynatrace.hash4j.hashing.HashStream128;
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PaneLayout;
-import dev.ridethrough.formats.BatchParser;
 import dev.ridethrough.formats.InputFormat;
-import dev.ridethrough.formats.InputSchema;
 import dev.ridethrough.formats.MalformedBatchException;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,7 +20,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,40 +45,63 @@ public final class PreparedInput implements Closeable {
 
   private final JobPlan plan;
   private final PaneLayout submittedPanes;
-  private final InputSchema schema;
+  private final RecordValidator validator;
+  private final Path temporaryDirectory;
   private final NullColumns nullColumns;
   private final RecordSorter sorter;
-  private final HashStream128 contentHash = Hashing.xxh3_128().hashStream();
+  private final List<String> fileDigests = new ArrayList<>();
   private final RejectionSummary invalidSummary = RejectionSummary.createEmpty();
   private final RecordList invalidSamples = new RecordList();
   private final LongSummaryStatistics eventTimes = new LongSummaryStatistics();
   private InputFormat format = InputFormat.NDJSON;
   private byte[] header = new byte[0];
+  private String contentId = "";
+  private List<FileContent> contents = List.of();
 
   public PreparedInput(JobPlan submittedPlan, JobPlan plan, Path temporaryDirectory) {
+    this(submittedPlan, plan, temporaryDirectory, false);
+  }
+
+  /** With {@code isDryRun}, every record that a gateway would reject as invalid is invalid. */
+  public PreparedInput(
+      JobPlan submittedPlan, JobPlan plan, Path temporaryDirectory, boolean isDryRun) {
+    this.temporaryDirectory = temporaryDirectory;
     submittedPanes = submittedPlan.createPaneLayout();
     this.plan = plan;
-    schema = InputSchema.fromPlan(submittedPlan).withSource(plan.source());
+    validator = new RecordValidator(plan, isDryRun);
     nullColumns = new NullColumns(plan.source());
     sorter = new RecordSorter(temporaryDirectory, SORT_MEMORY_BYTES);
   }
 
   /** Reads every file. They must have one format and, for CSV, one header. */
   public void readFiles(List<InputFile> files) {
+    readFiles(files, _ -> false);
+  }
+
+  /** {@code hasProgress} tells whether a load with a content ID has begun. */
+  public void readFiles(List<InputFile> files, Predicate<String> hasProgress) {
     long totalBytes = files.stream().mapToLong(InputFile::getByteCount).sum();
-    try (ProgressBar progress = new ProgressBar("Reading", totalBytes, "bytes")) {
+    try (ProgressBar progress = new ProgressBar("Reading", totalBytes, "bytes");
+        InputOrder order = new InputOrder(files.size(), sorter, temporaryDirectory)) {
       for (int index = 0; index < files.size(); index++) {
         InputFile file = files.get(index);
-        try (InputStream input = file.openStream(progress::addProgress)) {
+        MessageDigest digest = DigestUtils.getSha256Digest();
+        try (InputStream input =
+            new DigestInputStream(file.openStream(progress::addProgress), digest)) {
           if (file.format() != files.getFirst().format()) {
             throw new MalformedBatchException("only files of one format can be loaded together");
           }
-          readFile(input, file.format(), index);
+          readFile(input, file.format(), index, (record, error) -> addRecord(record, error, order));
         } catch (IOException | MalformedBatchException cause) {
           throw new ConfigurationException(
               "cannot load %s: %s".formatted(file.path(), cause.getMessage()), cause);
         }
+        fileDigests.add(HexFormat.of().formatHex(digest.digest()));
       }
+      contents = order.listContents();
+      contentId = order.finishInput(header, hasProgress);
+    } catch (IOException cause) {
+      throw RecordSorter.createDiskException(temporaryDirectory, cause);
     }
   }
 
@@ -109,9 +132,18 @@ public final class PreparedInput implements Closeable {
     return invalidSummary;
   }
 
-  /** Identifies the valid records, whatever the files' names, compression and line ends. */
+  /** Identifies the valid records, whatever the files' names, order, compression and line ends. */
   String getContentId() {
-    return HexFormat.of().formatHex(contentHash.copy().putByteArray(header).get().toByteArray());
+    return contentId;
+  }
+
+  List<FileContent> listContents() {
+    return contents;
+  }
+
+  InputFingerprint getFingerprint() {
+    return new InputFingerprint(
+        fileDigests, contents.stream().flatMap(FileContent::streamSampleHashes).toList());
   }
 
   String getContentType() {
@@ -154,15 +186,15 @@ public final class PreparedInput implements Closeable {
     sorter.close();
   }
 
-  private void readFile(InputStream input, InputFormat fileFormat, int fileIndex)
+  private void readFile(InputStream input, InputFormat fileFormat, int fileIndex, RecordSink sink)
       throws IOException {
-    TextRecordReader reader = new TextRecordReader(schema, fileIndex, nullColumns, this::addRecord);
+    TextRecordReader reader = new TextRecordReader(validator, fileIndex, nullColumns, sink);
     format = fileFormat == InputFormat.CSV ? InputFormat.CSV : InputFormat.NDJSON;
     switch (fileFormat) {
       case CSV, NDJSON -> reader.readLines(input, fileFormat);
       case JSON -> reader.readJson(input);
       case ARROW ->
-          new ArrowRecordReader(schema, fileIndex, nullColumns, this::addRecord).readStream(input);
+          new ArrowRecordReader(validator, fileIndex, nullColumns, sink).readStream(input);
     }
     if (header.length == 0) {
       header = reader.getHeader();
@@ -171,12 +203,10 @@ public final class PreparedInput implements Closeable {
     }
   }
 
-  private void addRecord(FileRecord record, @Nullable String error) {
+  private void addRecord(FileRecord record, @Nullable String error, InputOrder order) {
     if (error == null) {
-      contentHash.putBytes(record.bytes(), record.textOffset(), record.textLength());
-      contentHash.putInt(record.textLength());
       eventTimes.accept(record.timeMillis());
-      sorter.addRecord(record);
+      order.addRecord(record);
       return;
     }
     invalidSummary.addRejection(record, RejectionSummary.INVALID, error);
@@ -192,7 +222,7 @@ public final class PreparedInput implements Closeable {
     RecordList copies = new RecordList();
     copies.addAll(records);
     byte[] body = copies.encodeBody(header);
-    RowBatch batch = BatchParser.parseBatch(format, body, schema);
+    RowBatch batch = validator.checkText(format, body).versions().getFirst();
     if (batch.getRowCount() == records.size() && batch.getRejectedCount() == records.size()) {
       return List.of(body);
     }

@@ -62,11 +62,15 @@ final class RecordSorter implements Closeable {
       records.clear();
       mergeFullLevels();
     } catch (IOException cause) {
-      throw new ConfigurationException(
-          "cannot sort in temp-dir=%s (%s); it needs up to twice the input's size"
-              .formatted(temporaryDirectory, cause),
-          cause);
+      throw createDiskException(temporaryDirectory, cause);
     }
+  }
+
+  static ConfigurationException createDiskException(Path temporaryDirectory, IOException cause) {
+    return new ConfigurationException(
+        "cannot sort in temp-dir=%s (%s); it needs up to three times the input's size"
+            .formatted(temporaryDirectory, cause),
+        cause);
   }
 
   private void mergeFullLevels() throws IOException {

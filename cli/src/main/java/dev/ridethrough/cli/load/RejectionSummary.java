@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +32,17 @@ public record RejectionSummary(Map<String, Long> counts, List<Example> examples)
     if (counts.merge(reason, 1L, Long::sum) <= MAX_EXAMPLES) {
       examples.add(new Example(record.fileIndex(), record.line(), reason, message));
     }
+  }
+
+  RejectionSummary mapFileIndexes(IntUnaryOperator mapper) {
+    return new RejectionSummary(
+        counts,
+        examples.stream()
+            .map(
+                each ->
+                    new Example(
+                        mapper.applyAsInt(each.fileIndex), each.line, each.reason, each.message))
+            .toList());
   }
 
   RejectionSummary mergeSummary(RejectionSummary other) {

@@ -26,16 +26,11 @@ import java.util.Queue;
  * @param level how many merges the records have been through
  */
 record SortedRun(FileChannel channel, List<Integer> blockLengths, int level) implements Closeable {
-  private static final int BLOCK_BYTES = 128 << 10;
+  static final int BLOCK_BYTES = 128 << 10;
 
   static SortedRun writeRun(Path directory, Iterator<FileRecord> records, int level)
       throws IOException {
-    FileChannel channel =
-        FileChannel.open(
-            Files.createTempFile(directory, "ridethrough-sort-", null),
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE);
+    FileChannel channel = openTemporaryFile(directory);
     OutputStream output = Channels.newOutputStream(channel);
     List<Integer> blockLengths = new ArrayList<>();
     RecordList block = new RecordList();
@@ -49,6 +44,14 @@ record SortedRun(FileChannel channel, List<Integer> blockLengths, int level) imp
       }
     }
     return new SortedRun(channel, blockLengths, level);
+  }
+
+  static FileChannel openTemporaryFile(Path directory) throws IOException {
+    return FileChannel.open(
+        Files.createTempFile(directory, "ridethrough-sort-", null),
+        StandardOpenOption.READ,
+        StandardOpenOption.WRITE,
+        StandardOpenOption.DELETE_ON_CLOSE);
   }
 
   /** Invalidates any earlier iterator. The iterator throws UncheckedIOException. */
@@ -78,7 +81,7 @@ record SortedRun(FileChannel channel, List<Integer> blockLengths, int level) imp
     channel.close();
   }
 
-  private static RecordList readBlock(DataInputStream input, int byteCount) {
+  static RecordList readBlock(DataInputStream input, int byteCount) {
     try {
       byte[] bytes = new byte[byteCount];
       input.readFully(bytes);

@@ -4,7 +4,6 @@ import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.formats.BatchParser;
 import dev.ridethrough.formats.InputFormat;
-import dev.ridethrough.formats.InputSchema;
 import dev.ridethrough.formats.MalformedBatchException;
 import dev.ridethrough.formats.ParsedText;
 import java.io.ByteArrayOutputStream;
@@ -31,7 +30,7 @@ final class TextRecordReader {
 
   private static final JsonMapper MAPPER = new JsonMapper();
 
-  private final InputSchema schema;
+  private final RecordValidator validator;
   private final NullColumns nullColumns;
   private final int fileIndex;
   private final RecordSink sink;
@@ -42,8 +41,9 @@ final class TextRecordReader {
 
   private int countedPosition;
 
-  TextRecordReader(InputSchema schema, int fileIndex, NullColumns nullColumns, RecordSink sink) {
-    this.schema = schema;
+  TextRecordReader(
+      RecordValidator validator, int fileIndex, NullColumns nullColumns, RecordSink sink) {
+    this.validator = validator;
     this.nullColumns = nullColumns;
     this.fileIndex = fileIndex;
     this.sink = sink;
@@ -103,7 +103,8 @@ final class TextRecordReader {
 
   /** Passes on the records that are certainly whole, and returns the index of the first other. */
   private int readChunk(byte[] chunk, InputFormat format, boolean isLast) {
-    ParsedText parsed = BatchParser.parseText(format, chunk, schema);
+    RecordValidator.CheckedText checked = validator.checkText(format, chunk);
+    ParsedText parsed = checked.text();
     if (header.length == 0 && format == InputFormat.CSV && parsed.headerEnd() > 0) {
       header = Arrays.copyOf(chunk, parsed.headerEnd() + 1);
       header[parsed.headerEnd()] = '\n';
@@ -115,7 +116,7 @@ final class TextRecordReader {
       wholeCount--;
     }
     emitRecords(
-        parsed, chunk, wholeCount, row -> countLines(chunk, parsed.recordStarts().getInt(row)));
+        checked, chunk, wholeCount, row -> countLines(chunk, parsed.recordStarts().getInt(row)));
     int tailStart = wholeCount < rowCount ? parsed.recordStarts().getInt(wholeCount) : limit;
     countLines(chunk, tailStart);
     return tailStart;
@@ -156,8 +157,7 @@ final class TextRecordReader {
 
   private void flushJsonRecords(ByteArrayOutputStream chunk, List<Long> lines) {
     byte[] bytes = chunk.toByteArray();
-    emitRecords(
-        BatchParser.parseText(InputFormat.NDJSON, bytes, schema), bytes, lines.size(), lines::get);
+    emitRecords(validator.checkText(InputFormat.NDJSON, bytes), bytes, lines.size(), lines::get);
     chunk.reset();
     lines.clear();
   }
@@ -165,19 +165,23 @@ final class TextRecordReader {
   /** Spreadsheets save an empty row as separators alone. */
   private boolean isEmptyRow(byte[] bytes, int start, int end) {
     return IntStream.range(start, end)
-        .allMatch(index -> bytes[index] == schema.source().textFormat().separator());
+        .allMatch(index -> bytes[index] == validator.plan().source().textFormat().separator());
   }
 
-  private void emitRecords(ParsedText parsed, byte[] bytes, int rowCount, IntToLongFunction lines) {
-    RowBatch batch = parsed.batch();
-    Iterator<Rejection> rejections = batch.listRejections().iterator();
+  private void emitRecords(
+      RecordValidator.CheckedText checked, byte[] bytes, int rowCount, IntToLongFunction lines) {
+    ParsedText parsed = checked.text();
+    RowBatch current = checked.versions().getFirst();
+    Iterator<Rejection> rejections = current.listRejections().iterator();
     for (int row = 0; row < rowCount; row++) {
       int start = parsed.recordStarts().getInt(row);
       int end = parsed.recordEnds().getInt(row);
-      String error = batch.isRejected(row) ? rejections.next().message() : null;
-      if (error == null) {
-        nullColumns.addRow(batch, row);
+      String message = current.isRejected(row) ? rejections.next().message() : null;
+      if (message == null) {
+        nullColumns.addRow(current, row);
       }
+      RowBatch batch = checked.findVersion(row);
+      String error = batch.isRejected(row) ? message : null;
       if (error == null || !isEmptyRow(bytes, start, end)) {
         long timeMillis = batch.getEventTimeMillis(row);
         sink.acceptRecord(

@@ -20,6 +20,7 @@ class LoadProgressFormatTest {
     TimeRange range = new TimeRange(1_700_000_000_000L, 1_700_000_010_000L);
     assertThat(JsonFiles.readFile(file, LoadProgress.FORMAT_VERSION, LoadProgress.class))
         .hasValue(
-            new LoadProgress(List.of("/data/readings.csv"), 3, true, 2_999, range, rejections));
+            new LoadProgress(
+                List.of("/data/readings.csv"), 3, true, 2_999, range, rejections, null, null));
   }
 }

@@ -6,14 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.client.BatchReply;
 import dev.ridethrough.core.block.RowBatch;
-import dev.ridethrough.core.plan.Column;
-import dev.ridethrough.core.plan.ColumnType;
-import dev.ridethrough.core.plan.ColumnType.Kind;
 import dev.ridethrough.core.plan.JobPlan;
-import dev.ridethrough.core.plan.SourcePlan;
-import dev.ridethrough.core.plan.TextFormat;
 import dev.ridethrough.formats.BatchParser;
-import dev.ridethrough.formats.InputSchema;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import java.io.IOException;
@@ -35,23 +29,22 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PreparedInputTest {
-  private static final JobPlan PLAN =
-      JobPlanner.planJob(
-          """
-          name: job
-          source:
-            name: events
-            columns: {id: BIGINT, ts: TIMESTAMP, note: VARCHAR}
-            partition_key: id
-            event_time: ts
-          queries:
-            counts:
-              sql: >
-                SELECT window_start, window_end, COUNT(*) AS event_count
-                FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND))
-                GROUP BY window_start, window_end
-          """,
-          new ClusterSize(1, 1));
+  private static final String JOB_FILE =
+      """
+      name: job
+      source:
+        name: events
+        columns: {id: BIGINT, ts: TIMESTAMP, note: VARCHAR}
+        partition_key: id
+        event_time: ts
+      queries:
+        counts:
+          sql: >
+            SELECT window_start, window_end, COUNT(*) AS event_count
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND))
+            GROUP BY window_start, window_end
+      """;
+  private static final JobPlan PLAN = JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1));
 
   @TempDir Path directory;
 
@@ -171,28 +164,17 @@ class PreparedInputTest {
 
   @Test
   void convertsArrowRecordsToJsonWithEveryDigit() throws Exception {
-    SourcePlan source =
-        new SourcePlan(
-            "events",
-            List.of(
-                PLAN.source().columns().get(0),
-                PLAN.source().columns().get(1),
-                new Column("price", new ColumnType(Kind.DECIMAL, 10, 2))),
-            0,
-            1,
-            0,
-            0,
-            0,
-            TextFormat.DEFAULT,
-            null);
+    JobPlan plan =
+        JobPlanner.planJob(
+            JOB_FILE.replace("note: VARCHAR", "price: 'DECIMAL(10,2)'"), new ClusterSize(1, 1));
     List<String> records = new ArrayList<>();
     try (InputStream input =
         Files.newInputStream(
             Path.of("../formats/src/test/resources/arrow/invalid-values.arrows"))) {
       new ArrowRecordReader(
-              new InputSchema(source, 10_000, List.of()),
+              new RecordValidator(plan, false),
               0,
-              new NullColumns(source),
+              new NullColumns(plan.source()),
               (record, _) -> records.add(new String(record.bytes(), UTF_8)))
           .readStream(input);
     }
@@ -214,7 +196,9 @@ class PreparedInputTest {
     try (PreparedInput input = readFiles(writeFile("a.csv", "id,ts,note\n1,5,a\n1,20000,a\n"))) {
       List<PreparedInput.Batch> batches = listBatches(input);
       LoadProgress resumed =
-          LoadProgress.createInitial(List.of()).markInFlight().addReplies(batches, List.of(reply));
+          LoadProgress.createInitial(List.of(), input.getFingerprint())
+              .markInFlight(batches)
+              .addReplies(batches, List.of(reply));
       assertThat(resumed.rejections().counts()).isEqualTo(Map.of("unconfirmed", 1L));
       assertThat(resumed.addReplies(batches, List.of(reply)).rejections().counts())
           .containsEntry("late", 1L);

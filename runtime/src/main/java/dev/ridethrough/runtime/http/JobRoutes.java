@@ -9,6 +9,7 @@ import dev.ridethrough.core.gateway.ingest.SourceIngest;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.InputPlans;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.status.JobStatusReport;
 import dev.ridethrough.core.status.PartitionStatus;
@@ -171,20 +172,24 @@ final class JobRoutes implements HttpService {
   /** Tells a producer how its records will be read, without granting it the read right. */
   private void sendDefinition(ServerRequest request, ServerResponse response) {
     String jobName = request.path().pathParameters().get("job");
+    boolean includesPlans = request.query().contains("plans");
     Map<String, Object> definition =
         caller.<JobState, Map<String, Object>>callAndRead(
             callback -> gateway.findJob(jobName, callback),
-            job ->
-                Map.of(
-                    "id",
-                    job.getId(),
-                    "version",
-                    job.getPlan().getVersion(),
-                    "definition",
-                    job.getSourceText(),
-                    "submitted_definition",
-                    job.getSubmittedText()));
+            job -> describeDefinition(job, includesPlans));
     JsonResponses.sendJson(response, Status.OK_200, definition);
+  }
+
+  private static Map<String, Object> describeDefinition(JobState job, boolean includesPlans) {
+    Map<String, Object> definition = new HashMap<>();
+    definition.put("id", job.getId());
+    definition.put("version", job.getPlan().getVersion());
+    definition.put("definition", job.getSourceText());
+    definition.put("submitted_definition", job.getSubmittedText());
+    if (includesPlans) {
+      definition.put("plans", new InputPlans(job.getSubmittedPlan(), job.getPlan()).encodePlans());
+    }
+    return definition;
   }
 
   private void deleteJob(ServerRequest request, ServerResponse response) {

@@ -159,6 +159,19 @@ class CommandLineIT {
     assertThat(load.stdout()).contains("Accepted 1 record", "1 late", "b.csv, line 3");
   }
 
+  @Test
+  void reportsFailingExpressionInDryRun() throws Exception {
+    gateway
+        .submitJob(SampleJob.formatJobFile(job).replace("SUM(amount)", "SUM(100 / id)"))
+        .requireStatus(201);
+
+    Commands.Result dryRun =
+        runIngest(writeFile("a.csv", HEADER + "1,a,5,1\n0,a,5,1\n"), "--dry-run");
+
+    assertThat(dryRun.exitCode()).isEqualTo(3);
+    assertThat(dryRun.stdout()).contains("1 invalid", "line 3", "division by zero");
+  }
+
   private String writeFile(String name, String text) throws IOException {
     return Files.writeString(directory.resolve(name), text).toString();
   }

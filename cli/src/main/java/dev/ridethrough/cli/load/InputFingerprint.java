@@ -1,0 +1,23 @@
+package dev.ridethrough.cli.load;
+
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Recognizes input whose content ID differs from that of an earlier load.
+ *
+ * @param fileDigests of each file's uncompressed bytes, in the order of the command line
+ * @param sampleHashes of a few records of each file; see {@link FileContent#streamSampleHashes}
+ */
+public record InputFingerprint(List<String> fileDigests, List<Long> sampleHashes) {
+  boolean hasSameFiles(InputFingerprint other) {
+    return fileDigests.stream()
+        .sorted()
+        .toList()
+        .equals(other.fileDigests.stream().sorted().toList());
+  }
+
+  boolean sharesRecord(InputFingerprint other) {
+    return !Collections.disjoint(sampleHashes, other.sampleHashes);
+  }
+}

@@ -1,0 +1,229 @@
+package dev.ridethrough.cli.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.ridethrough.client.ClientException;
+import dev.ridethrough.client.ClientOptions;
+import dev.ridethrough.client.RidethroughClient;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.sql.ClusterSize;
+import dev.ridethrough.sql.JobPlanner;
+import dev.ridethrough.sql.UpdatePlanner;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Loads input repeatedly into a server that deduplicates batches as a gateway does. */
+class RepeatedLoadTest {
+  private static final String JOB_FILE =
+      """
+      name: job
+      source:
+        name: events
+        columns: {id: BIGINT, ts: TIMESTAMP}
+        partition_key: id
+        event_time: ts
+      queries:
+        counts:
+          sql: >
+            SELECT window_start, window_end, COUNT(*) AS event_count
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND))
+            GROUP BY window_start, window_end
+      """;
+  private static final JobPlan PLAN = JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1));
+  private static final Path ARROW_FILE =
+      Path.of("../formats/src/test/resources/arrow/invalid-values.arrows");
+
+  private record StoredBatch(String producerId, String sequence, String body) {}
+
+  private final Set<StoredBatch> batches = new CopyOnWriteArraySet<>();
+  private final HttpServer server;
+  private volatile int answeredBatchLimit = Integer.MAX_VALUE;
+  private JobPlan plan = PLAN;
+  private String stateName = "state";
+
+  @TempDir Path directory;
+
+  RepeatedLoadTest() throws IOException {
+    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::storeBatch);
+    server.start();
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
+
+  @Test
+  void repeatsBatchesWhateverOrderAndNamesOfFiles() throws IOException {
+    loadFiles(writeCsv("a", "1,5,\n3,9,"), writeCsv("b", "2,5,"), writeCsv("c", "1,5,\n4,9,"));
+    stateName = "other-state";
+    loadFiles(writeCsv("a", "1,5,\n4,9,"), writeCsv("c", "2,5,"), writeCsv("b", "1,5,\n3,9,"));
+
+    assertThat(listStoredRecords()).hasSize(5);
+  }
+
+  @Test
+  void repeatsTextBatchesAfterAddedColumnMakesRecordsInvalid() throws IOException {
+    Path file = writeCsv("a", "1,5,2\n2,5,n/a\n3,20000,n/a");
+    loadFiles(file);
+    addPriceColumn(10_000);
+    stateName = "other-state";
+    loadFiles(file);
+
+    assertThat(listStoredRecords()).hasSize(3);
+  }
+
+  @Test
+  void repeatsArrowBatchesAfterAddedColumn() throws IOException {
+    loadFiles(ARROW_FILE);
+    addPriceColumn(1_900_000_000_000L);
+    stateName = "other-state";
+    loadFiles(ARROW_FILE);
+
+    assertThat(batches).hasSize(1);
+  }
+
+  @Test
+  void recognizesArrowFileWhoseLaterRecordsGainColumn() throws IOException {
+    loadFiles(ARROW_FILE);
+    plan = updatePlan("price: 'DECIMAL(18,4)'", 10_000);
+    loadFiles(ARROW_FILE);
+
+    assertThat(batches).hasSize(1);
+  }
+
+  @Test
+  void acceptsBadValueOfAddedColumnBeforeItsBoundary() throws IOException {
+    addPriceColumn(10_000);
+
+    FileLoader.Report report = loadFiles(writeCsv("a", "1,5,2\n2,5,n/a"));
+
+    assertThat(report.rejections().counts()).isEmpty();
+    assertThat(report.progress().acceptedCount()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesGrownFileAfterUnansweredFirstBatch() {
+    answeredBatchLimit = 0;
+    assertThatThrownBy(() -> loadFiles(writeCsv("a", "1,5,"))).isInstanceOf(ClientException.class);
+    answeredBatchLimit = Integer.MAX_VALUE;
+
+    assertThatThrownBy(() -> loadFiles(writeCsv("a", "1,5,\n2,6,")))
+        .hasMessageContaining("counted twice");
+  }
+
+  @Test
+  void refusesGrownInputUnderAnotherNameButNotOtherRecords() throws IOException {
+    loadFiles(writeCsv("a", "1,5,"));
+
+    assertThatThrownBy(() -> loadFiles(writeCsv("b", "1,5,\n2,5,")))
+        .hasMessageContaining("counted twice");
+    loadFiles(writeCsv("b", "2,5,"));
+    assertThat(listStoredRecords()).containsExactly("1,5,", "2,5,");
+  }
+
+  @Test
+  void refusesFileTogetherWithLinkToIt() throws IOException {
+    Path file = writeCsv("a", "1,5,");
+    Path link = Files.createSymbolicLink(directory.resolve("link.csv"), file);
+
+    assertThatThrownBy(() -> loadFiles(file, link)).hasMessageContaining("counted twice");
+  }
+
+  /** The first batch ends between two records of equal time, so the order of the files matters. */
+  @Test
+  void resumesLoadOfFormatVersion1InOrderOfCommandLine() throws IOException {
+    String first =
+        IntStream.range(0, 256)
+            .mapToObj(pane -> "2,%d,".formatted(pane * 10_000))
+            .collect(Collectors.joining("\n"));
+    String second = "1,2550000,";
+    answeredBatchLimit = 1;
+    assertThatThrownBy(() -> loadFiles(writeCsv("joined", first + "\n" + second)))
+        .isInstanceOf(ClientException.class);
+    answeredBatchLimit = Integer.MAX_VALUE;
+    Files.writeString(
+        directory.resolve(stateName, batches.iterator().next().producerId + ".json"),
+        """
+        {"format_version": 1, "paths": [], "next_sequence": 1, "in_flight": true,
+         "accepted_count": 256, "accepted_range": {"start_millis": 0, "end_millis": 2550001},
+         "rejections": {"counts": {}, "examples": []}}
+        """);
+
+    FileLoader.Report report = loadFiles(writeCsv("a", first), writeCsv("b", second));
+
+    assertThat(report.resumedCount()).isEqualTo(256);
+    assertThat(listStoredRecords()).hasSize(257).doesNotHaveDuplicates();
+  }
+
+  private void addPriceColumn(long boundaryMillis) {
+    plan = updatePlan("price: 'DECIMAL(10,2)'", boundaryMillis);
+  }
+
+  private static JobPlan updatePlan(String column, long boundaryMillis) {
+    String text = JOB_FILE.replace("ts: TIMESTAMP", "ts: TIMESTAMP, " + column);
+    return UpdatePlanner.planUpdate(JOB_FILE, PLAN, text, Set.of())
+        .createPlan(PLAN, new JobUpdate.Position(boundaryMillis, 0, 0, 0));
+  }
+
+  private Path writeCsv(String name, String records) throws IOException {
+    return Files.writeString(directory.resolve(name + ".csv"), "id,ts,price\n" + records);
+  }
+
+  private List<String> listStoredRecords() {
+    return batches.stream().flatMap(batch -> batch.body.lines().skip(1)).toList();
+  }
+
+  private FileLoader.Report loadFiles(Path... paths) throws IOException {
+    URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    RidethroughClient client =
+        new RidethroughClient(
+            new ClientOptions(List.of(url))
+                .setRetryTimeout(Duration.ZERO)
+                .setRequestTimeout(Duration.ofMinutes(1)));
+    List<InputFile> files = Stream.of(paths).map(path -> InputFile.fromPath(path, null)).toList();
+    try (PreparedInput input = new PreparedInput(PLAN, plan, directory)) {
+      var state = new ProgressDirectory(directory.resolve(stateName));
+      input.readFiles(files, state::hasProgress);
+      FileLoader loader =
+          new FileLoader(client.withJobId(new UUID(1, 2)), "job", input, files, state);
+      loader.checkOverlap();
+      return loader.loadInput();
+    }
+  }
+
+  private void storeBatch(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      if (!body.isEmpty()) {
+        batches.add(
+            new StoredBatch(
+                exchange.getRequestHeaders().getFirst("Producer-Id"),
+                exchange.getRequestHeaders().getFirst("Producer-Sequence"),
+                body));
+      }
+      long recordCount = body.lines().filter(line -> !line.startsWith("id,")).count();
+      exchange.sendResponseHeaders(batches.size() > answeredBatchLimit ? 503 : 200, 0);
+      exchange.getResponseBody().write(("{\"accepted\":" + recordCount + "}").getBytes(UTF_8));
+    }
+  }
+}
