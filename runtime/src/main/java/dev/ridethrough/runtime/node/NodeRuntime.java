@@ -1,6 +1,9 @@
 package dev.ridethrough.runtime.node;
 
 import dev.ridethrough.broker.BrokerLog;
+import dev.ridethrough.core.control.ConfirmedClock;
+import dev.ridethrough.core.control.ControlClient;
+import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.MemoryPool;
@@ -20,6 +23,7 @@ public final class NodeRuntime implements AutoCloseable {
   private final EventLoop eventLoop = new EventLoop("event-loop");
   private final NettyTransport transport;
   private final LogConnection log;
+  private final ConfirmedClock clock;
   private final NodeEnvironment environment;
 
   /** Binds the transport's port. The log need not be reachable yet. */
@@ -43,10 +47,11 @@ public final class NodeRuntime implements AutoCloseable {
     MemoryPool memory =
         new MemoryPool(MemoryPool.computeCapacityBytes(Runtime.getRuntime().maxMemory()));
     log = new LogConnection(config, role, eventLoop, transport, memory);
+    clock = new ConfirmedClock(identity, new SystemClock(), transport);
     environment =
         new NodeEnvironment(
             identity,
-            new SystemClock(),
+            clock,
             new SplittableRandom(seeds.nextLong()),
             log.getLog(),
             transport,
@@ -70,6 +75,9 @@ public final class NodeRuntime implements AutoCloseable {
         new Agent() {
           @Override
           public int doWork() {
+            if (agent instanceof GatewayNode gateway && log.isKafka()) {
+              confirmClock(gateway.getMember().getControlClient());
+            }
             return agent.doWork() + log.doWork();
           }
 
@@ -78,6 +86,14 @@ public final class NodeRuntime implements AutoCloseable {
             return agent.getIdleIntervalMillis();
           }
         });
+  }
+
+  /** Kafka's append time is one broker's clock, and that broker may run on this machine. */
+  private void confirmClock(ControlClient control) {
+    clock.requireConfirmation();
+    if (control.isReady()) {
+      clock.probeIfDue(control.getState()::listNodes);
+    }
   }
 
   /** Runs {@code call} on the event loop. The future completes on that thread. */

@@ -167,7 +167,10 @@ final class AdmissionTable {
     LedgerState state = reader.getState();
     Long batchId = request.batchId();
     BatchAnswer answer = findAnswer(request);
-    long futureLimitMillis = state.getTime().getFutureLimitMillis();
+    long futureLimitMillis =
+        Math.max(
+            state.getTime().getFutureLimitMillis(),
+            environment.clock().getLatestEpochMillis() + EventTimeSummary.CLOCK_TOLERANCE_MILLIS);
     long fromMillis = state.getAdmittedFromMillis();
     AcceptedRange range =
         answer != null

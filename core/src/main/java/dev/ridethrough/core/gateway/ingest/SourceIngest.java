@@ -80,7 +80,7 @@ public final class SourceIngest {
         refusal != null,
         state.getClosingMillis(),
         job.findInputFloorMillis(),
-        ingest.estimateClockMillis());
+        Math.max(ingest.estimateClockMillis(), clock.getLatestEpochMillis()));
   }
 
   /** Adds the topic's new partitions, and completes once the ledger has applied that. */

@@ -1,0 +1,14 @@
+# With Kafka as the log, one machine's clock deleted results or rejected current records
+
+**Found by** an independent tester of Kafka as the log. A machine with the ledger's leader and a gateway was 2 days ahead for 20 s: all results expired, and two days of windows
+closed. A leader that was 2 minutes behind made current messages `future`.
+
+**Cause.** Kafka's append time is one broker's clock. A close or an expiry also needs the writing gateway's clock, but that can be the same machine's. The limit for `future` had no second clock.
+
+**Fix.** On Kafka, a gateway's clock is a `ConfirmedClock`: every second it asks nodes in other racks, or on other hosts if there is one rack, and stays within their range. A record
+is `future` only if it is so by that clock too. Asking Kafka's brokers would need a partition led by each, which Kafka does not guarantee.
+
+**Test.** `ConfirmedClockTest` and `ConfirmedClockIngestTest`.
+
+**Cost.** A gateway that starts while all other racks are down closes nothing until one returns, or for 10 minutes. With two racks, a clock that is behind delays closes, and one that
+is ahead lets future records in. A ledger's leader that is behind still delays closes by its error.

@@ -1,0 +1,84 @@
+package dev.ridethrough.simulation.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.control.ClusterMember;
+import dev.ridethrough.core.gateway.ingest.BatchRequest;
+import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.gateway.ingest.IngestService;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.ingest.IngestFixture.Gateway;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ConfirmedClockIngestTest {
+  private static final long LOG_CLOCK_LAG_MILLIS = 600_000;
+
+  @Test
+  void acceptsACurrentRecordWhileTheClockOfTheLogIsBehind() {
+    IngestFixture fixture = new IngestFixture();
+    var process =
+        fixture.cluster.startProcess(
+            "confirmed",
+            NodeIdentity.Role.GATEWAY,
+            "rack-2",
+            ConfirmedClockIngestTest::createGateway);
+    fixture.scheduler.runFor(1_000);
+    long nowMillis = Scheduler.START_EPOCH_MILLIS + LOG_CLOCK_LAG_MILLIS;
+    RowBatch rows =
+        RowBatch.fromRows(
+            fixture.plan, List.of(List.of(0L, nowMillis), List.of(1L, nowMillis + 120_000)));
+    CompletableFuture<IngestReply> reply = new CompletableFuture<>();
+    process.submitTask(
+        () ->
+            process
+                .getAgent()
+                .service()
+                .ingestBatch(
+                    IngestFixture.JOB_ID,
+                    new BatchRequest(null, 0),
+                    rows,
+                    Callback.of(reply::complete, reply::completeExceptionally)));
+    assertThat(fixture.awaitResult(reply).rejections())
+        .extracting(rejection -> rejection.index())
+        .containsExactly(1);
+  }
+
+  private static Gateway createGateway(NodeEnvironment simulated) {
+    Clock clock =
+        new Clock() {
+          @Override
+          public long getEpochMillis() {
+            return simulated.clock().getEpochMillis() + LOG_CLOCK_LAG_MILLIS;
+          }
+
+          @Override
+          public long getLatestEpochMillis() {
+            return getEpochMillis();
+          }
+
+          @Override
+          public long getNanos() {
+            return simulated.clock().getNanos();
+          }
+        };
+    var environment =
+        new NodeEnvironment(
+            simulated.identity(),
+            clock,
+            simulated.random(),
+            simulated.log(),
+            simulated.transport(),
+            simulated.tasks(),
+            simulated.memory());
+    ClusterMember member = new ClusterMember(environment);
+    return new Gateway(
+        member, new IngestService(environment, member.getControlClient(), member.getPeerMonitor()));
+  }
+}
