@@ -2,12 +2,14 @@ package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.core.gateway.ingest.SourceAdvance;
 import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
+import dev.ridethrough.core.gateway.ingest.SourceCheckpoint.Truncation;
 import dev.ridethrough.runtime.kafka.SourcePosition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A reader's position in one partition of a Kafka source, and the rows up to it. */
@@ -23,6 +25,7 @@ final class SourceCursor {
 
   private @Nullable SourceCheckpoint committingCheckpoint;
   private SourcePosition position;
+  private List<Truncation> truncations;
   private @Nullable String gap;
   private @Nullable String failure;
   private Duration retryDelay = MIN_RETRY_DELAY;
@@ -36,6 +39,7 @@ final class SourceCursor {
     this.partitionIndex = partitionIndex;
     this.checkpoint = checkpoint;
     position = new SourcePosition(checkpoint.offset(), checkpoint.leaderEpoch());
+    truncations = checkpoint.truncations();
   }
 
   int getPartitionIndex() {
@@ -44,6 +48,10 @@ final class SourceCursor {
 
   SourcePosition getPosition() {
     return position;
+  }
+
+  List<Truncation> listTruncations() {
+    return truncations;
   }
 
   long getProgressNanos() {
@@ -93,10 +101,26 @@ final class SourceCursor {
     retryDelay = Collections.min(List.of(retryDelay.multipliedBy(2), MAX_RETRY_DELAY));
   }
 
-  /** Continues at {@code next}, because the partition no longer has the current position. */
-  void skipLostOffsets(String topic, SourcePosition next) {
-    boolean isEarliestStart = checkpoint.version() == 0 && position.offset() == 0;
-    if (!isEarliestStart && next.offset() != position.offset()) {
+  /**
+   * Continues at {@code next}, because the partition no longer has the current position. {@code
+   * currentEpoch} is the present leader's, or -1.
+   */
+  void skipLostOffsets(String topic, SourcePosition next, int currentEpoch) {
+    Integer readEpoch = position.leaderEpoch();
+    boolean isTruncated = next.offset() < position.offset() || next.leaderEpoch() != null;
+    // A Kafka whose epochs have gone back, as after a restore, gives new messages the old epochs.
+    if (isTruncated && readEpoch != null && readEpoch < currentEpoch) {
+      Truncation latest = new Truncation(readEpoch, position.offset());
+      truncations =
+          Stream.concat(
+                  truncations.stream()
+                      .filter(
+                          each ->
+                              each.leaderEpoch() > readEpoch || each.offset() > latest.offset()),
+                  Stream.of(latest))
+              .toList();
+    }
+    if (isTruncated || next.offset() != position.offset()) {
       gap =
           "partition=%s-%d has lost offset=%d, so messages may be missing; continued at offset=%d"
               .formatted(topic, partitionIndex, position.offset(), next.offset());
@@ -117,7 +141,11 @@ final class SourceCursor {
   void startCommit(SourceBatch batch, long reachedMillis) {
     committingCheckpoint =
         new SourceCheckpoint(
-            batch.getVersion(), position.offset(), position.leaderEpoch(), reachedMillis);
+            batch.getVersion(),
+            position.offset(),
+            position.leaderEpoch(),
+            reachedMillis,
+            truncations);
     batch.addPartition(
         new SourceAdvance.Step(partitionIndex, checkpoint.version(), committingCheckpoint),
         pendingParts,

@@ -1,6 +1,8 @@
 package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.core.gateway.ingest.SourceProgress;
+import dev.ridethrough.core.gateway.ingest.SourceState;
+import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.plan.KafkaStart;
 import dev.ridethrough.runtime.kafka.SourceClient;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SourceReader implements AutoCloseable {
   private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final Duration REOPEN_DELAY = Duration.ofSeconds(1);
   private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(5);
 
   private final IngestClient client;
@@ -26,7 +30,7 @@ final class SourceReader implements AutoCloseable {
   private @Nullable SourceSession session;
   private @Nullable String failure;
   private long metadataNanos = System.nanoTime();
-  private boolean hasSeenTopicMissing;
+  private boolean hasReportedAbsence;
 
   SourceReader(IngestClient client, KafkaEndpoint endpoint, SourceSession.Resources resources) {
     this.client = client;
@@ -80,7 +84,8 @@ final class SourceReader implements AutoCloseable {
                     service ->
                         service
                             .findSource(resources.jobId())
-                            .ifPresent(source -> source.submitReports(topic.id(), reports))));
+                            .ifPresent(
+                                source -> source.submitReports(progress.topicId(), reports))));
   }
 
   @Override
@@ -109,38 +114,66 @@ final class SourceReader implements AutoCloseable {
     if (resources.kafka().hasMetadata()) {
       metadataNanos = System.nanoTime();
       failure = topic == null ? "the topic does not exist" : null;
-      hasSeenTopicMissing |= topic == null;
+      if (topic == null) {
+        reportAbsence();
+      }
     } else if (System.nanoTime() - metadataNanos > METADATA_TIMEOUT.toNanos()) {
       failure = "no broker responds; check the addresses, and the TLS and SASL settings";
     }
     return topic;
   }
 
+  /** Makes the job read the topic from its start once it exists, unless it has a start time. */
+  private void reportAbsence() {
+    KafkaStart start = endpoint.start();
+    if (!hasReportedAbsence && (start == null || start.timeMillis() == null)) {
+      hasReportedAbsence = openTopic("", List.of()).isPresent();
+    }
+  }
+
   /** Returns whether the ledger has all partitions of {@code topic}, and otherwise adds them. */
   private boolean isOpen(SourceClient.Topic topic, SourceProgress progress) {
-    if (topic.id().equals(progress.topicId())
-        && topic.partitionCount() <= progress.partitions().size()) {
+    boolean isFirstTopic = progress.topicId().isEmpty();
+    boolean isSameTopic =
+        topic.id().equals(progress.topicId())
+            || (!isFirstTopic && topic.id().equals(SourceState.UNKNOWN_TOPIC_ID));
+    if (isSameTopic && topic.partitionCount() <= progress.partitions().size()) {
       return true;
     }
-    List<Long> offsets = fetchStartOffsets(topic, progress.topicId().isEmpty());
-    client.<Boolean>callService(
+    List<Long> offsets = Collections.nCopies(topic.partitionCount(), 0L);
+    if (!isSameTopic) {
+      try (SourceTopic current = new SourceTopic(resources.settings(), endpoint.topic())) {
+        if (isFirstTopic) {
+          offsets = current.fetchStartOffsets(topic.partitionCount(), endpoint.start());
+        } else if (!current.fetchTopicId().equals(topic.id())) {
+          // The cached metadata is older than the ledger.
+          return false;
+        }
+      }
+    }
+    if (!openTopic(topic.id(), offsets).orElse(true) && !isSameTopic) {
+      failure =
+          "the topic with id=%s has returned, but the job no longer has its offsets; submit the job again"
+              .formatted(topic.id());
+      LockSupport.parkNanos(REOPEN_DELAY.toNanos());
+    }
+    return false;
+  }
+
+  /** Returns whether the ledger now has {@code topicId}, or nothing if the job is not available. */
+  private Optional<Boolean> openTopic(String topicId, List<Long> offsets) {
+    return client.callService(
         (service, callback) ->
             service
                 .findSource(resources.jobId())
                 .ifPresentOrElse(
-                    source -> source.openTopic(topic.id(), offsets, callback),
-                    () -> callback.handleSuccess(false)));
-    return false;
-  }
-
-  /** A topic or a partition that is created after the job is read from its start. */
-  private List<Long> fetchStartOffsets(SourceClient.Topic topic, boolean isFirstTopic) {
-    KafkaStart start = endpoint.start();
-    if (start == null || !isFirstTopic || (hasSeenTopicMissing && start.timeMillis() == null)) {
-      return Collections.nCopies(topic.partitionCount(), 0L);
-    }
-    try (SourceTopic offsets = new SourceTopic(resources.settings(), endpoint.topic())) {
-      return offsets.fetchStartOffsets(topic.partitionCount(), start);
-    }
+                    source ->
+                        source.openTopic(
+                            topicId,
+                            offsets,
+                            Callback.of(
+                                isOpen -> callback.handleSuccess(Optional.of(isOpen)),
+                                callback::handleFailure)),
+                    () -> callback.handleSuccess(Optional.empty())));
   }
 }

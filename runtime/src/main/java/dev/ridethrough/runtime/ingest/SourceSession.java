@@ -153,8 +153,7 @@ final class SourceSession implements AutoCloseable {
         cursor.handleFetchFailure(KafkaErrors.describeCauses(error.exception()));
       } else if (FetchResponse.isDivergingEpoch(data)) {
         long commonOffset = Math.min(offset, data.divergingEpoch().endOffset());
-        cursor.skipLostOffsets(
-            topicName, new SourcePosition(commonOffset, data.divergingEpoch().epoch()));
+        skipLostOffsets(cursor, new SourcePosition(commonOffset, data.divergingEpoch().epoch()));
       } else {
         readPartitions.add(data);
       }
@@ -166,7 +165,7 @@ final class SourceSession implements AutoCloseable {
             .fetchNearestOffsets(lostOffsets)
             .forEach(
                 (index, offset) ->
-                    getCursor(index).skipLostOffsets(topicName, new SourcePosition(offset, null)));
+                    skipLostOffsets(getCursor(index), new SourcePosition(offset, null)));
       }
     }
   }
@@ -225,6 +224,11 @@ final class SourceSession implements AutoCloseable {
     if (countPendingRows() == 0) {
       pendingMemory.close();
     }
+  }
+
+  private void skipLostOffsets(SourceCursor cursor, SourcePosition next) {
+    cursor.skipLostOffsets(
+        topicName, next, resources.kafka.getLeaderEpoch(cursor.getPartitionIndex()));
   }
 
   private void removeCursor(SourceCursor cursor) {
@@ -324,7 +328,8 @@ final class SourceSession implements AutoCloseable {
     for (PartitionData data : partitions) {
       int index = data.partitionIndex();
       CommittedRecords records =
-          CommittedRecords.fromResponse(data, getCursor(index).getPosition());
+          CommittedRecords.fromResponse(data, getCursor(index).getPosition())
+              .skipRestoredMessages(getCursor(index).listTruncations());
       inputs.add(new SourceDecoder.Input(index, records, getEndOffset(index)));
     }
     Iterator<SourceDecoder.Output> outputs =

@@ -20,6 +20,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.jspecify.annotations.Nullable;
 
 /** Looks up offsets of a user's topic, which a reader needs only at a start and after a loss. */
 final class SourceTopic implements AutoCloseable {
@@ -27,13 +28,30 @@ final class SourceTopic implements AutoCloseable {
   private final String name;
 
   SourceTopic(KafkaClientSettings settings, String name) {
-    this.admin = Admin.create(settings.createAdminProperties());
+    this.admin = Admin.create(settings.selectVerifiedServer().createAdminProperties());
     this.name = name;
   }
 
+  String fetchTopicId() {
+    return admin
+        .describeTopics(List.of(name))
+        .allTopicNames()
+        .toCompletionStage()
+        .toCompletableFuture()
+        .join()
+        .values()
+        .iterator()
+        .next()
+        .topicId()
+        .toString();
+  }
+
   /** Returns the offset of each partition at which a job with this {@code start} begins. */
-  List<Long> fetchStartOffsets(int partitionCount, KafkaStart start) {
+  List<Long> fetchStartOffsets(int partitionCount, @Nullable KafkaStart start) {
     List<Integer> indexes = IntStream.range(0, partitionCount).boxed().toList();
+    if (start == null) {
+      return fetchOffsets(indexes, OffsetSpec.earliest());
+    }
     // The ends come first, so that a message that arrives between the requests is not skipped.
     List<Long> offsets = new ArrayList<>(fetchOffsets(indexes, OffsetSpec.latest()));
     if (start.timeMillis() == null) {
@@ -48,7 +66,7 @@ final class SourceTopic implements AutoCloseable {
           && newest.get(index).timestamp() >= start.timeMillis()
           && newest.get(index).offset() < offsets.get(index)) {
         // After a deletion of records, a broker may find no match although there is one.
-        offsets.set(index, 0L);
+        offsets.set(index, fetchOffsets(List.of(index), OffsetSpec.earliest()).getFirst());
       }
     }
     return offsets;
@@ -88,14 +106,14 @@ final class SourceTopic implements AutoCloseable {
     return fetchResults(indexes, spec).stream().map(ListOffsetsResultInfo::offset).toList();
   }
 
-  /** A partition ends at its first open transaction. */
+  /** An open transaction hides neither the end of a partition nor the messages after it. */
   private List<ListOffsetsResultInfo> fetchResults(List<Integer> indexes, OffsetSpec spec) {
     List<TopicPartition> partitions =
         indexes.stream().map(index -> new TopicPartition(name, index)).toList();
     ListOffsetsResult result =
         admin.listOffsets(
             partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> spec)),
-            new ListOffsetsOptions(IsolationLevel.READ_COMMITTED));
+            new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED));
     return partitions.stream()
         .map(partition -> result.partitionResult(partition).toCompletionStage())
         .map(stage -> stage.toCompletableFuture().join())

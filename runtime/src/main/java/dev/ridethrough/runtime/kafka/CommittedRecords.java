@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.kafka;
 
+import dev.ridethrough.core.gateway.ingest.SourceCheckpoint.Truncation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -59,6 +60,21 @@ public record CommittedRecords(SourcePosition start, SourcePosition end, List<Ba
       }
     }
     return new CommittedRecords(start, end, batches);
+  }
+
+  /** Moves the start past the messages that had been read before one of {@code truncations}. */
+  public CommittedRecords skipRestoredMessages(List<Truncation> truncations) {
+    SourcePosition newStart = start;
+    for (Truncation truncation : truncations) {
+      for (Batch batch : batches) {
+        int epoch = batch.header.partitionLeaderEpoch();
+        long readOffset = Math.min(truncation.offset(), batch.header.nextOffset());
+        if (epoch <= truncation.leaderEpoch() && readOffset > newStart.offset()) {
+          newStart = SourcePosition.fromEpoch(readOffset, epoch);
+        }
+      }
+    }
+    return new CommittedRecords(newStart, end, batches);
   }
 
   /** Returns the number of messages by the headers, which may exceed that after {@code start}. */

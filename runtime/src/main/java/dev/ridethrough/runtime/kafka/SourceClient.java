@@ -127,6 +127,11 @@ public final class SourceClient<T> implements AutoCloseable {
     return leader;
   }
 
+  /** Returns -1 if the epoch is unknown. */
+  public int getLeaderEpoch(int partitionIndex) {
+    return getLeadership(partitionIndex).epoch.orElse(-1);
+  }
+
   public boolean canSend(Node broker) {
     return !contextsByBrokerId.containsKey(broker.idString())
         && client.isReady(broker, Time.SYSTEM.milliseconds());

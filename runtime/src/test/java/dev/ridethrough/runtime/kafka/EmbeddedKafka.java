@@ -17,14 +17,14 @@ import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
 
 /** Unmodified Kafka brokers in this process. Broker 0 starts at once, and is the controller. */
-final class EmbeddedKafka implements AutoCloseable {
+public final class EmbeddedKafka implements AutoCloseable {
   private final Path directory;
   private final Uuid clusterId = Uuid.randomUuid();
   private final NavigableMap<Integer, KafkaRaftServer> servers = new TreeMap<>();
   private final String bootstrapServers;
   private final String controllerAddress;
 
-  EmbeddedKafka(Path directory) throws IOException {
+  public EmbeddedKafka(Path directory) throws IOException {
     this.directory = directory;
     try (ServerSocket first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         ServerSocket second = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -37,7 +37,7 @@ final class EmbeddedKafka implements AutoCloseable {
         "PLAINTEXT://%s,CONTROLLER://%s".formatted(bootstrapServers, controllerAddress));
   }
 
-  String getBootstrapServers() {
+  public String getBootstrapServers() {
     return bootstrapServers;
   }
 
@@ -65,6 +65,9 @@ final class EmbeddedKafka implements AutoCloseable {
             controller.listener.names=CONTROLLER
             controller.quorum.voters=0@%s
             auto.create.topics.enable=false
+            transaction.state.log.replication.factor=1
+            transaction.state.log.min.isr=1
+            transaction.state.log.num.partitions=1
             broker.heartbeat.interval.ms=200
             log.cleaner.dedupe.buffer.size=8388608
             log.dirs=%s

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.core.gateway.ingest.SourceCheckpoint.Truncation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -91,6 +92,23 @@ class MessageCursorTest {
     }
     assertThat(values).containsExactly("a", "b", "c");
     assertThat(committed.end()).isEqualTo(new SourcePosition(7, 3));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0", "3, 2", "4, 2"})
+  void skipsRestoredMessagesOnlyUpToTheEpochThatWasRead(int readEpoch, long expectedOffset) {
+    CommittedRecords committed =
+        readResponse(
+            0,
+            List.of(),
+            createTransactional(0, 1, "a"),
+            createTransactional(1, 1, "b"),
+            createTransactional(2, 1, "c"));
+    try (MessageCursor cursor = new MessageCursor()) {
+      cursor.openRecords(committed.skipRestoredMessages(List.of(new Truncation(readEpoch, 2))));
+      assertThat(cursor.advanceMessage()).isTrue();
+      assertThat(cursor.getOffset()).isEqualTo(expectedOffset);
+    }
   }
 
   @Test

@@ -42,6 +42,8 @@ final class SourceTopicModel {
   private long lateCount;
   private long reportClockMillis;
   private boolean isLive = true;
+  private int maxReadCount = Integer.MAX_VALUE;
+  private String topicId = "input";
 
   /** The partition that holds the windows. */
   record Hold(int partitionIndex, SourceStatus.HoldReason reason, long sinceMillis) {}
@@ -50,7 +52,7 @@ final class SourceTopicModel {
     plan = IngestFixture.planJob("kafka: {topic: input, %s}".formatted(kafkaSetting), 10);
     partitions = Stream.generate(Partition::new).limit(partitionCount).toList();
     state = new SourceState(plan.source().watermarkDelayMillis());
-    state.openTopic("input", Collections.nCopies(partitionCount, 0L));
+    state.openTopic(topicId, Collections.nCopies(partitionCount, 0L));
     readers = new SourceWatermark[readerCount];
     observations = new SourceWatermark.Observation[readerCount];
     restartReader(0);
@@ -58,6 +60,20 @@ final class SourceTopicModel {
 
   void startBackfill() {
     isLive = false;
+  }
+
+  void setMaxReadCount(int messageCount) {
+    maxReadCount = messageCount;
+  }
+
+  void recreateTopic() {
+    topicId += "-successor";
+    state.openTopic(topicId, Collections.nCopies(partitions.size(), 0L));
+    for (Partition partition : partitions) {
+      partition.eventTimes.clear();
+      partition.nextOffset = 0;
+    }
+    restartReader(0);
   }
 
   void setTransactionOpen(int partitionIndex, boolean isOpen) {
@@ -97,7 +113,9 @@ final class SourceTopicModel {
     SourceWatermark reader = readers[index % readers.length];
     List<List<Long>> rows = new ArrayList<>();
     int endOffset = partition.eventTimes.size();
-    while (!partition.isTransactionOpen && partition.nextOffset < endOffset) {
+    while (!partition.isTransactionOpen
+        && partition.nextOffset < endOffset
+        && rows.size() < maxReadCount) {
       rows.add(List.of(0L, partition.eventTimes.get(partition.nextOffset++)));
     }
     SourceRead read =
@@ -109,14 +127,14 @@ final class SourceTopicModel {
     lateCount += rows.stream().filter(row -> row.getLast() < maxWatermarkMillis).count();
     var checkpoint = new SourceCheckpoint(0, partition.nextOffset, null, reader.startCommit(index));
     state.applyAdvance(
-        new SourceAdvance("input", null, List.of(new SourceAdvance.Step(index, 0, checkpoint))));
+        new SourceAdvance(topicId, null, List.of(new SourceAdvance.Step(index, 0, checkpoint))));
     reader.finishCommit(index);
     sendReports(reader);
   }
 
   private void sendReports(SourceWatermark reader) {
     reportClockMillis += 1_000;
-    state.applyReports("input", reader.takeReports(_ -> true, reportClockMillis).orElseThrow(), 0);
+    state.applyReports(topicId, reader.takeReports(_ -> true, reportClockMillis).orElseThrow(), 0);
     watermarkMillis = state.getWatermarkMillis();
     maxWatermarkMillis = Math.max(maxWatermarkMillis, watermarkMillis);
   }
@@ -124,7 +142,7 @@ final class SourceTopicModel {
   private SourceProgress createProgress() {
     return new SourceProgress(
         plan,
-        "input",
+        topicId,
         state.listPartitions(),
         null,
         List.of(),

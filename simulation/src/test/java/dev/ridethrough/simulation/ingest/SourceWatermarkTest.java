@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ParameterizedClass(name = "readerCount={0}")
 @ValueSource(ints = {1, 3})
@@ -141,6 +142,60 @@ class SourceWatermarkTest {
     assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"transaction, 45000", "reader, 45000", "producer, 45000", "reader, 70000"})
+  void keepsTheBacklogOfAnOutageOnTimeInSpiteOfFastClocks(String outage, long errorMillis) {
+    topic = new SourceTopicModel(readerCount, 1, "");
+    topic.setMaxReadCount(777);
+    runMeters(5_000, errorMillis);
+    long outageMillis = topic.getClockMillis();
+    topic.setTransactionOpen(0, outage.equals("transaction"));
+    switch (outage) {
+      case "transaction" -> runMeters(20_000, errorMillis);
+      case "reader" -> topic.restartReader(20_000);
+      default -> topic.runProducers(20_000);
+    }
+    topic.setTransactionOpen(0, false);
+    long timeMillis = outage.equals("transaction") ? topic.getClockMillis() : outageMillis;
+    for (; timeMillis < topic.getClockMillis(); timeMillis += 200) {
+      writeReadings(timeMillis, errorMillis);
+      if (outage.equals("producer")) {
+        topic.readTopic();
+      }
+    }
+    runMeters(10_000, errorMillis);
+    assertThat(topic.getLateCount()).isZero();
+    assertThat(topic.getLagMillis()).isBetween(DELAY_MILLIS, NORMAL_LAG_MILLIS + 200);
+  }
+
+  @Test
+  void holdsForThePausedProducerOfARecreatedTopic() {
+    topic.runProducers(6_000, 100, 100);
+    topic.readTopic();
+    long pauseMillis = topic.getClockMillis();
+    topic.recreateTopic();
+    topic.runProducers(15_000);
+    topic.writeMessages(0, pauseMillis, topic.getClockMillis(), 100);
+    topic.runProducers(15_000, 100);
+    topic.writeMessages(1, pauseMillis, topic.getClockMillis(), 100);
+    topic.runProducers(2_000, 100, 100);
+    assertThat(topic.getLateCount()).isZero();
+    assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a rare partition holds no window while the others advance",
+      withExceptions = AssertionError.class)
+  void countsADelayedMessageOfARarePartition() {
+    topic.runProducers(65_000, 100, 10_000);
+    long eventTimeMillis = topic.getClockMillis();
+    topic.runProducers(3_000, 100);
+    topic.writeMessages(1, eventTimeMillis, eventTimeMillis + 1, 1);
+    topic.readTopic();
+    assertThat(topic.getLateCount()).isZero();
+  }
+
   @Test
   void followsTheClockWhileTheTopicHasNeverHadAMessage() {
     topic.runProducers(2_000);
@@ -176,5 +231,21 @@ class SourceWatermarkTest {
     topic.writeMessages(1, HISTORY_MILLIS, HISTORY_MILLIS + 30_000, 1_000);
     topic.runProducers(2_000);
     assertThat(topic.listLeadingPartitions()).containsExactly(0);
+  }
+
+  private void runMeters(long durationMillis, long errorMillis) {
+    long endMillis = topic.getClockMillis() + durationMillis;
+    while (topic.getClockMillis() < endMillis) {
+      writeReadings(topic.getClockMillis(), errorMillis);
+      topic.readTopic();
+    }
+  }
+
+  /** Writes a reading of each of 100 meters, of which 4 have clocks that are fast. */
+  private void writeReadings(long timeMillis, long errorMillis) {
+    for (int meterId = 0; meterId < 100; meterId++) {
+      long eventTimeMillis = timeMillis + (meterId < 96 ? 0 : errorMillis);
+      topic.writeMessages(0, eventTimeMillis, eventTimeMillis + 1, 1);
+    }
   }
 }

@@ -83,8 +83,8 @@ class KafkaSourceIT {
             "history",
             "kafka: {topic: history, idle_timeout: 2s}",
             "producer_timeout: 2s")) {
-      Waits.waitUntil("99 closed windows", TIMEOUT, () -> job.sumRowCounts() >= 99 * 2_002);
-      assertThat(job.sumRowCounts()).isEqualTo(99 * 2_002);
+      Waits.waitUntil("100 closed windows", TIMEOUT, () -> job.sumRowCounts() >= 100 * 2_002);
+      assertThat(job.sumRowCounts()).isEqualTo(100 * 2_002);
       List<JsonNode> rejected = job.listRejected();
       assertThat(rejected).hasSize(1);
       assertThat(rejected.getFirst().get("origin").asString()).isEqualTo("history-1@0");

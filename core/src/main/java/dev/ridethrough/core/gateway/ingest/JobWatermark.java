@@ -2,6 +2,7 @@ package dev.ridethrough.core.gateway.ingest;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -145,7 +146,23 @@ final class JobWatermark {
       return clockMillis - delayMillis;
     }
     return Math.max(
-        progress.getConfirmedMillis() - delayMillis, producers.getMaxDeclaredWatermarkMillis());
+        Math.max(progress.getConfirmedMillis() - delayMillis, findIdleSourceEndMillis()),
+        producers.getMaxDeclaredWatermarkMillis());
+  }
+
+  /**
+   * Returns the end of the last window with a message of an idle topic, or 0. Later windows stay
+   * open, so that the backfill can resume.
+   */
+  private long findIdleSourceEndMillis() {
+    long timeMillis = source.getFinalEventTimeMillis();
+    JobPlan plan = planState.getPlan();
+    return timeMillis == 0
+        ? 0
+        : plan.listCurrentQueryIndexes().stream()
+            .mapToLong(index -> plan.queries().get(index).window().getLastEnd(timeMillis))
+            .max()
+            .orElse(0);
   }
 
   /**

@@ -123,6 +123,7 @@ final class LedgerState {
       return false;
     }
     formatVersion = entry.version();
+    watermark.getSource().setEntryVersion(formatVersion);
     needsInputUpgrade |= formatVersion == 1;
     if (time.advanceTime(appendTimeMillis) > OUTAGE_MILLIS) {
       producers.restartTimeouts();

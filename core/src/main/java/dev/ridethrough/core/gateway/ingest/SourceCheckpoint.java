@@ -2,6 +2,7 @@ package dev.ridethrough.core.gateway.ingest;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,24 +12,61 @@ import org.jspecify.annotations.Nullable;
  * @param offset every earlier message has been committed, and no other
  * @param leaderEpoch of the message before {@code offset}, if known; reveals a truncation
  * @param reachedMillis the event time that the committed messages have reached
+ * @param truncations where the reader had got to before each truncation of the partition
  */
 public record SourceCheckpoint(
-    long version, long offset, @Nullable Integer leaderEpoch, long reachedMillis) {
+    long version,
+    long offset,
+    @Nullable Integer leaderEpoch,
+    long reachedMillis,
+    List<Truncation> truncations) {
+  private static final int HAS_EPOCH_FLAG = 1;
+
+  /** Since format version 3. */
+  private static final int HAS_TRUNCATIONS_FLAG = 2;
+
+  /**
+   * The messages before {@code offset} of {@code leaderEpoch} and earlier epochs have been read. An
+   * unclean leader election can bring them back.
+   */
+  public record Truncation(int leaderEpoch, long offset) {}
+
+  /** Creates the checkpoint of a partition that has never been truncated. */
+  public SourceCheckpoint(
+      long version, long offset, @Nullable Integer leaderEpoch, long reachedMillis) {
+    this(version, offset, leaderEpoch, reachedMillis, List.of());
+  }
+
   static SourceCheckpoint createInitial(long offset) {
     return new SourceCheckpoint(0, offset, null, 0);
   }
 
   static SourceCheckpoint readFrom(ByteReader reader) {
+    long version = reader.readLong();
+    long offset = reader.readVarLong();
+    int flags = reader.readByte();
     return new SourceCheckpoint(
-        reader.readLong(),
+        version,
+        offset,
+        (flags & HAS_EPOCH_FLAG) == 0 ? null : reader.readVarInt(),
         reader.readVarLong(),
-        reader.readOptional(reader::readVarInt),
-        reader.readVarLong());
+        (flags & HAS_TRUNCATIONS_FLAG) == 0
+            ? List.of()
+            : reader.readList(() -> new Truncation(reader.readVarInt(), reader.readVarLong())));
   }
 
   void writeTo(ByteWriter writer) {
     writer.writeLong(version).writeVarLong(offset);
-    writer.writeOptional(leaderEpoch, epoch -> writer.writeVarLong(epoch));
+    writer.writeByte(
+        (leaderEpoch == null ? 0 : HAS_EPOCH_FLAG)
+            | (truncations.isEmpty() ? 0 : HAS_TRUNCATIONS_FLAG));
+    if (leaderEpoch != null) {
+      writer.writeVarLong(leaderEpoch);
+    }
     writer.writeVarLong(reachedMillis);
+    if (!truncations.isEmpty()) {
+      writer.writeList(
+          truncations, each -> writer.writeVarLong(each.leaderEpoch).writeVarLong(each.offset));
+    }
   }
 }

@@ -25,6 +25,8 @@ final class SourcePartition {
   private final long busyTimeoutMillis;
   private final EventTimeTracker tracker = new EventTimeTracker();
 
+  private final FastClockFilter fastClocks;
+
   /** Unaffected by when the messages are read. */
   private final MessageRate eventTimeRate = new MessageRate();
 
@@ -36,6 +38,9 @@ final class SourcePartition {
 
   /** Earlier offsets were written at unknown times, so {@link #arrivalRate} omits them. */
   private long firstObservedOffset = Long.MAX_VALUE;
+
+  /** The tracker's time, as far as {@link #fastClocks} has let it pass. */
+  private long reachedMillis;
 
   private @Nullable SourceRead lastRead;
   private long readClockMillis;
@@ -57,9 +62,13 @@ final class SourcePartition {
     readClockMillis = progress.clockMillis();
     holdSinceMillis = progress.clockMillis();
     SourceProgress.Partition stored = progress.partitions().get(index);
-    tracker.resetReachedTime(stored.checkpoint().reachedMillis());
+    reachedMillis = stored.checkpoint().reachedMillis();
+    tracker.resetReachedTime(reachedMillis);
+    fastClocks = new FastClockFilter(source.watermarkDelayMillis());
     inheritedReport = stored.report();
     if (inheritedReport != null) {
+      fastClocks.compareClocks(
+          inheritedReport.times().leadingMillis(), inheritedReport.times().reachedMillis());
       pattern = inheritedReport.pattern();
       delayedMillis = inheritedReport.times().delayedMillis();
       silentMillis = inheritedReport.silentMillis();
@@ -80,7 +89,7 @@ final class SourcePartition {
             lastRead.nextOffset(),
             lastRead.endOffset(),
             new EventTimes(
-                tracker.getReachedMillis(),
+                reachedMillis,
                 tracker.getLeadingMillis(),
                 delayedMillis,
                 Math.min(pendingMillis, committingMillis)),
@@ -105,6 +114,7 @@ final class SourcePartition {
         EventTimeSummary.fromRows(
             rows, read.fromRow(), read.toRow(), untilMillis, read.nextOffset());
     boolean isCaughtUp = summary == null && read.countUnreadOffsets() == 0;
+    long previousMillis = tracker.getReachedMillis();
     if (summary != null) {
       silentMillis = 0;
       scanRows(rows, read, observation, untilMillis);
@@ -113,6 +123,8 @@ final class SourcePartition {
     } else if (isCaughtUp) {
       silentMillis += SourceTopicTime.limitObservedInterval(intervalMillis);
     }
+    fastClocks.addRead(rows, read, observation, previousMillis, tracker.getReachedMillis());
+    reachedMillis = Math.max(reachedMillis, fastClocks.limitTime(tracker.getReachedMillis()));
     boolean isIdle = isCaughtUp && silentMillis >= getTimeoutMillis(observation.isLive());
     idleTime = isIdle ? observation.idleTime() : null;
     HoldReason reason = selectHoldReason(read);
@@ -126,7 +138,7 @@ final class SourcePartition {
   long startCommit() {
     committingMillis = pendingMillis;
     pendingMillis = Long.MAX_VALUE;
-    return tracker.getReachedMillis();
+    return reachedMillis;
   }
 
   void finishCommit() {

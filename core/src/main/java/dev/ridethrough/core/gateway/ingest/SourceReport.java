@@ -56,6 +56,20 @@ public record SourceReport(
     return Math.min(timeMillis - delayMillis, times.uncommittedMillis);
   }
 
+  /** Returns the first report of a partition that takes over this one's producers. */
+  SourceReport createSuccessor(int index, SourceCheckpoint checkpoint) {
+    return new SourceReport(
+        index,
+        checkpoint.offset(),
+        checkpoint.offset(),
+        new EventTimes(checkpoint.reachedMillis(), 0, 0, Long.MAX_VALUE),
+        0,
+        pattern,
+        null,
+        HoldReason.SILENT,
+        holdSinceMillis);
+  }
+
   static SourceReport readFrom(ByteReader reader) {
     return new SourceReport(
         reader.readVarInt(),

@@ -9,27 +9,42 @@ import dev.ridethrough.core.gateway.ingest.SourceStatus.HoldReason;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A job's Kafka source in the ledger: each partition's checkpoint and its latest report. */
 public final class SourceState {
+  /** What a Kafka without topic IDs reports for every topic: its encoding of the zero UUID. */
+  public static final String UNKNOWN_TOPIC_ID = "AAAAAAAAAAAAAAAAAAAAAA";
+
+  private static final int MAX_REPLACED_TOPIC_COUNT = 8;
+
   /** No partition is reported as holding while the event time is this close to the clock. */
   private static final long MIN_REPORTED_LAG_MILLIS = 2_000;
 
   private final long delayMillis;
   private final List<Partition> partitions = new ArrayList<>();
 
-  /** A reader with old metadata must not reset the offsets of a topic's successor. */
+  /** The checkpoints of the topics that last had the name, by ID and oldest first. */
+  private final SequencedMap<String, List<SourceCheckpoint>> replacedTopics = new LinkedHashMap<>();
+
+  /** Replaced topics whose checkpoints are gone. Reading one again would count messages twice. */
   private final Set<String> deletedTopicIds = new TreeSet<>();
 
+  /** An entry keeps the effect that it had in the release that wrote it. */
+  private int entryVersion = LedgerCodec.VERSION;
+
+  private boolean wasTopicMissing;
   private String topicId = "";
   private @Nullable String lastGap;
   private @Nullable Format1Checkpoint format1Checkpoint;
   private long watermarkMillis;
+  private long finalEventTimeMillis;
 
   public SourceState(long delayMillis) {
     this.delayMillis = delayMillis;
@@ -53,6 +68,13 @@ public final class SourceState {
     if (!partitions.isEmpty()) {
       deletedTopicIds.addAll(reader.readList(reader::readString));
     }
+    if (formatVersion > 2) {
+      wasTopicMissing = reader.readBoolean();
+      for (int count = reader.readVarInt(); count > 0; count--) {
+        replacedTopics.put(
+            reader.readString(), reader.readList(() -> SourceCheckpoint.readFrom(reader)));
+      }
+    }
     updateWatermark();
   }
 
@@ -69,6 +91,15 @@ public final class SourceState {
     if (!partitions.isEmpty()) {
       writer.writeList(deletedTopicIds, writer::writeString);
     }
+    writer.writeBoolean(wasTopicMissing).writeVarLong(replacedTopics.size());
+    replacedTopics.forEach(
+        (id, checkpoints) ->
+            writer.writeString(id).writeList(checkpoints, each -> each.writeTo(writer)));
+  }
+
+  /** Precedes the commands of each entry. */
+  void setEntryVersion(int version) {
+    entryVersion = version;
   }
 
   public String getTopicId() {
@@ -92,6 +123,11 @@ public final class SourceState {
     return watermarkMillis;
   }
 
+  /** Returns the time of the last message once the whole topic is idle, and else 0. */
+  long getFinalEventTimeMillis() {
+    return entryVersion > 2 ? finalEventTimeMillis : 0;
+  }
+
   /** Returns whether every partition has had a report since the given active time. */
   boolean isReportedSince(long activeMillis) {
     return hasAllReports()
@@ -104,19 +140,76 @@ public final class SourceState {
     }
   }
 
-  /** Adds the partitions that are new, which are all of them if the topic was created again. */
+  /**
+   * Adds the partitions that are new, which are all of them if the topic was created again. {@code
+   * startOffsets} is empty if the topic does not exist. It applies only to the partitions that the
+   * job finds at first; any that are created later are read from offset 0.
+   */
   public void openTopic(String newTopicId, List<Long> startOffsets) {
     if (deletedTopicIds.contains(newTopicId) || startOffsets.isEmpty()) {
+      wasTopicMissing |= startOffsets.isEmpty();
       return;
     }
-    if (!newTopicId.equals(topicId)) {
+    boolean startsAtZero = entryVersion > 2 && (wasTopicMissing || !topicId.isEmpty());
+    List<Partition> predecessors = List.of();
+    if (entryVersion <= 2 && !newTopicId.equals(topicId)) {
       deletedTopicIds.add(topicId);
-      topicId = newTopicId;
       format1Checkpoint = null;
       partitions.clear();
+    } else if (!isSameTopic(topicId, newTopicId)) {
+      predecessors = listPartitions();
+      replaceTopic(newTopicId);
     }
-    startOffsets.stream().skip(partitions.size()).forEach(this::addPartition);
+    if (entryVersion <= 2 || topicId.isEmpty() || !newTopicId.equals(UNKNOWN_TOPIC_ID)) {
+      topicId = newTopicId;
+    }
+    startOffsets.stream()
+        .skip(partitions.size())
+        .forEach(offset -> addPartition(startsAtZero ? 0 : offset));
+    inheritWritePatterns(predecessors);
     updateWatermark();
+  }
+
+  /** An upgrade of Kafka gives an existing topic its first ID. */
+  private static boolean isSameTopic(String oldId, String newId) {
+    return oldId.equals(newId)
+        || (!oldId.isEmpty() && (oldId.equals(UNKNOWN_TOPIC_ID) || newId.equals(UNKNOWN_TOPIC_ID)));
+  }
+
+  private void replaceTopic(String newTopicId) {
+    List<SourceCheckpoint> resumed =
+        Objects.requireNonNullElse(replacedTopics.remove(newTopicId), List.of());
+    if (!partitions.isEmpty()) {
+      replacedTopics.put(topicId, partitions.stream().map(Partition::checkpoint).toList());
+    }
+    // The batch of a format 1 checkpoint may have been stored, so its offsets cannot be resumed.
+    if (format1Checkpoint != null && replacedTopics.remove(topicId) != null) {
+      deletedTopicIds.add(topicId);
+    }
+    if (replacedTopics.size() > MAX_REPLACED_TOPIC_COUNT) {
+      deletedTopicIds.add(replacedTopics.pollFirstEntry().getKey());
+    }
+    format1Checkpoint = null;
+    partitions.clear();
+    resumed.forEach(checkpoint -> partitions.add(new Partition(checkpoint, null, 0)));
+  }
+
+  /**
+   * The producers of a replaced topic hold windows in its successor, as if they had just paused.
+   */
+  private void inheritWritePatterns(List<Partition> predecessors) {
+    for (Partition predecessor : predecessors) {
+      SourceReport report = predecessor.report();
+      if (report != null && report.pattern() != WritePattern.NEVER) {
+        int index = report.partitionIndex() % partitions.size();
+        SourceCheckpoint checkpoint = getCheckpoint(index);
+        SourceReport current = partitions.get(index).report();
+        if (current == null || current.pattern() != WritePattern.BUSY) {
+          partitions.set(
+              index, new Partition(checkpoint, report.createSuccessor(index, checkpoint), 0));
+        }
+      }
+    }
   }
 
   public void applyReports(String readTopicId, List<SourceReport> reports, long activeMillis) {
@@ -210,6 +303,14 @@ public final class SourceState {
         partitions.stream()
             .map(SourceState::findIdleTime)
             .allMatch(time -> time != null && time.isClock());
+    finalEventTimeMillis =
+        followsClock
+            ? partitions.stream()
+                .map(each -> getReport(each).times())
+                .mapToLong(times -> Math.max(times.reachedMillis(), times.leadingMillis()))
+                .max()
+                .orElse(0)
+            : 0;
     watermarkMillis =
         format1Checkpoint != null
             ? format1Checkpoint.watermarkMillis()

@@ -43,6 +43,7 @@ class SourceStateTest {
 
   @Test
   void keepsTheOffsetsOfKnownPartitionsAndIgnoresADeletedTopic() {
+    state.setEntryVersion(2);
     state.openTopic("topic", List.of(50L, 50L, 0L));
     assertThat(listOffsets()).containsExactly(0L, 7L, 0L);
 
@@ -52,6 +53,46 @@ class SourceStateTest {
 
     assertThat(listOffsets()).containsExactly(1L);
     assertThat(state.canAdvance(createAdvance(0, 11, 1))).isFalse();
+  }
+
+  @Test
+  void resumesATopicThatReturnsAfterASubstitute() {
+    state.applyAdvance(createAdvance(0, 11, 0));
+    state.openTopic("substitute", List.of(0L));
+    assertThat(state.canAdvance(createAdvance(11, 12, 0))).isFalse();
+    restoreSnapshot();
+    state.openTopic("topic", List.of(0L, 0L, 0L));
+    assertThat(listOffsets()).containsExactly(20L, 7L, 0L);
+    assertThat(state.canAdvance(createAdvance(11, 12, 0))).isTrue();
+  }
+
+  @Test
+  void keepsTheOffsetsWhileKafkaAssignsTheFirstTopicId() {
+    state = new SourceState(DELAY_MILLIS);
+    state.openTopic(SourceState.UNKNOWN_TOPIC_ID, List.of(5L));
+    state.openTopic("topic", List.of(0L));
+    state.openTopic(SourceState.UNKNOWN_TOPIC_ID, List.of(0L, 0L));
+    assertThat(state.getTopicId()).isEqualTo("topic");
+    assertThat(listOffsets()).containsExactly(5L, 0L);
+  }
+
+  @Test
+  void readsATopicThatWasMissingFromItsStart() {
+    state = new SourceState(DELAY_MILLIS);
+    state.openTopic("", List.of());
+    restoreSnapshot();
+    state.openTopic("topic", List.of(250L));
+    assertThat(listOffsets()).containsExactly(0L);
+  }
+
+  @Test
+  void storesTheTruncationsOfACheckpoint() {
+    var next =
+        new SourceCheckpoint(11, 100, null, 0, List.of(new SourceCheckpoint.Truncation(3, 200)));
+    state.applyAdvance(
+        new SourceAdvance("topic", null, List.of(new SourceAdvance.Step(0, 0, next))));
+    restoreSnapshot();
+    assertThat(state.listPartitions().getFirst().checkpoint()).isEqualTo(next);
   }
 
   @Test

@@ -1,0 +1,112 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import dev.ridethrough.core.block.RowBatch;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.SplittableRandom;
+
+/**
+ * Limits the event time of one partition of a Kafka source, so that messages from fast clocks close
+ * no window over the messages that follow them. See {@code journal/fast-clocks-in-a-source.md}.
+ */
+final class FastClockFilter {
+  private static final long MIN_DISORDER_MILLIS = 1_000;
+  private static final int MAX_UNREAD_END_COUNT = 1_024;
+  private static final int SAMPLE_SIZE = Integer.SIZE;
+
+  /** One read, which may be one producer's batch, cannot make up the majority of the sample. */
+  private static final int MAX_SAMPLES_PER_READ = SAMPLE_SIZE / 4;
+
+  /** Every message that was written before {@code clockMillis} precedes {@code offset}. */
+  private record EndOffset(long offset, long clockMillis) {}
+
+  private final long disorderMillis;
+  private final Deque<EndOffset> unreadEnds = new ArrayDeque<>();
+  private final SplittableRandom random = new SplittableRandom(0);
+  private final long[] sampleTimesMillis = new long[SAMPLE_SIZE];
+
+  /** Bit {@code i} is set if the {@code i}th latest sample was behind an earlier message. */
+  private int behindBits;
+
+  private long sampleCount;
+
+  /** Every message that was written before this clock time has been read. */
+  private long completeMillis;
+
+  private boolean hasFastClocks;
+
+  FastClockFilter(long delayMillis) {
+    disorderMillis = Math.max(delayMillis, MIN_DISORDER_MILLIS);
+  }
+
+  /**
+   * Notes that messages had reached {@code eventTimeMillis} at the true time {@code clockMillis}.
+   */
+  void compareClocks(long eventTimeMillis, long clockMillis) {
+    hasFastClocks |= eventTimeMillis > clockMillis + disorderMillis;
+  }
+
+  /**
+   * The rows of {@code read} advanced the unfiltered time from {@code previousMillis} to {@code
+   * reachedMillis}.
+   */
+  void addRead(
+      RowBatch rows,
+      SourceRead read,
+      SourceWatermark.Observation observation,
+      long previousMillis,
+      long reachedMillis) {
+    while (unreadEnds.size() == MAX_UNREAD_END_COUNT
+        || (!unreadEnds.isEmpty() && unreadEnds.getLast().offset >= read.endOffset())) {
+      unreadEnds.removeLast();
+    }
+    unreadEnds.addLast(new EndOffset(read.endOffset(), observation.clockMillis()));
+    while (!unreadEnds.isEmpty() && unreadEnds.getFirst().offset <= read.nextOffset()) {
+      completeMillis = unreadEnds.removeFirst().clockMillis;
+    }
+    compareClocks(reachedMillis, observation.clockMillis());
+    if (hasFastClocks || read.countUnreadOffsets() > 0) {
+      sampleRows(rows, read, observation.closingMillis(), previousMillis, reachedMillis);
+    } else {
+      sampleCount = 0;
+      behindBits = 0;
+    }
+  }
+
+  /** Returns the part of the unfiltered {@code reachedMillis} that fast clocks cannot explain. */
+  long limitTime(long reachedMillis) {
+    int count = (int) Math.min(sampleCount, SAMPLE_SIZE);
+    long timeMillis = reachedMillis;
+    if (2 * Integer.bitCount(behindBits) > count) {
+      long[] sortedMillis = Arrays.copyOf(sampleTimesMillis, count);
+      Arrays.sort(sortedMillis);
+      timeMillis = sortedMillis[count / 2];
+    }
+    return Math.clamp(
+        completeMillis, timeMillis - EventTimeSummary.CLOCK_TOLERANCE_MILLIS, timeMillis);
+  }
+
+  /**
+   * Takes one row at random from each of equal parts, since the order of senders may be periodic.
+   */
+  private void sampleRows(
+      RowBatch rows, SourceRead read, long closingMillis, long previousMillis, long reachedMillis) {
+    int stride = Math.ceilDiv(read.toRow() - read.fromRow(), MAX_SAMPLES_PER_READ);
+    long maxMillis = previousMillis;
+    int row = read.fromRow();
+    for (int startRow = read.fromRow(); startRow < read.toRow(); startRow += stride) {
+      int sampledRow = random.nextInt(startRow, Math.min(startRow + stride, read.toRow()));
+      for (; row < sampledRow; row++) {
+        maxMillis =
+            rows.isRejected(row) ? maxMillis : Math.max(maxMillis, rows.getEventTimeMillis(row));
+      }
+      if (!rows.isRejected(row) && rows.getEventTimeMillis(row) >= closingMillis) {
+        long timeMillis = rows.getEventTimeMillis(row);
+        boolean isBehind = timeMillis < Math.min(maxMillis, reachedMillis) - disorderMillis;
+        behindBits = behindBits << 1 | (isBehind ? 1 : 0);
+        sampleTimesMillis[(int) (sampleCount++ % SAMPLE_SIZE)] = timeMillis;
+      }
+    }
+  }
+}

@@ -1,0 +1,18 @@
+# A few fast meter clocks made a Kafka source reject the backlog of an outage
+
+**Found by** an independent tester of the Kafka connectors. With 4 of 100 meters 45 s ahead, a restart, a paused broker or an open transaction made every message of the outage `late`.
+
+**Cause.** Two messages that agree set a partition's event time, so it was always 45 s ahead of the clock. Windows then closed by the clock although nothing was read.
+
+**Fix.** `FastClockFilter` limits that time in two ways.
+
+- It may pass the clock time up to which the reader has read everything only by what exceeds the 60 s that a clock may be fast.
+- If the reader has seen a fast clock or has a backlog, and most recent messages are behind earlier ones, their median counts.
+
+The tester proposed only a limit at the last fetch that reached the end. That closes nothing during a long backlog. It also misses a producer that sends its own backlog
+after an outage of Kafka, because the reader is then at the end.
+
+**Test.** `SourceWatermarkTest.keepsTheBacklogOfAnOutageOnTimeInSpiteOfFastClocks`.
+
+**Cost.** While a backlog is read, windows close 60 s of event time later, and the reader makes one more pass over the event times. With fast clocks, a partition's time
+trails by about 16 messages, or two fetches.

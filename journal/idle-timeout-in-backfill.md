@@ -1,0 +1,10 @@
+# `idle_timeout` never closed the last windows of a backfill
+
+**Found by** an independent tester of the Kafka connectors. A topic whose last message was 2 minutes old gave results for 200 of 300 messages.
+
+**Cause.** The idle source stopped holding windows, but only records advance a backfill.
+
+**Fix.** Once the whole topic is idle, a backfill advances to the end of the last window that has one of its messages. It does not turn live, because every message of a load that
+resumes would then be late.
+
+**Test.** `SourceIngestTest.closesTheLastWindowsOfABackfillOnceItsTopicIsIdle`. `KafkaSourceIT` had asserted that the last of 100 windows stays open, and now expects all.

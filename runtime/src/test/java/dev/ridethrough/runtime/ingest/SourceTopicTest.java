@@ -1,0 +1,62 @@
+package dev.ridethrough.runtime.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.plan.KafkaStart;
+import dev.ridethrough.runtime.kafka.EmbeddedKafka;
+import dev.ridethrough.runtime.kafka.KafkaClientSettings;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class SourceTopicTest {
+  @Test
+  void findsStartOffsetsAfterADeletionAndBeyondAnOpenTransaction(@TempDir Path directory)
+      throws Exception {
+    try (EmbeddedKafka kafka = new EmbeddedKafka(directory)) {
+      var settings =
+          new KafkaClientSettings(Map.of("bootstrap.servers", kafka.getBootstrapServers()))
+              .raiseTimeouts(Duration.ofSeconds(30));
+      try (Admin admin = Admin.create(settings.createAdminProperties());
+          var producer =
+              new KafkaProducer<byte[], byte[]>(
+                  settings.createProducerProperties(Map.of("transactional.id", "open")));
+          SourceTopic topic = new SourceTopic(settings, "input")) {
+        admin.createTopics(List.of(new NewTopic("input", 1, (short) 1))).all().get();
+        producer.initTransactions();
+        long startMillis = System.currentTimeMillis();
+        for (int index = 0; index < 10; index++) {
+          if (index == 0 || index == 3) {
+            producer.beginTransaction();
+          }
+          producer
+              .send(new ProducerRecord<>("input", 0, startMillis - 10 + index, null, new byte[1]))
+              .get();
+          if (index == 2) {
+            producer.commitTransaction();
+          }
+        }
+        // The first transaction and its marker have the offsets 0 to 3.
+        admin
+            .deleteRecords(Map.of(new TopicPartition("input", 0), RecordsToDelete.beforeOffset(4)))
+            .all()
+            .get();
+
+        assertThat(topic.fetchStartOffsets(1, null)).containsExactly(4L);
+        assertThat(topic.fetchStartOffsets(1, new KafkaStart(null))).containsExactly(11L);
+        assertThat(topic.fetchStartOffsets(1, new KafkaStart(startMillis - 3))).containsExactly(8L);
+      }
+    }
+  }
+}
