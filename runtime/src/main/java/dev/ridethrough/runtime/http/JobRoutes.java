@@ -34,6 +34,7 @@ import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Submits, updates, lists, describes and deletes jobs, under {@code /v1/jobs}. */
 final class JobRoutes implements HttpService {
@@ -50,8 +51,8 @@ final class JobRoutes implements HttpService {
     }
   }
 
-  private static final Duration SOURCE_START_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration SOURCE_START_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final AgentCaller caller;
   private final GatewayNode gateway;
@@ -126,17 +127,25 @@ final class JobRoutes implements HttpService {
 
   /** With {@code start: latest}, a message that is produced after the response must be read. */
   private void waitForSourceStart(UUID jobId) {
-    long deadlineNanos = System.nanoTime() + SOURCE_START_TIMEOUT.toNanos();
-    while (System.nanoTime() - deadlineNanos < 0
-        && !caller.readState(
-            () ->
-                gateway
-                    .getIngestService()
-                    .findSource(jobId)
-                    .filter(SourceIngest::hasStartedOrFailed)
-                    .isPresent())) {
-      LockSupport.parkNanos(SOURCE_START_POLL_INTERVAL.toNanos());
+    waitUntil(
+        () ->
+            gateway
+                .getIngestService()
+                .findSource(jobId)
+                .filter(SourceIngest::hasStartedOrFailed)
+                .isPresent());
+  }
+
+  /** Evaluates {@code condition} on the event loop, and returns false after the timeout. */
+  private boolean waitUntil(Supplier<Boolean> condition) {
+    long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
+    while (!caller.readState(condition)) {
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        return false;
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
+    return true;
   }
 
   private static int countWorkers(ClusterState state) {
@@ -154,10 +163,16 @@ final class JobRoutes implements HttpService {
   }
 
   private void sendStatus(ServerRequest request, ServerResponse response) {
+    JobState state = findJob(request);
+    caller.<Long>callAgent(
+        callback -> gateway.getResultService().awaitBarrier(state.getId(), callback));
+    if (!waitUntil(() -> gateway.getIngestService().findRejections(state.getId()).isPresent())) {
+      throw new ProblemException(
+          Status.SERVICE_UNAVAILABLE_503,
+          "the gateway has not read the job's ledger yet; retry on any gateway");
+    }
     JobView view =
-        readReports(
-                List.of(findJob(request)),
-                (job, report) -> JobView.describeJob(gateway, job, report))
+        readReports(List.of(state), (job, report) -> JobView.describeJob(gateway, job, report))
             .getFirst();
     JsonResponses.sendJson(response, Status.OK_200, view);
   }
