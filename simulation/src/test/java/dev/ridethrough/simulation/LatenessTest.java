@@ -158,6 +158,52 @@ class LatenessTest {
     assertThat(scheduler.runUntil(() -> getInputStartOffset() > 0, 120_000)).isTrue();
   }
 
+  @Test
+  void listsOnlyNewLateBlocksInEachRevisionManifest() {
+    postRows(null, 101);
+    closeWindows(120);
+    for (int index = 0; index < 100; index++) {
+      postRows(null, 102, 103, 104, 105);
+    }
+    var input = cluster.getBroker().findPartition(Topics.getInput(job.getId(), 0));
+
+    assertThat(
+            LongStream.range(0, input.getOffsetRange().endOffset())
+                .mapToInt(offset -> input.getRecord(offset).byteCount())
+                .max()
+                .orElseThrow())
+        .isLessThan(500);
+    assertThat(readVersion(SHORT_QUERY, 110).rowCount()).isEqualTo(401);
+
+    worker.killProcess();
+    worker = startWorker();
+    postRows(null, 102);
+    scheduler.runFor(10_000);
+
+    assertThat(readVersion(SHORT_QUERY, 110).rowCount()).isEqualTo(402);
+  }
+
+  @Test
+  void publishesNoWindowDuringWhichOnlyLateRowsArrived() {
+    long nowSeconds = gateway.getClock().getEpochMillis() / 1_000;
+    postRows(null, LongStream.generate(() -> nowSeconds).limit(10).toArray());
+    scheduler.runFor(60_000);
+    worker.killProcess();
+
+    postRows(null, nowSeconds);
+    scheduler.runFor(60_000);
+
+    assertThat(job.isLive()).isTrue();
+    assertThat(
+            gateway
+                .getAgent()
+                .getResultService()
+                .summarizeQueries(job.getId())
+                .getFirst()
+                .windowCount())
+        .isOne();
+  }
+
   private SimulatedProcess<GatewayNode> startGateway() {
     return cluster.startProcess("gateway", Role.GATEWAY, "rack-0", GatewayNode::new);
   }

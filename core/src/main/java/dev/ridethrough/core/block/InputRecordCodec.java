@@ -3,10 +3,13 @@ package dev.ridethrough.core.block;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
+import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.JobPlan;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +23,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InputRecordCodec {
   private static final int VERSION = 2;
+
+  /** Of fragments, and of revision manifests that continue another. */
+  private static final int EXTENDED_VERSION = 3;
+
   private static final int BLOCK_TAG = 1;
   private static final int MANIFEST_TAG = 2;
   private static final int NOTICE_TAG = 3;
   private static final int REVISION_MANIFEST_TAG = 8;
+  private static final int FRAGMENT_TAG = 9;
   private static final int CHECKSUM_INDEX = 2;
   private static final int PREFIX_BYTES = CHECKSUM_INDEX + Integer.BYTES;
   private static final int LABEL_BYTES = 4 * Long.BYTES;
@@ -71,7 +79,36 @@ public final class InputRecordCodec {
     manifest
         .blocks()
         .writeTo(writer.writeVarLong(manifest.paneStartMillis()).writeVarLong(manifest.position()));
-    return finishRecord(writer.writeVarLong(manifest.startOffset()));
+    writer.writeVarLong(manifest.startOffset());
+    return manifest.fromPosition() == manifest.paneStartMillis()
+        ? finishRecord(writer)
+        : finishExtendedRecord(writer.writeVarLong(manifest.fromPosition()));
+  }
+
+  /** Returns an encoded record if it fits in a log record, and else its encoded fragments. */
+  public static List<byte[]> splitRecord(byte[] record) {
+    if (record.length <= Log.MAX_RECORD_BYTES) {
+      return List.of(record);
+    }
+    int partBytes = Log.MAX_RECORD_BYTES / 2;
+    int count = Math.ceilDiv(record.length, partBytes);
+    List<byte[]> fragments = new ArrayList<>();
+    for (int start = 0; start < record.length; start += partBytes) {
+      ByteWriter writer =
+          writePrefix(new ByteWriter(), FRAGMENT_TAG)
+              .writeRawBytes(record, CHECKSUM_INDEX, Integer.BYTES);
+      writer.writeVarLong(fragments.size()).writeVarLong(count);
+      writer.writeBytes(
+          Arrays.copyOfRange(record, start, Math.min(record.length, start + partBytes)));
+      fragments.add(finishExtendedRecord(writer));
+    }
+    return fragments;
+  }
+
+  private static byte[] finishExtendedRecord(ByteWriter writer) {
+    byte[] record = finishRecord(writer);
+    record[0] = EXTENDED_VERSION;
+    return record;
   }
 
   public static byte[] encodeNotice(CommitNotice notice) {
@@ -136,7 +173,9 @@ public final class InputRecordCodec {
    */
   public InputRecord decodeRecord(byte[] bytes, int startIndex, int byteCount) {
     ByteReader reader = new ByteReader(bytes, startIndex, byteCount);
-    reader.checkVersion("input record", VERSION);
+    if (reader.readVersion("input record", EXTENDED_VERSION) < VERSION) {
+      throw new FormatException("input record has version=1, which a gateway must convert first");
+    }
     int tag = reader.readByte();
     int storedChecksum = wrapBytes(bytes).getInt(reader.skipBytes(Integer.BYTES));
     int checksum = computeChecksum(bytes, startIndex, byteCount);
@@ -156,15 +195,22 @@ public final class InputRecordCodec {
               BlockSet.readFrom(reader),
               reader.readVarLong(),
               checkPlanVersion(reader.getRemainingBytes() == 0 ? 0 : reader.readVarLong()));
-      case REVISION_MANIFEST_TAG ->
-          new RevisionManifest(
-              reader.readVarLong(),
-              reader.readVarLong(),
-              BlockSet.readFrom(reader),
-              reader.readVarLong());
+      case REVISION_MANIFEST_TAG -> readRevisionManifest(reader);
+      case FRAGMENT_TAG ->
+          new RecordFragment(
+              reader.readInt(), reader.readVarInt(), reader.readVarInt(), reader.readBytes());
       case NOTICE_TAG -> new CommitNotice(BlockSet.readFrom(reader));
       default -> throw new FormatException("input record has unknown tag=" + tag);
     };
+  }
+
+  private static RevisionManifest readRevisionManifest(ByteReader reader) {
+    long paneStartMillis = reader.readVarLong();
+    long position = reader.readVarLong();
+    BlockSet blocks = BlockSet.readFrom(reader);
+    long startOffset = reader.readVarLong();
+    long fromPosition = reader.getRemainingBytes() == 0 ? paneStartMillis : reader.readVarLong();
+    return new RevisionManifest(paneStartMillis, fromPosition, position, blocks, startOffset);
   }
 
   private int checkPlanVersion(long requiredVersion) {

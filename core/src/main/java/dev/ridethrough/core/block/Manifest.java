@@ -30,7 +30,10 @@ public record Manifest(
     return seal.timeMillis();
   }
 
-  /** Returns manifests of consecutive time ranges that each fit in a log record. */
+  /**
+   * Returns manifests of consecutive time ranges that each fit in a log record, or cannot be
+   * divided by time.
+   */
   public List<Manifest> splitBySize() {
     if (InputRecordCodec.encodeManifest(this).length <= Log.MAX_RECORD_BYTES) {
       return List.of(this);

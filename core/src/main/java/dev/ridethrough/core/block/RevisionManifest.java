@@ -1,11 +1,38 @@
 package dev.ridethrough.core.block;
 
+import org.jspecify.annotations.Nullable;
+
 /**
- * Lists, for one log partition, all late blocks that an open pane has before {@code position}. It
- * lets a revision use them before the pane's own manifest exists.
+ * Lists, for one log partition, all late blocks that an open pane has from {@code fromPosition} to
+ * before {@code position}. It lets a revision use them before the pane's own manifest exists.
  *
  * @param startOffset a hint: no listed block was appended before it
  */
 public record RevisionManifest(
-    long paneStartMillis, long position, BlockSet blocks, long startOffset)
-    implements InputRecord {}
+    long paneStartMillis, long fromPosition, long position, BlockSet blocks, long startOffset)
+    implements InputRecord {
+  /**
+   * Returns the longest manifest from the start of the newest pane that this one gives together
+   * with {@code previous}, which is such a manifest and may be modified.
+   */
+  public @Nullable RevisionManifest extendManifest(@Nullable RevisionManifest previous) {
+    if (previous != null && position <= previous.position) {
+      return previous;
+    }
+    if (fromPosition == paneStartMillis) {
+      return this;
+    }
+    if (previous == null
+        || previous.paneStartMillis != paneStartMillis
+        || previous.position < fromPosition) {
+      return previous;
+    }
+    previous.blocks.addAll(blocks);
+    return new RevisionManifest(
+        paneStartMillis,
+        paneStartMillis,
+        position,
+        previous.blocks,
+        Math.min(startOffset, previous.startOffset));
+  }
+}

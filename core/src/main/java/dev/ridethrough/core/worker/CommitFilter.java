@@ -3,10 +3,12 @@ package dev.ridethrough.core.worker;
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.BlockSet;
 import dev.ridethrough.core.block.CommitNotice;
+import dev.ridethrough.core.block.FragmentAssembler;
 import dev.ridethrough.core.block.InputRecord;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.block.NewerPlanException;
+import dev.ridethrough.core.block.RecordFragment;
 import dev.ridethrough.core.block.RevisionManifest;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.log.LogPartition;
@@ -65,6 +67,7 @@ final class CommitFilter {
   private final Predicate<Block> isNeeded;
   private final MemoryPool memory;
   private final BlockSet committed = new BlockSet();
+  private final FragmentAssembler fragments = new FragmentAssembler();
   private final Deque<PendingBlock> pendingBlocks = new ArrayDeque<>();
   private final Deque<PendingBlock> committedBlocks = new ArrayDeque<>();
   private final Deque<PendingBlock> postponedBlocks = new ArrayDeque<>();
@@ -116,8 +119,12 @@ final class CommitFilter {
       case CommitNotice notice -> addCommitted(notice.blocks());
       case RevisionManifest manifest -> {
         addCommitted(manifest.blocks());
-        if (revisionManifest == null || revisionManifest.position() < manifest.position()) {
-          revisionManifest = manifest;
+        revisionManifest = manifest.extendManifest(revisionManifest);
+      }
+      case RecordFragment fragment -> {
+        byte[] bytes = fragments.addFragment(fragment);
+        if (bytes != null) {
+          return addRecord(new LogRecord(record.offset(), record.timestampMillis(), bytes));
         }
       }
       case Manifest manifest -> {

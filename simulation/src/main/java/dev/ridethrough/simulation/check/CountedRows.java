@@ -7,6 +7,7 @@ import dev.ridethrough.core.block.BlockSet;
 import dev.ridethrough.core.block.CommitNotice;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.block.Manifest;
+import dev.ridethrough.core.block.RecordFragment;
 import dev.ridethrough.core.block.RevisionManifest;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.plan.JobPlan;
@@ -167,6 +168,8 @@ public final class CountedRows {
           case CommitNotice notice -> addNotice(index, notice);
           case RevisionManifest manifest -> addRevisionManifest(index, manifest);
           case Block block -> addBlock(index, block);
+          case RecordFragment _ ->
+              throw new IllegalStateException("a simulated job is too small for fragments");
         }
       }
     }

@@ -8,6 +8,7 @@ import dev.ridethrough.core.block.CommitNotice;
 import dev.ridethrough.core.block.InputRecord;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.block.Manifest;
+import dev.ridethrough.core.block.RecordFragment;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RevisionManifest;
 import dev.ridethrough.core.block.RowBatch;
@@ -267,6 +268,7 @@ final class IngestFixture {
           case CommitNotice notice -> noticed.addAll(notice.blocks());
           case RevisionManifest manifest -> noticed.addAll(manifest.blocks());
           case Block block -> blocks.add(block);
+          case RecordFragment _ -> throw new AssertionError("a manifest is unexpectedly large");
         }
       }
       for (Block block : blocks) {

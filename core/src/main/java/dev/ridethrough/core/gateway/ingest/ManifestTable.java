@@ -221,12 +221,13 @@ final class ManifestTable {
   }
 
   /** Lists the late blocks of the open pane at {@code paneStartMillis} before a sealed position. */
-  RevisionManifest createRevisionManifest(int logPartition, long paneStartMillis, long position) {
+  RevisionManifest createRevisionManifest(
+      int logPartition, long paneStartMillis, long fromPosition, long position) {
     BlockSet blocks = new BlockSet();
     long offset = endOffsets[logPartition];
     for (var series :
         entries
-            .subMap(Series.createBoundary(paneStartMillis), Series.createBoundary(position))
+            .subMap(Series.createBoundary(fromPosition), Series.createBoundary(position))
             .entrySet()) {
       Entry entry = series.getValue().get(logPartition);
       if (entry != null) {
@@ -234,7 +235,7 @@ final class ManifestTable {
         offset = Math.min(offset, entry.firstOffset);
       }
     }
-    return new RevisionManifest(paneStartMillis, position, blocks, offset);
+    return new RevisionManifest(paneStartMillis, fromPosition, position, blocks, offset);
   }
 
   /**

@@ -81,15 +81,13 @@ final class NoticeWriter {
       }
     }
     if (!blocks.sequencesBySeries().isEmpty()) {
-      environment
-          .log()
-          .appendRecord(
-              Topics.getInput(jobId, logPartition),
-              blocks.sequencesBySeries().lastKey().endMillis() - 1,
-              InputRecordCodec.encodeNotice(new CommitNotice(blocks)),
-              Log.AppendMode.BATCHED,
-              Callback.of(
-                  _ -> {}, _ -> changed.forEach(series -> addChange(logPartition, series))));
+      FragmentAppender.appendRecord(
+          environment.log(),
+          Topics.getInput(jobId, logPartition),
+          blocks.sequencesBySeries().lastKey().endMillis() - 1,
+          InputRecordCodec.encodeNotice(new CommitNotice(blocks)),
+          Log.AppendMode.BATCHED,
+          Callback.of(_ -> {}, _ -> changed.forEach(series -> addChange(logPartition, series))));
     }
   }
 }

@@ -24,6 +24,9 @@ final class RevisionSealer {
   private static final long TAKEOVER_DELAY_MILLIS = 1_500;
   private static final long REPEAT_INTERVAL_MILLIS = 4_000;
 
+  /** Up to this many positions of a pane, every manifest lists them all. */
+  private static final int MAX_REPEATED_POSITION_COUNT = 16;
+
   /** Bounds the size of a control record. */
   private static final int MAX_ARRIVAL_COUNT = 32;
 
@@ -36,6 +39,12 @@ final class RevisionSealer {
   private long nextReportMillis = Long.MIN_VALUE;
   private long manifestPosition;
   private long nextManifestMillis;
+  private long appendedPosition;
+
+  /** A round up to this position that is still running at {@code nextCheckMillis} is overdue. */
+  private long checkedPosition;
+
+  private long nextCheckMillis = Long.MIN_VALUE;
 
   RevisionSealer(NodeEnvironment environment, ControlClient controlClient, JobState job) {
     this.environment = environment;
@@ -104,18 +113,40 @@ final class RevisionSealer {
       return;
     }
     nextManifestMillis = nowMillis + REPEAT_INTERVAL_MILLIS;
+    long fromPosition = chooseFromPosition(state.getClosedMillis(), position, nowMillis);
     for (int index = 0; index < job.getPlan().layout().logPartitionCount(); index++) {
       RevisionManifest manifest =
-          state.getManifests().createRevisionManifest(index, state.getClosedMillis(), position);
-      environment
-          .log()
-          .appendRecord(
-              Topics.getInput(job.getId(), index),
-              position - 1,
-              InputRecordCodec.encodeRevisionManifest(manifest),
-              Log.AppendMode.BATCHED,
-              Callback.ignoreOutcome());
+          state
+              .getManifests()
+              .createRevisionManifest(index, state.getClosedMillis(), fromPosition, position);
+      FragmentAppender.appendRecord(
+          environment.log(),
+          Topics.getInput(job.getId(), index),
+          position - 1,
+          InputRecordCodec.encodeRevisionManifest(manifest),
+          Log.AppendMode.BATCHED,
+          Callback.ignoreOutcome());
     }
+  }
+
+  /**
+   * A manifest continues the previous one, or the log would grow with the square of a pane's
+   * positions. It starts at the pane while a round is overdue, since a worker may have missed one.
+   */
+  private long chooseFromPosition(long paneStartMillis, long position, long nowMillis) {
+    long fromPosition = Math.max(paneStartMillis, appendedPosition);
+    if (nowMillis >= nextCheckMillis) {
+      if (job.getRevisions().listRounds().stream()
+          .anyMatch(round -> round.position() <= checkedPosition)) {
+        fromPosition = paneStartMillis;
+      }
+      checkedPosition = position;
+      nextCheckMillis = nowMillis + REPEAT_INTERVAL_MILLIS;
+    }
+    appendedPosition = position;
+    return fromPosition >= position || position - paneStartMillis <= MAX_REPEATED_POSITION_COUNT
+        ? paneStartMillis
+        : fromPosition;
   }
 
   private long getDelayMillis() {

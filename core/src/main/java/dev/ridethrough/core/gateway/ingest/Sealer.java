@@ -213,10 +213,9 @@ final class Sealer {
 
       Manifest manifest = manifests.get(index).withPlanVersion(state.getPlan().getVersion());
       for (Manifest part : manifest.splitBySize()) {
-        appendCount++;
-        environment
-            .log()
-            .appendRecord(
+        appendCount +=
+            FragmentAppender.appendRecord(
+                environment.log(),
                 Topics.getInput(job.getId(), index),
                 part.getEndMillis() - 1,
                 InputRecordCodec.encodeManifest(part),
