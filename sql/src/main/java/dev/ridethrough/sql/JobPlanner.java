@@ -33,27 +33,20 @@ public final class JobPlanner {
 
   private JobPlanner() {}
 
-  /** Plans the current file of a job by itself, with the submitted columns first. */
-  public static JobPlan planUpdatedFile(String yaml, JobPlan submitted) {
-    return planJob(parseFile(yaml), submitted.layout(), submitted.source().columns());
-  }
-
   /** Throws {@link JobFileException} if the file is invalid or uses unsupported SQL. */
   public static JobPlan planJob(String yaml, ClusterSize size) {
-    JobPlan plan = planStoredFile(yaml, size);
-    checkQueryTexts(parseFile(yaml), plan.source());
-    return plan;
-  }
-
-  /** Plans the file of an existing job, whose queries are not checked for ambiguous text. */
-  public static JobPlan planStoredFile(String yaml, ClusterSize size) {
+    YamlValue root = parseFile(yaml);
     int partitionCount =
         Math.clamp(
             2L * size.workerCount(), MIN_DEFAULT_PARTITION_COUNT, Limits.MAX_PARTITION_COUNT);
-    return planJob(
-        parseFile(yaml),
-        new PartitionLayout(partitionCount, chooseLogPartitionCount(size), DEFAULT_MERGE_FAN_IN),
-        List.of());
+    JobPlan plan =
+        planJob(
+            root,
+            new PartitionLayout(
+                partitionCount, chooseLogPartitionCount(size), DEFAULT_MERGE_FAN_IN),
+            List.of());
+    checkQueryTexts(root, plan.source());
+    return plan;
   }
 
   static YamlValue parseFile(String yaml) {
