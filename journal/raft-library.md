@@ -40,7 +40,8 @@ The price is that we supply storage and timers, and call public methods of its `
 | Expects `flush` to block | `RaftJournal` writes on another thread. Votes and acknowledgements wait for the sync, and the leader's own copy counts once it is synced. So a slow disk delays no heartbeat. |
 | Times elections as above | `ElectionTimer` decides when to suspect and to campaign. Of two equal rivals only one campaigns. A process's own pauses do not count as its peers' silence. |
 | Never lowers a follower's match index | A rejection carries the follower's commit index, and the leader continues there. |
-| Commits on two of four voters. By our reading, a leader with an uncommitted change to three voters can then be elected without such an entry. | Never four voters: remove, then promote. |
+| Commits on two of four voters. By our reading, a leader with an uncommitted change to three voters can then be elected without such an entry. | `MajorityCommit` commits on three. |
+| Elects the only voter at its start, and commits that term's entry before the sync | The entry is withheld, the node steps down, and `ElectionTimer` elects it. |
 | Counts the own vote of a candidate that is no longer a voter | Such a member does not campaign. |
 | Terminates a node that replays its own removal, and refuses a learner that was an initial member | We build the membership entry. A leader resigns instead of removing itself. |
 | Can move the log's head backwards after a manual snapshot | Only automatic snapshots, every 1,024 entries. |
