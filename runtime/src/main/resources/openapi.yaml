@@ -139,6 +139,10 @@ paths:
           in: header
           description: Apart from this request, the producer has no earlier record to send.
           schema: {type: string}
+        - name: Prefer
+          in: header
+          description: With `rejection-ranges`, consecutive records with one message share an entry of `rejected`.
+          schema: {type: string}
       requestBody:
         content:
           text/csv: {schema: {type: string}}
@@ -438,6 +442,7 @@ components:
       additionalProperties: true
       properties:
         index: {type: integer}
+        count: {type: integer, description: "The number of records from `index` on. Only with `Prefer: rejection-ranges`."}
         reason: {type: string, enum: [late, future, invalid]}
         message: {type: string}
     LateWindow:

@@ -22,6 +22,7 @@ import tools.jackson.databind.JsonNode;
  */
 public final class RidethroughClient {
   private static final int PAGE_SIZE = 50;
+  private static final String REJECTION_RANGES = "rejection-ranges";
   private static final int MAX_CACHED_JOB_IDS = 10_000;
 
   private final GatewayPool gateways;
@@ -198,7 +199,11 @@ public final class RidethroughClient {
    */
   public Optional<BatchReply> sendAnonymousBatch(String job, String contentType, byte[] body) {
     ApiRequest request =
-        new ApiRequest("POST", formatRecordsPath(job), Map.of("Content-Type", contentType), body);
+        new ApiRequest(
+            "POST",
+            formatRecordsPath(job),
+            Map.of("Content-Type", contentType, "Prefer", REJECTION_RANGES),
+            body);
     return sendToJob(job, request, GatewayCall::sendAtMostOnce).map(BatchReply::fromResponse);
   }
 
@@ -335,7 +340,12 @@ public final class RidethroughClient {
 
   private static Map<String, String> createProducerHeaders(
       String producerId, @Nullable Instant watermark) {
-    Map<String, String> headers = new HashMap<>(Map.of("Producer-Id", producerId));
+    // The HTTP client would send any other character as a question mark.
+    if (!StandardCharsets.US_ASCII.newEncoder().canEncode(producerId)) {
+      throw new IllegalArgumentException("producerId=" + producerId + " is not ASCII");
+    }
+    Map<String, String> headers =
+        new HashMap<>(Map.of("Producer-Id", producerId, "Prefer", REJECTION_RANGES));
     if (watermark != null) {
       headers.put("Producer-Watermark", watermark.toString());
     }
