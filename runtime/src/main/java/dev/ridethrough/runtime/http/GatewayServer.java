@@ -49,6 +49,7 @@ public final class GatewayServer {
     this.caller = new AgentCaller(runtime);
     this.brokerRoutes = new BrokerRoutes(config, runtime);
     this.warmUp = warmUp;
+    gateway.getIngestService().setWarmUpCheck(warmUp::isDone);
   }
 
   /**

@@ -223,7 +223,7 @@ class AcknowledgementTest {
   }
 
   @Test
-  void keepsFutureRowListedAndCountsItOnceWhenRetryOfUnknownAttemptAcceptsIt() {
+  void listsNoFutureRowAndCountsItOnceWhenRetryOfUnknownAttemptAcceptsIt() {
     Runnable endOutage = fixture.cluster.getBroker().addOutage(p -> p.topic().endsWith("input"));
     long nowMillis = fixture.scheduler.getEpochMillis();
     IngestFixture.Batch batch =
@@ -237,9 +237,7 @@ class AcknowledgementTest {
 
     assertThat(fixture.listCountedKeys())
         .containsExactlyInAnyOrder(batch.firstKey(), batch.firstKey() + 1);
-    assertThat(readRejectedPage(0L).records())
-        .extracting(RejectedRecord::reason)
-        .containsExactly(FUTURE);
+    assertThat(readRejectedPage(0L).records()).isEmpty();
   }
 
   @Test
@@ -304,14 +302,15 @@ class AcknowledgementTest {
 
   @Test
   void answersUnknownIfClocksPassAFutureRowBeforeItsCommit() {
-    Runnable endOutage = fixture.cluster.getBroker().addOutage(p -> p.topic().endsWith("rejected"));
+    Runnable endOutage = fixture.cluster.getBroker().addOutage(p -> p.topic().endsWith("input"));
     IngestFixture.Batch batch =
-        fixture.createBatch(createHeaders("a", 0), fixture.scheduler.getEpochMillis() + 120_000);
+        fixture.createBatch(
+            createHeaders("a", 0), HISTORY_MILLIS, fixture.scheduler.getEpochMillis() + 120_000);
     CompletableFuture<IngestReply> attempt = fixture.sendBatch(0, batch);
     fixture.scheduler.runFor(300);
     fixture.cluster.getBroker().getClock().setSkewMillis(600_000);
     fixture.getGateway(1).getClock().setSkewMillis(600_000);
-    fixture.postBatch(1, fixture.createBatch(null, HISTORY_MILLIS));
+    fixture.postBatch(1, fixture.createBatch(null));
     endOutage.run();
     fixture.scheduler.runFor(1_000);
     assertThat(attempt.exceptionNow()).hasMessageContaining("future records");

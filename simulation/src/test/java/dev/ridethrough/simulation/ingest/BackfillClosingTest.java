@@ -179,4 +179,28 @@ class BackfillClosingTest {
     fixture.scheduler.runFor(60_000);
     assertThat(fixture.getAppendCount()).isEqualTo(appendCount);
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 100})
+  void ignoresRecordsWithCurrentTimeIfBackfillContinuesSecondsLater(int recordCount) {
+    fixture.postHistory(null, 1, 2, 3, 4);
+    fixture.postRows(
+        null, LongStream.generate(fixture.scheduler::getEpochMillis).limit(recordCount).toArray());
+    fixture.scheduler.runFor(8_000);
+
+    assertThat(fixture.postHistory(null, 5, 11, 12)).isEmpty();
+    assertThat(fixture.runAndGetSealed(30_000)).isEqualTo(HISTORY_MILLIS + 10_000);
+  }
+
+  @Test
+  void turnsLiveWhenNothingContradictsJumpToCurrentTime() {
+    fixture.postHistory(null, 1, 2, 3, 4);
+    for (int second = 0; second < 11; second++) {
+      fixture.postRows(
+          null, LongStream.generate(fixture.scheduler::getEpochMillis).limit(4).toArray());
+      fixture.scheduler.runFor(1_000);
+    }
+
+    assertThat(fixture.getStatus(0).mode()).isEqualTo(IngestStatus.Mode.LIVE);
+  }
 }

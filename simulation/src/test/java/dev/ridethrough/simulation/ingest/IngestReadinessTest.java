@@ -3,7 +3,9 @@ package dev.ridethrough.simulation.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.control.ControlRecord;
+import dev.ridethrough.core.gateway.ingest.IngestStatus;
 import dev.ridethrough.simulation.ingest.IngestFixture.Gateway;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -36,5 +38,23 @@ class IngestReadinessTest {
 
   private static boolean hasAppliedLedger(Gateway gateway, UUID jobId) {
     return gateway.service().findSource(jobId).isPresent();
+  }
+
+  @Test
+  void keepsProducersActiveWhileNoGatewayIsReady() {
+    IngestFixture warmingUp = new IngestFixture();
+    warmingUp.postHeartbeat("a", IngestFixture.HISTORY_MILLIS);
+    List.of(0, 1)
+        .forEach(
+            index -> warmingUp.getGateway(index).getAgent().service().setWarmUpCheck(() -> false));
+    warmingUp.scheduler.runFor(30_000);
+    warmingUp.getGateway(0).getAgent().service().setWarmUpCheck(() -> true);
+
+    warmingUp.scheduler.runFor(9_000);
+    assertThat(warmingUp.getStatus(0).producers().getFirst().state())
+        .isEqualTo(IngestStatus.HoldState.ACTIVE);
+    warmingUp.scheduler.runFor(3_000);
+    assertThat(warmingUp.getStatus(0).producers().getFirst().state())
+        .isEqualTo(IngestStatus.HoldState.TIMED_OUT);
   }
 }

@@ -5,8 +5,11 @@ import static dev.ridethrough.simulation.ingest.IngestFixture.JOB_ID;
 import static dev.ridethrough.simulation.ingest.IngestFixture.createHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.gateway.ingest.IngestStatus;
 import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,5 +83,52 @@ class ProducerHoldTest {
 
     assertThat(fixture.runAndGetSealed(9_000)).isEqualTo(HISTORY_MILLIS + 40_000);
     assertThat(fixture.runAndGetSealed(6_000)).isEqualTo(HISTORY_MILLIS + 50_000);
+  }
+
+  @Test
+  void waitsForFirstBatchOfBackfillThatArrivesSecondsAfterSecond() {
+    fixture.postHistory(createHeaders("a", 1), 21, 22, 23, 24);
+    fixture.scheduler.runFor(8_000);
+
+    assertThat(fixture.postHistory(createHeaders("a", 0), 1, 2)).isEmpty();
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 20_000);
+  }
+
+  @Test
+  void keepsProducerDeletedWhenPausedGatewayResumesItsAbandonedAttempt() {
+    IngestFixture.Batch batch =
+        fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS, HISTORY_MILLIS);
+    fixture.getGateway(1).pauseProcess(3_000);
+    CompletableFuture<IngestReply> abandoned = fixture.sendBatch(1, batch);
+    fixture.postBatch(0, batch);
+    deleteProducer("a");
+
+    fixture.awaitResult(abandoned);
+    fixture.callGateway(1, (gateway, _) -> gateway.service().renewProducer(JOB_ID, "a"));
+    fixture.scheduler.runFor(1_000);
+
+    assertThat(fixture.getStatus(0).producers()).isEmpty();
+  }
+
+  @Test
+  void holdsWindowsForRefusedFirstRequestOfDeletedProducer() {
+    fixture.postHeartbeat("a", HISTORY_MILLIS);
+    deleteProducer("a");
+    fixture.scheduler.runFor(200);
+    fixture.getGateway(1).getAgent().service().setResultRefusal(JOB_ID, "at limit");
+
+    var _ =
+        fixture.sendBatch(
+            1, fixture.createBatch(new ProducerHeaders("a", 0L, HISTORY_MILLIS), HISTORY_MILLIS));
+    fixture.scheduler.runFor(1_000);
+    fixture.postHistory(null, 41, 42);
+
+    assertThat(fixture.runAndGetSealed(5_000)).isEqualTo(HISTORY_MILLIS);
+  }
+
+  private void deleteProducer(String id) {
+    fixture.<IngestStatus>awaitResult(
+        fixture.callGateway(
+            0, (gateway, callback) -> gateway.service().deleteProducer(JOB_ID, id, callback)));
   }
 }

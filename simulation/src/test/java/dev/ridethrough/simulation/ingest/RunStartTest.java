@@ -32,7 +32,7 @@ class RunStartTest {
     fixture.postHistory(createHeaders("a", 8), 21, 22, 23, 24);
     fixture.scheduler.runFor(800);
     assertThat(fixture.postHistory(createHeaders("a", 7), 1, 2)).isEmpty();
-    assertThat(fixture.runAndGetSealed(1_300)).isEqualTo(HISTORY_MILLIS + 20_000);
+    assertThat(fixture.runAndGetSealed(10_300)).isEqualTo(HISTORY_MILLIS + 20_000);
   }
 
   @Test
@@ -57,7 +57,8 @@ class RunStartTest {
                 .registerRequest(IngestFixture.JOB_ID, createHeaders("a", sequence), true));
     assertThat(fixture.runAndGetSealed(8_000)).isZero();
     assertThat(fixture.postHistory(createHeaders("a", sequence), 1, 2)).isEmpty();
-    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 20_000);
+    assertThat(fixture.runAndGetSealed(sequence == 0 ? 200 : 2_200))
+        .isEqualTo(HISTORY_MILLIS + 20_000);
   }
 
   @Test
@@ -72,7 +73,7 @@ class RunStartTest {
   void continuesTheRunAfterAnEarlierSequenceThatCameTooLate() {
     fixture.postHistory(createHeaders("a", 1), 21, 22, 23, 24);
     fixture.postHistory(createHeaders("a", 2), 25, 26);
-    fixture.scheduler.runFor(3_000);
+    fixture.scheduler.runFor(12_000);
     assertThat(fixture.postHistory(createHeaders("a", 0), 1))
         .containsExactly(Rejection.Reason.LATE);
     fixture.postHistory(createHeaders("a", 3), 31, 32);
@@ -84,9 +85,21 @@ class RunStartTest {
     for (int sequence = 1; sequence < 5; sequence++) {
       fixture.postHistory(createHeaders("a", sequence), sequence, sequence);
     }
-    fixture.scheduler.runFor(2_000);
+    fixture.scheduler.runFor(11_000);
     fixture.postHistory(createHeaders("a", 2), 21, 22);
     assertThat(fixture.postHistory(createHeaders("a", 1), 5, 6)).isEmpty();
     assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS + 20_000);
+  }
+
+  @Test
+  void waitsForSequenceThatIsInFlightWhenStartDelayOfBackfillEnds() {
+    fixture.postHistory(createHeaders("a", 2), 3, 4);
+    fixture.scheduler.runFor(500);
+    fixture.postHistory(createHeaders("a", 1), 1, 2);
+    fixture.scheduler.runFor(9_000);
+    fixture.postHistory(createHeaders("a", 4), 31, 32);
+    fixture.scheduler.runFor(5_000);
+
+    assertThat(fixture.postHistory(createHeaders("a", 3), 5, 6)).isEmpty();
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.expression.DerivedColumnEvaluator;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.gateway.ingest.BatchRequest;
 import dev.ridethrough.core.gateway.ingest.IngestReply;
@@ -15,6 +16,7 @@ import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.worker.WorkerNode;
@@ -27,6 +29,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobUpdateTest extends GatewayFixture {
   @Test
@@ -160,6 +163,42 @@ class JobUpdateTest extends GatewayFixture {
     cluster.getScheduler().runFor(10_000);
 
     assertThat(listResults(first, "renamed")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a stored record far ahead moves an update's boundary past it",
+      withExceptions = AssertionError.class)
+  void startsAddedQueryBeforeLoneStoredRecordFarAhead() {
+    cluster.startProcess("worker", Role.WORKER, "rack", WorkerNode::new);
+    awaitOutcome(submitJob(first));
+    ingestRows(first, List.of(List.of(1L, 5_000L), List.of(2L, 86_400_000L)));
+
+    awaitOutcome(updateJob(first, SOURCE_TEXT.replace("totals", "renamed"), Set.of()));
+    ingestRows(first, List.of(List.of(1L, 7_000L)));
+    closeWindows(first, 8_000);
+    cluster.getScheduler().runFor(10_000);
+
+    assertThat(listResults(first, "renamed")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an added query's failing expression rejects the record for all queries",
+      withExceptions = AssertionError.class)
+  void keepsRecordForExistingQueryWhenExpressionOfAddedQueryFails() {
+    awaitOutcome(submitJob(first));
+    String addedQuery =
+        SOURCE_TEXT
+            .substring(SOURCE_TEXT.indexOf("  totals:"))
+            .replace("totals", "ratios")
+            .replace("COUNT(*)", "SUM(100 / id)");
+    JobPlan plan = awaitOutcome(updateJob(first, SOURCE_TEXT + addedQuery, Set.of())).getPlan();
+    RowBatch rows = RowBatch.fromRows(plan, List.of(List.of(0L, 5_000L)));
+
+    new DerivedColumnEvaluator(plan).addDerivedColumns(rows);
+
+    assertThat(rows.listRejections()).isEmpty();
   }
 
   private CompletableFuture<JobState> updateJob(

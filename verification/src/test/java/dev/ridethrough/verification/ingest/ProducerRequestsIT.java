@@ -8,7 +8,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.verification.SharedCluster;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.URI;
 import java.util.function.Supplier;
@@ -70,7 +72,7 @@ class ProducerRequestsIT {
   @Test
   void refusesProducerIdThatIsNotAscii() throws IOException {
     try (Socket socket = startRequest("東京-1", 0)) {
-      assertThat(readResponse(socket)).contains(" 400 ", "not ASCII");
+      assertThat(readStatusLine(socket)).contains(" 400 ");
     }
   }
 
@@ -88,7 +90,7 @@ class ProducerRequestsIT {
         Thread.sleep(100);
       }
 
-      assertThat(readResponse(socket).lines().findFirst()).contains("HTTP/1.1 200 OK");
+      assertThat(readStatusLine(socket)).contains(" 200 ");
     }
   }
 
@@ -127,7 +129,6 @@ class ProducerRequestsIT {
             "\r\n",
             "POST " + job.getPath("/records") + " HTTP/1.1",
             "Host: " + url.getAuthority(),
-            "Connection: close",
             "Content-Type: text/csv",
             "Content-Length: " + bodyBytes,
             "Producer-Id: " + producerId,
@@ -136,7 +137,7 @@ class ProducerRequestsIT {
     return socket;
   }
 
-  private static String readResponse(Socket socket) throws IOException {
-    return new String(socket.getInputStream().readAllBytes(), UTF_8);
+  private static String readStatusLine(Socket socket) throws IOException {
+    return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
   }
 }

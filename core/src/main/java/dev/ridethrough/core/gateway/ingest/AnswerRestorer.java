@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds the first answer to a batch from the rejected list, for a repeat whose parse is not
- * known to have found the same rows invalid. The list has a batch's invalid rows before its commit.
+ * known to have found the same rows invalid.
  */
 final class AnswerRestorer {
   /** An attempt lists its rejections at most this long before its commit. */

@@ -27,16 +27,17 @@ final class BatchAppender implements Callback<Long> {
   /** One handler runs, once no append is in flight, so that the log holds none of the buffers. */
   BatchAppender(
       Log log,
-      PreparedBatch batch,
+      UUID jobId,
       List<BlockLabeler.LabeledBlock> blocks,
+      List<byte[]> rejectedRecords,
       Log.AppendMode mode,
       Consumer<BlockRanges> successHandler,
       Consumer<Exception> failureHandler) {
     this.log = log;
-    this.jobId = batch.admission().jobId();
+    this.jobId = jobId;
     this.mode = mode;
     this.blocks = blocks.iterator();
-    this.rejectedRecords = batch.rejectedRecords().iterator();
+    this.rejectedRecords = rejectedRecords.iterator();
     this.successHandler = successHandler;
     this.failureHandler = failureHandler;
   }

@@ -82,16 +82,32 @@ final class BatchCommitter {
 
   private void awaitStorable(PreparedBatch batch, Callback<Supplier<IngestReply>> requestCallback) {
     Callback<AcceptedRange> callback =
-        rejectionReporter.countBeforeAnswer(
-            batch,
-            Callback.of(
-                range -> requestCallback.handleSuccess(() -> batch.buildReply(range)),
-                requestCallback::handleFailure));
+        Callback.of(
+            range -> reportAnswer(batch, range, requestCallback), requestCallback::handleFailure);
     conditions.awaitCondition(
         "the appends of earlier batches, or the close of the late records' windows",
         () -> isStorable(batch),
         () -> storeMissingRecords(batch, callback),
         cause -> failAttempt(batch.admission(), cause, callback));
+  }
+
+  /** Lists and counts the rejections first, unless the ledger shows that another attempt has. */
+  private void reportAnswer(
+      PreparedBatch batch, AcceptedRange range, Callback<Supplier<IngestReply>> callback) {
+    Admission admission = batch.admission();
+    boolean isListed = reader.getState().getRejections().isCounted(admission.request().batchId());
+    Callback<AcceptedRange> countCallback =
+        Callback.of(
+            _ -> callback.handleSuccess(() -> batch.buildReply(range)), callback::handleFailure);
+    new BatchAppender(
+            environment.log(),
+            admission.jobId(),
+            List.of(),
+            isListed ? List.of() : batch.encodeUnlistedRejections(range),
+            Log.AppendMode.IMMEDIATE,
+            _ -> rejectionReporter.countRejections(batch, range, countCallback),
+            callback::handleFailure)
+        .continueAppends();
   }
 
   private void failAttempt(Admission admission, Exception cause, Callback<?> callback) {
@@ -212,7 +228,14 @@ final class BatchCommitter {
             batch.blocks(),
             batch.admission().late(),
             reader.getState().getClosedMillis());
-    new BatchAppender(environment.log(), batch, labeledBlocks, mode, successHandler, failureHandler)
+    new BatchAppender(
+            environment.log(),
+            batch.admission().jobId(),
+            labeledBlocks,
+            batch.listsAfterCommit() ? List.of() : batch.rejectedRecords(),
+            mode,
+            successHandler,
+            failureHandler)
         .continueAppends();
   }
 

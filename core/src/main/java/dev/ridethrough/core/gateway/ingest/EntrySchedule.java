@@ -42,9 +42,10 @@ final class EntrySchedule {
 
   /**
    * While {@code isAnyGatewaySilent}, entries are frequent: only the link between the two may have
-   * failed, and the other gateway must not close without this one.
+   * failed, and the other gateway must not close without this one. A gateway that is not {@code
+   * isReachable} for producers does not advance their timeouts.
    */
-  boolean isEntryDue(LedgerState state, boolean isAnyGatewaySilent) {
+  boolean isEntryDue(LedgerState state, boolean isAnyGatewaySilent, boolean isReachable) {
     if (writer.hasUnappliedEntry()) {
       return false;
     }
@@ -52,7 +53,7 @@ final class EntrySchedule {
     return writer.getAppliedSequence() == 0
         || isCommitDue(sinceSendMillis)
         || isDrainReportDue(state, sinceSendMillis)
-        || isTickDue(state)
+        || isTickDue(state, isReachable)
         || isCloseDue(state, isAnyGatewaySilent ? 0 : delayMillis)
         || (isAnyGatewaySilent
             && admissions.isAdmitting()
@@ -75,7 +76,7 @@ final class EntrySchedule {
             || admissions.computeDrainedMillis() > reportedMillis);
   }
 
-  private boolean isTickDue(LedgerState state) {
+  private boolean isTickDue(LedgerState state, boolean isReachable) {
     long quietMillis = clock.getMonotonicMillis() - applyTimeMillis - delayMillis;
     // A leader whose clock is ahead keeps a job from turning live, and only an entry retests that.
     if (state.hasShortTimeout() || state.isLiveModeDue(clock.getEpochMillis())) {
@@ -83,7 +84,7 @@ final class EntrySchedule {
     }
     return state.getSealedPosition() < state.getPosition()
         ? quietMillis >= DRAIN_HEARTBEAT_INTERVAL_MILLIS
-        : quietMillis >= TICK_INTERVAL_MILLIS && state.hasRunningTimeout();
+        : quietMillis >= TICK_INTERVAL_MILLIS && isReachable && state.hasRunningTimeout();
   }
 
   private boolean isCloseDue(LedgerState state, long closeDelayMillis) {

@@ -18,7 +18,15 @@ final class EventTimeProgress {
   /** Short enough that a live job's first window is still served within 2 s of its end. */
   static final long CONFIRMATION_DELAY_MILLIS = 1_000;
 
+  /**
+   * A backfill that is further behind the clock does not reach it without a longer confirmation.
+   */
+  private static final long MAX_CATCH_UP_MILLIS = 3_600_000;
+
+  private static final long CLOCK_JUMP_DELAY_MILLIS = 10_000;
+
   private final LedgerTime time;
+  private boolean doubtsClockJumps;
   private EventTimeTracker tracker = new EventTimeTracker();
   private long confirmedMillis;
 
@@ -48,6 +56,14 @@ final class EventTimeProgress {
     writer.writeOptional(advancingProducer, producer -> producer.writeTo(writer));
   }
 
+  /**
+   * Makes an advance from far behind the clock to the present a jump, however many records support
+   * it. Records that were stamped on arrival look like that, and would end the backfill for good.
+   */
+  void setDoubtsClockJumps(boolean doubtsClockJumps) {
+    this.doubtsClockJumps = doubtsClockJumps;
+  }
+
   EventTimeTracker getTracker() {
     return tracker;
   }
@@ -71,12 +87,16 @@ final class EventTimeProgress {
     if (tracker.getReachedMillis() > previousReachedMillis) {
       advancingProducer = producer;
     }
-    confirmedMillis = Math.max(confirmedMillis, summary.bulkMillis());
+    if (!isClockJump(summary.bulkMillis())) {
+      confirmedMillis = Math.max(confirmedMillis, summary.bulkMillis());
+    }
     updateConfirmedTime();
   }
 
   void updateConfirmedTime() {
-    if (time.getActiveMillis() - jumpActiveMillis >= CONFIRMATION_DELAY_MILLIS) {
+    long delayMillis =
+        isClockJump(jumpMillis) ? CLOCK_JUMP_DELAY_MILLIS : CONFIRMATION_DELAY_MILLIS;
+    if (time.getActiveMillis() - jumpActiveMillis >= delayMillis) {
       confirmedMillis = Math.max(confirmedMillis, jumpMillis);
     }
     long reachedMillis = tracker.getReachedMillis();
@@ -91,6 +111,13 @@ final class EventTimeProgress {
       jumpMillis = reachedMillis;
       jumpActiveMillis = time.getActiveMillis();
     }
+  }
+
+  private boolean isClockJump(long timeMillis) {
+    return doubtsClockJumps
+        && confirmedMillis > 0
+        && timeMillis - confirmedMillis > MAX_CATCH_UP_MILLIS
+        && timeMillis >= time.getAppendTimeMillis() - MAX_CATCH_UP_MILLIS;
   }
 
   private boolean contradictsJump(EventTimeSummary summary) {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ public final class IngestService implements Agent {
   private List<NodeIdentity> memberGateways = List.of();
   private long clusterVersion;
   private boolean ready;
+  private BooleanSupplier isWarm = () -> true;
 
   public IngestService(
       NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers) {
@@ -61,9 +63,10 @@ public final class IngestService implements Agent {
     confirmDepartures();
     List<NodeIdentity> gateways = new ArrayList<>(memberGateways);
     departures.forEach(departure -> gateways.add(departure.gateway));
+    boolean isReachable = isWarm.getAsBoolean() && isReady();
     int workCount = 0;
     for (JobIngest job : List.copyOf(jobs.values())) {
-      workCount += job.doWork(gateways);
+      workCount += job.doWork(gateways, isReachable);
     }
     return workCount;
   }
@@ -78,6 +81,11 @@ public final class IngestService implements Agent {
       ready = controlClient.isReady() && jobs.values().stream().allMatch(JobIngest::isCaughtUp);
     }
     return ready;
+  }
+
+  /** Sets the other condition of readiness, before which a load balancer sends no requests. */
+  public void setWarmUpCheck(BooleanSupplier isWarm) {
+    this.isWarm = isWarm;
   }
 
   /** Finds a job by name. It is reported as missing only after a control barrier. */

@@ -101,7 +101,7 @@ final class JobIngest implements LedgerReader.Listener {
   }
 
   /** {@code gateways} are those that may be writing to the ledger. */
-  int doWork(List<NodeIdentity> gateways) {
+  int doWork(List<NodeIdentity> gateways, boolean isReachable) {
     long nowMillis = environment.clock().getMonotonicMillis();
     if (nowMillis - workTimeMillis > PAUSE_MILLIS) {
       admissions.requireBarrier();
@@ -126,7 +126,7 @@ final class JobIngest implements LedgerReader.Listener {
       workCount += maintenance.maintainInput(getState());
     }
     writer.retryIfDue();
-    if (schedule.isEntryDue(getState(), silentGateways.hasAny())) {
+    if (schedule.isEntryDue(getState(), silentGateways.hasAny(), isReachable)) {
       writer.sendEntry(admissions.isAdmitting(), admissions.computeDrainedMillis());
       workCount++;
     }
@@ -326,12 +326,15 @@ final class JobIngest implements LedgerReader.Listener {
 
   /** A later sequence may be answered first, and must not start the run without this one. */
   private void announceSequence(ProducerHeaders headers) {
-    Long sequence = headers.sequence();
-    if (sequence == null || headers.watermarkMillis() != null) {
-      return;
-    }
-    ProducerState producer = getState().getProducers().findProducer(headers.id());
-    if (producer == null || producer.getRun().isBeforeStart(sequence)) {
+    ProducerTable producers = getState().getProducers();
+    ProducerState producer = producers.findProducer(headers.id());
+    long sequence = Objects.requireNonNullElse(headers.sequence(), Long.MAX_VALUE);
+    boolean mayStartRun =
+        headers.sequence() != null
+            && headers.watermarkMillis() == null
+            && (producer == null || producer.getRun().isBeforeStart(sequence));
+    // A renewal does not register a deleted producer, so its next request must.
+    if (mayStartRun || (producer == null && producers.isDeleted(headers.id()))) {
       submitCommand(new LedgerCommand.AnnounceSequence(headers.id(), sequence), _ -> {}, _ -> {});
     }
   }

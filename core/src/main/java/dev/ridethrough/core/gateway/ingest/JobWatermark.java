@@ -58,6 +58,12 @@ final class JobWatermark {
     recordActiveMillis = time.getActiveMillis();
   }
 
+  /** A Kafka source holds windows by its own partitions, so it needs no longer confirmation. */
+  void selectRules(int formatVersion) {
+    progress.setDoubtsClockJumps(
+        formatVersion >= 3 && planState.getPlan().source().kafka() == null);
+  }
+
   void forceWatermark(long timeMillis) {
     forcedMillis = Math.max(forcedMillis, timeMillis);
   }

@@ -125,6 +125,7 @@ final class LedgerState {
     formatVersion = entry.version();
     watermark.getSource().setEntryVersion(formatVersion);
     needsInputUpgrade |= formatVersion == 1;
+    watermark.selectRules(formatVersion);
     if (time.advanceTime(appendTimeMillis) > OUTAGE_MILLIS) {
       producers.restartTimeouts();
     }
@@ -136,7 +137,7 @@ final class LedgerState {
     batches.removeExpired(time.getActiveMillis(), getFinalMillis());
     rejections.removeExpired();
     firstCommits.removeExpired();
-    producers.checkTimeouts();
+    producers.checkTimeouts(formatVersion);
     producers.updateHolder(closingMillis);
     watermark.updateMode(clockMillis);
     closingMillis = computeClosingMillis(clockMillis);
@@ -299,7 +300,10 @@ final class LedgerState {
         }
       }
       case RenewProducer(String id) -> {
-        ProducerState producer = producers.registerProducer(id, closingMillis);
+        ProducerState producer =
+            producers.isDeleted(id)
+                ? producers.findProducer(id)
+                : producers.registerProducer(id, closingMillis);
         if (producer != null) {
           producer.restartTimeout(time.getActiveMillis());
         }
@@ -313,7 +317,12 @@ final class LedgerState {
       }
       case CountRejections count -> rejections.addBatch(count.batchId(), count.rejections());
       case ReportRefusal(String message) -> rejections.recordRefusal(message);
-      case DeleteProducer(String id) -> producers.deleteProducer(id);
+      case DeleteProducer(String id) -> {
+        producers.deleteProducer(id);
+        if (formatVersion >= 3) {
+          producers.recordDeletion(id);
+        }
+      }
       case ForceClose(long timeMillis) -> {
         long forcedMillis = Math.clamp(timeMillis, 0, Math.max(0, clockMillis));
         watermark.forceWatermark(forcedMillis);
@@ -391,7 +400,11 @@ final class LedgerState {
 
   private void applyProducerHeaders(Commit commit) {
     ProducerHeaders headers = commit.producer();
-    if (headers != null) {
+    if (headers != null && producers.isDeleted(headers.id()) && firstCommits.isRepeat(commit)) {
+      // The attempt's announcement may have registered the producer again.
+      producers.deleteProducer(headers.id());
+    } else if (headers != null) {
+      producers.clearDeletion(headers.id());
       ProducerState producer = producers.registerProducer(headers.id(), closingMillis);
       if (producer != null) {
         producer.applyCommit(headers, commit, getPlan().source(), time, formatVersion);

@@ -116,6 +116,32 @@ public record PreparedBatch(
     return answer.validity() == null || answer.validity().equals(validity);
   }
 
+  /** A retry may accept the future rows of an attempt that is never committed. */
+  boolean listsAfterCommit() {
+    BatchRequest request = admission.request();
+    return request.batchId() != null
+        && request.producer() != null
+        && admission.range().untilMillis() != Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns the records that the rejected list still lacks for the answer with {@code
+   * acceptedRange}.
+   */
+  List<byte[]> encodeUnlistedRejections(AcceptedRange acceptedRange) {
+    if (!listsAfterCommit() || rows == null) {
+      return List.of();
+    }
+    return !rejectedRecords.isEmpty() && acceptedRange.equals(admission.range())
+        ? rejectedRecords
+        : RejectedCodec.encodeRecords(
+            admission.request().producer(),
+            rows,
+            buildReply(acceptedRange).rejections(),
+            null,
+            admission.rejectionLimit());
+  }
+
   /** Returns this repeat with the reply of its first attempt. */
   PreparedBatch replaceReply(IngestReply firstReply) {
     RowValidity firstValidity = RowValidity.fromReply(firstReply);

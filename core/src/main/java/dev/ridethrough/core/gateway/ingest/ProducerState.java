@@ -16,6 +16,9 @@ final class ProducerState {
   /** How long a run that lacks sequence 0 waits for an earlier request to reach a gateway. */
   private static final long RUN_START_DELAY_MILLIS = 1_000;
 
+  /** Replaces that delay for records far behind the clock, whose results have no deadline. */
+  private static final long BACKFILL_RUN_START_DELAY_MILLIS = 10_000;
+
   private final String id;
   private final SequenceRun run;
   private Origin origin = Origin.PROVISIONAL;
@@ -109,7 +112,17 @@ final class ProducerState {
       int formatVersion) {
     boolean hadGap = run.hasGap();
     boolean isResuming = isTimedOut && commit.storedPanes().hasAny();
-    addToRun(headers, commit, source, time);
+    boolean isBackfill =
+        formatVersion >= 3
+            && commit.summary() != null
+            && commit.summary().leadingMillis() + source.watermarkDelayMillis()
+                < time.getAppendTimeMillis() - EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
+    addToRun(
+        headers,
+        commit,
+        source,
+        time,
+        isBackfill ? BACKFILL_RUN_START_DELAY_MILLIS : RUN_START_DELAY_MILLIS);
     // A request without rows, such as a malformed one, does not withdraw a declared watermark.
     boolean keepsDeclared = formatVersion >= 3 && origin == Origin.DECLARED;
     if (headers.watermarkMillis() != null) {
@@ -126,16 +139,19 @@ final class ProducerState {
   }
 
   private void addToRun(
-      ProducerHeaders headers, LedgerCommand.Commit commit, SourcePlan source, LedgerTime time) {
+      ProducerHeaders headers,
+      LedgerCommand.Commit commit,
+      SourcePlan source,
+      LedgerTime time,
+      long startDelayMillis) {
     commitActiveMillis = time.getActiveMillis();
     boolean isRecentRun =
         commitActiveMillis - runStartActiveMillis < source.producerTimeoutMillis();
     if (run.getNextSequence() == 0 && !run.isStartUndecided()) {
-      runStartActiveMillis = commitActiveMillis + RUN_START_DELAY_MILLIS;
+      runStartActiveMillis = commitActiveMillis + startDelayMillis;
     } else if (headers.sequence() != null && run.precedesAllAnswers(headers.sequence())) {
       // The requests are being reordered, so a still earlier one may follow.
-      runStartActiveMillis =
-          Math.max(runStartActiveMillis, commitActiveMillis + RUN_START_DELAY_MILLIS);
+      runStartActiveMillis = Math.max(runStartActiveMillis, commitActiveMillis + startDelayMillis);
     }
     if (headers.sequence() == null) {
       run.getTracker().addSummary(commit.summary(), time.getAppendTimeMillis());
@@ -147,14 +163,21 @@ final class ProducerState {
   }
 
   /** At the timeout, the sequences that never came are skipped as of the producer's last commit. */
-  void checkTimeout(SourcePlan source, LedgerTime time) {
-    if (run.isStartUndecided() && time.getActiveMillis() >= runStartActiveMillis) {
+  void checkTimeout(SourcePlan source, LedgerTime time, int formatVersion) {
+    long expiryMillis = time.getActiveMillis() - source.producerTimeoutMillis();
+    // The watermark cannot move before the run starts, so the run starts before the producer times
+    // out.
+    boolean isExpiring = formatVersion >= 3 && renewalActiveMillis <= expiryMillis;
+    if (run.isStartUndecided() && (isExpiring || time.getActiveMillis() >= runStartActiveMillis)) {
+      long activityMillis = Math.max(renewalActiveMillis, commitActiveMillis);
       run.startAtFirstSequence(time.getAppendTimeMillis());
       if (origin != Origin.DECLARED) {
         deriveWatermark(source, time);
       }
+      if (formatVersion >= 3) {
+        renewalActiveMillis = Math.min(renewalActiveMillis, activityMillis);
+      }
     }
-    long expiryMillis = time.getActiveMillis() - source.producerTimeoutMillis();
     if (renewalActiveMillis <= expiryMillis
         && run.skipGaps(time.getAppendTimeMillis())
         && origin != Origin.DECLARED) {

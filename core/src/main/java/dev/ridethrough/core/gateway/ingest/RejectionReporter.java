@@ -19,14 +19,6 @@ final class RejectionReporter {
     this.submitter = submitter;
   }
 
-  /**
-   * Returns a callback that passes the answer to {@code batch} on to {@code callback} once the
-   * ledger counts its rejections. So every definite answer is counted, even if the gateway fails.
-   */
-  Callback<AcceptedRange> countBeforeAnswer(PreparedBatch batch, Callback<AcceptedRange> callback) {
-    return Callback.of(range -> countRejections(batch, range, callback), callback::handleFailure);
-  }
-
   /** Reports {@code refusal} unless it is null or follows another report closely. Returns it. */
   @Nullable String reportRefusal(@Nullable String refusal) {
     if (refusal != null && clock.getMonotonicMillis() >= nextRefusalReportMillis) {
@@ -36,8 +28,11 @@ final class RejectionReporter {
     return refusal;
   }
 
-  private void countRejections(
-      PreparedBatch batch, AcceptedRange range, Callback<AcceptedRange> callback) {
+  /**
+   * Passes {@code range} on to {@code callback} once the ledger counts its rejections. So every
+   * definite answer is counted, even if the gateway fails.
+   */
+  void countRejections(PreparedBatch batch, AcceptedRange range, Callback<AcceptedRange> callback) {
     Long batchId = batch.admission().request().batchId();
     BatchRejections rejections = batch.countRejections(range);
     if (rejections == null || reader.getState().getRejections().isCounted(batchId)) {

@@ -1,0 +1,17 @@
+# Requests that waited in an overloaded gateway were late
+
+**Found by:** the independent tester of overload.
+
+**How it showed:** In a 4x surge of 4,000 producers, requests waited over 10 s without a 429, and were then answered `late`.
+
+**Cause:** Requests wait for a carrier thread before their admission, some before their headers are read, while the event loop keeps the timeouts running. Reading the code showed a second cause:
+a ledger entry took 1,000 renewals, and the rest were dropped.
+
+**Fix:** A request [renews its producer from its headers on](slow-upload-loses-hold.md). For unread requests, a platform thread starts a virtual thread as a probe. While the probe waits, the gateway restarts
+all running timeouts every 750 ms, and from 4 s on it answers 429. Renewals beyond 1,000 go into the next entry.
+
+Two leads of the same tester are fixed too. Timeouts restart when a close gives up on a silent gateway, and a gateway that is not ready writes no entries that only advance them.
+
+**Test:** `HoldRenewerTest`, `ProducerHoldTest.renewsMoreProducersThanFitInOneEntry` and `restartsTimeoutsWhenCloseTimesOutSilentGateway`, `IngestReadinessTest`.
+
+**Cost:** a dead producer holds windows for as long as any gateway is that overloaded.

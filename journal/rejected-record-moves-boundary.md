@@ -1,0 +1,20 @@
+# A rejected record moved an update's boundary
+
+**Found by:** the independent tester of SQL and input formats.
+
+**How it showed:** One record dated 2099 was rejected, and a query that was added to the backfill then started a year later, at the present.
+
+**Cause:** The boundary followed a batch's largest time, clamped to the future limit, including rows that the plan had rejected. That was meant to keep a retry's answer equal.
+
+**Fix:** The boundary follows only the stored panes. [A retry's answer is now restored](repeat-with-corrected-content-type.md) if the update has changed a row's validity.
+
+**Test:** `JobUpdateTest.startsAddedQueryAfterNewestStoredRecordDespiteFutureRecord`.
+
+## Still open
+
+Both were reproduced, and have tests in `JobUpdateTest` that are expected to fail. No fix was built.
+
+- **A stored record far ahead moves the boundary past it.** Its block lacks the added query's columns and has the old pane size, so its window cannot be exact in that query.
+  Starting earlier needs queries with gaps in their windows, in the plan, the workers and the results.
+- **An added query's failing expression rejects the record for all queries.** An acknowledged record must be in every exact result, and this query has no value for it.
+  Acknowledging it would make that query's exact result omit it silently.

@@ -1,0 +1,17 @@
+# A retry across an upgrade got another answer
+
+**Found by:** the independent tester of the operator's tools.
+
+**How it showed:** Batches of 0.1.0 with a record whose validity had changed got 200 for a record that was not counted, and 422 for one that was.
+
+**Cause:** The reply came from the new release's parser.
+
+**Fix:** Commits of the earlier formats have no hash of their invalid rows, but every release listed them before it committed. `AnswerRestorer` takes the entries with the
+batch's producer, sequence and record text. It answers 409 if the list has been trimmed since, or if an entry may belong to another body with that sequence.
+
+**Test:** `StoredAnswerTest`, on the stored samples of both earlier formats.
+
+**What remains:** the list may have only a batch's first 100 rejections, and the old commit does not say so. With 100 or more entries, the new parse must agree with all of them,
+and is then trusted for the later rows. Refusing all such repeats would fail producers whose list is complete.
+
+**Cost:** the first repeat of each batch of an earlier release reads the rejected list.

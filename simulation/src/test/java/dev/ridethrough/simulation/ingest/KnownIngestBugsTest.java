@@ -1,0 +1,98 @@
+package dev.ridethrough.simulation.ingest;
+
+import static dev.ridethrough.simulation.ingest.IngestFixture.HISTORY_MILLIS;
+import static dev.ridethrough.simulation.ingest.IngestFixture.JOB_ID;
+import static dev.ridethrough.simulation.ingest.IngestFixture.createHeaders;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.gateway.ingest.Admission;
+import dev.ridethrough.core.gateway.ingest.BatchExtent;
+import dev.ridethrough.core.gateway.ingest.BatchRequest;
+import dev.ridethrough.core.gateway.ingest.RejectedPage;
+import dev.ridethrough.simulation.ingest.IngestFixture.Batch;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Each test asserts a promise that ingest does not keep. The README lists them as known issues. */
+class KnownIngestBugsTest {
+  private final IngestFixture fixture = new IngestFixture();
+
+  @Test
+  @ExpectedToFail(
+      value = "four records with a wrong time in the past close a backfill's windows",
+      withExceptions = AssertionError.class)
+  void acceptsBackfillAfterFourRecordsWithWrongPastTime() {
+    fixture.postHistory(createHeaders("a", 0), 1, 2, 3_600, 3_600, 3_600, 3_600);
+
+    assertThat(fixture.postHistory(createHeaders("a", 1), 3, 4)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a backfill's lone last record far ahead closes no window",
+      withExceptions = AssertionError.class)
+  void closesWindowsBeforeLoneLastRecordFarAhead() {
+    fixture.postHistory(null, 1, 2);
+    fixture.postHistory(null, 3_601);
+
+    assertThat(fixture.runAndGetSealed(60_000)).isGreaterThan(HISTORY_MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a live producer's first batch is late if it arrives over 1 s after its second",
+      withExceptions = AssertionError.class)
+  void acceptsFirstLiveBatchThatArrivesSecondsAfterSecond() {
+    long nowMillis = fixture.scheduler.getEpochMillis();
+    fixture.postRows(createHeaders("a", 1), nowMillis, nowMillis, nowMillis, nowMillis);
+    fixture.scheduler.runFor(3_000);
+
+    assertThat(fixture.postRows(createHeaders("a", 0), nowMillis - 11_000)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each of two concurrent attempts lists the batch's rejections",
+      withExceptions = AssertionError.class)
+  void listsRejectionOfConcurrentAttemptsOnce() {
+    Batch batch = fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS, -1);
+    Runnable endOutage = fixture.cluster.getBroker().addOutage(p -> p.topic().endsWith("input"));
+    var attempts = List.of(fixture.sendBatch(0, batch), fixture.sendBatch(1, batch));
+    fixture.scheduler.runFor(500);
+    endOutage.run();
+    attempts.forEach(fixture::awaitResult);
+
+    RejectedPage page =
+        fixture.awaitResult(
+            fixture.callGateway(
+                0, (gateway, callback) -> gateway.service().readRejectedPage(JOB_ID, 0, callback)));
+
+    assertThat(page.records()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a slow gateway delays a live close for a producer that does not hedge",
+      withExceptions = AssertionError.class)
+  void closesLiveWindowInTimeWhileSlowGatewayEncodesBatch() {
+    fixture.scheduler.runFor(19_000 - fixture.scheduler.getEpochMillis() % 10_000);
+    long nowMillis = fixture.scheduler.getEpochMillis();
+    fixture.postRows(createHeaders("a", 0), nowMillis, nowMillis, nowMillis, nowMillis);
+    BatchRequest request = new BatchRequest(createHeaders("a", 1), 1);
+    fixture.<Admission>awaitResult(
+        fixture.callGateway(
+            1,
+            (gateway, callback) ->
+                gateway
+                    .service()
+                    .admitBatch(
+                        JOB_ID,
+                        fixture.plan,
+                        request,
+                        new BatchExtent(nowMillis, nowMillis),
+                        callback)));
+
+    assertThat(fixture.runAndGetSealed(3_000)).isGreaterThan(nowMillis);
+  }
+}
