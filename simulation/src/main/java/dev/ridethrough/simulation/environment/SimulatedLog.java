@@ -1,5 +1,6 @@
 package dev.ridethrough.simulation.environment;
 
+import dev.ridethrough.broker.ordered.BrokerMetadata;
 import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
@@ -7,6 +8,9 @@ import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.Log.AppendMode;
+import dev.ridethrough.core.node.Log.OffsetRange;
+import dev.ridethrough.core.node.Log.ReadClass;
 import dev.ridethrough.core.node.NodeIdentity;
 import java.io.IOException;
 import java.util.EnumSet;
@@ -30,6 +34,7 @@ public final class SimulatedLog implements Log {
   private Set<LogPartition> blockedReadPartitions = Set.of();
   private Predicate<LogPartition> isUnreachable = _ -> false;
   private boolean requestsBlocked;
+  private boolean hidesInputTrims;
 
   SimulatedLog(Scheduler scheduler, SimulatedBroker broker, SimulatedProcess<?> process) {
     this.scheduler = scheduler;
@@ -134,11 +139,22 @@ public final class SimulatedLog implements Log {
     return requestsBlocked || isUnreachable.test(partition);
   }
 
+  /** Makes the offset ranges of input start at 0, as on a deposed leader that missed the trims. */
+  public void setHidesInputTrims(boolean hides) {
+    hidesInputTrims = hides;
+  }
+
   @Override
   public void getOffsetRange(LogPartition partition, Callback<OffsetRange> callback) {
     callPartition(
         partition,
-        stored -> broker.drawStaleRead() ? drawStaleRange(stored) : stored.getOffsetRange(),
+        stored -> {
+          OffsetRange range =
+              broker.drawStaleRead() ? drawStaleRange(stored) : stored.getOffsetRange();
+          return hidesInputTrims && BrokerMetadata.isInputTopic(partition.topic())
+              ? new OffsetRange(0, range.endOffset())
+              : range;
+        },
         callback);
   }
 

@@ -86,6 +86,21 @@ class InputUpgradeTest {
   }
 
   @Test
+  void reportsLossOfTheFirstRetainedRecord() {
+    long offset = getInput(0).getOffsetRange().startOffset();
+    for (int replicaIndex = 0; replicaIndex < REPLICA_COUNT; replicaIndex++) {
+      getInput(0).setDefect(replicaIndex, offset, RecordDefect.SKIPPED);
+    }
+    SampleCluster sample = new SampleCluster(cluster);
+    sample.startWorker();
+    scheduler.runFor(1_200_000);
+
+    assertThat(sample.listResults(0))
+        .map(WindowResult::status)
+        .containsExactly(ResultStatus.EXACT, ResultStatus.UNAVAILABLE);
+  }
+
+  @Test
   void reportsBlockThatNoReplicaHas() {
     for (int replicaIndex = 0; replicaIndex < REPLICA_COUNT; replicaIndex++) {
       getInput(0).setDefect(replicaIndex, SEALED_BLOCK_OFFSET, RecordDefect.SKIPPED);
@@ -97,6 +112,16 @@ class InputUpgradeTest {
     assertThat(sample.listResults(0))
         .map(WindowResult::status)
         .containsExactly(ResultStatus.EXACT, ResultStatus.UNAVAILABLE);
+  }
+
+  @Test
+  void doesNotTakeTrimmedPrefixForLossWhileOffsetRangeIsStale() {
+    SampleCluster sample = new SampleCluster(cluster);
+    sample.gateway.getLog().setHidesInputTrims(true);
+    scheduler.runFor(600_000);
+    sample.gateway.getLog().setHidesInputTrims(false);
+
+    assertAllWindowsBecomeExact(sample);
   }
 
   @ParameterizedTest

@@ -46,6 +46,12 @@ final class InputUpgrade {
   /** After this many reads that skipped a record, every replica is taken to lack it. */
   private static final int MAX_SKIP_COUNT = 8;
 
+  /**
+   * The same before the first record, where the start offset may be a deposed leader's, which lacks
+   * a trim. These reads take 15 minutes, far longer than a client keeps asking such a leader.
+   */
+  private static final int MAX_LEADING_SKIP_COUNT = 180;
+
   private final NodeEnvironment environment;
   private final JobState job;
   private final InputRecordCodec codec;
@@ -62,6 +68,7 @@ final class InputUpgrade {
   private long openTimeMillis = Long.MIN_VALUE;
   private int attempt;
   private int skipCount;
+  private boolean hasReadFirstRecord;
 
   InputUpgrade(NodeEnvironment environment, JobState job, TimeRanges populatedTimes) {
     this.environment = environment;
@@ -162,13 +169,14 @@ final class InputUpgrade {
       return;
     }
     if (record.offset() > nextOffset) {
-      if (++skipCount < MAX_SKIP_COUNT) {
+      if (++skipCount < (hasReadFirstRecord ? MAX_SKIP_COUNT : MAX_LEADING_SKIP_COUNT)) {
         closeCursor();
-        scheduleOpening(RETRY_DELAY_MILLIS);
+        scheduleOpening(skipCount < MAX_SKIP_COUNT ? RETRY_DELAY_MILLIS : READ_TIMEOUT_MILLIS);
         return;
       }
       listLostBlock();
     }
+    hasReadFirstRecord = true;
     try {
       copyRecord(record.value());
     } catch (FormatException cause) {
@@ -188,6 +196,7 @@ final class InputUpgrade {
       closeCursor();
       scheduleOpening(0);
       logPartition++;
+      hasReadFirstRecord = false;
       nextOffset = 0;
       sealedMillis = 0;
       attempt = 0;
