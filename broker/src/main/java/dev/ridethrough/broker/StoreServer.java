@@ -1,6 +1,7 @@
 package dev.ridethrough.broker;
 
 import dev.ridethrough.broker.disk.DiskQueue;
+import dev.ridethrough.broker.ordered.BrokerMetadata;
 import dev.ridethrough.broker.ordered.OrderedClient;
 import dev.ridethrough.broker.store.BlockStore;
 import dev.ridethrough.broker.store.StoreEnvironment;
@@ -51,6 +52,11 @@ public final class StoreServer implements Agent {
 
   public OrderedClient getOrderedClient() {
     return client;
+  }
+
+  /** Is empty until a quorum has confirmed it. */
+  public BrokerMetadata getMetadata() {
+    return coordinator.getMetadata();
   }
 
   public StoreStatus getStatus() {

@@ -24,17 +24,22 @@ import org.apache.kafka.common.utils.Utils;
 
 /** The Kafka log that release 0.1.0 left in a broker's data directory. It may be absent. */
 final class KafkaDirectory {
+  private static final int FENCED_HISTORY_VERSION = 2;
   private static final Pattern PARTITION_NAME = Pattern.compile("(.+)-(\\d{1,9})");
 
   /** The replicas of Ridethrough's topics on one disk. */
   record Inventory(boolean hasKafkaLog, List<Replica> replicas) {}
 
+  private record History(int formatVersion) {}
+
   private final Path directory;
   private final Path metaFile;
+  private final Path historyFile;
 
   KafkaDirectory(Path dataDirectory) {
     directory = dataDirectory.resolve("log");
     metaFile = directory.resolve("meta.properties");
+    historyFile = directory.resolve("history.json");
   }
 
   static String formatName(LogPartition partition) {
@@ -59,7 +64,18 @@ final class KafkaDirectory {
   /** Makes release 0.1.0 refuse this directory, by a format version that it does not know. */
   void fenceOldRelease() {
     if (Files.isDirectory(directory)) {
-      JsonFiles.writeFile(directory.resolve("history.json"), 2, Map.of());
+      JsonFiles.writeFile(historyFile, FENCED_HISTORY_VERSION, Map.of());
+    }
+  }
+
+  /** Returns whether release 0.1.0 cannot have run here since {@link #fenceOldRelease}. */
+  boolean isFenced() {
+    try {
+      return JsonFiles.readFile(historyFile, FENCED_HISTORY_VERSION, History.class)
+          .filter(history -> history.formatVersion() == FENCED_HISTORY_VERSION)
+          .isPresent();
+    } catch (ConfigurationException _) {
+      return false;
     }
   }
 
@@ -101,6 +117,19 @@ final class KafkaDirectory {
     for (LogPartition partition : listPartitions()) {
       Utils.delete(resolvePartition(partition).toFile());
     }
+    Utils.flushDirIfExists(directory);
+  }
+
+  /** Moves Ridethrough's partitions to a new directory beside the log, and returns that. */
+  Path moveRidethroughPartitions() throws IOException {
+    Path target =
+        Files.createTempDirectory(directory.toAbsolutePath().getParent(), "log-not-copied-");
+    for (LogPartition partition : listPartitions()) {
+      Utils.atomicMoveWithFallback(
+          resolvePartition(partition), target.resolve(formatName(partition)));
+    }
+    Utils.flushDir(directory);
+    return target;
   }
 
   private Path resolvePartition(LogPartition partition) throws IOException {

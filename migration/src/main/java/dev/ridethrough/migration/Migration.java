@@ -1,5 +1,6 @@
 package dev.ridethrough.migration;
 
+import dev.ridethrough.broker.disk.FileDisk;
 import dev.ridethrough.broker.ordered.BrokerMetadata;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.migration.PeerCalls.Reply;
@@ -19,7 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,7 +34,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A broker that has such a log, or hears from one that has, admits only other migrating brokers.
  * The first bootstrap server copies the records, and then creates {@link #CUT_OVER_TOPIC}. Nothing
- * is deleted before that, and every step can be repeated after a crash.
+ * is deleted before a quorum has confirmed that, nor a log that the copy has not read. Every step
+ * can be repeated after a crash.
  */
 public final class Migration implements SenderFilter {
   /** The first topic of a migrated cluster. */
@@ -44,7 +46,12 @@ public final class Migration implements SenderFilter {
   private static final Logger LOGGER = LoggerFactory.getLogger(Migration.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final String MARKER_NAME = "migrating.json";
-  private static final int MARKER_FORMAT_VERSION = 2;
+  private static final int MARKER_FORMAT_VERSION = 3;
+
+  /**
+   * {@code isLogOffered} tells that the copier was sent this log's inventory. Version 2 lacks it.
+   */
+  private record Marker(@Nullable Boolean isLogOffered) {}
 
   private interface Task {
     void runTask() throws IOException, InterruptedException;
@@ -55,17 +62,20 @@ public final class Migration implements SenderFilter {
   private final KafkaDirectory kafkaDirectory;
   private final Path markerFile;
   private final PeerCalls peers;
+  private final boolean hadRaftFiles;
   private final Set<String> admittedAddresses = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<KafkaDirectory.Inventory> inventory = new CompletableFuture<>();
   private volatile boolean isMigrating;
   private boolean hasFinished;
+  private boolean isLogOffered;
 
-  private Migration(NodeConfig config, Path dataDirectory, BrokerServer server) {
+  private Migration(NodeConfig config, Path dataDirectory, BrokerServer server) throws IOException {
     this.config = config;
     this.server = server;
     kafkaDirectory = new KafkaDirectory(dataDirectory);
     markerFile = dataDirectory.resolve(MARKER_NAME);
     peers = new PeerCalls(server.getTransport());
+    hadRaftFiles = !new FileDisk(dataDirectory.resolve("ordered")).listFiles().isEmpty();
   }
 
   /**
@@ -78,6 +88,7 @@ public final class Migration implements SenderFilter {
     if (isInProgress(dataDirectory) || !migration.kafkaDirectory.listPartitions().isEmpty()) {
       migration.kafkaDirectory.checkClusterId(config.bootstrapServers());
       requireOldBrokersStopped(config.bootstrapServers(), config.credentials());
+      migration.loadMarker(dataDirectory);
       migration.startMigration();
     }
     migration.peers.startServing(migration::handleRequest);
@@ -111,11 +122,30 @@ public final class Migration implements SenderFilter {
     }
   }
 
+  /** Refuses a Kafka log that was restored beside the new log, which would hide its records. */
+  private void loadMarker(Path dataDirectory) throws IOException {
+    Optional<Marker> marker = JsonFiles.readFile(markerFile, MARKER_FORMAT_VERSION, Marker.class);
+    boolean wasOffered = marker.map(Marker::isLogOffered).orElse(false);
+    if (kafkaDirectory.isFenced() || kafkaDirectory.listPartitions().isEmpty()) {
+      isLogOffered = wasOffered;
+    } else if (hadRaftFiles && (marker.isEmpty() || wasOffered)) {
+      throw new ConfigurationException(
+          ("data-dir=%s holds a log of release 0.1.0 in log/, and the files of an earlier upgrade;"
+                  + " to upgrade that log, delete ordered/, blocks/ and the witness file of every"
+                  + " broker; to keep the earlier upgrade instead, move log/ elsewhere")
+              .formatted(dataDirectory));
+    }
+  }
+
+  private void writeMarker() {
+    JsonFiles.writeFile(markerFile, MARKER_FORMAT_VERSION, new Marker(isLogOffered));
+  }
+
   private synchronized void startMigration() {
     LOGGER.info(
         "Migrating the Kafka log of release 0.1.0; this needs all of bootstrap-servers={}",
         config.bootstrapServers());
-    JsonFiles.writeFile(markerFile, MARKER_FORMAT_VERSION, Map.of());
+    writeMarker();
     kafkaDirectory.fenceOldRelease();
     isMigrating = true;
     String ownAddress = server.getTransport().getAddress();
@@ -143,6 +173,11 @@ public final class Migration implements SenderFilter {
         finishMigration();
       } else if (state == State.MIGRATING && admittedAddresses.add(address)) {
         LOGGER.info("The broker at {} has joined the migration", address);
+      } else if (state == State.UNCONFIRMED && admittedAddresses.add(address)) {
+        LOGGER.warn(
+            "The broker at {} is not migrating: its disk is from an earlier run of this release."
+                + " If that run was rolled back, restore its directory of 0.1.0, or empty it",
+            address);
       }
       Thread.sleep(POLL_INTERVAL);
     }
@@ -151,7 +186,14 @@ public final class Migration implements SenderFilter {
   private synchronized void finishMigration() throws IOException {
     if (!hasFinished) {
       hasFinished = true;
-      kafkaDirectory.deleteRidethroughPartitions();
+      if (isLogOffered) {
+        kafkaDirectory.deleteRidethroughPartitions();
+      } else if (!kafkaDirectory.listPartitions().isEmpty()) {
+        LOGGER.warn(
+            "The cluster was upgraded without this broker's log of release 0.1.0, which is now in"
+                + " directory={}",
+            kafkaDirectory.moveRidethroughPartitions());
+      }
       Files.delete(markerFile);
       isMigrating = false;
       LOGGER.info("The migration has finished");
@@ -161,12 +203,21 @@ public final class Migration implements SenderFilter {
   private Reply handleRequest(Request request) throws IOException {
     State state = joinMigration();
     if (state == State.MIGRATING && request.needsInventory()) {
-      return new Reply(state, inventory.join(), null);
+      return offerLog(inventory.join());
     }
     if (state == State.MIGRATING && request.partition() != null && request.extent() != null) {
       return readExtent(request.partition(), request.extent());
     }
     return new Reply(state, null, null);
+  }
+
+  private synchronized Reply offerLog(KafkaDirectory.Inventory content) {
+    if (hasFinished) {
+      return new Reply(State.FINISHED, null, null);
+    }
+    isLogOffered = !content.replicas().isEmpty();
+    writeMarker();
+    return new Reply(State.MIGRATING, content, null);
   }
 
   private synchronized Reply readExtent(LogPartition partition, Extent extent) throws IOException {
@@ -181,6 +232,9 @@ public final class Migration implements SenderFilter {
       return State.FINISHED;
     }
     if (!isMigrating) {
+      if (hadRaftFiles && metadata.version() == 0) {
+        return State.UNCONFIRMED;
+      }
       if (!metadata.topics().isEmpty() && metadata.findTopic(START_TOPIC).isEmpty()) {
         return State.UNRELATED;
       }

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** Requests and replies between the brokers of a migration. Thread-safe. */
@@ -31,7 +32,10 @@ final class PeerCalls {
   enum State {
     /** It serves no worker or gateway, also after a restart, until the migration has finished. */
     MIGRATING,
+    /** A quorum has confirmed the cut-over to it. */
     FINISHED,
+    /** Its disk is from an earlier run of this release, and no quorum has answered it yet. */
+    UNCONFIRMED,
     /** It holds the log of a cluster that was not migrated from Kafka. */
     UNRELATED
   }
@@ -76,13 +80,16 @@ final class PeerCalls {
     return callOnce(address, Request.STATE, REPLY_TIMEOUT).map(Reply::state);
   }
 
-  /** Repeats {@code request} until the broker answers. */
+  /** Repeats {@code request} until the broker answers with a confirmed state. */
   Reply callUntilAnswered(String address, Request request) {
     Duration timeout = REPLY_TIMEOUT;
     while (true) {
       Optional<Reply> reply = callOnce(address, request, timeout);
       if (reply.isPresent()) {
-        return reply.get();
+        if (reply.get().state() != State.UNCONFIRMED) {
+          return reply.get();
+        }
+        Utils.sleep(REPLY_TIMEOUT.toMillis());
       }
       timeout = Collections.min(List.of(timeout.multipliedBy(2), MAX_REPLY_TIMEOUT));
     }

@@ -90,7 +90,7 @@ public final class BrokerServer {
     raftLoop.startAgent(orderedServer);
     storeLoop.startAgent(
         () -> {
-          metadata = store.getOrderedClient().getMetadata();
+          metadata = store.getMetadata();
           return store.doWork();
         });
 

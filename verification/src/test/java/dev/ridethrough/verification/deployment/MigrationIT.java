@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,6 +83,58 @@ class MigrationIT {
       Path kafkaLog = machine.directory().resolve("broker-1/log");
       assertThat(kafkaLog.resolve("users-results-0/00000000000000000000.log")).isNotEmptyFile();
       assertThat(kafkaLog).isDirectoryNotContaining("glob:**/ridethrough.*");
+    }
+  }
+
+  @Test
+  void secondUpgradeKeepsKafkaLogThatItHasNotCopied(@TempDir Path directory) throws IOException {
+    try (PortRange ports = PortRange.reserveRange();
+        Machine machine = unpackSample(directory.resolve("data"), ports.getBasePort())) {
+      machine.startCluster();
+      machine.stopNodes();
+
+      // The rollback copies the old directory over the upgraded one.
+      unpackSample(machine.directory(), ports.getBasePort());
+      Commands.Result refusal =
+          Commands.runCli("cluster", "start", "--data-dir=" + machine.directory());
+      machine.stopNodes();
+      assertKafkaLogsExist(machine);
+      assertThat(refusal.exitCode()).isNotZero();
+      assertThat(refusal.stderr()).contains("of an earlier upgrade");
+
+      // The rollback replaces the directory, but one broker keeps its upgraded disk.
+      for (String name : List.of("broker-0", "broker-1", "witness", "logs")) {
+        Directories.deleteTree(machine.directory().resolve(name));
+      }
+      unpackSample(machine.directory(), ports.getBasePort());
+      Directories.deleteTree(machine.directory().resolve("broker-2/log"));
+      Process start =
+          new ProcessBuilder(
+                  Commands.buildCliCommand(
+                      List.of("cluster", "start", "--data-dir=" + machine.directory())))
+              .redirectErrorStream(true)
+              .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+              .start();
+      try {
+        Waits.waitUntil(
+            "the reply of broker-2",
+            TIMEOUT,
+            () ->
+                Files.exists(machine.directory().resolve("logs/broker-0.log"))
+                    && machine
+                        .readLog("broker")
+                        .matches("(?s).*(migration has finished|is not migrating).*"));
+        assertKafkaLogsExist(machine);
+      } finally {
+        start.destroyForcibly().onExit().join();
+      }
+    }
+  }
+
+  private static void assertKafkaLogsExist(Machine machine) {
+    for (String broker : List.of("broker-0", "broker-1")) {
+      assertThat(machine.directory().resolve(broker, "log/ridethrough.control-0"))
+          .isNotEmptyDirectory();
     }
   }
 
