@@ -125,6 +125,13 @@ final class BlobStore {
   }
 
   private static BlobId writeFile(Disk target, BlobId id, byte[] content) throws IOException {
+    long usableBytes = target.getUsableBytes();
+    long reservedBytes = DiskReserve.getReservedBytes(id);
+    if (usableBytes - content.length < reservedBytes) {
+      throw new IOException(
+          "the disk has %d free bytes, of which %d are reserved; enlarge it, or cancel a job"
+              .formatted(usableBytes, reservedBytes));
+    }
     String name = id.toFileName();
     target.writeBytes(name, 0, ByteBuffer.wrap(content));
     target.syncFile(name);

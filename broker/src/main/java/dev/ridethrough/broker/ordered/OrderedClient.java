@@ -191,6 +191,7 @@ public final class OrderedClient implements Agent {
         value.length,
         completion ->
             uploader.prepareRecord(
+                topic,
                 timestampMillis,
                 value,
                 Callback.of(

@@ -60,12 +60,19 @@ final class PayloadUploader {
   }
 
   /** Reports the record to order: at once for a small value, and otherwise after its upload. */
-  void prepareRecord(long timestampMillis, byte[] value, Callback<StoredRecord> callback) {
-    if (value.length <= StoredRecord.MAX_INLINE_BYTES) {
+  void prepareRecord(
+      String topic, long timestampMillis, byte[] value, Callback<StoredRecord> callback) {
+    long usableBytes = view.findStatus().map(Message.Status::usableBytes).orElse(Long.MAX_VALUE);
+    if (value.length
+        <= (DiskReserve.permitsInlineValues(topic, usableBytes)
+            ? StoredRecord.MAX_INLINE_BYTES
+            : 0)) {
       callback.handleSuccess(StoredRecord.fromValue(timestampMillis, value));
       return;
     }
-    BlobId id = BlobId.fromContent(view.getEpoch(), clientId, nextNumber++, value);
+    BlobId id =
+        BlobId.fromContent(
+            view.getEpoch(), clientId, DiskReserve.createBlobNumber(topic, nextNumber++), value);
     Upload upload =
         new Upload(
             new Message.StorePayload(id, value),

@@ -29,6 +29,7 @@ final class RecordImport {
   void startImport(PayloadUploader uploader) {
     for (LogRecord record : records) {
       uploader.prepareRecord(
+          topic,
           record.timestampMillis(),
           record.value(),
           Callback.of(stored -> addRecord(record.offset(), stored), this::reportFailure));
