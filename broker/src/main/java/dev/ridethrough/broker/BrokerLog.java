@@ -12,6 +12,9 @@ import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.Log.AppendMode;
+import dev.ridethrough.core.node.Log.OffsetRange;
+import dev.ridethrough.core.node.Log.ReadClass;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.Transport;
 import java.util.List;
@@ -55,6 +58,8 @@ public final class BrokerLog implements Log, Agent {
 
   @Override
   public int doWork() {
+    // Without a leader, this node may have missed a restore, which its manifests must not reach.
+    blockClient.setAppendsSuspended(orderedClient.getLeaderAddress() == null);
     return orderedClient.doWork() + blockClient.doWork();
   }
 
@@ -125,6 +130,11 @@ public final class BrokerLog implements Log, Agent {
   @Override
   public void getUsableBytes(Callback<Long> callback) {
     blockClient.getUsableBytes(callback);
+  }
+
+  @Override
+  public void getQuorumUsableBytes(Callback<Long> callback) {
+    blockClient.getQuorumUsableBytes(callback);
   }
 
   @Override

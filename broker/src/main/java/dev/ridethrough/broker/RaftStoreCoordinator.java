@@ -2,6 +2,7 @@ package dev.ridethrough.broker;
 
 import dev.ridethrough.broker.ordered.BrokerMetadata;
 import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
+import dev.ridethrough.broker.ordered.HistoryPosition;
 import dev.ridethrough.broker.ordered.OrderedClient;
 import dev.ridethrough.broker.store.StoreCoordinator;
 import dev.ridethrough.core.node.Callback;
@@ -34,6 +35,18 @@ final class RaftStoreCoordinator implements StoreCoordinator {
     return isMetadataConfirmed && client.getLeaderAddress() != null
         ? client.listLiveBrokers()
         : List.of();
+  }
+
+  @Override
+  public void readPosition(Callback<HistoryPosition> callback) {
+    client.listTopics(
+        Callback.of(
+            _ -> callback.handleSuccess(client.getHistoryPosition()), callback::handleFailure));
+  }
+
+  @Override
+  public void checkPosition(HistoryPosition position, Callback<Boolean> callback) {
+    client.checkHistory(position, callback);
   }
 
   @Override

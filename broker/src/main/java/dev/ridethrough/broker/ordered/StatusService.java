@@ -55,9 +55,21 @@ final class StatusService {
     context.link().sendMessage(address, createStatus(knownMetadataVersion));
   }
 
-  /** Answers a client whose history this broker cannot confirm. */
+  /**
+   * Answers a client whose history this broker cannot confirm. Without a leader, it appends no
+   * input.
+   */
   void sendWithoutMetadata(String address) {
-    sendWithoutPosition(List.of(address), createStatus(Long.MAX_VALUE));
+    Message.Status status = createStatus(Long.MAX_VALUE);
+    sendWithoutPosition(
+        List.of(address),
+        new Message.Status(
+            status.members(),
+            Optional.empty(),
+            status.epoch(),
+            status.usableBytes(),
+            status.liveBrokerIds(),
+            Optional.empty()));
   }
 
   private void sendWithoutPosition(Collection<String> addresses, Message.Status status) {

@@ -100,6 +100,11 @@ public final class BlockClient implements Agent {
     usage.getQuorumUsableBytes(callback);
   }
 
+  /** While suspended, it sends no append. Their timeouts keep running. */
+  public void setAppendsSuspended(boolean isSuspended) {
+    appender.setSuspended(isSuspended);
+  }
+
   @Override
   public int doWork() {
     long nowMillis = clock.getMonotonicMillis();

@@ -63,6 +63,7 @@ public final class BlockStore implements Agent {
   private final EntryIndex index;
   private final SegmentTable segments;
   private final SegmentWriter writer;
+  private final CheckpointWriter checkpoints;
   private final Scrubber scrubber;
   private final SegmentCleaner cleaner;
   private final SubscriptionTable subscriptions;
@@ -92,10 +93,11 @@ public final class BlockStore implements Agent {
     index = new EntryIndex(environment.memory());
     DiskQueue maintenanceQueue = queueFactory.apply("store-maintenance");
     DiskQueue replayQueue = queueFactory.apply("store-replay");
-    segments = new SegmentTable(maintenanceQueue, index, environment.random());
+    segments = new SegmentTable(maintenanceQueue, index, environment.random(), coordinator);
     writer =
         new SegmentWriter(
             config, queueFactory.apply("store-write"), segments, index, environment.memory());
+    checkpoints = new CheckpointWriter(segments, writer, coordinator);
     scrubber = new Scrubber(maintenanceQueue, segments, writer, index);
     cleaner = new SegmentCleaner(clock, maintenanceQueue, segments, writer, index);
     subscriptions =
@@ -129,6 +131,7 @@ public final class BlockStore implements Agent {
       catchUp.handleMetadataChange(nowMillis);
       nextTrimMillis = Long.MIN_VALUE;
     }
+    checkpoints.doWork(nowMillis);
     writer.doWork(nowMillis);
     subscriptions.doWork(nowMillis);
     outbox.flushMessages();

@@ -84,6 +84,7 @@ final class FrameAppender {
   private final Map<String, FrameSender> senders = new LinkedHashMap<>();
   private final Map<PartitionKey, List<String>> sortedStoreIds = new HashMap<>();
   private long nextFrameId;
+  private boolean isSuspended;
 
   FrameAppender(StoreEnvironment environment, MetadataView metadata) {
     this.environment = environment;
@@ -141,12 +142,18 @@ final class FrameAppender {
     }
   }
 
+  void setSuspended(boolean suspended) {
+    isSuspended = suspended;
+  }
+
   /** Returns whether another step has work at once. */
   boolean doWork(long nowMillis) {
     boolean hasFailedAny = failExpiredRecords(nowMillis);
     boolean hasMoreRecords = !queuedRecords.isEmpty() && buildFrames(nowMillis);
-    for (FrameSender sender : senders.values()) {
-      sender.sendFrames(nowMillis);
+    if (!isSuspended) {
+      for (FrameSender sender : senders.values()) {
+        sender.sendFrames(nowMillis);
+      }
     }
     return hasFailedAny || hasMoreRecords;
   }

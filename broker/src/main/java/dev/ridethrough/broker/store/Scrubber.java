@@ -97,10 +97,12 @@ final class Scrubber {
     nextScanMillis = Long.MAX_VALUE;
     int byteCount = segment.syncedBytes;
     boolean isRecovery = segment.needsScan;
+    int confirmedBytes = segment.confirmedBytes;
     queue.submitOperation(
         disk ->
             isRecovery
-                ? segment.file.recoverContent(disk)
+                ? SegmentTable.removeUnconfirmedRows(
+                    disk, segment, segment.file.recoverContent(disk), confirmedBytes)
                 : segment.file.scanContent(disk, byteCount),
         Callback.of(
             content -> {

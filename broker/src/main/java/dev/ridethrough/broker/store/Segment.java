@@ -16,6 +16,9 @@ final class Segment {
 
   int syncedBytes;
 
+  /** Manifests and notices from this position on may follow from discarded ledger entries. */
+  int confirmedBytes = Integer.MAX_VALUE;
+
   /** The size of the entries that the index locates here. */
   long liveBytes;
 

@@ -24,10 +24,12 @@ import org.jspecify.annotations.Nullable;
  * knows. The version and the marker are in the file name, so no byte of a file is critical to more
  * than one entry. An index file repeats the headers, so that a start need not scan the segment.
  */
-record SegmentFile(long number, long marker) {
+record SegmentFile(long number, long marker, int version) {
   static final int MARKER_BYTES = Long.BYTES;
 
-  private static final int VERSION = 1;
+  /** Version 1 has no {@link Checkpoint}s. */
+  private static final int VERSION = 2;
+
   private static final Pattern NAME =
       Pattern.compile("(\\p{XDigit}{16})-(\\p{XDigit}{16})\\.v(\\d{1,9})\\.(?:segment|index)");
   private static final int SCAN_BUFFER_BYTES = 3 << 20;
@@ -44,23 +46,34 @@ record SegmentFile(long number, long marker) {
     }
   }
 
+  SegmentFile(long number, long marker) {
+    this(number, marker, VERSION);
+  }
+
   /** Returns the segments of which a file exists, newest first. */
   static List<SegmentFile> listSegments(Disk disk) throws IOException {
     Set<SegmentFile> files = new LinkedHashSet<>();
     for (String name : disk.listFiles().reversed()) {
       Matcher matcher = NAME.matcher(name);
       if (matcher.matches()) {
-        if (Integer.parseInt(matcher.group(3)) != VERSION) {
+        int version = Integer.parseInt(matcher.group(3));
+        if (version < 1 || version > VERSION) {
           throw new FormatException(
-              "file=%s has version=%s, expected %d".formatted(name, matcher.group(3), VERSION));
+              "file=%s has version=%s, expected 1 to %d"
+                  .formatted(name, matcher.group(3), VERSION));
         }
         files.add(
             new SegmentFile(
                 HexFormat.fromHexDigitsToLong(matcher.group(1)),
-                HexFormat.fromHexDigitsToLong(matcher.group(2))));
+                HexFormat.fromHexDigitsToLong(matcher.group(2)),
+                version));
       }
     }
     return List.copyOf(files);
+  }
+
+  boolean hasCheckpoints() {
+    return version > 1;
   }
 
   String getName() {
@@ -223,6 +236,6 @@ record SegmentFile(long number, long marker) {
 
   private String formatName(String suffix) {
     HexFormat hex = HexFormat.of();
-    return hex.toHexDigits(number) + "-" + hex.toHexDigits(marker) + ".v" + VERSION + "." + suffix;
+    return hex.toHexDigits(number) + "-" + hex.toHexDigits(marker) + ".v" + version + "." + suffix;
   }
 }

@@ -1,7 +1,9 @@
 package dev.ridethrough.broker.store;
 
+import dev.ridethrough.broker.disk.Disk;
 import dev.ridethrough.broker.disk.DiskQueue;
 import dev.ridethrough.core.node.Callback;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -9,12 +11,15 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The segments of a store. At the start it loads those of earlier runs, and never writes to them.
+ * The segments of a store. At the start it loads those of earlier runs, and never appends to them.
  */
 final class SegmentTable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentTable.class);
@@ -24,11 +29,19 @@ final class SegmentTable {
   private final RandomGenerator random;
   private final SequencedSet<Segment> segments = new LinkedHashSet<>();
   private final Deque<SegmentFile> spareFiles = new ArrayDeque<>();
+  private final StoreCoordinator coordinator;
+
+  /** The checkpoint that was last found in the Raft log during the load. */
+  private @Nullable Checkpoint checkpoint;
+
+  private long firstOwnNumber;
   private long nextNumber;
   private boolean isListed;
   private boolean isLoaded;
 
-  SegmentTable(DiskQueue queue, EntryIndex index, RandomGenerator random) {
+  SegmentTable(
+      DiskQueue queue, EntryIndex index, RandomGenerator random, StoreCoordinator coordinator) {
+    this.coordinator = coordinator;
     this.queue = queue;
     this.index = index;
     this.random = random;
@@ -40,6 +53,7 @@ final class SegmentTable {
         Callback.of(
             files -> {
               nextNumber = files.isEmpty() ? 0 : files.getFirst().number() + 1;
+              firstOwnNumber = nextNumber;
               isListed = true;
               loadNextSegment(files.iterator());
             },
@@ -68,6 +82,11 @@ final class SegmentTable {
     segments.add(segment);
     segment.reusedFile = spareFiles.poll();
     return segment;
+  }
+
+  /** Returns the number of the first segment of this run. */
+  long getFirstOwnNumber() {
+    return firstOwnNumber;
   }
 
   long getNextNumber() {
@@ -112,13 +131,38 @@ final class SegmentTable {
     segments.remove(segment);
   }
 
+  /**
+   * Omits the manifests and notices from {@code confirmedBytes} on. After a restore, one of them
+   * could seal a pane that the ledger has open. Peers or gateways replace those that are valid.
+   */
+  static SegmentFile.Content removeUnconfirmedRows(
+      Disk disk, Segment segment, SegmentFile.Content content, int confirmedBytes)
+      throws IOException {
+    List<StoredEntry> locations =
+        content.rows().stream()
+            .filter(row -> row.position() >= confirmedBytes)
+            .map(row -> new StoredEntry(row.header(), segment, row.position(), 0))
+            .toList();
+    if (locations.isEmpty()) {
+      return content;
+    }
+    Set<Integer> positions =
+        segment.file.readEntries(disk, locations).entrySet().stream()
+            .filter(entry -> entry.getValue().isDerived())
+            .map(entry -> entry.getKey().position())
+            .collect(Collectors.toSet());
+    return new SegmentFile.Content(
+        content.rows().stream().filter(row -> !positions.contains(row.position())).toList(),
+        content.byteCount());
+  }
+
   /** Adds the entries of a sealed segment that the index lacks. */
   void addContent(Segment segment, SegmentFile.Content content) {
     segment.needsScan = false;
     segment.syncedBytes = content.byteCount();
     segment.damagedBytes = content.countDamagedBytes();
-    content
-        .rows()
+    content.rows().stream()
+        .filter(row -> Checkpoint.parseHeader(row.header()).isEmpty())
         .forEach(row -> index.addEntry(new StoredEntry(row.header(), segment, row.position(), 0)));
   }
 
@@ -135,8 +179,9 @@ final class SegmentTable {
     segment.needsScan = true;
     segment.needsVerification = true;
     segments.addFirst(segment);
-    queue.submitOperation(
-        segment.file::loadContent,
+    segment.confirmedBytes =
+        segment.file.hasCheckpoints() ? countCoveredBytes(segment) : Integer.MAX_VALUE;
+    Callback<SegmentFile.Content> callback =
         Callback.of(
             content -> {
               addContent(segment, content);
@@ -145,6 +190,52 @@ final class SegmentTable {
             cause -> {
               LOGGER.warn("Cannot load file={}: {}", segment.file.getName(), cause.toString());
               loadNextSegment(files);
-            }));
+            });
+    queue.submitOperation(
+        segment.file::loadContent,
+        Callback.of(
+            content -> confirmContent(segment, content, listCheckpoints(content), callback),
+            callback::handleFailure));
+  }
+
+  private static List<Checkpoint> listCheckpoints(SegmentFile.Content content) {
+    return content.rows().stream()
+        .flatMap(row -> Checkpoint.parseHeader(row.header()).stream())
+        .toList();
+  }
+
+  /**
+   * Finds the last of {@code candidates} that the Raft log includes, unless a later one applies.
+   */
+  private void confirmContent(
+      Segment segment,
+      SegmentFile.Content content,
+      List<Checkpoint> candidates,
+      Callback<SegmentFile.Content> callback) {
+    int confirmedBytes = segment.confirmedBytes;
+    if (confirmedBytes > 0 || candidates.isEmpty()) {
+      queue.submitOperation(
+          disk -> removeUnconfirmedRows(disk, segment, content, confirmedBytes), callback);
+      return;
+    }
+    coordinator.checkPosition(
+        candidates.getLast().position(),
+        Callback.of(
+            isCommitted -> {
+              if (isCommitted) {
+                checkpoint = candidates.getLast();
+                segment.confirmedBytes = countCoveredBytes(segment);
+              }
+              confirmContent(
+                  segment,
+                  content,
+                  candidates.subList(0, isCommitted ? 0 : candidates.size() - 1),
+                  callback);
+            },
+            _ -> confirmContent(segment, content, candidates, callback)));
+  }
+
+  private int countCoveredBytes(Segment segment) {
+    return checkpoint == null ? 0 : checkpoint.countCoveredBytes(segment.file.number());
   }
 }

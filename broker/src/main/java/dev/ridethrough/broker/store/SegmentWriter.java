@@ -48,6 +48,7 @@ final class SegmentWriter {
   private final Map<Segment, List<SegmentFile.Row>> rowsBySegment = new LinkedHashMap<>();
 
   private @Nullable Segment activeSegment;
+  private @Nullable StoredEntry lastEntry;
   private int activeBytes;
   private int activeEntryCount;
   private boolean isWriting;
@@ -93,6 +94,11 @@ final class SegmentWriter {
     return getBytesAbove(config.reservedDiskBytes());
   }
 
+  /** Manifests stop only after results have, since both are needed to free input. */
+  private long getManifestBytes() {
+    return getBytesAbove(config.reservedDiskBytes() * 3 / 8);
+  }
+
   private long getBytesAbove(long reservedBytes) {
     return Math.max(0, diskUsableBytes - reservation.getSizeBytes() - reservedBytes);
   }
@@ -114,7 +120,7 @@ final class SegmentWriter {
     // Without manifests, no window finishes and frees space.
     long usableBytes =
         getUsableBytes() < MAX_BATCH_BYTES && entries.stream().allMatch(Entry::isDerived)
-            ? getBytesAbove(config.reservedDiskBytes() / 2)
+            ? getManifestBytes()
             : getUsableBytes();
     Batch batch = index.exceedsMemoryShare(1) ? null : openBatch(entries, usableBytes, handler);
     if (batch == null) {
@@ -127,6 +133,23 @@ final class SegmentWriter {
             placeEntry(
                 batch, entry, StoredEntry.computeDelayMillis(entry.header(), arrivalOffset)));
       }
+    }
+  }
+
+  /** Returns the location of the latest entry that is no checkpoint. */
+  @Nullable StoredEntry findLastEntry() {
+    return lastEntry;
+  }
+
+  void appendCheckpoint(Checkpoint checkpoint, Consumer<Boolean> handler) {
+    Entry entry = checkpoint.toEntry();
+    Batch batch = openBatch(List.of(entry), getManifestBytes(), handler);
+    if (batch == null) {
+      handler.accept(false);
+    } else {
+      StoredEntry previousEntry = lastEntry;
+      placeEntry(batch, entry, 0);
+      lastEntry = previousEntry;
     }
   }
 
@@ -214,6 +237,7 @@ final class SegmentWriter {
             entry.header(), batch.segment(), activeBytes + SegmentFile.MARKER_BYTES, delayMillis);
     activeBytes = location.position() + entry.header().byteCount();
     activeEntryCount++;
+    lastEntry = location;
     batch.entries().add(entry);
     batch.locations().add(location);
     batch.segment().unsyncedEntries.put(location.position(), entry);

@@ -7,12 +7,14 @@ import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
 import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
+import dev.ridethrough.broker.ordered.HistoryPosition;
 import dev.ridethrough.broker.store.BlockClient;
 import dev.ridethrough.broker.store.BlockStore;
 import dev.ridethrough.broker.store.StoreCoordinator;
 import dev.ridethrough.broker.store.StoreEnvironment;
 import dev.ridethrough.broker.store.StoreStatus;
 import dev.ridethrough.core.log.InputPosition;
+import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log.ReadClass;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
@@ -82,6 +84,17 @@ final class StoreCluster {
     }
 
     @Override
+    public void readPosition(Callback<HistoryPosition> callback) {
+      history.add(new HistoryPosition(termId, history.size()));
+      callback.handleSuccess(history.getLast());
+    }
+
+    @Override
+    public void checkPosition(HistoryPosition position, Callback<Boolean> callback) {
+      callback.handleSuccess(history.contains(position));
+    }
+
+    @Override
     public void releaseEarlierStores(String topic, int partitionIndex, StoreSet expected) {
       StoreCluster.this.releaseEarlierStores(topic, partitionIndex, expected);
     }
@@ -108,6 +121,8 @@ final class StoreCluster {
   final List<StoreNode> stores = new ArrayList<>();
 
   private final NavigableMap<Long, BrokerMetadata> metadataByTime = new TreeMap<>();
+  private final List<HistoryPosition> history = new ArrayList<>();
+  private long termId = 1;
   private int processCount;
 
   /** Each store is in a rack of its own name. The first three hold all partitions. */
@@ -140,6 +155,15 @@ final class StoreCluster {
     metadataByTime.put(
         scheduler.getElapsedMillis(),
         new BrokerMetadata(getMetadata().version() + 1, brokers, topics));
+  }
+
+  /** Returns an action that discards the Raft commits from now on, as a restore does. */
+  Runnable backUpHistory() {
+    int size = history.size();
+    return () -> {
+      history.subList(size, history.size()).clear();
+      termId++;
+    };
   }
 
   void trimTopic(long timeMillis) {
