@@ -45,11 +45,22 @@ import picocli.CommandLine.ScopeType;
       CommandLine.HelpCommand.class,
     })
 public final class RidethroughCommand {
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
   @Mixin private final OptionDefaults optionDefaults = new OptionDefaults(System.getenv());
 
   private RidethroughCommand() {}
 
   public static void main(String[] arguments) {
+    String encoding = System.getProperty("sun.jnu.encoding");
+    if (!"UTF-8".equals(encoding)
+        && String.join("", arguments).indexOf(REPLACEMENT_CHARACTER) >= 0) {
+      System.err.printf(
+          "error: an argument is not valid in the locale's encoding=%s; set LC_ALL to an installed"
+              + " UTF-8 locale%n",
+          encoding);
+      System.exit(CommandLine.ExitCode.USAGE);
+    }
     InitialHeap.touchPages();
     System.exit(createCommandLine().execute(arguments));
   }

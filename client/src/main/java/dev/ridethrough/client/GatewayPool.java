@@ -38,6 +38,7 @@ final class GatewayPool {
   private final HedgePolicy hedgePolicy;
   private final SlowGateways slowGateways;
   private final HttpClient httpClient;
+  private final List<LivenessProbe> livenessProbes;
   private final Map<Integer, Suspicion> suspicionsByIndex = new HashMap<>();
 
   GatewayPool(ClientOptions options) {
@@ -47,6 +48,7 @@ final class GatewayPool {
     hedgePolicy = new HedgePolicy(options.hedgeDelay, urls.size());
     slowGateways = new SlowGateways(options.hedgeDelay);
     httpClient = HttpClients.createBuilder(options.caFile).build();
+    livenessProbes = IntStream.range(0, urls.size()).mapToObj(this::createLivenessProbe).toList();
   }
 
   RetryPolicy getPolicy() {
@@ -110,16 +112,36 @@ final class GatewayPool {
     suspicionsByIndex.remove(gatewayIndex);
   }
 
-  <B> CompletableFuture<HttpResponse<B>> startExchange(
-      int gatewayIndex, ApiRequest request, HttpResponse.BodyHandler<B> bodyHandler) {
-    return httpClient.sendAsync(createRequest(gatewayIndex, request).build(), bodyHandler);
+  /** {@code bodyHandler} completes {@code result}. */
+  <T, B> Attempt<T> startAttempt(
+      int gatewayIndex,
+      Attempt.Timeouts timeouts,
+      ApiRequest request,
+      HttpResponse.BodyHandler<B> bodyHandler,
+      CompletableFuture<T> result) {
+    TransferProgress progress = new TransferProgress();
+    HttpRequest httpRequest =
+        createRequest(gatewayIndex, request)
+            .method(request.method(), progress.createPublisher(request.body()))
+            .build();
+    CompletableFuture<?> exchange =
+        httpClient.sendAsync(httpRequest, progress.wrapHandler(bodyHandler));
+    return new Attempt<>(
+        gatewayIndex, timeouts, progress, livenessProbes.get(gatewayIndex), exchange, result);
   }
 
+  private LivenessProbe createLivenessProbe(int gatewayIndex) {
+    return new LivenessProbe(
+        httpClient,
+        createRequest(gatewayIndex, ApiRequest.withoutBody("GET", "/healthz"))
+            .timeout(Duration.ofMillis(LivenessProbe.TIMEOUT_MILLIS))
+            .build());
+  }
+
+  /** Returns a GET with the request's path and headers. */
   private HttpRequest.Builder createRequest(int gatewayIndex, ApiRequest request) {
     String baseUrl = urls.get(gatewayIndex).toString().replaceFirst("/+$", "");
-    HttpRequest.Builder builder =
-        HttpRequest.newBuilder(URI.create(baseUrl + request.path()))
-            .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()));
+    HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(baseUrl + request.path()));
     request.headers().get().forEach(builder::header);
     return token == null ? builder : builder.header("Authorization", "Bearer " + token);
   }

@@ -1,7 +1,9 @@
 package dev.ridethrough.client;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
@@ -11,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * Which results of one query to read.
  *
  * @param from the earliest window start; null reads all windows, or subscribes to new versions only
- * @param keys key column names with the values that a group must have
+ * @param keys key column names with the values of which a group must have one
  */
 public record ResultSelection(
-    String job, String query, @Nullable Instant from, Map<String, String> keys) {
+    String job, String query, @Nullable Instant from, Map<String, List<String>> keys) {
   public ResultSelection {
     keys = Map.copyOf(keys);
   }
@@ -27,24 +29,32 @@ public record ResultSelection(
     return new ResultSelection(job, query, newFrom, keys);
   }
 
+  /** Adds a value for a column. A group matches if it has any of the column's values. */
   public ResultSelection withKey(String column, Object value) {
-    Map<String, String> newKeys = new HashMap<>(keys);
-    newKeys.put(column, value.toString());
+    Map<String, List<String>> newKeys = new HashMap<>(keys);
+    List<String> values = new ArrayList<>(keys.getOrDefault(column, List.of()));
+    values.add(value.toString());
+    newKeys.put(column, List.copyOf(values));
     return new ResultSelection(job, query, from, newKeys);
   }
 
   /** Returns the path of the results resource followed by {@code suffix}, with all parameters. */
   String formatPath(String suffix, Map<String, String> extraParameters) {
-    Map<String, String> parameters = new TreeMap<>(extraParameters);
-    keys.forEach((column, value) -> parameters.put("key." + column, value));
+    Map<String, List<String>> parameters = new TreeMap<>();
+    extraParameters.forEach((name, value) -> parameters.put(name, List.of(value)));
+    keys.forEach((column, values) -> parameters.put("key." + column, values));
     if (from != null) {
-      parameters.put("from", from.toString());
+      parameters.put("from", List.of(from.toString()));
     }
     StringJoiner queryString = new StringJoiner("&", "?", "").setEmptyValue("");
-    parameters.forEach(
-        (name, value) ->
-            queryString.add(
-                ApiRequest.encodeComponent(name) + "=" + ApiRequest.encodeComponent(value)));
+    for (Map.Entry<String, List<String>> parameter : parameters.entrySet()) {
+      for (String value : parameter.getValue()) {
+        queryString.add(
+            ApiRequest.encodeComponent(parameter.getKey())
+                + "="
+                + ApiRequest.encodeComponent(value));
+      }
+    }
     return "%s/queries/%s/results%s%s"
         .formatted(
             ApiRequest.formatJobPath(job), ApiRequest.encodeComponent(query), suffix, queryString);

@@ -56,11 +56,11 @@ final class RetrySchedule {
             .orElseThrow();
     attemptCounts[gatewayIndex]++;
     int doublingCount = Math.min(timeoutCount / attemptCounts.length, MAX_TIMEOUT_DOUBLINGS);
-    return new Attempt<>(
-        gatewayIndex,
-        pool.getPolicy().requestTimeout().toMillis() << doublingCount,
-        pool.startExchange(gatewayIndex, request, bodyHandler),
-        result);
+    long timeoutMillis = pool.getPolicy().requestTimeout().toMillis();
+    Attempt.Timeouts timeouts =
+        new Attempt.Timeouts(
+            Math.max(timeoutMillis, LivenessProbe.TIMEOUT_MILLIS), timeoutMillis << doublingCount);
+    return pool.startAttempt(gatewayIndex, timeouts, request, bodyHandler, result);
   }
 
   /** Keeps the failure count, so that a stream that keeps ending still backs off. */

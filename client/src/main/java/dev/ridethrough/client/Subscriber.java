@@ -43,6 +43,8 @@ public final class Subscriber implements AutoCloseable {
   private volatile LineStream lines = new LineStream(IDLE_TIMEOUT);
   private volatile boolean closed;
   private @Nullable String lastEventId;
+  private @Nullable String queryId;
+  private boolean isConnected;
   private int gatewayIndex;
   private List<Integer> failedIndexes = List.of();
   private boolean hasFrequentKeepAlives;
@@ -57,21 +59,28 @@ public final class Subscriber implements AutoCloseable {
 
   /**
    * Blocks until a window has a version newer than the last one returned for it. Returns nothing
-   * once the subscriber is closed.
+   * once the subscriber is closed. After an exception, such as an interrupt, the next call resumes
+   * from the last whole event. It keeps throwing if the query has been deleted or replaced.
    */
   public Optional<QueryResult> takeResult() {
     schedule.restartRetryTimeout();
-    while (!closed) {
-      Optional<QueryResult> result = readEvent();
-      if (result.isPresent() && recordVersion(result.get())) {
-        return result;
-      }
-      if (result.isEmpty() && !closed) {
-        handleFailure(new EOFException("the result stream ended or went silent"));
+    try {
+      while (!closed) {
         connectStream();
+        Optional<QueryResult> result = readEvent();
+        if (result.isPresent() && recordVersion(result.get())) {
+          return result;
+        }
+        if (result.isEmpty() && !closed) {
+          handleFailure(new EOFException("the result stream ended or went silent"));
+        }
       }
+      return Optional.empty();
+    } catch (RuntimeException | Error cause) {
+      // The reader has discarded the consumed part of an event.
+      disconnectStream();
+      throw cause;
     }
-    return Optional.empty();
   }
 
   @Override
@@ -128,12 +137,33 @@ public final class Subscriber implements AutoCloseable {
     return true;
   }
 
+  private void disconnectStream() {
+    isConnected = false;
+    lines.closeStream();
+  }
+
+  /** The caller holds results of the first query, which no event of another can retract. */
+  private void checkQueryId(HttpResponse.ResponseInfo response) {
+    String currentId = response.headers().firstValue("Query-Id").orElse(queryId);
+    if (queryId != null && !queryId.equals(currentId)) {
+      throw new ClientException(
+          ("job=%s was submitted again or its query=%s was redefined, so the earlier results are"
+                  + " deleted; subscribe again")
+              .formatted(selection.job(), selection.query()),
+          404,
+          null);
+    }
+    queryId = currentId;
+  }
+
   private void connectStream() {
-    while (!closed) {
+    while (!closed && !isConnected) {
       lines = new LineStream(IDLE_TIMEOUT);
       try {
         HttpResponse.ResponseInfo response = openStream(lines);
         if (response.statusCode() == 200 && !closed) {
+          checkQueryId(response);
+          isConnected = true;
           connectTimeNanos = System.nanoTime();
           hasFrequentKeepAlives = response.headers().firstValue(KEEP_ALIVE_HEADER).isPresent();
           setShortTimeout(shortTimeoutMillis);
@@ -178,7 +208,7 @@ public final class Subscriber implements AutoCloseable {
 
   private void handleFailure(IOException cause) {
     setShortTimeout(2 * shortTimeoutMillis);
-    lines.closeStream();
+    disconnectStream();
     RetrySchedule.sleepMillis(schedule.recordFailure(gatewayIndex, cause));
   }
 

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -91,6 +93,54 @@ class RidethroughClientTest {
       Subscriber subscriber = gateway.createClient().createSubscriber(SELECTION);
       CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS).execute(subscriber::close);
       assertThat(subscriber.takeResult()).isEmpty();
+    }
+  }
+
+  @Test
+  void subscriberRepeatsEventThatInterruptHasCut() throws Exception {
+    AtomicBoolean isResumed = new AtomicBoolean();
+    CountDownLatch interrupted = new CountDownLatch(1);
+    String events = formatEvent(1) + formatEvent(2) + formatEvent(3);
+    int cutIndex = formatEvent(1).length() + 40;
+    FakeGateway.Handler handler =
+        (request, exchange) -> {
+          if (isResumed.getAndSet(true)) {
+            FakeGateway.sendText(exchange, 200, events);
+            return;
+          }
+          FakeGateway.sendText(exchange, 200, events.substring(0, cutIndex));
+          interrupted.await();
+          exchange
+              .getResponseBody()
+              .write(events.substring(cutIndex).getBytes(StandardCharsets.UTF_8));
+        };
+    try (FakeGateway gateway = new FakeGateway(handler);
+        Subscriber subscriber = gateway.createClient().createSubscriber(SELECTION)) {
+      subscriber.takeResult();
+      Thread.currentThread().interrupt();
+      assertThatThrownBy(subscriber::takeResult).hasMessageContaining("interrupted");
+      assertThat(Thread.interrupted()).isTrue();
+      interrupted.countDown();
+
+      assertThat(subscriber.takeResult().orElseThrow().version()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void subscriberKeepsFailingOnceItsQueryIsReplaced() throws Exception {
+    AtomicInteger connectionCount = new AtomicInteger();
+    FakeGateway.Handler handler =
+        (request, exchange) -> {
+          int count = connectionCount.incrementAndGet();
+          exchange.getResponseHeaders().set("Query-Id", count == 1 ? "old" : "new");
+          FakeGateway.sendText(exchange, 200, formatEvent(count));
+        };
+    try (FakeGateway gateway = new FakeGateway(handler);
+        Subscriber subscriber = gateway.createClient().createSubscriber(SELECTION)) {
+      subscriber.takeResult();
+
+      assertThatThrownBy(subscriber::takeResult).hasMessageContaining("subscribe again");
+      assertThatThrownBy(subscriber::takeResult).hasMessageContaining("subscribe again");
     }
   }
 

@@ -3,6 +3,7 @@ package dev.ridethrough.cli.cluster;
 import dev.ridethrough.broker.disk.PrivateDirectories;
 import dev.ridethrough.cli.cluster.ClusterLauncher.Lifetime;
 import dev.ridethrough.cli.config.LoggingConfigurator;
+import dev.ridethrough.runtime.config.ConfigurationException;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** Starts the operating system process of a node, and finds it again. */
 final class NodeProcesses {
   private static final Path SETSID = Path.of("/usr/bin/setsid");
+
+  private static final String DATA_OPTION = "--data-dir=";
 
   private NodeProcesses() {}
 
@@ -70,10 +73,45 @@ final class NodeProcesses {
   static Optional<ProcessHandle> findProcess(NodeEntry node) {
     return Optional.ofNullable(node.pid())
         .flatMap(ProcessHandle::of)
-        .filter(
-            process ->
-                process.info().arguments().stream()
-                    .anyMatch(arguments -> List.of(arguments).contains(formatDataOption(node))));
+        .filter(process -> isNodeProcess(process, node));
+  }
+
+  /** A copy of a directory does not own the original's nodes, but a renamed directory does. */
+  private static boolean isNodeProcess(ProcessHandle process, NodeEntry node) {
+    List<String> arguments = process.info().arguments().map(List::of).orElse(List.of());
+    if (arguments.contains(formatDataOption(node))) {
+      return true;
+    }
+    Optional<Path> startDirectory =
+        arguments.stream()
+            .filter(argument -> argument.startsWith(DATA_OPTION))
+            .map(argument -> Path.of(argument.substring(DATA_OPTION.length())))
+            .findFirst();
+    if (startDirectory.isEmpty()
+        || !arguments.containsAll(
+            List.of("--id=" + node.id(), "--advertise=" + node.getEndpoint()))) {
+      return false;
+    }
+    if (writesOutputBelow(process, Path.of(node.dataDir()).resolveSibling("logs"))) {
+      return true;
+    }
+    if (Files.notExists(startDirectory.get().resolveSibling("cluster.json"))) {
+      throw new ConfigurationException(
+          "%s still runs with pid=%d in data-dir=%s, which was moved or deleted; restore that path, or kill the process"
+              .formatted(node.id(), process.pid(), startDirectory.get()));
+    }
+    return false;
+  }
+
+  /** An open file follows the rename of its directory. Only Linux tells. */
+  private static boolean writesOutputBelow(ProcessHandle process, Path directory) {
+    try {
+      return Path.of("/proc", Long.toString(process.pid()), "fd", "1")
+          .toRealPath()
+          .startsWith(directory.toRealPath());
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Returns whether a signal has stopped the process. Only Linux tells. */
@@ -127,6 +165,6 @@ final class NodeProcesses {
   }
 
   private static String formatDataOption(NodeEntry node) {
-    return "--data-dir=" + node.dataDir();
+    return DATA_OPTION + node.dataDir();
   }
 }

@@ -9,10 +9,10 @@ import java.io.PrintWriter;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -26,6 +26,9 @@ import tools.jackson.databind.JsonNode;
 /** Prints or follows the results of one query. */
 @Command(name = "results", description = "Print the results of a query, oldest window first.")
 public final class ResultsCommand implements Runnable {
+  /** Precedes every window. Event times start in 1970, but their windows may start earlier. */
+  private static final Instant MIN_WINDOW_START = Instant.parse("1900-01-01T00:00:00Z");
+
   @Parameters(index = "0", paramLabel = "JOB")
   private String job;
 
@@ -51,7 +54,7 @@ public final class ResultsCommand implements Runnable {
       paramLabel = "TIME",
       converter = TimeConverter.class,
       description = "Earliest window start: ISO 8601 with an offset, or epoch milliseconds.")
-  private Instant from = Instant.EPOCH;
+  private @Nullable Instant from;
 
   @Option(
       names = "--to",
@@ -63,8 +66,9 @@ public final class ResultsCommand implements Runnable {
   @Option(
       names = "--key",
       paramLabel = "COLUMN=VALUE",
-      description = "Print only the groups with this key value.")
-  private Map<String, String> keys = new HashMap<>();
+      converter = KeyConverter.class,
+      description = "Print only the groups with this key value, or with any given for the column.")
+  private List<KeyCondition> keys = new ArrayList<>();
 
   @Mixin private GatewayOptions gateways;
 
@@ -83,20 +87,45 @@ public final class ResultsCommand implements Runnable {
             output,
             findQuery(status),
             status.at("/source/allowed_lateness_millis").asLong(0) > 0);
-    ResultSelection selection = new ResultSelection(job, query, from, keys);
-    if (latest) {
-      selection =
-          selection.withFrom(
-              client
-                  .findLatestResult(selection)
-                  .map(QueryResult::windowStart)
-                  .filter(from::isBefore)
-                  .orElse(from));
-    }
+    ResultSelection selection = createSelection(client);
     if (follow) {
-      followResults(selection, printer);
+      try (Subscriber subscriber = gateways.createClient(_ -> {}).createSubscriber(selection)) {
+        checkQueryUnchanged(client, status);
+        followResults(subscriber, printer);
+      }
     } else {
-      printResults(client.streamResults(selection, to), printer, status);
+      Stream<QueryResult> results = client.streamResults(selection, to);
+      checkQueryUnchanged(client, status);
+      printResults(results, printer, status);
+    }
+  }
+
+  private ResultSelection createSelection(RidethroughClient client) {
+    Instant start = Objects.requireNonNullElse(from, MIN_WINDOW_START);
+    ResultSelection selection = new ResultSelection(job, query);
+    for (KeyCondition key : keys) {
+      selection = selection.withKey(key.column, key.value);
+    }
+    if (latest) {
+      start =
+          client
+              .findLatestResult(selection)
+              .map(QueryResult::windowStart)
+              .filter(start::isBefore)
+              .orElse(start);
+    }
+    return selection.withFrom(start);
+  }
+
+  /**
+   * Covers the time until the stream or first page. The subscriber or the cursor covers the rest.
+   */
+  private void checkQueryUnchanged(RidethroughClient client, JsonNode status) {
+    JsonNode expectedId = findQuery(status).path("id");
+    JsonNode currentId = findQuery(client.getJobStatus(job)).path("id");
+    if (expectedId.isString() && currentId.isString() && !expectedId.equals(currentId)) {
+      throw new ConfigurationException(
+          "query=%s of job=%s was replaced; run the command again".formatted(query, job));
     }
   }
 
@@ -124,12 +153,24 @@ public final class ResultsCommand implements Runnable {
     }
   }
 
-  private void followResults(ResultSelection selection, ResultPrinter printer) {
-    try (Subscriber subscriber = gateways.createClient(_ -> {}).createSubscriber(selection)) {
-      while (!output.checkError()) {
-        printer.printResult(subscriber.takeResult().orElseThrow());
-        printer.flushOutput();
+  private void followResults(Subscriber subscriber, ResultPrinter printer) {
+    while (!output.checkError()) {
+      printer.printResult(subscriber.takeResult().orElseThrow());
+      printer.flushOutput();
+    }
+  }
+
+  record KeyCondition(String column, String value) {}
+
+  /** Parses {@code COLUMN=VALUE}. */
+  static final class KeyConverter implements ITypeConverter<KeyCondition> {
+    @Override
+    public KeyCondition convert(String text) {
+      String[] parts = text.split("=", 2);
+      if (parts.length < 2) {
+        throw new TypeConversionException("'" + text + "' is not of the form COLUMN=VALUE");
       }
+      return new KeyCondition(parts[0], parts[1]);
     }
   }
 
@@ -138,7 +179,7 @@ public final class ResultsCommand implements Runnable {
     @Override
     public Instant convert(String text) {
       try {
-        return text.matches("\\d{1,15}")
+        return text.matches("-?\\d{1,15}")
             ? Instant.ofEpochMilli(Long.parseLong(text))
             : OffsetDateTime.parse(text).toInstant();
       } catch (DateTimeParseException cause) {

@@ -2,10 +2,17 @@ package dev.ridethrough.cli.job;
 
 import dev.ridethrough.client.QueryResult;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -13,11 +20,21 @@ import tools.jackson.databind.node.MissingNode;
 /**
  * Prints one line for each row of a result, as a table or as CSV. An unavailable group or window
  * takes one line without values, so that it cannot be mistaken for one without records. So does a
- * revision without groups, which replaces earlier lines.
+ * version without groups that may replace earlier lines.
  */
 final class RowResultPrinter implements ResultPrinter {
   private static final JsonNode ABSENT = MissingNode.getInstance();
 
+  /** What a spreadsheet takes for a formula, or for the apostrophe that marks text. */
+  private static final Pattern FORMULA_START = Pattern.compile("\\s*[-=+@]|'");
+
+  /** A quoted CSV field keeps its tabs and line feeds. */
+  private static final Pattern NON_LAYOUT_CHARACTERS = Pattern.compile("[^\\t\\n]+");
+
+  /** Text that a table would show like NULL, like no value, or like other text. */
+  private static final Pattern AMBIGUOUS_TEXT = Pattern.compile("(?s)|NULL|[\" ].*|.* ");
+
+  private final Set<Instant> printedOpenWindowStarts = new HashSet<>();
   private final PrintWriter output;
   private final List<String> keyColumns;
   private final List<String> rowColumns;
@@ -33,27 +50,19 @@ final class RowResultPrinter implements ResultPrinter {
     keyColumns = query.path("key_columns").findValuesAsString("name");
     rowColumns = query.path("row_columns").findValuesAsString("name");
     valueColumns = query.path("value_columns").valueStream().map(JsonNode::asString).toList();
-    List<String> header = new ArrayList<>(List.of("window_start", "window_end"));
-    header.addAll(keyColumns);
-    header.addAll(rowColumns);
-    header.add("status");
-    if (hasRevisions) {
-      header.addAll(List.of("revision", "final"));
-    }
-    if (asCsv) {
-      header.add("version");
-      valueColumns.forEach(name -> header.addAll(List.of(name + "_lower", name + "_upper")));
-      printCsvLine(output, header);
-    } else {
-      header.add("bounds");
-    }
+    List<String> header = createHeader(asCsv);
     table = asCsv ? null : new TextTable(output, header);
+    if (asCsv) {
+      printCsvLine(output, header.stream().map(RowResultPrinter::formatCsvText).toList());
+    }
   }
 
   @Override
   public void printResult(QueryResult result) {
     if (result.status() == QueryResult.Status.UNAVAILABLE
-        || (result.getRevision() > 0 && result.groups().isEmpty())) {
+        || (result.groups().isEmpty()
+            && (result.getRevision() > 0
+                || printedOpenWindowStarts.contains(result.windowStart())))) {
       printRow(result, result.status(), ABSENT, ABSENT);
     }
     for (QueryResult.Group group : result.groups()) {
@@ -61,6 +70,9 @@ final class RowResultPrinter implements ResultPrinter {
         printRow(result, group.status(), group.key(), ABSENT);
       }
       group.rows().forEach(row -> printRow(result, group.status(), group.key(), row));
+    }
+    if (result.isFinal()) {
+      printedOpenWindowStarts.remove(result.windowStart());
     }
   }
 
@@ -72,7 +84,30 @@ final class RowResultPrinter implements ResultPrinter {
     output.flush();
   }
 
+  /** The query's columns keep their names. Any other gets underscores until its name is unique. */
+  private List<String> createHeader(boolean asCsv) {
+    List<String> header = new ArrayList<>(List.of("window_start", "window_end", "status"));
+    if (hasRevisions) {
+      header.addAll(List.of("revision", "final"));
+    }
+    header.add(asCsv ? "version" : "bounds");
+    if (asCsv) {
+      valueColumns.forEach(name -> header.addAll(List.of(name + "_lower", name + "_upper")));
+    }
+    List<String> queryColumns = Stream.concat(keyColumns.stream(), rowColumns.stream()).toList();
+    Set<String> usedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    usedNames.addAll(queryColumns);
+    for (int index = 0; index < header.size(); index++) {
+      while (!usedNames.add(header.get(index))) {
+        header.set(index, "_" + header.get(index));
+      }
+    }
+    header.addAll(2, queryColumns);
+    return header;
+  }
+
   private void printRow(QueryResult result, QueryResult.Status status, JsonNode key, JsonNode row) {
+    printedOpenWindowStarts.add(result.windowStart());
     List<String> cells = new ArrayList<>();
     cells.add(result.windowStart().toString());
     cells.add(result.windowEnd().toString());
@@ -111,18 +146,34 @@ final class RowResultPrinter implements ResultPrinter {
     if (value.isNull()) {
       return table == null ? "" : "NULL";
     }
+    if (value.isString()) {
+      String text = value.asString();
+      if (table == null) {
+        return formatCsvText(text);
+      }
+      return AMBIGUOUS_TEXT.matcher(text).matches() ? '"' + text + '"' : text;
+    }
     return value.isBigDecimal() ? value.decimalValue().toPlainString() : value.asString("");
   }
 
   private static void printCsvLine(PrintWriter output, List<String> cells) {
-    output.println(
-        cells.stream().map(RowResultPrinter::quoteField).collect(Collectors.joining(",")));
+    output.println(String.join(",", cells));
+  }
+
+  /** Keeps text as text in a spreadsheet and a terminal, and apart from NULL. */
+  private static String formatCsvText(String text) {
+    String escaped =
+        NON_LAYOUT_CHARACTERS
+            .matcher(text)
+            .replaceAll(match -> Matcher.quoteReplacement(TextTable.escapeText(match.group())));
+    return quoteField(FORMULA_START.matcher(escaped).lookingAt() ? "'" + escaped : escaped);
   }
 
   private static String quoteField(String field) {
     boolean needsQuotes =
-        !field.equals(field.strip())
-            || field.chars().anyMatch(character -> ",\"\r\n".indexOf(character) >= 0);
+        field.isEmpty()
+            || !field.equals(field.strip())
+            || field.chars().anyMatch(character -> ",;\t\"\n".indexOf(character) >= 0);
     return needsQuotes ? '"' + field.replace("\"", "\"\"") + '"' : field;
   }
 }

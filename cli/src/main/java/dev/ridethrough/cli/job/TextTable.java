@@ -12,7 +12,11 @@ import java.util.regex.Pattern;
 /** Aligns rows in columns. It prints in parts of bounded size, and columns only ever widen. */
 final class TextTable {
   private static final int MAX_BUFFERED_ROWS = 2000;
-  private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
+
+  /** Also matches a backslash that would be read as the start of an escape. */
+  private static final Pattern CONTROL_CHARACTER =
+      Pattern.compile("\\p{Cc}|\\\\(?=x\\p{XDigit}{2})");
+
   private static final Pattern NUMBER = Pattern.compile("-?[\\d.,]+");
 
   private final PrintWriter output;
@@ -29,7 +33,8 @@ final class TextTable {
 
   /** Returns standard output in UTF-8, whatever the locale. */
   static PrintWriter openStandardOutput() {
-    return new PrintWriter(new FileOutputStream(FileDescriptor.out), false, UTF_8);
+    return new PrintWriter(
+        new CheckedOutputStream(new FileOutputStream(FileDescriptor.out)), false, UTF_8);
   }
 
   /** Replaces control characters, so that data cannot break a row or drive the terminal. */

@@ -9,6 +9,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -32,7 +33,7 @@ class RowResultPrinterTest {
     assertThat(printResults(ResultPrinter.Format.CSV))
         .containsExactly(
             "window_start,window_end,site,total,status,version,total_lower,total_upper",
-            WINDOW + "\"a,\u001b\",10,approximate,7,9,11",
+            WINDOW + "\"a,\\x1b\",10,approximate,7,9,11",
             WINDOW + ",,unavailable,7,,",
             WINDOW + ",,unavailable,7,,");
   }
@@ -48,14 +49,75 @@ class RowResultPrinterTest {
             "               unavailable");
   }
 
+  @Test
+  void keepsTextAsTextAndNumbersAsNumbersInCsv() {
+    List<Group> groups =
+        Stream.of(
+                "'=1+1'",
+                "' @a'",
+                "'-5'",
+                "'\\u0027a'",
+                "''",
+                "null",
+                "'a\\rb'",
+                "'a\\\\x0db'",
+                "'a;=1'")
+            .map(
+                site ->
+                    new Group(
+                        parseJson("{'site':" + site + "}"),
+                        Status.EXACT,
+                        List.of(parseJson("{'total':-5}"))))
+            .toList();
+
+    assertThat(printCsv(QUERY, createResult(Status.EXACT, groups)).stream().skip(1))
+        .map(line -> line.replace(WINDOW, "").replace(",-5,exact,7,,", ""))
+        .containsExactly(
+            "'=1+1", "' @a", "'-5", "''a", "\"\"", "", "a\\x0db", "a\\x5cx0db", "\"a;=1\"");
+  }
+
+  @Test
+  void givesEveryColumnUniqueName() {
+    JsonNode query =
+        parseJson(
+            "{'key_columns':[{'name':'Status'},{'name':'n_lower'}],'row_columns':[{'name':'n'}],'value_columns':['n']}");
+
+    assertThat(printCsv(query))
+        .containsExactly(
+            "window_start,window_end,Status,n_lower,n,_status,version,_n_lower,n_upper");
+  }
+
+  @Test
+  void printsVersionWithoutGroupsOnlyIfItReplacesPrintedOne() {
+    QueryResult exact = createResult(Status.EXACT, List.of());
+
+    assertThat(printCsv(QUERY, exact)).hasSize(1);
+    assertThat(printCsv(QUERY, createResult(Status.UNAVAILABLE, List.of()), exact))
+        .endsWith(WINDOW + ",,exact,7,,");
+  }
+
+  private static QueryResult createResult(Status status, List<Group> groups) {
+    return new QueryResult(Instant.EPOCH, Instant.ofEpochSecond(10), 7, status, groups, QUERY);
+  }
+
+  private static List<String> printCsv(JsonNode query, QueryResult... results) {
+    return printResults(ResultPrinter.Format.CSV, query, results);
+  }
+
   private static List<String> printResults(ResultPrinter.Format format) {
+    return printResults(
+        format,
+        QUERY,
+        createResult(Status.APPROXIMATE, GROUPS),
+        createResult(Status.UNAVAILABLE, List.of()));
+  }
+
+  private static List<String> printResults(
+      ResultPrinter.Format format, JsonNode query, QueryResult... results) {
     StringWriter text = new StringWriter();
     ResultPrinter printer =
-        ResultPrinter.createPrinter(format, new PrintWriter(text), QUERY, false);
-    Instant end = Instant.ofEpochSecond(10);
-    printer.printResult(new QueryResult(Instant.EPOCH, end, 7, Status.APPROXIMATE, GROUPS, QUERY));
-    printer.printResult(
-        new QueryResult(Instant.EPOCH, end, 7, Status.UNAVAILABLE, List.of(), QUERY));
+        ResultPrinter.createPrinter(format, new PrintWriter(text), query, false);
+    List.of(results).forEach(printer::printResult);
     printer.finishOutput();
     return text.toString().lines().toList();
   }

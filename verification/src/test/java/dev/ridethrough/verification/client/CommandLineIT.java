@@ -13,9 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -170,6 +172,64 @@ class CommandLineIT {
 
     assertThat(dryRun.exitCode()).isEqualTo(3);
     assertThat(dryRun.stdout()).contains("1 invalid", "line 3", "division by zero");
+  }
+
+  @Test
+  void printsEveryGivenKeyAndWindowsBefore1970AndReportsWriteError() {
+    gateway
+        .submitJob(
+            SampleJob.formatJobFile(job)
+                .replace("TUMBLE", "HOP")
+                .replace("(ts),", "(ts), INTERVAL '5' SECOND,"))
+        .requireStatus(201);
+    gateway
+        .postRecords(job, "text/csv", HEADER + "1,a,1,1\n2,b,1,1\n3,Zürich,1,1\n")
+        .requireStatus(200);
+    gateway.postWatermark(job, 10_000);
+    Waits.waitUntil(
+        "both windows have a result",
+        TIMEOUT,
+        () -> gateway.listResults(job, SampleJob.QUERY, -5_000).size() == 2);
+    List<String> redirected = new ArrayList<>(List.of("sh", "-c", "exec \"$@\" >/dev/full", "sh"));
+    redirected.addAll(buildCommand("results", job, SampleJob.QUERY));
+
+    String table =
+        runCli("results", job, SampleJob.QUERY, "--key=site=Zürich", "--key=site=a").stdout();
+    Commands.Result truncated = Commands.runCommand(redirected, Map.of());
+
+    SoftAssertions.assertSoftly(
+        softly -> {
+          softly
+              .assertThat(table)
+              .contains("Zürich", " a ", "1969-12-31T23:59:55Z")
+              .hasLineCount(5);
+          softly.assertThat(truncated.exitCode()).isEqualTo(1);
+          softly.assertThat(truncated.stderr()).contains("the output is incomplete");
+        });
+  }
+
+  @Test
+  void stopsFollowingRedefinedQuery() throws Exception {
+    gateway.submitJob(SampleJob.formatJobFile(job));
+    Process follower = startCli("results", job, SampleJob.QUERY, "--follow");
+    try {
+      gateway.postRecords(job, "text/csv", HEADER + "1,a,1,1\n");
+      gateway.postWatermark(job, 10_000);
+      Waits.waitUntil("the window is printed", TIMEOUT, () -> readOutput().contains("exact"));
+
+      gateway
+          .updateJob(
+              job,
+              "?discard=" + SampleJob.QUERY,
+              SampleJob.formatJobFile(job).replace("SUM(amount) AS amount", "MAX(amount) AS peak"))
+          .requireStatus(200);
+
+      assertThat(follower.waitFor(TIMEOUT)).isTrue();
+      assertThat(follower.exitValue()).isEqualTo(1);
+      assertThat(readOutput()).contains("redefined");
+    } finally {
+      follower.destroyForcibly().waitFor();
+    }
   }
 
   private String writeFile(String name, String text) throws IOException {

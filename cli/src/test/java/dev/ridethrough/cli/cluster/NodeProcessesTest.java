@@ -1,0 +1,81 @@
+package dev.ridethrough.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The node is a shell that has a node's arguments and output file, and waits for its input. */
+@EnabledOnOs(OS.LINUX)
+class NodeProcessesTest {
+  private Path original;
+  private Process process;
+
+  @BeforeEach
+  void startProcess(@TempDir Path directory) throws IOException {
+    original = directory.resolve("original");
+    Files.createDirectories(original.resolve("logs"));
+    Files.createFile(original.resolve("cluster.json"));
+    process =
+        new ProcessBuilder(
+                "sh",
+                "-c",
+                "echo >&2; read line",
+                "sh",
+                "--data-dir=" + original.resolve("worker-0"),
+                "--id=worker-0",
+                "--advertise=127.0.0.1:8113")
+            .redirectOutput(original.resolve("logs", "worker-0.out").toFile())
+            .start();
+    assertThat(process.getErrorStream().read()).isEqualTo('\n');
+  }
+
+  @AfterEach
+  void stopProcess() {
+    process.destroy();
+  }
+
+  @Test
+  void findsProcessOfRenamedDirectory() throws IOException {
+    assertThat(findProcess(Files.move(original, original.resolveSibling("renamed"))))
+        .contains(process.toHandle());
+  }
+
+  @Test
+  void findsNoProcessOfCopiedDirectory() throws IOException {
+    Path copy = original.resolveSibling("copy");
+    Files.createLink(
+        Files.createDirectories(copy.resolve("logs")).resolve("worker-0.out"),
+        original.resolve("logs", "worker-0.out"));
+
+    assertThat(findProcess(copy)).isEmpty();
+  }
+
+  @Test
+  void namesProcessWhoseDirectoryWasMovedByCopying() throws IOException {
+    Files.delete(original.resolve("cluster.json"));
+
+    assertThatThrownBy(() -> findProcess(original.resolveSibling("copy")))
+        .hasMessageContaining("pid=" + process.pid());
+  }
+
+  private Optional<ProcessHandle> findProcess(Path directory) {
+    return NodeProcesses.findProcess(
+        new NodeEntry(
+            "worker-0",
+            NodeRole.WORKER,
+            "rack-0",
+            process.pid(),
+            "http://127.0.0.1:8113",
+            directory.resolve("worker-0").toString()));
+  }
+}
