@@ -14,6 +14,7 @@ import dev.ridethrough.formats.SchemaResolver;
 import dev.ridethrough.runtime.kafka.CommittedRecords;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.KafkaErrors;
+import dev.ridethrough.runtime.kafka.MessageCursor;
 import dev.ridethrough.runtime.kafka.SourceClient;
 import dev.ridethrough.runtime.kafka.SourcePosition;
 import java.time.Duration;
@@ -290,9 +291,12 @@ final class SourceSession implements AutoCloseable {
       long intervalNanos) {
     long nowNanos = System.nanoTime();
     Set<Integer> pausedIndexes =
-        progress.isLogNearLimit() && format1Checkpoint == null
-            ? Set.copyOf(watermark.listLeadingPartitions())
-            : Set.of();
+        format1Checkpoint != null
+            ? Set.of()
+            : Set.copyOf(
+                progress.isLogNearLimit()
+                    ? watermark.listLeadingPartitions()
+                    : watermark.listPartitionsBeyondLeadLimit());
     Map<Node, List<SourceCursor>> cursorsByLeader = new HashMap<>();
     for (SourceCursor cursor : cursors.values()) {
       int index = cursor.getPartitionIndex();
@@ -335,13 +339,13 @@ final class SourceSession implements AutoCloseable {
     Iterator<SourceDecoder.Output> outputs =
         decoder.decodeInputs(inputs, floorMillis, pendingMemory).iterator();
     for (PartitionData data : partitions) {
-      SourceDecoder.Output output = outputs.next();
+      SourceDecoder.Output output = limitLead(outputs.next(), fetch.observation);
       SourceCursor cursor = getCursor(data.partitionIndex());
       long nextOffset = output.next().offset();
       boolean isAtEnd =
           nextOffset >= Math.min(data.lastStableOffset(), getEndOffset(data.partitionIndex()));
       cursor.addRead(output.part(), output.next(), isAtEnd || !hasRecords ? fetch.sendNanos : null);
-      if (isAtEnd) {
+      if (isAtEnd && format1Checkpoint != null && hasReadRange(data.partitionIndex(), nextOffset)) {
         finishedCursors.add(cursor);
       }
       if (output.failure() != null) {
@@ -352,6 +356,41 @@ final class SourceSession implements AutoCloseable {
           new SourceRead(rows.fromRow(), rows.toRow(), nextOffset, data.highWatermark(), isAtEnd);
       watermark.addRead(data.partitionIndex(), rows.batch(), read, fetch.observation);
       logWarnings(rows.batch());
+    }
+  }
+
+  /** Leaves the rows that are too far ahead of the other partitions to a later fetch. */
+  private SourceDecoder.Output limitLead(SourceDecoder.Output output, Observation observation) {
+    SourceBatch.Part part = output.part();
+    RowSlice rows = part.rows();
+    int endRow = format1Checkpoint == null ? watermark.findEndRow(rows, observation) : rows.toRow();
+    if (endRow == rows.toRow()) {
+      return output;
+    }
+    try (MessageCursor messages = new MessageCursor()) {
+      messages.openRecords(part.records());
+      for (int row = rows.fromRow(); row <= endRow; row++) {
+        messages.advanceMessage();
+      }
+      RowSlice keptRows = new RowSlice(rows.batch(), rows.fromRow(), endRow);
+      return new SourceDecoder.Output(
+          new SourceBatch.Part(part.partitionIndex(), part.records(), keptRows),
+          messages.getPosition(),
+          null);
+    }
+  }
+
+  /**
+   * Returns whether no message of the format 1 checkpoint's range follows {@code nextOffset}. A new
+   * leader's fetch responses can show an old end, but it lists no offsets until that is current.
+   */
+  private boolean hasReadRange(int index, long nextOffset) {
+    if (nextOffset >= getEndOffset(index)) {
+      return true;
+    }
+    try (SourceTopic topic = new SourceTopic(resources.settings, topicName)) {
+      return topic.fetchNearestOffsets(Map.of(index, getEndOffset(index))).values().stream()
+          .allMatch(endOffset -> endOffset <= nextOffset);
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -32,6 +33,9 @@ public final class KafkaLog implements Log, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaLog.class);
   private static final long LIVE_SERVERS_TIMEOUT_MILLIS = 200;
 
+  /** A trim fails after this many request timeouts, as after a pause of this process. */
+  private static final int TRIM_TIMEOUT_FACTOR = 5;
+
   private final KafkaClientSettings settings;
   private final Executor agentExecutor;
   private final Runnable recordListener;
@@ -39,6 +43,7 @@ public final class KafkaLog implements Log, AutoCloseable {
   private final RetryingAdmin retryingAdmin;
   private final Map<ReadClass, List<LogFetcher>> fetchers = new EnumMap<>(ReadClass.class);
   private final BatchBoundaryFinder boundaryFinder;
+  private final TrimmedBytesEstimator trimmedBytes = new TrimmedBytesEstimator();
   private @Nullable ReplicaReassigner reassigner;
 
   /**
@@ -100,22 +105,29 @@ public final class KafkaLog implements Log, AutoCloseable {
 
   @Override
   public void trimBefore(LogPartition partition, long offset, Callback<Long> callback) {
-    // Kafka reads the offset -1 as "delete everything".
-    long maxOffset = Math.max(0, offset);
-    TopicPartition topicPartition = toTopicPartition(partition);
+    callAdmin(admin -> deleteRecords(admin, partition, offset, System.nanoTime()), callback);
+  }
+
+  /** After Kafka has restarted its offsets, an old {@code end} has the offset of newer records. */
+  @Override
+  public void trimInput(LogPartition partition, InputPosition end, Callback<Long> callback) {
     callAdmin(
         admin -> {
-          long startOffset = boundaryFinder.findBatchStart(admin, topicPartition, maxOffset);
-          RecordsToDelete records = RecordsToDelete.beforeOffset(startOffset);
-          admin.deleteRecords(Map.of(topicPartition, records)).all().get();
-          return listOffset(admin, partition, OffsetSpec.earliest());
+          long lookupNanos = System.nanoTime();
+          long neededOffset =
+              listOffset(admin, partition, OffsetSpec.forTimestamp(end.timeMillis()));
+          return deleteRecords(
+              admin,
+              partition,
+              neededOffset < 0 ? end.offset() : Math.min(end.offset(), neededOffset),
+              lookupNanos);
         },
         callback);
   }
 
   @Override
   public void getTopicBytes(String topic, Callback<Long> callback) {
-    callAdmin(admin -> new TopicOperations(admin).measureTopic(topic), callback);
+    callAdmin(admin -> new TopicOperations(admin).measureTopic(topic, trimmedBytes), callback);
   }
 
   @Override
@@ -169,6 +181,24 @@ public final class KafkaLog implements Log, AutoCloseable {
     appender.close();
     retryingAdmin.close();
     boundaryFinder.close();
+  }
+
+  /** Returns the new start offset. {@code offset} was known to be right at {@code lookupNanos}. */
+  private long deleteRecords(Admin admin, LogPartition partition, long offset, long lookupNanos)
+      throws ExecutionException, InterruptedException {
+    TopicPartition topicPartition = toTopicPartition(partition);
+    // Kafka reads the offset -1 as "delete everything".
+    long startOffset = boundaryFinder.findBatchStart(admin, topicPartition, Math.max(0, offset));
+    if (System.nanoTime() - lookupNanos
+        > settings.getRequestTimeout().multipliedBy(TRIM_TIMEOUT_FACTOR).toNanos()) {
+      throw new ExecutionException(
+          new TimeoutException("the trim of partition=%s is outdated".formatted(topicPartition)));
+    }
+    admin
+        .deleteRecords(Map.of(topicPartition, RecordsToDelete.beforeOffset(startOffset)))
+        .all()
+        .get();
+    return listOffset(admin, partition, OffsetSpec.earliest());
   }
 
   private LogFetcher selectFetcher(TopicPartition partition, ReadClass readClass) {

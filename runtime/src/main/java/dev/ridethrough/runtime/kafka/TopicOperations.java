@@ -2,6 +2,7 @@ package dev.ridethrough.runtime.kafka;
 
 import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Log.OffsetRange;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.util.Collection;
 import java.util.HashMap;
@@ -89,8 +90,11 @@ final class TopicOperations {
         UnknownTopicOrPartitionException.class);
   }
 
-  /** Sums the sizes of the leaders' replicas, so that no request goes to a failed broker. */
-  long measureTopic(String name) throws ExecutionException, InterruptedException {
+  /**
+   * Sums the untrimmed bytes of the leaders' replicas, so that no request goes to a failed broker.
+   */
+  long measureTopic(String name, TrimmedBytesEstimator estimator)
+      throws ExecutionException, InterruptedException {
     Map<TopicPartition, Integer> leaderIds = new HashMap<>();
     for (TopicPartitionInfo partition : describeTopic(name).partitions()) {
       TopicPartition topicPartition = new TopicPartition(name, partition.partition());
@@ -101,12 +105,20 @@ final class TopicOperations {
       leaderIds.put(topicPartition, partition.leader().id());
     }
     Set<Integer> brokerIds = leaderIds.values().stream().collect(Collectors.toSet());
+    Map<TopicPartition, Long> startOffsets = listOffsets(leaderIds.keySet(), OffsetSpec.earliest());
+    Map<TopicPartition, Long> endOffsets = listOffsets(leaderIds.keySet(), OffsetSpec.latest());
     long totalBytes = 0;
     for (var broker : admin.describeLogDirs(brokerIds).allDescriptions().get().entrySet()) {
       for (LogDirDescription directory : broker.getValue().values()) {
         for (Map.Entry<TopicPartition, ReplicaInfo> replica : directory.replicaInfos().entrySet()) {
           if (broker.getKey().equals(leaderIds.get(replica.getKey()))) {
-            totalBytes += replica.getValue().size();
+            long fileBytes = replica.getValue().size();
+            var offsets =
+                new OffsetRange(
+                    startOffsets.getOrDefault(replica.getKey(), 0L),
+                    endOffsets.getOrDefault(replica.getKey(), 0L));
+            totalBytes +=
+                fileBytes - estimator.estimateTrimmedBytes(replica.getKey(), fileBytes, offsets);
           }
         }
       }
@@ -177,6 +189,17 @@ final class TopicOperations {
         && !raiseMinInSyncReplicas(describeTopic(topic.name()))) {
       throw TopicSettings.createMinInSyncMismatch(topic, settings);
     }
+  }
+
+  private Map<TopicPartition, Long> listOffsets(Set<TopicPartition> partitions, OffsetSpec spec)
+      throws ExecutionException, InterruptedException {
+    return admin
+        .listOffsets(partitions.stream().collect(Collectors.toMap(each -> each, _ -> spec)))
+        .all()
+        .get()
+        .entrySet()
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().offset()));
   }
 
   private boolean isAddingReplicas(String name) throws ExecutionException, InterruptedException {

@@ -4,13 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.plan.KafkaStart;
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
-import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -25,15 +21,13 @@ class SourceTopicTest {
   void findsStartOffsetsAfterADeletionAndBeyondAnOpenTransaction(@TempDir Path directory)
       throws Exception {
     try (EmbeddedKafka kafka = new EmbeddedKafka(directory)) {
-      var settings =
-          new KafkaClientSettings(Map.of("bootstrap.servers", kafka.getBootstrapServers()))
-              .raiseTimeouts(Duration.ofSeconds(30));
+      var settings = kafka.createSettings();
       try (Admin admin = Admin.create(settings.createAdminProperties());
           var producer =
               new KafkaProducer<byte[], byte[]>(
                   settings.createProducerProperties(Map.of("transactional.id", "open")));
           SourceTopic topic = new SourceTopic(settings, "input")) {
-        admin.createTopics(List.of(new NewTopic("input", 1, (short) 1))).all().get();
+        kafka.createTopic("input");
         producer.initTransactions();
         long startMillis = System.currentTimeMillis();
         for (int index = 0; index < 10; index++) {

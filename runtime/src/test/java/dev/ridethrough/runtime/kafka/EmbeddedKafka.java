@@ -7,11 +7,16 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
@@ -39,6 +44,18 @@ public final class EmbeddedKafka implements AutoCloseable {
 
   public String getBootstrapServers() {
     return bootstrapServers;
+  }
+
+  /** Returns settings with timeouts that suit a busy machine. */
+  public KafkaClientSettings createSettings() {
+    return KafkaClientSettings.fromConnection(bootstrapServers, null)
+        .raiseTimeouts(Duration.ofSeconds(20));
+  }
+
+  public void createTopic(String name) throws ExecutionException, InterruptedException {
+    try (Admin admin = Admin.create(createSettings().createAdminProperties())) {
+      admin.createTopics(List.of(new NewTopic(name, 1, (short) 1))).all().get();
+    }
   }
 
   void startBroker(int brokerId) throws IOException {

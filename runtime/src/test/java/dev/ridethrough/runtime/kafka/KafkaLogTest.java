@@ -2,6 +2,7 @@ package dev.ridethrough.runtime.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
@@ -90,6 +91,35 @@ class KafkaLogTest {
         .isEqualTo(new OffsetRange(2, 4));
     LogRecord first = takeRecord(log.openCursor(partition, 0, ReadClass.REPLAY));
     assertThat(List.of(first.offset(), first.timestampMillis())).containsExactly(2L, 200L);
+  }
+
+  @Test
+  void keepsInputThatIsNewerThanAnOutdatedTrim() {
+    LogPartition partition = createTopic();
+    for (long timestampMillis : new long[] {999, 1_999, 2_999, 2_999}) {
+      appendRecord(partition, timestampMillis, new byte[1]).join();
+    }
+    assertThat(
+            KafkaLogTest.<Long>awaitCall(
+                done -> log.trimInput(partition, new InputPosition(3, 1_000), done)))
+        .isEqualTo(1);
+    assertThat(
+            KafkaLogTest.<Long>awaitCall(
+                done -> log.trimInput(partition, new InputPosition(3, 3_000), done)))
+        .isEqualTo(3);
+  }
+
+  @Test
+  void omitsTrimmedRecordsFromTheSizeBeforeKafkaDeletesThem() {
+    LogPartition partition = createTopic();
+    assertThat(KafkaLogTest.<Long>awaitCall(done -> log.getTopicBytes(partition.topic(), done)))
+        .isZero();
+    for (int index = 0; index < 10; index++) {
+      appendRecord(partition, 0, new byte[10_000]).join();
+    }
+    KafkaLogTest.<Long>awaitCall(done -> log.trimBefore(partition, 8, done));
+    assertThat(KafkaLogTest.<Long>awaitCall(done -> log.getTopicBytes(partition.topic(), done)))
+        .isBetween(20_000L, 21_000L);
   }
 
   @Test

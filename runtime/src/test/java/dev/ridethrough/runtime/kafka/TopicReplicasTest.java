@@ -6,7 +6,6 @@ import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.runtime.node.SystemClock;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,9 +32,7 @@ class TopicReplicasTest {
   @BeforeEach
   void startKafka(@TempDir Path directory) throws Exception {
     kafka = new EmbeddedKafka(directory);
-    settings =
-        KafkaClientSettings.fromConnection(kafka.getBootstrapServers(), null)
-            .raiseTimeouts(Duration.ofSeconds(20));
+    settings = kafka.createSettings();
     admin = new RetryingAdmin(settings);
   }
 

@@ -5,11 +5,14 @@ import static dev.ridethrough.simulation.ingest.IngestFixture.JOB_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.gateway.ingest.SourceIngest;
+import dev.ridethrough.core.gateway.ingest.SourceProgress;
 import dev.ridethrough.core.gateway.ingest.SourceReport;
 import dev.ridethrough.core.gateway.ingest.SourceReport.EventTimes;
 import dev.ridethrough.core.gateway.ingest.SourceReport.IdleTime;
 import dev.ridethrough.core.gateway.ingest.SourceReport.WritePattern;
 import dev.ridethrough.core.gateway.ingest.SourceStatus.HoldReason;
+import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,7 +21,10 @@ import org.junit.jupiter.api.Test;
 /** The effect of a reader's reports on a job. */
 class SourceIngestTest {
   private final IngestFixture fixture =
-      new IngestFixture(1, IngestFixture.planJob("kafka: {topic: input}", 10, 30));
+      new IngestFixture(
+          1,
+          IngestFixture.planJob(
+              "kafka: {topic: input}\n  max_log_size: 64MiB\n  log_partitions: 1", 10, 30));
 
   @BeforeEach
   void openTopic() {
@@ -38,6 +44,30 @@ class SourceIngestTest {
     submitReport(1, 12, clock);
     assertThat(fixture.runAndGetSealed(2_000)).isEqualTo(HISTORY_MILLIS + 30_000);
     assertThat(fixture.postHistory(null, 31)).isEmpty();
+  }
+
+  @Test
+  void readsTheSlowestPartitionBeyondTheLimitOfTheLogUntilThatHasDoubled() {
+    fixture.postHistory(null, 1, 500, 500);
+    submitReport(0, 0, null);
+    submitReport(1, 500, null);
+    SourceProgress progress = addLimitToLog();
+    assertThat(progress.isLogNearLimit()).isTrue();
+    assertThat(progress.isPaused()).isFalse();
+    assertThat(addLimitToLog().isPaused()).isTrue();
+  }
+
+  /** Appends 64 MiB, and returns the progress once the gateway has measured them. */
+  private SourceProgress addLimitToLog() {
+    var input = fixture.cluster.getBroker().findPartition(Topics.getInput(JOB_ID, 0));
+    byte[] value = new byte[1 << 20];
+    for (int count = 0; count < 64; count++) {
+      input.restoreRecord(new LogRecord(input.getOffsetRange().endOffset(), 0, value));
+    }
+    fixture.scheduler.runFor(2_500);
+    getSource().startCycle(null);
+    fixture.scheduler.runFor(500);
+    return getSource().startCycle(null);
   }
 
   private SourceIngest getSource() {

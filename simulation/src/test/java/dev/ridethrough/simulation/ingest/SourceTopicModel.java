@@ -3,6 +3,8 @@ package dev.ridethrough.simulation.ingest;
 import static dev.ridethrough.simulation.environment.Scheduler.START_EPOCH_MILLIS;
 
 import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.block.RowSlice;
+import dev.ridethrough.core.gateway.ingest.Format1Checkpoint;
 import dev.ridethrough.core.gateway.ingest.SourceAdvance;
 import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
 import dev.ridethrough.core.gateway.ingest.SourceProgress;
@@ -33,7 +35,8 @@ final class SourceTopicModel {
 
   private final JobPlan plan;
   private final List<Partition> partitions;
-  private final SourceState state;
+  private SourceState state;
+  private @Nullable Format1Checkpoint format1Checkpoint;
   private final SourceWatermark[] readers;
   private final SourceWatermark.Observation[] observations;
   private long clockMillis = START_EPOCH_MILLIS;
@@ -49,7 +52,11 @@ final class SourceTopicModel {
   record Hold(int partitionIndex, SourceStatus.HoldReason reason, long sinceMillis) {}
 
   SourceTopicModel(int readerCount, int partitionCount, String kafkaSetting) {
-    plan = IngestFixture.planJob("kafka: {topic: input, %s}".formatted(kafkaSetting), 10);
+    plan =
+        IngestFixture.planJob(
+            "kafka: {topic: input, %s}\n  max_log_size: 64MiB\n  log_partitions: 1"
+                .formatted(kafkaSetting),
+            10);
     partitions = Stream.generate(Partition::new).limit(partitionCount).toList();
     state = new SourceState(plan.source().watermarkDelayMillis());
     state.openTopic(topicId, Collections.nCopies(partitionCount, 0L));
@@ -111,6 +118,9 @@ final class SourceTopicModel {
   private void readPartition(int index) {
     Partition partition = partitions.get(index);
     SourceWatermark reader = readers[index % readers.length];
+    if (reader.listPartitionsBeyondLeadLimit().contains(index)) {
+      return;
+    }
     List<List<Long>> rows = new ArrayList<>();
     int endOffset = partition.eventTimes.size();
     while (!partition.isTransactionOpen
@@ -118,6 +128,12 @@ final class SourceTopicModel {
         && rows.size() < maxReadCount) {
       rows.add(List.of(0L, partition.eventTimes.get(partition.nextOffset++)));
     }
+    int endRow =
+        reader.findEndRow(
+            new RowSlice(RowBatch.fromRows(plan, rows), 0, rows.size()),
+            observations[index % readers.length]);
+    partition.nextOffset -= rows.size() - endRow;
+    rows.subList(endRow, rows.size()).clear();
     SourceRead read =
         new SourceRead(
             0, rows.size(), partition.nextOffset, endOffset, partition.isTransactionOpen);
@@ -144,7 +160,7 @@ final class SourceTopicModel {
         plan,
         topicId,
         state.listPartitions(),
-        null,
+        format1Checkpoint,
         List.of(),
         isLive,
         false,
@@ -164,6 +180,24 @@ final class SourceTopicModel {
     for (int index = 0; index < partitions.size(); index++) {
       readers[index % readers.length].addPartition(index, createProgress());
     }
+  }
+
+  int getNextOffset(int partitionIndex) {
+    return partitions.get(partitionIndex).nextOffset;
+  }
+
+  /** Replaces the ledger's state by the checkpoint that format version 1 would have. */
+  void downgradeState() {
+    var ranges =
+        partitions.stream()
+            .map(each -> new Format1Checkpoint.OffsetRange(each.nextOffset, each.nextOffset))
+            .toList();
+    state = new SourceState(plan.source().watermarkDelayMillis());
+    state.openTopic(
+        topicId, ranges.stream().map(Format1Checkpoint.OffsetRange::endOffset).toList());
+    format1Checkpoint = new Format1Checkpoint(1, watermarkMillis, topicId, null, ranges);
+    restartReader(0);
+    format1Checkpoint = null;
   }
 
   long getClockMillis() {

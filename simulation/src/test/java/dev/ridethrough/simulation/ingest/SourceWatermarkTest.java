@@ -169,6 +169,32 @@ class SourceWatermarkTest {
   }
 
   @Test
+  void keepsASparsePartitionCloseToALargeBacklog() {
+    topic = new SourceTopicModel(readerCount, 2, "");
+    topic.startBackfill();
+    topic.setMaxReadCount(10_000);
+    topic.writeMessages(0, HISTORY_MILLIS, HISTORY_MILLIS + 5_000_000, 10);
+    topic.writeMessages(1, HISTORY_MILLIS, HISTORY_MILLIS + 5_000_000, 1_000);
+    for (int step = 0; step < 60; step++) {
+      topic.readTopic();
+      assertThat(topic.getNextOffset(1) * 100 - topic.getNextOffset(0)).isLessThan(100_000);
+    }
+    assertThat(topic.getNextOffset(0)).isEqualTo(500_000);
+  }
+
+  @Test
+  void holdsForAProducerThatPausesDuringAnUpgradeFromFormat1() {
+    topic.runProducers(6_000, 100, 100);
+    topic.readTopic();
+    long pauseMillis = topic.getClockMillis();
+    topic.downgradeState();
+    topic.runProducers(18_000);
+    topic.writeMessages(0, pauseMillis, topic.getClockMillis(), 100);
+    topic.readTopic();
+    assertThat(topic.getLateCount()).isZero();
+  }
+
+  @Test
   void holdsForThePausedProducerOfARecreatedTopic() {
     topic.runProducers(6_000, 100, 100);
     topic.readTopic();

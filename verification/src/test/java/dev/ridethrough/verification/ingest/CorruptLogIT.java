@@ -28,8 +28,13 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -37,6 +42,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -140,6 +146,50 @@ class CorruptLogIT {
 
     assertThat(job.waitForRowCount(HISTORY_MILLIS)).isEqualTo(rowCount + 3);
     assertThat(listReplicas(input).getFirst().id()).isNotEqualTo(leader.id());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Kafka elects no other leader once the followers are out of sync",
+      withExceptions = AssertionError.class)
+  void resumesIngestAfterACorruptLeaderHasLostItsFollowers() throws Exception {
+    String body = CountingJob.CSV_HEADER + "1," + HISTORY_MILLIS + ",1\n";
+    job.postCsv(body).requireStatus(200);
+    job.postCsv(body).requireStatus(200);
+    cluster.pauseNodes(cluster.listNodes(Role.GATEWAY));
+    Map<String, Object> properties =
+        Map.of("bootstrap.servers", cluster.getBootstrapServers(), "acks", "1");
+    try (var consumer =
+            new KafkaConsumer<>(
+                properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        var producer =
+            new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
+      consumer.assign(List.of(input));
+      consumer.seek(input, consumer.position(input) - 1);
+      byte[] lastValue = consumer.poll(TIMEOUT).iterator().next().value();
+      listBatches(listReplicas(input).getFirst(), input).getLast().flipBits(2, 1);
+      producer.send(new ProducerRecord<>(input.topic(), lastValue)).get();
+      Waits.waitUntil(
+          "one replica in sync",
+          TIMEOUT,
+          () ->
+              admin
+                      .describeTopics(List.of(input.topic()))
+                      .allTopicNames()
+                      .toCompletionStage()
+                      .toCompletableFuture()
+                      .join()
+                      .get(input.topic())
+                      .partitions()
+                      .getFirst()
+                      .isr()
+                      .size()
+                  == 1);
+    } finally {
+      cluster.resumeNodes(cluster.listNodes(Role.GATEWAY));
+    }
+    Waits.waitUntil(
+        "an acknowledgement", Duration.ofSeconds(8), () -> job.postCsv(body).status() == 200);
   }
 
   @Test

@@ -5,6 +5,9 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.SourcePlan;
+import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.time.TimeRanges;
 import java.util.UUID;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,10 @@ final class CapacityGuard {
   private int unfinishedPollCount;
   private @Nullable String resultRefusal;
 
+  // The released time and the log's size when a Kafka source last began to exceed the limit.
+  private long excessReleasedMillis = -1;
+  private long excessStartBytes;
+
   CapacityGuard(NodeEnvironment environment, UUID jobId, JobPlan plan) {
     this.environment = environment;
     this.inputTopic = Topics.getInput(jobId, 0).topic();
@@ -52,7 +59,18 @@ final class CapacityGuard {
     resultRefusal = message;
   }
 
-  boolean isNearLimit() {
+  /** Returns whether a Kafka source should read only the partitions that hold the watermark. */
+  boolean isNearAnyLimit(LedgerState state) {
+    return isNearLimit()
+        || state.getManifests().getEntryCount() >= ManifestTable.MAX_ENTRY_COUNT * SOFT_LIMIT_SHARE
+        || usableBytes < DISK_RESERVE_BYTES + estimateInFlightBytes();
+  }
+
+  private long estimateInFlightBytes() {
+    return RESERVED_INTERVAL_COUNT * Math.max(appendedBytes, previousAppendedBytes);
+  }
+
+  private boolean isNearLimit() {
     return logBytes >= maxLogBytes * SOFT_LIMIT_SHARE;
   }
 
@@ -63,7 +81,8 @@ final class CapacityGuard {
     if (diskRefusal != null) {
       return diskRefusal;
     }
-    if (logBytes >= maxLogBytes || (isNearLimit() && !isHolder(state, producerId, clockMillis))) {
+    if ((logBytes >= maxLogBytes || (isNearLimit() && !isHolder(state, producerId, clockMillis)))
+        && !maySourceExceedLimit(state, producerId, clockMillis)) {
       return ("the input log holds %d bytes of at most %d; it shrinks once its oldest windows"
               + " have closed and have exact results")
           .formatted(logBytes, maxLogBytes);
@@ -83,9 +102,39 @@ final class CapacityGuard {
     return state.getWatermark().isLive() ? null : resultRefusal;
   }
 
+  /**
+   * Later windows may have filled the log. If then only a Kafka source can close the oldest one, it
+   * may add up to the limit again, which is the most that a window may need.
+   */
+  private boolean maySourceExceedLimit(
+      LedgerState state, @Nullable String producerId, long clockMillis) {
+    SourcePlan source = state.getPlan().source();
+    if (source.kafka() == null
+        || !source.kafka().formatProducerId().equals(producerId)
+        || !holdsOldestWindow(state, producerId, clockMillis)) {
+      return false;
+    }
+    long releasedMillis = state.getManifests().getReleasedMillis();
+    TimeRanges retainedTimes =
+        state.getClosedInput().populatedTimes().subtractRanges(TimeRanges.of(0, releasedMillis));
+    if (retainedTimes.hasAny()) {
+      long oldestMillis = retainedTimes.ranges().getFirst().startMillis();
+      WindowSpec window = state.getPlan().findLongestWindow();
+      if (state.getFinalMillis()
+          >= Math.max(oldestMillis + window.sizeMillis(), window.getLastEnd(oldestMillis))) {
+        return false;
+      }
+    }
+    if (releasedMillis != excessReleasedMillis) {
+      excessReleasedMillis = releasedMillis;
+      excessStartBytes = logBytes;
+    }
+    return logBytes - excessStartBytes < maxLogBytes;
+  }
+
   private @Nullable String findDiskRefusal(
       LedgerState state, @Nullable String producerId, long clockMillis) {
-    long inFlightBytes = RESERVED_INTERVAL_COUNT * Math.max(appendedBytes, previousAppendedBytes);
+    long inFlightBytes = estimateInFlightBytes();
     long reserveBytes = DISK_RESERVE_BYTES + inFlightBytes;
     if (usableBytes >= reserveBytes) {
       return null;

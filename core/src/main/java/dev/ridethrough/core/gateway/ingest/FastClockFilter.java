@@ -75,7 +75,7 @@ final class FastClockFilter {
   }
 
   /** Returns the part of the unfiltered {@code reachedMillis} that fast clocks cannot explain. */
-  long limitTime(long reachedMillis) {
+  long limitTime(long reachedMillis, SourceWatermark.Observation observation) {
     int count = (int) Math.min(sampleCount, SAMPLE_SIZE);
     long timeMillis = reachedMillis;
     if (2 * Integer.bitCount(behindBits) > count) {
@@ -83,8 +83,11 @@ final class FastClockFilter {
       Arrays.sort(sortedMillis);
       timeMillis = sortedMillis[count / 2];
     }
+    // A full log may have no room for another minute of the backlog, so the sample must suffice.
     return Math.clamp(
-        completeMillis, timeMillis - EventTimeSummary.CLOCK_TOLERANCE_MILLIS, timeMillis);
+        observation.isLogNearLimit() && count > 0 ? observation.clockMillis() : completeMillis,
+        timeMillis - EventTimeSummary.CLOCK_TOLERANCE_MILLIS,
+        timeMillis);
   }
 
   /**

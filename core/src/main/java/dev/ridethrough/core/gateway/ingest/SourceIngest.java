@@ -76,7 +76,7 @@ public final class SourceIngest {
         source.findFormat1Checkpoint(),
         assignment.listPartitions(partitions.size(), this::isSilent, activeMillis),
         state.getWatermark().isLive(),
-        capacity.isNearLimit(),
+        capacity.isNearAnyLimit(state),
         refusal != null,
         state.getClosingMillis(),
         job.findInputFloorMillis(),

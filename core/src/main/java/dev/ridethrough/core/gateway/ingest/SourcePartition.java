@@ -74,6 +74,11 @@ final class SourcePartition {
       silentMillis = inheritedReport.silentMillis();
       holdReason = inheritedReport.holdReason();
       holdSinceMillis = inheritedReport.holdSinceMillis();
+    } else if (progress.format1Checkpoint() instanceof Format1Checkpoint old
+        && index < old.ranges().size()
+        && old.ranges().get(index).endOffset() > 0) {
+      // Format version 1 stores no write patterns.
+      pattern = WritePattern.BUSY;
     }
     if (pattern == WritePattern.BUSY) {
       eventTimeRate.markBusy(tracker.getReachedMillis());
@@ -124,7 +129,8 @@ final class SourcePartition {
       silentMillis += SourceTopicTime.limitObservedInterval(intervalMillis);
     }
     fastClocks.addRead(rows, read, observation, previousMillis, tracker.getReachedMillis());
-    reachedMillis = Math.max(reachedMillis, fastClocks.limitTime(tracker.getReachedMillis()));
+    reachedMillis =
+        Math.max(reachedMillis, fastClocks.limitTime(tracker.getReachedMillis(), observation));
     boolean isIdle = isCaughtUp && silentMillis >= getTimeoutMillis(observation.isLive());
     idleTime = isIdle ? observation.idleTime() : null;
     HoldReason reason = selectHoldReason(read);

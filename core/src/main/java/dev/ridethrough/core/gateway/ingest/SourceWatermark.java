@@ -1,6 +1,7 @@
 package dev.ridethrough.core.gateway.ingest;
 
 import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.block.RowSlice;
 import dev.ridethrough.core.gateway.ingest.SourceReport.IdleTime;
 import dev.ridethrough.core.plan.JobPlan;
 import java.util.ArrayList;
@@ -29,7 +30,11 @@ public final class SourceWatermark {
    * message that precedes the messages behind {@code idleTime}.
    */
   public record Observation(
-      long clockMillis, long closingMillis, boolean isLive, IdleTime idleTime) {}
+      long clockMillis,
+      long closingMillis,
+      boolean isLive,
+      boolean isLogNearLimit,
+      IdleTime idleTime) {}
 
   /** The parts of a report whose change may move a close. */
   private record Significance(
@@ -45,11 +50,14 @@ public final class SourceWatermark {
   private final Map<Integer, SourcePartition> partitions = new TreeMap<>();
   private final Map<Integer, Significance> sentSignificances = new HashMap<>();
   private final SourceTopicTime topicTime = new SourceTopicTime();
+  private final SourceLeadLimit leadLimit;
   private List<SourceReport> allReports = List.of();
+  private long slowestMillis;
   private long reportClockMillis;
 
   public SourceWatermark(JobPlan plan) {
     this.plan = plan;
+    leadLimit = new SourceLeadLimit(plan.source().maxLogBytes());
     delayMillis = plan.source().watermarkDelayMillis();
     idleTimeoutMillis =
         Objects.requireNonNullElse(
@@ -80,6 +88,16 @@ public final class SourceWatermark {
         allReports.add(report);
       }
     }
+    slowestMillis =
+        allReports.size() < progress.partitions().size()
+            ? 0
+            : allReports.stream()
+                .filter(report -> report.idleTime() == null)
+                .mapToLong(report -> report.times().reachedMillis())
+                .min()
+                .orElse(Long.MAX_VALUE);
+    leadLimit.updateLimit(
+        allReports, progress.partitions().size(), slowestMillis, progress.clockMillis());
     topicTime.addReports(allReports, progress.clockMillis());
     if (!progress.isLive() && wasSilent && !topicTime.isSilentFor(producerTimeoutMillis)) {
       // A load that resumes a backfill reaches the partitions one after another.
@@ -90,6 +108,7 @@ public final class SourceWatermark {
         progress.clockMillis(),
         progress.closingMillis(),
         progress.isLive(),
+        progress.isLogNearLimit(),
         new IdleTime(
             followsClock ? progress.clockMillis() : topicTime.getEventTimeMillis(), followsClock));
   }
@@ -97,6 +116,7 @@ public final class SourceWatermark {
   /** {@code observation} precedes the fetch that made {@code read}. */
   public void addRead(int index, RowBatch rows, SourceRead read, Observation observation) {
     getPartition(index).addRead(rows, read, observation);
+    leadLimit.recordRead(observation.clockMillis());
   }
 
   /**
@@ -148,14 +168,24 @@ public final class SourceWatermark {
    * leave the log before it has caught up.
    */
   public List<Integer> listLeadingPartitions() {
-    long slowestMillis =
-        allReports.stream()
-            .filter(report -> report.idleTime() == null)
-            .mapToLong(report -> report.times().reachedMillis())
-            .min()
-            .orElse(Long.MAX_VALUE);
+    return listPartitionsAfter(slowestMillis);
+  }
+
+  /** Returns the indexes of the partitions that are too far ahead of a large backlog. */
+  public List<Integer> listPartitionsBeyondLeadLimit() {
+    return listPartitionsAfter(leadLimit.getLimitMillis());
+  }
+
+  /**
+   * Returns the end of a partition's {@code rows} that are not too far ahead of a large backlog.
+   */
+  public int findEndRow(RowSlice rows, Observation observation) {
+    return leadLimit.findEndRow(rows, observation.clockMillis());
+  }
+
+  private List<Integer> listPartitionsAfter(long timeMillis) {
     return allReports.stream()
-        .filter(report -> report.times().reachedMillis() > slowestMillis)
+        .filter(report -> report.times().reachedMillis() > timeMillis)
         .map(SourceReport::partitionIndex)
         .toList();
   }
