@@ -1,5 +1,6 @@
 import { createPlaceholder, createShape, getElement, renderChildren } from "./dom.js";
 import { formatCount, formatDigits, formatPercent, formatDate, formatTime, formatWindow, MIN_DATED_WINDOW_MILLIS } from "./format.js";
+import { getGroupStatus } from "./result-feed.js";
 import { updateSelection } from "./selection.js";
 
 const MARGIN = { left: 58, right: 10, top: 8, bottom: 22 };
@@ -20,7 +21,7 @@ export function renderChart(feed, columnName, rowIndex) {
   const points = [...feed.history.values()]
     .sort((left, right) => left.startMillis - right.startMillis)
     .map((entry) => ({ ...createPoint(entry, columnName, rowIndex), lateRecordCount: feed.lateRecordCounts.get(entry.startMillis) ?? 0 }));
-  renderChildren("chart", { points, width, height, pinned: feed.pinnedStartMillis }, () =>
+  renderChildren("chart", { queryId: feed.query.id, points, width, height, pinned: feed.pinnedStartMillis }, () =>
     points.some((point) => point.value !== null)
       ? createChart(feed, points, width, height)
       : createPlaceholder(columnName ? "No value to plot yet" : "This query has no numeric column"));
@@ -161,7 +162,7 @@ function describePoint(point) {
 export function renderReadout(feed, group, columnName, rowIndex) {
   const startMillis = Date.parse(feed.displayed?.window_start);
   // A pinned window may be older than the history.
-  const entry = feed.history.get(startMillis) ?? { startMillis, status: group?.status, group };
+  const entry = feed.history.get(startMillis) ?? { startMillis, endMillis: Date.parse(feed.displayed?.window_end), status: feed.displayed && getGroupStatus(feed.displayed, group), group };
   const readout = getElement("chart-readout");
   readout.className = entry.status ?? "";
   readout.textContent = feed.displayed && columnName ? describePoint(createPoint(entry, columnName, rowIndex)) : "";

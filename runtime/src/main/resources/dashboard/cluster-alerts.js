@@ -27,6 +27,8 @@ export function createOutageAlert(brokers, ageText, errorText) {
     return ["stale", "Stale", `No gateway has answered for ${ageText}, so this page is out of date. ${errorText}`];
   }
   const failedBrokers = brokers.filter((broker) => !broker.live);
-  const cause = failedBrokers.length > 0 ? `Brokers down or unreachable: ${formatNames(failedBrokers)}. ` : "";
-  return ["failed", "Log unavailable", `${cause}A gateway answers, but has not read the log for ${ageText}, so this page is out of date.`];
+  const text = `A gateway answers, but has not read the log for ${ageText}, so this page is out of date.`;
+  return failedBrokers.length > 0
+    ? ["failed", "Log unavailable", `Brokers down or unreachable: ${formatNames(failedBrokers)}. ${text}`]
+    : ["stale", "Stale", `${text} It may be starting.`];
 }

@@ -34,10 +34,10 @@ export function renderChildren(id, model, buildChildren) {
   const element = getElement(id);
   const serializedModel = JSON.stringify(model);
   if (renderedModels.get(element) !== serializedModel) {
-    renderedModels.set(element, serializedModel);
     const listControls = () => [...element.querySelectorAll("a, button")];
     const focusIndex = listControls().indexOf(document.activeElement);
     element.replaceChildren(...[buildChildren(model)].flat());
+    renderedModels.set(element, serializedModel);
     listControls()[focusIndex]?.focus({ preventScroll: true });
   }
 }

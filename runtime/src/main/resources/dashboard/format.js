@@ -1,4 +1,5 @@
 export const MIN_DATED_WINDOW_MILLIS = 6 * 3600 * 1000;
+const AMBIGUOUS_TEXT = /^$|^NULL$|^["\s]|\s$|\s\s|\p{Cc}/u;
 const COMPACT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 const PERCENT_FORMAT = new Intl.NumberFormat("en", { style: "percent", maximumSignificantDigits: 2 });
 const BOUND_FORMAT = new Intl.NumberFormat("en", { style: "percent", maximumFractionDigits: 2, roundingMode: "ceil" });
@@ -17,7 +18,12 @@ export function formatWindow(start, end) {
 }
 
 export const formatCount = (count, noun) => `${formatDigits(count)} ${noun}${count === 1 ? "" : "s"}`;
-export const formatValue = (value) => (value === null ? "NULL" : String(value));
+
+/** Quotes text that would look like NULL, like no value, or like other text. */
+export function formatValue(value) {
+  if (value === null) return "NULL";
+  return AMBIGUOUS_TEXT.test(value) ? JSON.stringify(value) : String(value);
+}
 
 /** Separates the thousands of a decimal string, without converting it to a double. */
 export function formatDigits(value) {

@@ -41,9 +41,9 @@ export class GatewayClient {
     this.#index = 0;
   }
 
-  async fetchJson(path, { parse = JSON.parse, signal } = {}) {
+  async fetchJson(path, { parse = JSON.parse, signal, handleOpen = () => {} } = {}) {
     let text = "";
-    await this.#readBody(path, signal, () => {}, (chunk) => (text += chunk));
+    await this.#readBody(path, signal, handleOpen, (chunk) => (text += chunk));
     return parse(text);
   }
 
@@ -71,7 +71,7 @@ export class GatewayClient {
         signal: AbortSignal.any([connection.signal, signal].filter(Boolean)),
       });
       if (!response.ok) throw new ApiError(response.status, (await response.json()).detail);
-      handleOpen();
+      handleOpen(response);
       const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
       for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
         handleChunk(chunk.value);

@@ -87,8 +87,21 @@ function requestRender() {
     renderRequested = true;
     requestAnimationFrame(() => {
       renderRequested = false;
-      renderPage();
+      renderOrReportError();
     });
+  }
+}
+
+/** A failed render leaves some panels with earlier values, so it hides them all until one succeeds. */
+function renderOrReportError() {
+  try {
+    document.body.classList.remove("render-failed");
+    renderPage();
+  } catch (error) {
+    document.body.classList.add("render-failed");
+    document.title = "Page error · Ridethrough";
+    renderAlerts([["failed", "Page error", `The results cannot be displayed: ${error.message}`, [["Reset the selection", formatLink({})]]]]);
+    throw error;
   }
 }
 

@@ -7,6 +7,11 @@ const MAX_LINK_COUNT = 6;
 
 /** The promised result delay, and one polling interval. */
 const STALE_MARGIN_MILLIS = 3000;
+const INPUT_RATE_TIMEOUT_MILLIS = 10000;
+
+/** By query ID. */
+const firstVersions = new Map();
+let lastClose = {};
 
 /** Returns whether the result that follows the window ending at `windowEnd` is overdue. */
 export function isStale(job, query, windowEnd, nowMillis) {
@@ -26,7 +31,7 @@ export function listJobAlerts(job, nowMillis) {
   if (alerts.length > 0) return alerts;
   return job.queries.some((query) => query.latest)
     ? [["exact", "Exact", describeExactResults(job)]]
-    : [["neutral", "Waiting", "No window with records has closed yet."]];
+    : [["neutral", "Waiting", job.closed_until ? "No result is retained. Those of the closed windows have expired, are empty or are being computed." : "No window with records has closed yet."]];
 }
 
 function describeExactResults(job) {
@@ -103,18 +108,33 @@ export function renderQueryTabs(job, selectedName, nowMillis, selectQuery) {
       )));
 }
 
+/** Returns the first usable version of the newest window that this page has seen. */
+function findFirstVersion({ id, latest }) {
+  const previous = firstVersions.get(id);
+  if (previous?.window_end !== latest?.window_end || previous?.status === "unavailable") firstVersions.set(id, latest);
+  return firstVersions.get(id);
+}
+
+/** The workers measure the rate as panes close, so that of a backfill is unknown while none does. */
+function findInputRate(job) {
+  if (job.id !== lastClose.jobId || job.closed_until !== lastClose.closedUntil) {
+    lastClose = { jobId: job.id, closedUntil: job.closed_until, seenMillis: job.id === lastClose.jobId ? performance.now() : -Infinity };
+  }
+  return job.mode === "live" || performance.now() - lastClose.seenMillis < INPUT_RATE_TIMEOUT_MILLIS ? job.input_rows_per_second : null;
+}
+
 export function renderIndicators(job, query, cluster) {
   const formatOptional = (value, format) => (value === null || value === undefined ? "–" : format(value));
   const workers = cluster.nodes.filter((node) => node.role === "worker" && node.status !== "left");
   const failedCount = workers.filter((node) => node.status === "failed").length;
-  const latest = job.mode === "live" ? query.latest : null;
+  const latest = job.mode === "live" ? findFirstVersion(query) : null;
   const delayMillis = latest && Date.parse(latest.published_at) - Date.parse(latest.window_end);
   const sourceLag = job.kafka_source?.lag_messages ?? null;
   const indicators = [
     ["Watermark", formatOptional(job.watermark, formatTime),
       findHolderName(job) ? `held by ${findHolderName(job)}` : formatOptional(job.watermark, (time) => `${formatDate(time)} UTC`)],
-    ["Result delay", formatOptional(delayMillis, formatDuration), "after the window's end"],
-    ["Input", formatOptional(job.input_rows_per_second, (rate) => `${formatCompact(Math.round(rate))}/s`), `rows, in ${formatCount(job.partition_count, "partition")}`],
+    ["Result delay", formatOptional(delayMillis, formatDuration), latest ? `until it was ${latest.status}` : "after the window's end"],
+    ["Input", formatOptional(findInputRate(job), (rate) => `${formatCompact(Math.round(rate))}/s`), `rows, in ${formatCount(job.partition_count, "partition")}`],
     ["Rejected", job.rejections ? formatCompact(sumRejectedRecords(job)) : "–", formatRejections(job) || "records", sumRejectedRecords(job) > 0 && "unavailable"],
     job.kafka_source && ["Source lag", sourceLag === null ? "unknown" : formatCompact(sourceLag), `unread messages${job.kafka_source.lag_seconds ? `, ${formatDuration(job.kafka_source.lag_seconds * 1000)}` : ""}`, sourceLag === null && "unavailable"],
     ["Worker lag", formatOptional(job.lag_millis, formatDuration), "of the slowest partition"],

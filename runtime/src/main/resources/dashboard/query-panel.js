@@ -2,8 +2,11 @@ import { renderChart, renderReadout } from "./chart.js";
 import { addKeyNavigation, createLabel, getElement, renderChildren, renderOptions } from "./dom.js";
 import { formatCount, formatDate, formatKey, formatWindow } from "./format.js";
 import { getGroupId, ResultFeed } from "./result-feed.js";
-import { arrangeGroups, listMeasureNames, renderGroups, renderRanking, scrollToGroup } from "./result-table.js";
+import { arrangeGroups, listMeasureNames, markOverflow, renderGroups, renderRanking, scrollToGroup } from "./result-table.js";
 import { getSelectedInteger, getSelectedKey, getSelection, selectKey, updateSelection } from "./selection.js";
+
+/** For each control: its element ID, its parameter in the URL, and its default value. */
+const ARRANGEMENT_CONTROLS = [["group-search", "filter", ""], ["group-order", "order", "descending"]];
 
 const getRowIndex = () => (getSelectedInteger("rank") || 1) - 1;
 
@@ -32,9 +35,14 @@ export class QueryPanel {
       getElement("group-header").scrollLeft = event.target.scrollLeft;
       requestRender();
     });
+    getElement("ranking").addEventListener("scroll", requestRender);
     getElement("follow-button").addEventListener("click", () => updateSelection({ window: null }));
-    for (const id of ["group-search", "group-order"]) {
-      getElement(id).addEventListener("input", () => {
+    for (const [id, name, defaultValue] of ARRANGEMENT_CONTROLS) {
+      const restoreValue = () => (getElement(id).value = getSelection(name) ?? defaultValue);
+      restoreValue();
+      window.addEventListener("hashchange", restoreValue);
+      getElement(id).addEventListener("input", ({ target }) => {
+        updateSelection({ [name]: target.value === defaultValue ? null : target.value }, { replace: true });
         getElement("group-viewport").scrollTop = 0;
         requestRender();
       });
@@ -72,14 +80,13 @@ export class QueryPanel {
     this.#scrolledGroupId = null;
   }
 
-  /** Follows `query`, or nothing if it is undefined. A resubmitted job has a new ID. */
+  /** Follows `query`, or nothing if it is undefined. A resubmitted job or a redefined query has a new ID. */
   selectQuery(job, query) {
     this.#allowsLateness = job?.source.allowed_lateness_millis > 0;
-    const feedId = query ? `${job.id}/${query.name}` : null;
+    const feedId = query ? `${job.id}/${query.name}/${query.id}` : null;
     if (feedId !== this.#feedId) {
       this.#feedId = feedId;
       this.closeFeed();
-      getElement("group-search").value = "";
       getElement("group-viewport").scrollTop = 0;
     }
     if (query) this.feed ??= new ResultFeed(this.#client, job.name, query, this.#requestRender);
@@ -115,6 +122,7 @@ export class QueryPanel {
       getElement("ranking-title").textContent = `Top ${query.ranking_limit} of ${keyText}`;
       renderRanking(query, this.#selectedGroup, this.#columnName, rowIndex, (index) => updateSelection({ rank: index + 1 }));
     }
+    ["group-viewport", "ranking"].forEach(markOverflow);
   }
 
   /** Scrolls once for each selection, so that new results do not move the viewport. */

@@ -6,6 +6,9 @@ const RECONNECT_DELAY_MILLIS = 500;
 /** Compares values as text, which is how a URL holds them. */
 export const getGroupId = (key) => key && JSON.stringify(Object.values(key).map((value) => value?.toString()));
 
+/** `group` is undefined if the result does not list it. */
+export const getGroupStatus = (result, group) => group?.status ?? (result.status === "unavailable" ? "unavailable" : "neutral");
+
 /**
  * One query's results: every group of the displayed window, and the history of one group. Versions
  * arrive by stream and by request in any order, and the larger version of a window wins.
@@ -80,12 +83,14 @@ export class ResultFeed {
 
   /** Loads after the stream has opened, so that no version falls between the two. */
   async #followStream() {
-    const handleOpen = () =>
+    const handleOpen = (response) => {
+      this.#checkQueryId(response);
       this.#runLoad(async () => {
         await this.#loadDisplayed();
         this.connected = true;
         await this.#loadHistory();
       });
+    };
     while (!this.#lifetime.signal.aborted) {
       this.#stream = new AbortController();
       const signal = AbortSignal.any([this.#lifetime.signal, this.#stream.signal]);
@@ -105,7 +110,18 @@ export class ResultFeed {
   }
 
   #fetchResults(suffix) {
-    return this.#client.fetchJson(`${this.#queryPath}/results${suffix}`, { parse: parseResultJson, signal: this.#lifetime.signal });
+    return this.#client.fetchJson(`${this.#queryPath}/results${suffix}`, {
+      parse: parseResultJson,
+      signal: this.#lifetime.signal,
+      handleOpen: (response) => this.#checkQueryId(response),
+    });
+  }
+
+  /** Ends the feed if another query has taken the name. The next status opens one with its columns. */
+  #checkQueryId(response) {
+    if ((response.headers.get("Query-Id") ?? this.query.id) === this.query.id) return;
+    this.close();
+    throw new Error(`query=${this.query.name} was replaced`);
   }
 
   async #loadDisplayed() {
@@ -168,7 +184,7 @@ export class ResultFeed {
       startMillis,
       endMillis: Date.parse(result.window_end),
       version: Number(result.version),
-      status: group?.status ?? (result.status === "unavailable" ? "unavailable" : "neutral"),
+      status: getGroupStatus(result, group),
       group,
       superseded: previous?.status === "approximate" ? previous.group : undefined,
     });

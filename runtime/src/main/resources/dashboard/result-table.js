@@ -16,14 +16,30 @@ export function listMeasureNames(query) {
   return query.row_columns.filter((column) => isMeasure(query, column)).map((column) => column.name);
 }
 
-/** Filters and sorts the groups of a result. Unavailable groups come first, so they are seen. */
+/** Compares two decimal strings exactly, also if they round to the same double. */
+function compareDecimals(left, right) {
+  if (left === right || left - right !== 0) return left - right;
+  const parts = [left, right].map((text) => text.split("."));
+  const scale = Math.max(...parts.map(([, fraction = ""]) => fraction.length));
+  const [leftUnits, rightUnits] = parts.map(([whole, fraction = ""]) => BigInt(whole + fraction.padEnd(scale, "0")));
+  return Number(leftUnits - rightUnits);
+}
+
+/** Marks a table whose status column covers the rest of its rows, so that no cut number looks whole. */
+export function markOverflow(id) {
+  const element = getElement(id);
+  element.classList.toggle("overflowing", element.scrollLeft + element.clientWidth < element.scrollWidth - 1);
+}
+
+/** Filters and sorts the groups of a result. Unavailable groups come first, so they are seen, and NULL values last. */
 export function arrangeGroups(result, columnName, searchText, order) {
   const needle = searchText.trim().toLowerCase();
   const entries = (result?.groups ?? [])
     .filter((group) => !needle || Object.values(group.key).some((value) => formatValue(value).toLowerCase().includes(needle)))
-    .map((group) => ({ group, missing: group.status === "unavailable", value: Number(group.rows[0]?.[columnName]) || 0 }));
-  const direction = { ascending: 1, descending: -1, key: 0 }[order];
-  entries.sort((left, right) => right.missing - left.missing || direction * (left.value - right.value));
+    .map((group) => ({ group, missing: group.status === "unavailable", value: group.rows[0]?.[columnName] ?? null }));
+  const direction = { ascending: 1, descending: -1, key: 0 }[order] ?? 0;
+  entries.sort((left, right) =>
+    right.missing - left.missing || (direction && ((left.value === null) - (right.value === null) || direction * compareDecimals(left.value, right.value))));
   return {
     groups: entries.map((entry) => entry.group),
     maxMagnitude: entries.reduce((max, entry) => Math.max(max, Math.abs(entry.value)), 0),
@@ -57,7 +73,7 @@ export function renderGroups(feed, { groups, maxMagnitude }, columnName, selectG
       query.ranking_limit && column.name === columnName ? "rank 1" : column.name),
     createElement("span", { class: "status" }, "status"),
   ]);
-  renderChildren("group-rows", [query.name, visibleGroups, selectedId, columnName, maxMagnitude, emptyText], () =>
+  renderChildren("group-rows", [query.id, query.name, visibleGroups, selectedId, columnName, maxMagnitude, emptyText], () =>
     groups.length === 0
       ? createPlaceholder(emptyText)
       : visibleGroups.map((group) =>
@@ -71,7 +87,7 @@ export function renderGroups(feed, { groups, maxMagnitude }, columnName, selectG
 }
 
 export function renderRanking(query, group, columnName, selectedRowIndex, selectRow) {
-  renderChildren("ranking", [query.name, group, columnName, selectedRowIndex], () => {
+  renderChildren("ranking", [query.id, query.name, group, columnName, selectedRowIndex], () => {
     if (!group?.rows.length) {
       return createPlaceholder(group ? "This ranking cannot be served within the error budget yet" : "No ranking in this window");
     }

@@ -94,7 +94,7 @@ final class ResultRoutes implements HttpService {
   }
 
   private void sendPage(ServerRequest request, ServerResponse response) {
-    QueryHandle query = findQuery(request);
+    QueryHandle query = findQuery(request, response);
     QueryParameters parameters =
         PageCursor.applyCursor(query, QueryParameters.fromQuery(request.query()));
     KeyFilter filter = new KeyFilter(query.getQuery(), parameters);
@@ -131,7 +131,7 @@ final class ResultRoutes implements HttpService {
   }
 
   private void sendLatest(ServerRequest request, ServerResponse response) {
-    QueryHandle query = findQuery(request);
+    QueryHandle query = findQuery(request, response);
     KeyFilter filter = new KeyFilter(query.getQuery(), QueryParameters.fromQuery(request.query()));
     List<ServedResult> latest =
         ServedResult.dropRecords(
@@ -155,7 +155,7 @@ final class ResultRoutes implements HttpService {
           "the gateway has its limit of %d result streams; use another gateway, or raise its limit of open files"
               .formatted(maxStreamCount));
     }
-    QueryHandle query = findQuery(request);
+    QueryHandle query = findQuery(request, response);
     QueryParameters parameters = QueryParameters.fromQuery(request.query());
     KeyFilter filter = new KeyFilter(query.getQuery(), parameters);
     Long fromMillis = parameters.findTimeMillis("from");
@@ -175,7 +175,7 @@ final class ResultRoutes implements HttpService {
         interval -> response.header(KEEP_ALIVE_MILLIS, Long.toString(interval.toMillis())));
     // Lets a client resume without a gap when it is disconnected before the first event.
     response.header("Start-Event-ID", subscription.position().formatEventId());
-    response.header("Query-Id", query.formatId());
+
     response.header("X-Accel-Buffering", "no");
     boolean isHead = HeadFilter.isHeadRequest(request);
     sendBody(
@@ -250,10 +250,15 @@ final class ResultRoutes implements HttpService {
     }
   }
 
-  private QueryHandle findQuery(ServerRequest request) {
+  /** Names the query in the response, so that a reader notices when it is replaced. */
+  private QueryHandle findQuery(ServerRequest request, ServerResponse response) {
     String jobName = request.path().pathParameters().get("job");
     String queryName = request.path().pathParameters().get("query");
-    return caller.callAgent(callback -> gateway.findQuery(jobName, queryName, callback));
+    QueryHandle query =
+        caller.callAgent(callback -> gateway.findQuery(jobName, queryName, callback));
+    response.header("Query-Id", query.formatId());
+    response.header(HeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "Query-Id");
+    return query;
   }
 
   private void sendBody(

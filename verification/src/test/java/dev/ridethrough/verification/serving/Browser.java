@@ -5,6 +5,7 @@ import java.io.File;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.assertj.core.api.Assertions;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Dimension;
 import org.openqa.selenium.WebDriver;
@@ -111,8 +112,13 @@ final class Browser implements AutoCloseable {
         .toList();
   }
 
+  /** Fails the test if the page has had a script error. */
   @Override
   public void close() {
-    driver.quit();
+    try {
+      Assertions.assertThat(listScriptErrors()).isEmpty();
+    } finally {
+      driver.quit();
+    }
   }
 }

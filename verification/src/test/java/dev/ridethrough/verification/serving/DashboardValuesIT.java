@@ -1,0 +1,134 @@
+package dev.ridethrough.verification.serving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.verification.SharedCluster;
+import dev.ridethrough.verification.http.ApiClient;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+
+/** The dashboard shows the current values of the selection, or says that it cannot. */
+@EnabledIf(
+    value = "dev.ridethrough.verification.serving.Browser#isInstalled",
+    disabledReason = "needs the packages chromium and chromium-driver")
+class DashboardValuesIT {
+  /** Passes each status response through the page's function {@code changeStatus}. */
+  private static final String STATUS_MOCK_SCRIPT =
+      """
+      const fetchOriginal = window.fetch;
+      window.changeStatus = () => {};
+      window.fetch = async (url, options) => {
+        const response = await fetchOriginal(url, options);
+        if (url.includes("/queries/")) return response;
+        const body = await response.json();
+        if (body.queries) window.changeStatus(body, body.queries[0]);
+        return Response.json(body, {status: response.status});
+      };
+      """;
+
+  private final ApiClient gateway = SharedCluster.getCluster().getGateway(0);
+
+  @AutoClose
+  private final SalesJob job =
+      SalesJob.submitJob(gateway, SharedCluster.createJobName("values"), "");
+
+  private final String url = gateway.getBaseUrl() + "/#job=" + job.name();
+
+  @Test
+  void showsWindowOlderThanChartAndHidesValuesAfterFailedRender() {
+    job.postLines("main,0,%d,1234\n".formatted(SalesJob.HISTORY_MILLIS));
+    job.publishWindow(50, 1);
+    job.publishWindow(51, 1);
+    try (Browser browser = new Browser(url)) {
+      browser.waitForElement("#chart .window + .window");
+
+      browser.getNavigation().to(browser.getUrl() + "&window=" + SalesJob.HISTORY_MILLIS);
+      browser.waitForText("#chart-readout", "22:13:20 – 22:13:21: 1,234 (exact)");
+      assertThat(browser.listScriptErrors()).isEmpty();
+
+      browser.runScript("document.getElementById('chart-readout').id = 'renamed'");
+      browser.waitForText("#alerts", "PAGE ERROR");
+      assertThat(browser.findElement("#job").isDisplayed()).isFalse();
+      browser.runScript("document.getElementById('renamed').id = 'chart-readout'");
+      browser.waitForText("#alerts", "exact and final");
+      assertThat(browser.findElement("#job").isDisplayed()).isTrue();
+      assertThat(browser.listScriptErrors()).isNotEmpty();
+    }
+  }
+
+  @Test
+  void dropsResultsOfRedefinedQuery() {
+    job.publishWindow(0, 1);
+    try (Browser browser = new Browser(url)) {
+      browser.waitForText("#chart-readout", "(exact)");
+
+      String redefined =
+          SalesJob.formatYaml(job.name(), "")
+              .replace("SUM(amount) AS total", "MAX(amount) AS peak");
+      gateway.updateJob(job.name(), "?discard=" + SalesJob.QUERY, redefined).requireStatus(200);
+
+      browser.waitForText("#group-rows", "No window has a result yet");
+      job.publishWindow(1, 1);
+      browser.waitForText("#chart-readout", "22:13:22: 1 (exact)");
+      assertThat(browser.getText("#group-header")).contains("peak");
+      assertThat(browser.countElements("#chart .window")).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void ordersAndMarksLongValuesAndKeepsFilterAcrossReload() {
+    job.postLines(
+        "NULL,9007199254740993,%1$d,9007199254740996\nA  b,1,%1$d,9007199254740995\n"
+            .formatted(SalesJob.HISTORY_MILLIS));
+    job.finishWindow(0);
+    try (Browser browser = new Browser(url)) {
+      browser.waitForText("#group-count", "2 groups");
+      assertThat(browser.getText("#group-rows"))
+          .containsSubsequence("\"NULL\"", ",996", "\"A  b\"", ",995");
+      browser.setWidth(1100);
+      browser.waitForElement("#group-viewport.overflowing");
+
+      browser.findElement("#group-search").sendKeys("NULL");
+      browser.getNavigation().refresh();
+
+      browser.waitForText("#group-count", "1 group");
+    }
+  }
+
+  @Test
+  void describesIdleInputFirstDelayExpiryAndStartingGateway() {
+    job.publishWindow(0, 1);
+    try (Browser browser = new Browser(url)) {
+      browser.waitForText("#chart-readout", "(exact)");
+      browser.runScript(STATUS_MOCK_SCRIPT);
+
+      mockStatus(browser, "job.input_rows_per_second = 777; job.partition_count = 99");
+      browser.waitForText("#indicators", "99 partitions");
+      assertThat(browser.getText("#indicators")).doesNotContain("777/s");
+
+      mockLatestVersion(browser, "approximate", "22:13:21.600");
+      mockLatestVersion(browser, "exact", "22:13:38");
+      assertThat(browser.getText("#indicators")).contains("600 ms");
+
+      mockStatus(browser, "query.latest = null");
+      browser.waitForText("#alerts", "have expired");
+
+      mockStatus(browser, "throw new Error('starting')");
+      browser.waitForText("#alerts", "It may be starting");
+    }
+  }
+
+  private static void mockLatestVersion(Browser browser, String status, String time) {
+    mockStatus(
+        browser,
+        ("job.mode = 'live'; job.backup_mode = query.latest.status = '%s';"
+                + " query.latest.published_at = '2023-11-14T%sZ'")
+            .formatted(status, time));
+    browser.waitForText("#backup-mode", status);
+  }
+
+  private static void mockStatus(Browser browser, String statements) {
+    browser.runScript("window.changeStatus = (job, query) => {" + statements + "}");
+  }
+}
