@@ -6,9 +6,11 @@ closed. A leader that was 2 minutes behind made current messages `future`.
 **Cause.** Kafka's append time is one broker's clock. A close or an expiry also needs the writing gateway's clock, but that can be the same machine's. The limit for `future` had no second clock.
 
 **Fix.** On Kafka, a gateway's clock is a `ConfirmedClock`: every second it asks nodes in other racks, or on other hosts if there is one rack, and stays within their range. A record
-is `future` only if it is so by that clock too. Asking Kafka's brokers would need a partition led by each, which Kafka does not guarantee.
+is `future` only if it is so by that clock too. Its records in a results topic carry that time in a header, which replaces an append time that is far behind. Asking Kafka's brokers would need a partition led by each, which Kafka does not guarantee.
 
-**Test.** `ConfirmedClockTest` and `ConfirmedClockIngestTest`.
+**Test.** `ConfirmedClockTest`, `ConfirmedClockIngestTest` and `KafkaLogTest`.
 
 **Cost.** A gateway that starts while all other racks are down closes nothing until one returns, or for 10 minutes. With two racks, a clock that is behind delays closes, and one that
 is ahead lets future records in. A ledger's leader that is behind still delays closes by its error.
+
+**Limit.** A leader that is behind still shortens the retention of results that a new job publishes before its first read, within its first minute.

@@ -6,6 +6,6 @@
 
 **Fix.** The job stores each partition's real start offset, and reports every gap.
 
-**Test.** `KafkaSourceIT.reportsADeletionInAnUnreadPartitionOnlyIfItFollowsTheStart`.
+**Test.** `SourceCursorTest.reportsAGapBeforeTheFirstMessage` and `SourceTopicTest`.
 
 **Cost.** A job starts to read only once every partition has a leader.

@@ -6,4 +6,4 @@
 
 **Fix.** They are looked up with `READ_UNCOMMITTED`. That also applies after a truncation, where the same lookup could move a reader back over messages that it had counted.
 
-**Test.** `KafkaSourceIT.startsAfterTheMessagesThatFollowAnOpenTransaction`.
+**Test.** `SourceTopicTest`.

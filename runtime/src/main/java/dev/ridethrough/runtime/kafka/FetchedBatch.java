@@ -48,7 +48,11 @@ record FetchedBatch(RecordBatch batch, boolean followsInvalidBytes, OptionalLong
         int startIndex = value.arrayOffset() + value.position();
         records.add(
             new LogRecord(
-                offset, record.timestamp(), value.array(), startIndex, value.remaining()));
+                offset,
+                ConfirmedTimeHeader.selectTimestamp(record.timestamp(), record.headers()),
+                value.array(),
+                startIndex,
+                value.remaining()));
       }
       offset++;
     }

@@ -45,6 +45,7 @@ public final class KafkaLog implements Log, AutoCloseable {
   private final BatchBoundaryFinder boundaryFinder;
   private final TrimmedBytesEstimator trimmedBytes = new TrimmedBytesEstimator();
   private @Nullable ReplicaReassigner reassigner;
+  private boolean hasConfirmedClock;
 
   /**
    * @param agentExecutor runs callbacks on the agent's thread
@@ -66,11 +67,24 @@ public final class KafkaLog implements Log, AutoCloseable {
       byte[] value,
       AppendMode mode,
       Callback<Long> callback) {
-    CompletableFuture<Long> offset = appender.appendRecord(partition, timestampMillis, value, mode);
+    CompletableFuture<Long> offset =
+        hasConfirmedClock && partition.topic().endsWith(".results")
+            ? appender.appendRecord(
+                partition,
+                timestampMillis,
+                value,
+                mode,
+                ConfirmedTimeHeader.createHeader(timestampMillis))
+            : appender.appendRecord(partition, timestampMillis, value, mode);
     if (reassigner != null) {
       reassigner.sampleAppend(toTopicPartition(partition), offset);
     }
     deliverOutcome(offset, callback);
+  }
+
+  /** States that other machines confirm the timestamps of this node's appends to results topics. */
+  public void markClockConfirmed() {
+    hasConfirmedClock = true;
   }
 
   /** Starts a {@link ReplicaReassigner}. Few nodes should, because each probes every broker. */

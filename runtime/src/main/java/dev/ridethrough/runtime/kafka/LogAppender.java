@@ -5,6 +5,7 @@ import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.Log.AppendMode;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -17,6 +18,7 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,7 +67,11 @@ final class LogAppender implements AutoCloseable {
   }
 
   CompletableFuture<Long> appendRecord(
-      LogPartition partition, long timestampMillis, byte[] value, AppendMode mode) {
+      LogPartition partition,
+      long timestampMillis,
+      byte[] value,
+      AppendMode mode,
+      Header... headers) {
     if (value.length > Log.MAX_RECORD_BYTES) {
       throw new IllegalArgumentException(
           "record of %d bytes exceeds MAX_RECORD_BYTES=%d"
@@ -74,7 +80,12 @@ final class LogAppender implements AutoCloseable {
     Append append =
         new Append(
             new ProducerRecord<>(
-                partition.topic(), partition.index(), timestampMillis, null, value),
+                partition.topic(),
+                partition.index(),
+                timestampMillis,
+                null,
+                value,
+                List.of(headers)),
             mode,
             nanoClock.getAsLong() + RETRY_TIMEOUT_NANOS,
             new CompletableFuture<>());

@@ -104,6 +104,7 @@ final class LogConnection implements Agent, AutoCloseable {
     KafkaLog client =
         new KafkaLog(KafkaClientSettings.fromNodeConfig(config), eventLoop, eventLoop::wakeUp);
     if (role == NodeIdentity.Role.GATEWAY) {
+      client.markClockConfirmed();
       client.startReassigner(new SystemClock());
     }
     kafkaLog = client;

@@ -7,6 +7,7 @@ import dev.ridethrough.core.log.LogCursor;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.TopicSpec;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log.AppendMode;
 import dev.ridethrough.core.node.Log.OffsetRange;
@@ -120,6 +121,21 @@ class KafkaLogTest {
     KafkaLogTest.<Long>awaitCall(done -> log.trimBefore(partition, 8, done));
     assertThat(KafkaLogTest.<Long>awaitCall(done -> log.getTopicBytes(partition.topic(), done)))
         .isBetween(20_000L, 21_000L);
+  }
+
+  @Test
+  void replacesAnAppendTimeOfResultsThatIsFarBehindAConfirmedClock() throws Exception {
+    LogPartition results = Topics.getResults(UUID.randomUUID());
+    KafkaLogTest.<Integer>awaitCall(
+        done -> log.createTopics(List.of(new TopicSpec(results.topic(), 1, true)), done));
+    long confirmedMillis = System.currentTimeMillis() + 86_400_000;
+    appendRecord(results, confirmedMillis, new byte[1]).join();
+    log.markClockConfirmed();
+    appendRecord(results, confirmedMillis, new byte[1]).join();
+    LogCursor cursor = log.openCursor(results, 0, ReadClass.CONTROL);
+    assertThat(takeRecord(cursor).timestampMillis())
+        .isLessThanOrEqualTo(System.currentTimeMillis() + 1_000);
+    assertThat(takeRecord(cursor).timestampMillis()).isEqualTo(confirmedMillis);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.ridethrough.verification.cluster;
 
 import dev.ridethrough.verification.Waits;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -13,12 +14,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 
 /**
@@ -152,11 +155,14 @@ public final class StockKafka implements AutoCloseable {
   }
 
   private static List<String> buildCommand(String... arguments) {
+    // Kafka's SystemTime must precede the runtime's replacement of it.
+    String classPath =
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .sorted(Comparator.comparing(entry -> !entry.contains("kafka-clients")))
+            .collect(Collectors.joining(File.pathSeparator));
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(
-        List.of(
-            "-Xmx1g", "-XX:ActiveProcessorCount=4", "-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of("-Xmx1g", "-XX:ActiveProcessorCount=4", "-cp", classPath));
     command.addAll(List.of(arguments));
     return command;
   }
