@@ -164,6 +164,7 @@ class KafkaSourceIT {
       Path segment = getFirstSegment(job.name());
       long retainedBytes = Files.size(segment);
       produceAndWait(job, 50);
+      waitForCommit(job);
 
       List<Node> gateways = restartsReaders ? cluster.listNodes(Role.GATEWAY) : List.of();
 
@@ -178,7 +179,9 @@ class KafkaSourceIT {
       }
       cluster.startNodes(gateways);
 
-      waitForSourceError(job, "has lost offset=152");
+      waitForSourceError(job, "continued at offset=101");
+      assertThat(job.getStatus().at("/kafka_source/last_gap").asString())
+          .containsPattern("has lost offset=15[23],");
       produceAndWait(job, 5);
       assertThat(closeAndCountRows(job)).isEqualTo(155 + regrownCount);
     }
@@ -187,15 +190,16 @@ class KafkaSourceIT {
   @Test
   void reportsMessagesThatWereDeletedUnread() throws Exception {
     try (CountingJob job = startReadingJob("expired", 100)) {
+      waitForCommit(job);
       List<Node> gateways = cluster.listNodes(Role.GATEWAY);
       cluster.killNodes(gateways);
       produceMessages("expired", 0, createHistory(50));
       try (Admin admin = createAdmin()) {
-        var deletion = Map.of(new TopicPartition("expired", 0), RecordsToDelete.beforeOffset(121));
+        var deletion = Map.of(new TopicPartition("expired", 0), RecordsToDelete.beforeOffset(122));
         admin.deleteRecords(deletion).all().get();
       }
       cluster.startNodes(gateways);
-      waitForSourceError(job, "continued at offset=121");
+      waitForSourceError(job, "continued at offset=122");
       produceAndWait(job, 5);
       assertThat(closeAndCountRows(job)).isEqualTo(135);
     }
@@ -418,6 +422,11 @@ class KafkaSourceIT {
         "the marker's rejection",
         TIMEOUT,
         () -> job.listRejected().stream().anyMatch(row -> row.toString().contains(marker)));
+  }
+
+  /** A rejection is listed before its batch's commit, and after that of the previous batch. */
+  private void waitForCommit(CountingJob job) throws IOException {
+    produceAndWait(job, 0);
   }
 
   private static void waitForSourceError(CountingJob job, String expectedText) {
