@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What appends and cursors promise, and what they cost on the network. */
 final class StoreClientTest {
@@ -87,6 +89,19 @@ final class StoreClientTest {
 
   @Test
   void resumesAtOffsetDespiteWrongClocksAndDelayedAppends() {
+    assertResumesAtOffset(cluster, 20);
+  }
+
+  /** In some seeds the cursor must first change its source. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 36, 93, 241})
+  void resumesAtOffsetWhileLocalStoreLacksEntries(long seed) {
+    assertResumesAtOffset(new StoreCluster(seed, 3), 100);
+  }
+
+  private static void assertResumesAtOffset(StoreCluster cluster, long timeoutMillis) {
+    Scheduler scheduler = cluster.scheduler;
+    SimulatedNetwork network = cluster.simulation.getNetwork();
     RecordReader first = new RecordReader(cluster, "s0");
     List<RecordWriter> writers =
         List.of(new RecordWriter(cluster, "s1"), new RecordWriter(cluster, "remote"));
@@ -103,7 +118,7 @@ final class StoreClientTest {
 
     RecordReader second = new RecordReader(cluster, "s2", position, 0);
     recordIds.removeAll(first.getRecordIds());
-    second.awaitRecords(recordIds, 20);
+    second.awaitRecords(recordIds, timeoutMillis);
     assertThat(second.getRecordIds()).hasSizeLessThan(recordIds.size() + 60);
   }
 

@@ -1,0 +1,57 @@
+package dev.ridethrough.simulation.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.TopicSpec;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.environment.SimulatedCluster;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A broker whose disk, and so whose own metadata, is from before the input's topic. */
+final class OldBrokerDiskTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void brokerIsReadyOnlyAfterItsRefill(long seed) {
+    SimulatedCluster cluster = new SimulatedCluster(seed);
+    Scheduler scheduler = cluster.getScheduler();
+    BrokerFleet fleet = new BrokerFleet(cluster, 3);
+    assertThat(scheduler.runUntil(() -> fleet.findIncompleteBroker() == null, 30_000)).isTrue();
+    scheduler.runFor(40_000);
+    BrokerMachine broker = fleet.listMachines().getFirst();
+    BrokerMachine.Disks oldDisks = broker.getDisks().copyDisks();
+    cluster.startProcess(
+        "writer",
+        NodeIdentity.Role.GATEWAY,
+        "rack-1",
+        node -> {
+          node.log()
+              .createTopics(List.of(new TopicSpec("a.input", 1, false)), Callback.ignoreOutcome());
+          node.log()
+              .appendRecord(
+                  new LogPartition("a.input", 0),
+                  1,
+                  new byte[100_000],
+                  Log.AppendMode.IMMEDIATE,
+                  Callback.ignoreOutcome());
+          return () -> 0;
+        });
+    scheduler.runFor(5_000);
+
+    broker.replaceDisks(oldDisks);
+    broker.restartIfDead();
+    Runnable healing =
+        cluster
+            .getNetwork()
+            .addPartition((from, to) -> from.rack().equals("rack-0") != to.rack().equals("rack-0"));
+    scheduler.scheduleMillis(500, healing);
+
+    assertThat(scheduler.runUntil(() -> broker.describeIncompleteState() == null, 30_000)).isTrue();
+    assertThat(oldDisks.blocks().getUsedBytes()).isGreaterThan(100_000);
+  }
+}
