@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -84,7 +85,7 @@ final class KafkaDirectory {
     for (LogPartition partition : listPartitions()) {
       replicas.add(ReplicaScan.scanReplica(brokerAddress, partition, resolvePartition(partition)));
     }
-    return new Inventory(Files.exists(metaFile), replicas);
+    return new Inventory(readClusterId().isPresent(), replicas);
   }
 
   /** Release 0.1.0 derived Kafka's cluster ID from the first three bootstrap servers. */
@@ -93,13 +94,23 @@ final class KafkaDirectory {
         Endpoint.joinEndpoints(
             Endpoint.parseEndpoints(bootstrapServers).stream().limit(3).toList());
     UUID id = UUID.nameUUIDFromBytes(("cluster@" + controllers).getBytes(UTF_8));
-    String expectedId =
-        new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits()).toString();
-    if (Files.exists(metaFile)
-        && !expectedId.equals(Utils.loadProps(metaFile.toString()).getProperty("cluster.id"))) {
+    Uuid expectedId = new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits());
+    if (!readClusterId().orElse(expectedId).equals(expectedId)) {
       throw new ConfigurationException(
-          "%s belongs to a cluster whose first brokers are not %s; migrate it with its old --bootstrap-servers"
+          "%s belongs to a cluster whose first brokers are not %s; migrate it with its old --bootstrap-servers, or delete this file if it is corrupt"
               .formatted(metaFile, controllers));
+    }
+  }
+
+  /** Is empty if the file is missing or malformed. */
+  private Optional<Uuid> readClusterId() throws IOException {
+    try {
+      return Files.exists(metaFile)
+          ? Optional.ofNullable(Utils.loadProps(metaFile.toString()).getProperty("cluster.id"))
+              .map(Uuid::fromString)
+          : Optional.empty();
+    } catch (IllegalArgumentException _) {
+      return Optional.empty();
     }
   }
 

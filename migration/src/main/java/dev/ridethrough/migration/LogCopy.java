@@ -61,9 +61,7 @@ final class LogCopy {
 
   /** Returns once the cut-over is committed, by this call or by an earlier one. */
   static void copyLog(NodeConfig broker, PeerCalls peers) throws InterruptedException {
-    NodeConfig config =
-        broker.withTransportPort(BrokerPorts.getMigrationEndpoint(broker.listen()).port());
-    try (NodeRuntime runtime = new NodeRuntime(config, NodeIdentity.Role.GATEWAY)) {
+    try (NodeRuntime runtime = createRuntime(broker)) {
       runtime.startAgent(() -> 0);
       LogCopy copy = new LogCopy(peers, runtime);
       // The write makes the listing current. After the cut-over, the Kafka logs may be partly
@@ -75,6 +73,14 @@ final class LogCopy {
     } catch (CancellationException _) {
       LOGGER.info("Another broker reports that the log has already been copied");
     }
+  }
+
+  /** Returns a client at the one address that migrating brokers admit. */
+  static NodeRuntime createRuntime(NodeConfig broker) {
+    return new NodeRuntime(
+        broker.withTransportPort(BrokerPorts.getMigrationEndpoint(broker.listen()).port()),
+        NodeIdentity.Role.GATEWAY,
+        BrokerPorts.getMigrationEndpoint(broker.advertise()).port());
   }
 
   private static List<CopyPlan> planCopies(List<String> addresses, PeerCalls peers) {

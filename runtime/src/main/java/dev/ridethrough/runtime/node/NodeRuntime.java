@@ -28,10 +28,15 @@ public final class NodeRuntime implements AutoCloseable {
 
   /** Binds the transport's port. The log need not be reachable yet. */
   public NodeRuntime(NodeConfig config, NodeIdentity.Role role) {
+    this(config, role, 0);
+  }
+
+  /** Other nodes reach the transport at {@code advertisedPort}, or for 0 at the bound port. */
+  public NodeRuntime(NodeConfig config, NodeIdentity.Role role, int advertisedPort) {
     transport =
         new NettyTransport(
             config.listen().withPort(config.transportPort()),
-            config.advertise().withPort(0),
+            config.advertise().withPort(advertisedPort),
             config.credentials(),
             eventLoop,
             eventLoop.getIoLoop());

@@ -1,0 +1,60 @@
+package dev.ridethrough.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ridethrough.runtime.config.BrokerPorts;
+import dev.ridethrough.runtime.config.Endpoint;
+import dev.ridethrough.runtime.config.NodeConfig;
+import dev.ridethrough.runtime.node.NodeRuntime;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a broker checks and binds before it copies a log. */
+final class MigrationStartTest {
+  @Test
+  void copierAdvertisesTheMappedPort() throws IOException {
+    try (ServerSocket advertised = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      Endpoint advertise = new Endpoint("127.0.0.1", advertised.getLocalPort());
+      Endpoint listen;
+      try (ServerSocket unused = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+        listen = advertise.withPort(unused.getLocalPort() - 3);
+      }
+      NodeConfig broker =
+          new NodeConfig("broker", "rack", listen, advertise, 0, advertise.toString(), null, null);
+      try (NodeRuntime runtime = LogCopy.createRuntime(broker)) {
+        assertThat(runtime.getEnvironment().identity().address())
+            .isEqualTo(BrokerPorts.getMigrationEndpoint(advertise).toString());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\0\0\0", "cluster.id=", "cluster.id=sJ-3Gl", "x=\\uZZZZ"})
+  void corruptMetaFileCountsAsALostDisk(String content, @TempDir Path directory)
+      throws IOException {
+    KafkaDirectory log = createLog(directory, content);
+    log.checkClusterId("127.0.0.1:9092");
+    assertThat(log.scanInventory("broker").hasKafkaLog()).isFalse();
+  }
+
+  @Test
+  void refusesTheLogOfAnotherCluster(@TempDir Path directory) throws IOException {
+    KafkaDirectory log = createLog(directory, "cluster.id=sJ-3Gl9fOCyxk9cdcNKzjA");
+    assertThatThrownBy(() -> log.checkClusterId("127.0.0.1:9092"))
+        .hasMessageContaining("first brokers are not 127.0.0.1:9092");
+  }
+
+  private static KafkaDirectory createLog(Path directory, String metaContent) throws IOException {
+    Files.writeString(
+        Files.createDirectory(directory.resolve("log")).resolve("meta.properties"), metaContent);
+    return new KafkaDirectory(directory);
+  }
+}
