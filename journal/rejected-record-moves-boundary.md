@@ -10,6 +10,8 @@
 
 **Test:** `JobUpdateTest.startsAddedQueryAfterNewestStoredRecordDespiteFutureRecord`.
 
+`JobUpdateIT` expected the boundary after a rejected record. Its batch now also has a stored record in that pane, and its assertions are unchanged.
+
 ## Still open
 
 Both were reproduced, and have tests in `JobUpdateTest` that are expected to fail. No fix was built.

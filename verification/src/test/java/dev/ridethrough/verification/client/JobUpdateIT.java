@@ -60,7 +60,7 @@ class JobUpdateIT {
     String ratios = formatQuery("ratios", "SUM(100 / amount)", 10, "");
     String sink = "results: {kafka: {topic: %s}}\n".formatted(job);
     gateway.submitJob(settings + totals + ratios + sink).requireStatus(201);
-    String firstBatch = HEADER + formatRow(1, "5") + formatRow(12, "0");
+    String firstBatch = HEADER + formatRow(1, "5") + formatRow(11, "") + formatRow(12, "0");
     String firstReply = postBatch(gateway, 0, firstBatch).requireStatus(422).body();
     String yaml =
         settings.replace("site: VARCHAR", "tax: INT, site: VARCHAR").replace("1%", "2%")
