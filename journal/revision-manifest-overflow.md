@@ -21,3 +21,5 @@ A revision manifest continues the previous one, and starts at the pane only whil
 ## Rejected options and cost
 
 Fragments alone would have turned the halt into a full log, at a megabyte a second for each log partition. A worker that misses a continuation waits up to 8 s for a whole manifest.
+
+At first the checksum did not cover the version, so a bit flip from 2 to 3 passed. `LostInputTest` showed that.

@@ -106,9 +106,9 @@ public final class InputRecordCodec {
   }
 
   private static byte[] finishExtendedRecord(ByteWriter writer) {
-    byte[] record = finishRecord(writer);
+    byte[] record = writer.toByteArray();
     record[0] = EXTENDED_VERSION;
-    return record;
+    return addChecksum(record);
   }
 
   public static byte[] encodeNotice(CommitNotice notice) {
@@ -227,7 +227,10 @@ public final class InputRecordCodec {
   }
 
   static byte[] finishRecord(ByteWriter writer) {
-    byte[] record = writer.toByteArray();
+    return addChecksum(writer.toByteArray());
+  }
+
+  private static byte[] addChecksum(byte[] record) {
     wrapBytes(record).putInt(CHECKSUM_INDEX, computeChecksum(record, 0, record.length));
     return record;
   }
@@ -243,7 +246,8 @@ public final class InputRecordCodec {
   private static int computeChecksum(byte[] bytes, int startIndex, int byteCount) {
     int labelIndex = startIndex + PREFIX_BYTES;
     int labelBytes = Math.min(LABEL_BYTES, byteCount - PREFIX_BYTES);
-    return bytes[startIndex + 1]
+    return (bytes[startIndex] - VERSION) << Byte.SIZE
+        ^ bytes[startIndex + 1]
         ^ computeCrc(bytes, labelIndex, labelBytes)
         ^ computeCrc(bytes, labelIndex + labelBytes, byteCount - PREFIX_BYTES - labelBytes);
   }
