@@ -8,5 +8,6 @@ Found by an independent tester of the brokers' storage.
 
 **Fix.** The first scan of `Scrubber` and of `BlobRepair` has no pauses, and readiness waits for both. The cost: every start reads the whole
 disk before the broker is ready. It serves requests meanwhile.
+The `cluster` commands therefore wait a second longer for every 10 MB of log.
 
 **Test.** `StoreReadinessTest.corruptDiskIsRepairedBeforeTheStoreIsCaughtUp` and `BlobVerificationTest`.

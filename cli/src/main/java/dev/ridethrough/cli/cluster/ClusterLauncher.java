@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /** Starts and stops the nodes of one cluster directory. */
 public final class ClusterLauncher {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
-  private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+
   private static final Duration DEGRADED_READY_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration MIGRATION_CHECK_INTERVAL = Duration.ofSeconds(30);
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
@@ -72,6 +72,11 @@ public final class ClusterLauncher {
   public void awaitReady(List<NodeEntry> nodes) throws InterruptedException {
     try (ReadinessProbe probe = new ReadinessProbe(directory.readDescriptor())) {
       List<NodeEntry> currentNodes = refreshNodes(nodes);
+      Duration timeout =
+          ReadyTimeout.computeTimeout(
+              directory.readDescriptor().listNodes(NodeRole.BROKER).stream()
+                  .map(broker -> Path.of(broker.dataDir()))
+                  .toList());
       for (NodeEntry node : currentNodes) {
         Polling.Condition ready =
             () -> {
@@ -81,24 +86,25 @@ public final class ClusterLauncher {
               currentNodes.forEach(this::requireRunning);
               return false;
             };
-        if (!awaitBeyondMigration(ready)) {
+        if (!awaitBeyondMigration(ready, timeout)) {
           throw new ConfigurationException(
               "%s is running, but not ready after %d s; see %s"
-                  .formatted(node.id(), READY_TIMEOUT.toSeconds(), directory.getLogFile(node)));
+                  .formatted(node.id(), timeout.toSeconds(), directory.getLogFile(node)));
         }
       }
     }
   }
 
   /** The timeout starts after any migration, whose duration grows with the log. */
-  private boolean awaitBeyondMigration(Polling.Condition ready) throws InterruptedException {
+  private boolean awaitBeyondMigration(Polling.Condition ready, Duration timeout)
+      throws InterruptedException {
     while (!Polling.waitUntil(MIGRATION_CHECK_INTERVAL, ready)) {
       Optional<NodeEntry> broker =
           directory.readDescriptor().listNodes(NodeRole.BROKER).stream()
               .filter(node -> Migration.isInProgress(Path.of(node.dataDir())))
               .findFirst();
       if (broker.isEmpty()) {
-        return Polling.waitUntil(READY_TIMEOUT, ready);
+        return Polling.waitUntil(timeout, ready);
       }
       System.err.println(
           "Migrating the log of release 0.1.0; see " + directory.getLogFile(broker.get()));

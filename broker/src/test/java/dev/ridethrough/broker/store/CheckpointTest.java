@@ -1,0 +1,32 @@
+package dev.ridethrough.broker.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.broker.disk.Disk;
+import dev.ridethrough.broker.disk.FileDisk;
+import dev.ridethrough.broker.ordered.HistoryPosition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The stored sample of what format version 2 adds. */
+final class CheckpointTest {
+  private static final Path SAMPLE = Path.of("src/test/resources/stored-formats/blocks-v2");
+  private static final Checkpoint CHECKPOINT =
+      new Checkpoint(new HistoryPosition(-77, 1_234), 3, 5, 4_096);
+
+  @Test
+  void readsAndWritesSample(@TempDir Path directory) throws IOException {
+    Disk disk = new FileDisk(SAMPLE);
+    SegmentFile file = SegmentFile.listSegments(disk).getFirst();
+    SegmentFile.Content content = file.scanContent(disk, (int) disk.getFileSize(file.getName()));
+    assertThat(file.hasCheckpoints()).isTrue();
+    assertThat(Checkpoint.parseHeader(content.rows().getFirst().header())).contains(CHECKPOINT);
+
+    file.writeEntries(new FileDisk(directory), 0, List.of(CHECKPOINT.toEntry()));
+    assertThat(directory.resolve(file.getName()))
+        .hasSameBinaryContentAs(SAMPLE.resolve(file.getName()));
+  }
+}
