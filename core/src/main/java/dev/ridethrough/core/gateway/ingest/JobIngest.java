@@ -37,6 +37,7 @@ final class JobIngest implements LedgerReader.Listener {
   private final NodeEnvironment environment;
   private final LedgerReader reader;
   private final LedgerWriter writer;
+  private final LedgerVersions versions;
   private final ConditionQueue conditions;
   private final AdmissionTable admissions;
   private final AppendGroup appendGroup;
@@ -64,7 +65,12 @@ final class JobIngest implements LedgerReader.Listener {
   private long slowCheckTimeMillis;
 
   JobIngest(
-      NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers, JobState job) {
+      NodeEnvironment environment,
+      ControlClient controlClient,
+      PeerMonitor peers,
+      LedgerVersions versions,
+      JobState job) {
+    this.versions = versions;
     this.environment = environment;
     jobName = job.getPlan().name();
     reader = new LedgerReader(environment, job.getId(), job.getSubmittedPlan(), this);
@@ -126,8 +132,10 @@ final class JobIngest implements LedgerReader.Listener {
       workCount += maintenance.maintainInput(getState());
     }
     writer.retryIfDue();
-    if (schedule.isEntryDue(getState(), silentGateways.hasAny(), isReachable)) {
-      writer.sendEntry(admissions.isAdmitting(), admissions.computeDrainedMillis());
+    int version = versions.selectVersion(getState().getFormatVersion(), isCaughtUp(), gateways);
+    if ((version > getState().getFormatVersion() && !writer.hasUnappliedEntry())
+        || schedule.isEntryDue(getState(), silentGateways.hasAny(), isReachable)) {
+      writer.sendEntry(version, admissions.isAdmitting(), admissions.computeDrainedMillis());
       workCount++;
     }
     reader.setDelayTolerant(!isEntryAwaited(nowMillis));
@@ -150,6 +158,7 @@ final class JobIngest implements LedgerReader.Listener {
       long previousSealedPosition) {
     writer.handleEntry(
         entry, appendTimeMillis, previousClosedMillis, previousSealedPosition, getState());
+    versions.addEntry(entry);
     source.handleEntry(entry);
     schedule.handleEntry(entry);
     conditions.markChanged();
@@ -221,7 +230,7 @@ final class JobIngest implements LedgerReader.Listener {
   }
 
   void renewAllProducers() {
-    if (getState().getProducers().getActiveCount() > 0) {
+    if (getState().getFormatVersion() >= 3 && getState().getProducers().getActiveCount() > 0) {
       submitCommand(new LedgerCommand.RenewAllProducers(), _ -> {}, _ -> {});
     }
   }

@@ -57,13 +57,18 @@ final class LedgerCodec {
   private LedgerCodec() {}
 
   static byte[] encodeRecord(LedgerRecord record) {
-    ByteWriter writer = new ByteWriter().writeByte(VERSION);
+    int version = record instanceof Entry entry ? entry.version() : VERSION;
+    ByteWriter writer = new ByteWriter().writeByte(version);
     switch (record) {
       case Entry entry -> {
         writer.writeByte(ENTRY_TAG).writeLong(entry.writerId()).writeVarLong(entry.sequence());
         writer.writeSignedVarLong(entry.writerClockMillis()).writeBoolean(entry.isAdmitting());
         writer.writeVarLong(entry.drainedMillis());
-        writer.writeList(entry.commands(), command -> writeCommand(writer, command));
+        writer.writeList(entry.commands(), command -> writeCommand(writer, command, version));
+        // The previous release ignores the bytes after the commands.
+        if (entry.maxVersion() > version) {
+          writer.writeByte(entry.maxVersion());
+        }
       }
       case Snapshot(SnapshotFragment fragment) -> {
         writer.writeByte(SNAPSHOT_TAG).writeVarLong(fragment.baseOffset());
@@ -79,15 +84,7 @@ final class LedgerCodec {
     int version = reader.readVersion("ledger record", VERSION);
     int tag = reader.readByte();
     return switch (tag) {
-      case ENTRY_TAG ->
-          new Entry(
-              version,
-              reader.readLong(),
-              reader.readVarLong(),
-              reader.readSignedVarLong(),
-              reader.readBoolean(),
-              reader.readVarLong(),
-              reader.readList(() -> readCommand(reader, version)));
+      case ENTRY_TAG -> readEntry(reader, version);
       case SNAPSHOT_TAG -> new Snapshot(readFragment(reader, version));
       default -> throw new FormatException("ledger record has unknown tag=" + tag);
     };
@@ -95,8 +92,27 @@ final class LedgerCodec {
 
   static int measureCommandBytes(LedgerCommand command) {
     ByteWriter writer = new ByteWriter();
-    writeCommand(writer, command);
+    writeCommand(writer, command, VERSION);
     return writer.getLength();
+  }
+
+  private static Entry readEntry(ByteReader reader, int version) {
+    long writerId = reader.readLong();
+    long sequence = reader.readVarLong();
+    long writerClockMillis = reader.readSignedVarLong();
+    boolean isAdmitting = reader.readBoolean();
+    long drainedMillis = reader.readVarLong();
+    List<LedgerCommand> commands = reader.readList(() -> readCommand(reader, version));
+    int maxVersion = reader.getRemainingBytes() > 0 ? reader.readByte() : version;
+    return new Entry(
+        version,
+        maxVersion,
+        writerId,
+        sequence,
+        writerClockMillis,
+        isAdmitting,
+        drainedMillis,
+        commands);
   }
 
   private static SnapshotFragment readFragment(ByteReader reader, int version) {
@@ -117,7 +133,7 @@ final class LedgerCodec {
     return new SnapshotFragment(baseOffset, 0, 0, 1, bytes);
   }
 
-  private static void writeCommand(ByteWriter writer, LedgerCommand command) {
+  private static void writeCommand(ByteWriter writer, LedgerCommand command, int version) {
     switch (command) {
       case LedgerCommand.UpdatePlan(UUID jobId, JobUpdate update) ->
           writer.writeByte(UPDATE_PLAN_TAG).writeUuid(jobId).writeBytes(update.encodeUpdate());
@@ -138,7 +154,9 @@ final class LedgerCodec {
         if (lateArrival != null) {
           lateArrival.writeTo(writer);
         }
-        writer.writeOptional(commit.claim(), claim -> claim.writeTo(writer));
+        if (version >= 3) {
+          writer.writeOptional(commit.claim(), claim -> claim.writeTo(writer));
+        }
       }
       case LedgerCommand.ReportOffsets report ->
           writer
@@ -183,7 +201,7 @@ final class LedgerCodec {
               .writeList(offsets, writer::writeVarLong);
       case LedgerCommand.CommitSource(SourceAdvance advance, Commit commit) -> {
         advance.writeTo(writer.writeByte(COMMIT_SOURCE_TAG));
-        writeCommand(writer, commit);
+        writeCommand(writer, commit, version);
       }
       case LedgerCommand.ReportSource(String topicId, List<SourceReport> reports) ->
           writer
