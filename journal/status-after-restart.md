@@ -21,3 +21,5 @@ It also passes the barrier of the job's results, and waits until the gateway has
 ## Rejected options and cost
 
 A status request takes one more barrier.
+
+The first test killed the workers, and passed without the fix: the status then waits 1 s for them, which was enough to catch up.
