@@ -19,7 +19,9 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -45,6 +47,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final String ownAddress;
   private final @Nullable Credentials credentials;
   private final TransportLimits limits;
+  private final HostResolver resolver;
   private final MessageDispatcher dispatcher;
   private final IoLoop ioLoop;
   private final AtomicLong totalQueuedBytes = new AtomicLong();
@@ -67,7 +70,14 @@ public final class NettyTransport implements Transport, AutoCloseable {
       @Nullable Credentials credentials,
       Executor agentExecutor,
       IoLoop ioLoop) {
-    this(listen, advertise, credentials, agentExecutor, ioLoop, TransportLimits.fromHeapSize());
+    this(
+        listen,
+        advertise,
+        credentials,
+        agentExecutor,
+        ioLoop,
+        TransportLimits.fromHeapSize(),
+        InetAddress::getAllByName);
   }
 
   NettyTransport(
@@ -76,7 +86,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
       @Nullable Credentials credentials,
       Executor agentExecutor,
       IoLoop ioLoop,
-      TransportLimits limits) {
+      TransportLimits limits,
+      HostResolver resolver) {
+    this.resolver = resolver;
     this.ioLoop = ioLoop;
     this.credentials = credentials;
     this.limits = limits;
@@ -206,7 +218,17 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   private void connectSocket(IoLoop agentLoop, ConnectionKey key, OutboundConnection connection) {
     Endpoint endpoint = Endpoint.parseEndpoint(key.address());
-    InetSocketAddress address = new InetSocketAddress(endpoint.host(), endpoint.port());
+    InetSocketAddress address;
+    try {
+      address = new InetSocketAddress(resolver.resolveHost(endpoint.host())[0], endpoint.port());
+    } catch (UnknownHostException _) {
+      agentLoop.submitTask(() -> connection.markClosed(false));
+      return;
+    }
+    if (!endpoint.host().equals(address.getAddress().getHostAddress())) {
+      connection.setAddressCheck(
+          () -> resolver.hasLeftAddress(endpoint.host(), address.getAddress()));
+    }
     SSLEngine engine = createEngine(true);
     try {
       if (engine != null) {

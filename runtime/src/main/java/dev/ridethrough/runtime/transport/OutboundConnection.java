@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,8 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter
 
   /** Keeps a large message to a fast receiver from delaying the thread's other work. */
   private static final int MAX_CHUNKS_PER_FLUSH = 16;
+
+  private static final long ADDRESS_CHECK_INTERVAL_NANOS = 3_000_000_000L;
 
   /** Learns once that the connection takes no more messages. */
   @FunctionalInterface
@@ -55,6 +58,9 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter
   private long awaitedSinceNanos;
   private boolean isFlushScheduled;
   private boolean closed;
+  private volatile @Nullable BooleanSupplier addressCheck;
+  private volatile boolean isAddressStale;
+  private long addressCheckNanos = System.nanoTime();
 
   OutboundConnection(
       IoLoop ioLoop,
@@ -85,6 +91,27 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter
         queuePart(messageParts.get(index).slice());
       }
       scheduleFlush();
+    }
+  }
+
+  /**
+   * Closes the connection once {@code isStale}, which may block, returns true. Another node may
+   * have taken over the peer's IP address, and would keep the connection alive.
+   */
+  void setAddressCheck(BooleanSupplier isStale) {
+    addressCheck = isStale;
+  }
+
+  private void checkAddress(long nowNanos) {
+    BooleanSupplier isStale = addressCheck;
+    if (isStale != null && nowNanos - addressCheckNanos >= ADDRESS_CHECK_INTERVAL_NANOS) {
+      addressCheckNanos = nowNanos;
+      addressCheck = null;
+      Thread.startVirtualThread(
+          () -> {
+            isAddressStale = isStale.getAsBoolean();
+            addressCheck = isStale;
+          });
     }
   }
 
@@ -148,8 +175,11 @@ final class OutboundConnection extends ChannelInboundHandlerAdapter
     if (!parts.isEmpty()) {
       awaitKeepalive();
     }
+    checkAddress(nowNanos);
     boolean isStalled =
-        isKeepaliveAwaited && nowNanos - awaitedSinceNanos >= limits.stallTimeout().toNanos();
+        isAddressStale
+            || (isKeepaliveAwaited
+                && nowNanos - awaitedSinceNanos >= limits.stallTimeout().toNanos());
     ChannelHandlerContext context = activeContext;
     if (context == null || (!isStalled && nowNanos - sendNanos < limits.idleTimeout().toNanos())) {
       return;

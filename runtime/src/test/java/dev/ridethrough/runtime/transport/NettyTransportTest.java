@@ -23,8 +23,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -44,6 +46,7 @@ class NettyTransportTest {
       new TransportLimits(Duration.ofSeconds(30), Duration.ofMinutes(1), 8 << 20, 16 << 20);
 
   private final List<NettyTransport> transports = new ArrayList<>();
+  private final Map<String, String> addressesByHost = new ConcurrentHashMap<>();
 
   private final class Peer implements Transport.Handler {
     final BlockingQueue<byte[]> messages = new LinkedBlockingQueue<>();
@@ -56,14 +59,19 @@ class NettyTransportTest {
     }
 
     Peer(TransportLimits limits, Credentials credentials, Executor executor) {
+      this(new Endpoint(HOST, 0), limits, credentials, executor);
+    }
+
+    Peer(Endpoint endpoint, TransportLimits limits, Credentials credentials, Executor executor) {
       transport =
           new NettyTransport(
-              new Endpoint(HOST, 0),
-              new Endpoint(HOST, 0),
+              endpoint,
+              endpoint,
               credentials,
               executor,
               createIoLoop(),
-              limits);
+              limits,
+              host -> InetAddress.getAllByName(addressesByHost.getOrDefault(host, host)));
       transport.setHandler(Channel.BACKUP, this);
       transports.add(transport);
     }
@@ -103,6 +111,26 @@ class NettyTransportTest {
       assertThat(receiver.messages.take()).isEqualTo(message);
     }
     assertThat(receiver.lastSenderAddress).isEqualTo(sender.transport.getAddress());
+  }
+
+  @Test
+  void followsAHostWhoseOldAddressStillAnswers() throws Exception {
+    Peer sender = new Peer();
+    Peer other = new Peer();
+    int port = Endpoint.parseEndpoint(other.transport.getAddress()).port();
+    Peer receiver = new Peer(new Endpoint("127.0.0.2", port), LIMITS, null, Runnable::run);
+    Runnable send =
+        () -> sender.transport.sendMessage("peer.invalid:" + port, Channel.BACKUP, new byte[1]);
+    addressesByHost.put("peer.invalid", HOST);
+    send.run();
+    other.messages.take();
+
+    addressesByHost.put("peer.invalid", "127.0.0.2");
+    for (int count = 0; count < 300 && receiver.messages.isEmpty(); count++) {
+      send.run();
+      Thread.sleep(100);
+    }
+    assertThat(receiver.messages).isNotEmpty();
   }
 
   @Test
