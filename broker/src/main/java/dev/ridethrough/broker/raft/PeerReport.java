@@ -10,6 +10,7 @@ import java.util.Optional;
  * @param position covers every entry that this broker has counted, or can count, as committed
  * @param attachment opaque to this package
  * @param knownMembers those of the broker's {@link ClusterIdentity}, which its log may lack
+ * @param formerAddress the address at which the disk was written, while it {@link #mayBeCopy}
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record PeerReport(
@@ -22,7 +23,16 @@ public record PeerReport(
     Members effectiveMembers,
     DiskState diskState,
     byte[] attachment,
-    Optional<Members> knownMembers) {
+    Optional<Members> knownMembers,
+    Optional<String> formerAddress) {
+  /**
+   * Returns whether the disk was written at another address, and its broker has yet to hear from a
+   * leader. It may be a copy, which must not contact the members of the original.
+   */
+  boolean mayBeCopy() {
+    return formerAddress.isPresent();
+  }
+
   /** Whether a member's log holds every committed entry that the member ever acknowledged. */
   public enum DiskState {
     CURRENT,

@@ -168,7 +168,7 @@ public final class RaftReplica {
             .map(PeerReport::committedMembers)
             .orElseGet(this::getMembers);
     if (clusterId != 0) {
-      identity.setIdentity(new ClusterIdentity(clusterId, members));
+      identity.setIdentity(new ClusterIdentity(clusterId, members, config.address()));
     }
   }
 
@@ -207,19 +207,34 @@ public final class RaftReplica {
 
   private void discoverPeers(long nowMillis) {
     Set<String> addresses = new HashSet<>(config.bootstrapAddresses());
-    addresses.addAll(getOwnMembers().listAddresses());
-    addresses.addAll(getEffectiveMembers().listAddresses());
+    if (!mayBeCopy()) {
+      addresses.addAll(getOwnMembers().listAddresses());
+      addresses.addAll(getEffectiveMembers().listAddresses());
+      addresses.addAll(identity.getIdentity().members().voters());
+    }
     for (String address : peers.listLiveAddresses()) {
       addresses.add(address);
       PeerReport report = peers.findReport(address).orElseThrow();
-      addresses.addAll(report.committedMembers().listAddresses());
-      addresses.addAll(report.effectiveMembers().listAddresses());
+      if (!report.mayBeCopy()) {
+        addresses.addAll(report.committedMembers().listAddresses());
+        addresses.addAll(report.effectiveMembers().listAddresses());
+        report.knownMembers().ifPresent(members -> addresses.addAll(members.voters()));
+      }
     }
     addresses.remove(config.address());
     nextReportMillis
         .entrySet()
         .removeIf(entry -> !addresses.contains(entry.getKey()) && entry.getValue() > nowMillis);
     addresses.forEach(address -> nextReportMillis.putIfAbsent(address, nowMillis));
+  }
+
+  /** See {@link PeerReport#mayBeCopy}. A journal without an identity names only its members. */
+  private boolean mayBeCopy() {
+    ClusterIdentity stored = identity.getIdentity();
+    return !hasKnownLeader
+        && (stored.clusterId() != 0
+            ? !stored.address().equals(config.address())
+            : getLastIndex() > 0 && !getEffectiveMembers().hasMember(config.address()));
   }
 
   private PeerReport createReport(RecoveryFence recoveryFence) {
@@ -235,7 +250,8 @@ public final class RaftReplica {
         attachments.createAttachment(),
         Optional.of(identity.getIdentity())
             .filter(known -> known.clusterId() != 0)
-            .map(ClusterIdentity::members));
+            .map(ClusterIdentity::members),
+        Optional.of(identity.getIdentity().address()).filter(_ -> mayBeCopy()));
   }
 
   private Members getOwnMembers() {

@@ -111,6 +111,13 @@ final class RecoveryFence {
             ? describeLostMajority(best, reports, knownMembers.isPresent())
             : "the brokers %s have yet to confirm that this disk is current"
                 .formatted(silentAddresses);
+    if (best.mayBeCopy() && !silentAddresses.isEmpty() && !voters.contains(address)) {
+      logWait(
+          "Waiting",
+          "the data is that of the voters %s; start those at these addresses, or list a running broker of their cluster in --bootstrap-servers"
+              .formatted(voters));
+      return null;
+    }
     if (reason != null && !overridesWait(reason)) {
       return null;
     }
@@ -147,14 +154,15 @@ final class RecoveryFence {
   }
 
   private boolean overridesWait(String reason) {
-    if (peers.getActiveMillis() < REPORT_TIMEOUT_MILLIS) {
-      return false;
-    }
-    if (!reason.equals(loggedReason)) {
-      LOGGER.warn("{}: {}", trustsDisk ? "Ignored because of --trust-disk" : "Waiting", reason);
+    logWait(trustsDisk ? "Ignored because of --trust-disk" : "Waiting", reason);
+    return trustsDisk && peers.getActiveMillis() >= REPORT_TIMEOUT_MILLIS;
+  }
+
+  private void logWait(String prefix, String reason) {
+    if (peers.getActiveMillis() >= REPORT_TIMEOUT_MILLIS && !reason.equals(loggedReason)) {
+      LOGGER.warn("{}: {}", prefix, reason);
       loggedReason = reason;
     }
-    return trustsDisk;
   }
 
   private @Nullable String describeLostMajority(

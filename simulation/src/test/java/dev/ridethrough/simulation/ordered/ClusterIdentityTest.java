@@ -51,6 +51,20 @@ class ClusterIdentityTest extends OrderedScenario {
     assertThat(started.nextOffset).as("records read from the other cluster").isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"3,false", "2,false", "2,true"})
+  void copiesAtOtherAddressesDoNotJoinTheOriginal(int copyCount, boolean trustsDisk) {
+    startCluster(8, 3);
+    cluster.setBootstrapRange(3, 6);
+    for (int index = 0; index < 3; index++) {
+      Machine machine = cluster.addBroker();
+      machine.trustsDisk = trustsDisk;
+      restartOnDisk(machine, index < copyCount ? getMachine(index).disk.copyDisk() : machine.disk);
+    }
+    cluster.scheduler.runFor(10_000);
+    assertThat(getClient().getMetadata().brokers()).hasSize(3);
+  }
+
   private void moveVotesFromFounders(boolean restartsEach) {
     startCluster(3, 6);
     for (Machine founder : cluster.machines.subList(0, 3)) {

@@ -77,8 +77,20 @@ final class OrderedCluster {
 
   /** Makes the processes that start from now on list the first {@code brokerCount} brokers. */
   void setBootstrapCount(int brokerCount) {
+    setBootstrapRange(0, brokerCount);
+  }
+
+  void setBootstrapRange(int startIndex, int endIndex) {
     bootstrapAddresses =
-        IntStream.range(0, brokerCount).mapToObj(index -> "broker" + index + ".invalid:1").toList();
+        IntStream.range(startIndex, endIndex)
+            .mapToObj(index -> "broker" + index + ".invalid:1")
+            .toList();
+  }
+
+  /** Gives the machine's next process another address, and lists that as a bootstrap address. */
+  void changeAddress(Machine machine) {
+    machine.hostName = "moved-" + machine.id;
+    bootstrapAddresses = machines.stream().map(other -> other.hostName + ".invalid:1").toList();
   }
 
   static String getRack(String name) {

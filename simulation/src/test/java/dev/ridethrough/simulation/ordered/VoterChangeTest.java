@@ -61,7 +61,7 @@ class VoterChangeTest extends OrderedScenario {
   void brokerAtANewAddressVotesOnceItIsReady() {
     startCluster(3, 3);
     for (Machine machine : cluster.machines) {
-      machine.hostName = "moved-" + machine.id;
+      cluster.changeAddress(machine);
       restartOnDisk(machine, machine.disk);
       cluster.waitUntilHealthy();
       assertThat(machine.getStatus().isVoter()).isTrue();
