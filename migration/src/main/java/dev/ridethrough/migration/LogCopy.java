@@ -104,13 +104,17 @@ final class LogCopy {
           "only %d of %d brokers have a Kafka log, so records may be missing; restore the others' directories"
               .formatted(logCount, inventories.size()));
     }
+    long lostDiskCount =
+        inventories.stream()
+            .filter(inventory -> !inventory.hasKafkaLog() && inventory.replicas().isEmpty())
+            .count();
     List<CopyPlan> plans =
         inventories.stream()
             .flatMap(inventory -> inventory.replicas().stream())
             .collect(Collectors.groupingBy(Replica::partition))
             .values()
             .stream()
-            .map(CopyPlan::planCopy)
+            .map(replicas -> CopyPlan.planCopy(requireIntactTail(replicas, lostDiskCount)))
             .toList();
     for (CopyPlan plan : plans) {
       OptionalLong lostOffset = plan.findLostOffset();
@@ -121,6 +125,22 @@ final class LogCopy {
       }
     }
     return plans;
+  }
+
+  /** An acknowledged record may be on only two replicas, and nothing shows what a tail held. */
+  private static List<Replica> requireIntactTail(List<Replica> replicas, long lostDiskCount) {
+    List<String> tails =
+        replicas.stream()
+            .filter(replica -> replica.corruptTail() != null)
+            .map(replica -> "%s on %s".formatted(replica.corruptTail(), replica.brokerAddress()))
+            .toList();
+    if (tails.size() + lostDiskCount > 1 || tails.size() == replicas.size()) {
+      throw new ConfigurationException(
+          ("the log is corrupt from %s to its end, so records may be missing; restore these files"
+                  + " from a backup, or accept the loss by truncating them at those positions")
+              .formatted(String.join(" and ", tails)));
+    }
+    return replicas;
   }
 
   private void copyPartitions(List<CopyPlan> plans) throws InterruptedException {

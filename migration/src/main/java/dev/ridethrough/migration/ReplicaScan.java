@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -22,10 +23,17 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaScan {
   private static final int MAX_EXTENT_BYTES = 1 << 20;
   private static final int CHECKPOINT_HEADER_LINE_COUNT = 2;
+
+  // Positions in the header of a record batch.
+  private static final int MAGIC_INDEX = 16;
+  private static final int CHECKSUM_INDEX = 17;
+  private static final int CHECKED_BYTES_INDEX = 21;
+
   private static final Pattern SEGMENT_NAME = Pattern.compile("(\\d{20})\\.log");
 
   private final Path directory;
   private final List<Extent> extents = new ArrayList<>();
+  private @Nullable String corruptTail;
 
   private ReplicaScan(Path directory) {
     this.directory = directory;
@@ -36,14 +44,15 @@ final class ReplicaScan {
     ReplicaScan scan = new ReplicaScan(directory);
     List<Long> segmentOffsets = scan.listSegmentOffsets();
     for (long segmentOffset : segmentOffsets) {
-      scan.scanSegment(segmentOffset);
+      scan.scanSegment(segmentOffset, segmentOffset == segmentOffsets.getLast());
     }
     return new Replica(
         brokerAddress,
         partition,
         scan.readLeaderEpochs(),
         segmentOffsets.isEmpty() ? 0 : segmentOffsets.getFirst(),
-        scan.extents);
+        scan.extents,
+        scan.corruptTail);
   }
 
   static Path getSegmentFile(Path directory, long segmentOffset) {
@@ -80,7 +89,7 @@ final class ReplicaScan {
     }
   }
 
-  private void scanSegment(long segmentOffset) throws IOException {
+  private void scanSegment(long segmentOffset, boolean isLast) throws IOException {
     ByteBuffer segment =
         ByteBuffer.wrap(Files.readAllBytes(getSegmentFile(directory, segmentOffset)));
     long expectedOffset = segmentOffset;
@@ -94,6 +103,7 @@ final class ReplicaScan {
                   ? batch.baseOffset() > expectedOffset
                   : batch.baseOffset() == expectedOffset);
       if (isValid) {
+        corruptTail = null;
         expectedOffset = batch.nextOffset();
         addExtent(
             new Extent(
@@ -103,10 +113,42 @@ final class ReplicaScan {
                 batch.partitionLeaderEpoch(),
                 batch.baseOffset(),
                 expectedOffset));
+      } else {
+        recordCorruption(segmentOffset, segment.position());
       }
       followsInvalidBatch = !isValid;
       segment.position(segment.position() + batch.sizeInBytes());
     }
+    if (segment.hasRemaining() && !(isLast && isTornBatch(segment.slice(), expectedOffset))) {
+      recordCorruption(segmentOffset, segment.position());
+    }
+  }
+
+  private void recordCorruption(long segmentOffset, int position) {
+    if (corruptTail == null) {
+      corruptTail =
+          "position=%d of %s".formatted(position, getSegmentFile(directory, segmentOffset));
+    }
+  }
+
+  /** Returns whether {@code tail} is the start of a batch, as an interrupted write leaves it. */
+  private static boolean isTornBatch(ByteBuffer tail, long expectedOffset) {
+    if (tail.limit() < CHECKED_BYTES_INDEX) {
+      return true;
+    }
+    if (tail.getLong(0) != expectedOffset
+        || tail.get(MAGIC_INDEX) != RecordBatch.CURRENT_MAGIC_VALUE) {
+      return false;
+    }
+    // If a prefix has the batch's checksum, the batch is whole, and its length is corrupt.
+    CRC32C checksum = new CRC32C();
+    for (int index = CHECKED_BYTES_INDEX; index < tail.limit(); index++) {
+      checksum.update(tail.get(index));
+      if ((int) checksum.getValue() == tail.getInt(CHECKSUM_INDEX)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.ridethrough.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.runtime.config.ConfigurationException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -86,6 +87,39 @@ class CopyPlanTest {
   }
 
   @Test
+  void refusesAnyFlippedBitInTheOnlyReplica() throws IOException {
+    writeLogs("000");
+    for (int bitIndex = 0; bitIndex < 3 * BATCH_BYTES * Byte.SIZE; bitIndex++) {
+      flipBit(getSegment(0), bitIndex);
+      assertThatThrownBy(this::planLog, "bitIndex=%d", bitIndex)
+          .isInstanceOf(ConfigurationException.class);
+      flipBit(getSegment(0), bitIndex);
+    }
+  }
+
+  @Test
+  void refusesAZeroedTailOnTwoOfThreeReplicas() throws IOException {
+    writeLogs("000", "000", "0");
+    byte[] zeroed = Arrays.copyOf(encodeBatch(0, 0), 3 * BATCH_BYTES);
+    Files.write(getSegment(0), zeroed);
+    assertThat(planLog()).isEqualTo("000");
+
+    Files.write(getSegment(1), zeroed);
+    assertThatThrownBy(this::planLog)
+        .hasMessageContaining("position=%d of %s", BATCH_BYTES, getSegment(1));
+  }
+
+  @Test
+  void dropsATailThatIsTornAtAnyByte() throws IOException {
+    writeLogs("000");
+    byte[] content = Files.readAllBytes(getSegment(0));
+    for (int byteCount = 2 * BATCH_BYTES; byteCount < content.length; byteCount++) {
+      Files.write(getSegment(0), Arrays.copyOf(content, byteCount));
+      assertThat(planLog()).as("byteCount=%d", byteCount).isEqualTo("00");
+    }
+  }
+
+  @Test
   void refusesTwoLostDisks() throws IOException {
     writeLogs("00");
     Files.createDirectory(directory.resolve("1"));
@@ -122,7 +156,7 @@ class CopyPlanTest {
       Files.writeString(
           getFile(broker, "leader-epoch-checkpoint"),
           "0\n" + entries.size() + "\n" + String.join("", entries.values()));
-      Files.writeString(getFile(broker, "../meta.properties"), "cluster.id=test");
+      Files.writeString(getFile(broker, "../meta.properties"), "cluster.id=sJ-3Gl9fOCyxk9cdcNKzjA");
     }
   }
 
