@@ -8,3 +8,4 @@
 resumes would then be late.
 
 **Test.** `SourceIngestTest.closesTheLastWindowsOfABackfillOnceItsTopicIsIdle`. `KafkaSourceIT` had asserted that the last of 100 windows stays open, and now expects all.
+`LatenessIT` had relied on the same, and now looks only at the window that it revises.

@@ -18,6 +18,7 @@ final class SourceCursor {
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
 
   private final int partitionIndex;
+  private final SourceGapCheck gapCheck = new SourceGapCheck();
   private final List<SourceBatch.Part> pendingParts = new ArrayList<>();
 
   /** The ledger's checkpoint, and its successor if a commit is in flight. */
@@ -44,6 +45,10 @@ final class SourceCursor {
 
   int getPartitionIndex() {
     return partitionIndex;
+  }
+
+  SourceGapCheck getGapCheck() {
+    return gapCheck;
   }
 
   SourcePosition getPosition() {
@@ -90,6 +95,7 @@ final class SourceCursor {
   }
 
   void handleFetchFailure(String cause) {
+    gapCheck.skipFollower();
     failure = cause;
     retryNanos = System.nanoTime() + MIN_RETRY_DELAY.toNanos();
   }

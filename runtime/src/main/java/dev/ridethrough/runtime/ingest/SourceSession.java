@@ -77,7 +77,7 @@ final class SourceSession implements AutoCloseable {
       KafkaClientSettings settings,
       SourceClient<Fetch> kafka,
       SourceCommitter committer,
-      @Nullable SchemaResolver registry,
+      Supplier<@Nullable SchemaResolver> registries,
       Supplier<MemoryPool.Reservation> reservations) {}
 
   private final Resources resources;
@@ -106,7 +106,8 @@ final class SourceSession implements AutoCloseable {
     topicId = progress.topicId();
     format1Checkpoint = progress.format1Checkpoint();
     watermark = new SourceWatermark(plan);
-    decoder = new SourceDecoder(plan, resources.registry, resources.reservations);
+    // A registry that is created again together with the topic reuses its IDs.
+    decoder = new SourceDecoder(plan, resources.registries.get(), resources.reservations);
     pendingMemory = resources.reservations.get();
   }
 
@@ -148,6 +149,9 @@ final class SourceSession implements AutoCloseable {
         continue;
       }
       long offset = cursor.getPosition().offset();
+      if (!cursor.getGapCheck().filterResponse(data, offset)) {
+        continue;
+      }
       if (error == Errors.OFFSET_OUT_OF_RANGE) {
         lostOffsets.put(data.partitionIndex(), offset);
       } else if (error != Errors.NONE) {
@@ -301,7 +305,7 @@ final class SourceSession implements AutoCloseable {
     for (SourceCursor cursor : cursors.values()) {
       int index = cursor.getPartitionIndex();
       if (cursor.isFetchDue(nowNanos, intervalNanos) && !pausedIndexes.contains(index)) {
-        Node leader = resources.kafka.findLeader(index);
+        Node leader = findReplica(cursor);
         if (leader == null) {
           cursor.handleFetchFailure(
               Objects.requireNonNullElse(
@@ -316,7 +320,10 @@ final class SourceSession implements AutoCloseable {
     int maxBytes = (int) Math.max(MIN_FETCH_BYTES, totalBytes / topic.leaderCount());
     cursorsByLeader.forEach(
         (leader, dueCursors) -> {
-          dueCursors.sort(Comparator.comparingLong(cursor -> cursor.getProgressNanos() - nowNanos));
+          dueCursors.sort(
+              Comparator.<SourceCursor, Boolean>comparing(
+                      cursor -> cursor.getGapCheck().getReplicaIndex() == 0)
+                  .thenComparingLong(cursor -> cursor.getProgressNanos() - nowNanos));
           SequencedMap<Integer, SourcePosition> positions = new LinkedHashMap<>();
           Fetch fetch = new Fetch(this, new HashMap<>(), observation, maxBytes, nowNanos);
           for (SourceCursor cursor : dueCursors) {
@@ -325,6 +332,19 @@ final class SourceSession implements AutoCloseable {
           }
           resources.kafka.sendFetch(leader, topic, positions, maxBytes, limits.getTimeout(), fetch);
         });
+  }
+
+  /** Returns the partition's leader, unless a follower has to confirm a gap. */
+  private @Nullable Node findReplica(SourceCursor cursor) {
+    SourceGapCheck gapCheck = cursor.getGapCheck();
+    if (gapCheck.getReplicaIndex() > 0) {
+      List<Node> followers = resources.kafka.listFollowers(cursor.getPartitionIndex());
+      if (gapCheck.getReplicaIndex() <= followers.size()) {
+        return followers.get(gapCheck.getReplicaIndex() - 1);
+      }
+      gapCheck.acceptGaps();
+    }
+    return resources.kafka.findLeader(cursor.getPartitionIndex());
   }
 
   private void readMessages(List<PartitionData> partitions, Fetch fetch, boolean hasRecords) {

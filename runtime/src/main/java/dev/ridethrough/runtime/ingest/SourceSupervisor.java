@@ -4,7 +4,6 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.ingest.IngestService;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.KafkaEndpoint;
-import dev.ridethrough.formats.SchemaResolver;
 import dev.ridethrough.runtime.http.ProblemException;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
@@ -128,7 +127,7 @@ final class SourceSupervisor {
       // The SASL handshake allocates whatever size a server's reply claims.
       clientSettings = clientSettings.selectVerifiedServer();
     }
-    SchemaResolver registry = settings.findSchemaRegistry(endpoint);
+
     return new SourceReader(
         client,
         endpoint,
@@ -137,7 +136,7 @@ final class SourceSupervisor {
             clientSettings,
             new SourceClient<>(clientSettings, endpoint.topic(), reservations.get()),
             new SourceCommitter(jobId, client, counters),
-            registry,
+            () -> settings.findSchemaRegistry(endpoint),
             reservations));
   }
 

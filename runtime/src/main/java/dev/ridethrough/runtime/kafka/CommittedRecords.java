@@ -62,6 +62,36 @@ public record CommittedRecords(SourcePosition start, SourcePosition end, List<Ba
     return new CommittedRecords(start, end, batches);
   }
 
+  /**
+   * Removes the batches from the first one on that does not continue the offsets from {@code
+   * startOffset}, and returns whether there was one. No checksum covers a batch's offset and
+   * length.
+   */
+  public static boolean truncateAtDiscontinuity(PartitionData data, long startOffset) {
+    MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
+    long expectedOffset = startOffset;
+    int byteCount = 0;
+    int confirmedByteCount = 0;
+    for (RecordBatch batch : records.batches()) {
+      if (batch.magic() < RecordBatch.MAGIC_VALUE_V2) {
+        return false;
+      }
+      boolean isAligned = batch.baseOffset() == expectedOffset;
+      if (!isAligned
+          && (byteCount > 0
+              || batch.baseOffset() > startOffset
+              || batch.nextOffset() <= startOffset)) {
+        data.setRecords(
+            MemoryRecords.readableRecords(records.buffer().slice().limit(confirmedByteCount)));
+        return true;
+      }
+      byteCount += batch.sizeInBytes();
+      confirmedByteCount = isAligned ? byteCount : 0;
+      expectedOffset = batch.nextOffset();
+    }
+    return false;
+  }
+
   /** Moves the start past the messages that had been read before one of {@code truncations}. */
   public CommittedRecords skipRestoredMessages(List<Truncation> truncations) {
     SourcePosition newStart = start;

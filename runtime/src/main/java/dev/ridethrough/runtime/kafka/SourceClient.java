@@ -119,12 +119,19 @@ public final class SourceClient<T> implements AutoCloseable {
   /** Returns the partition's leader, or null if it has none or the last connection failed. */
   public @Nullable Node findLeader(int partitionIndex) {
     Node leader = getLeadership(partitionIndex).leader.orElse(null);
-    if (leader == null
-        || (!client.ready(leader, Time.SYSTEM.milliseconds()) && client.connectionFailed(leader))) {
+    if (leader == null || !isReachable(leader)) {
       metadata.requestUpdate(false);
       return null;
     }
     return leader;
+  }
+
+  /** Omits the followers to which the last connection failed. */
+  public List<Node> listFollowers(int partitionIndex) {
+    return metadata.listLiveReplicas(new TopicPartition(topicName, partitionIndex)).stream()
+        .skip(1)
+        .filter(this::isReachable)
+        .toList();
   }
 
   /** Returns -1 if the epoch is unknown. */
@@ -206,6 +213,11 @@ public final class SourceClient<T> implements AutoCloseable {
   public void close() {
     client.close();
     reservation.close();
+  }
+
+  /** Starts to connect if necessary. */
+  private boolean isReachable(Node broker) {
+    return client.ready(broker, Time.SYSTEM.milliseconds()) || !client.connectionFailed(broker);
   }
 
   private Metadata.LeaderAndEpoch getLeadership(int partitionIndex) {

@@ -6,19 +6,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.core.gateway.ingest.Format1Checkpoint;
 import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
 import dev.ridethrough.core.gateway.ingest.SourceProgress;
+import dev.ridethrough.core.gateway.ingest.SourceReport;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
-import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.SourceClient;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,65 +47,114 @@ class SourceSessionTest {
             GROUP BY window_start, window_end
       """;
 
-  @Test
-  void repeatsAFormat1BatchOnlyOnceItHasReadTheWholeRange(@TempDir Path directory)
-      throws Exception {
-    try (EmbeddedKafka kafka = new EmbeddedKafka(directory)) {
-      KafkaClientSettings settings = kafka.createSettings();
-      kafka.createTopic("input");
-      try (var producer = new KafkaProducer<byte[], byte[]>(settings.createProducerProperties())) {
+  private final MemoryPool pool = new MemoryPool(1 << 30);
+  private final SourceCommitter committer = new SourceCommitter(new UUID(0, 0), null, null);
+  @TempDir private Path directory;
+  private EmbeddedKafka kafka;
+  private SourceClient<SourceSession.Fetch> client;
+  private SourceProgress progress;
+  private SourceSession session;
+
+  @BeforeEach
+  void startKafka() throws Exception {
+    kafka = new EmbeddedKafka(directory);
+    kafka.startBroker(1);
+    kafka.createTopic("input", 0, 1);
+    try (var producer =
+        new KafkaProducer<byte[], byte[]>(kafka.createSettings().createProducerProperties())) {
+      for (int offset = 0; offset < 3; offset++) {
         producer.send(new ProducerRecord<>("input", "{}".getBytes(UTF_8))).get();
       }
-      MemoryPool pool = new MemoryPool(1 << 30);
-      Supplier<MemoryPool.Reservation> reservations = () -> pool.createReservation("source", 1);
-      UUID jobId = UUID.randomUUID();
-      try (var client =
-              new SourceClient<SourceSession.Fetch>(settings, "input", reservations.get());
-          var committer = new SourceCommitter(jobId, null, null)) {
-        while (client.findTopic() == null) {
-          client.pollResponses(POLL_TIMEOUT);
-        }
-        // The partition has lost the second message of the range.
-        SourceProgress progress = createProgress(client.findTopic().id(), 2);
-        var session =
-            new SourceSession(
-                new SourceSession.Resources(jobId, settings, client, committer, null, reservations),
-                progress);
-        for (boolean isEndStale : List.of(true, false)) {
-          List<SourceClient.Response<SourceSession.Fetch>> responses = List.of();
-          while (responses.isEmpty()) {
-            responses = client.pollResponses(session.startRequests(progress, client.findTopic()));
-          }
-          if (isEndStale) {
-            responses
-                .getFirst()
-                .partitions()
-                .getFirst()
-                .setHighWatermark(0)
-                .setLastStableOffset(0)
-                .setRecords(null);
-          }
-          session.handleResponse(responses.getFirst());
-          session.startRequests(progress, client.findTopic());
-          assertThat(committer.canStart(true)).as("no commit has started").isEqualTo(isEndStale);
-        }
-      }
+    }
+    client = new SourceClient<>(kafka.createSettings(), "input", createReservation());
+    while (client.findTopic() == null) {
+      client.pollResponses(POLL_TIMEOUT);
     }
   }
 
-  private static SourceProgress createProgress(String topicId, long endOffset) {
-    return new SourceProgress(
-        JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1)),
-        topicId,
-        List.of(new SourceProgress.Partition(new SourceCheckpoint(0, 0, null, 0), null, 0)),
-        new Format1Checkpoint(
-            1, 0, topicId, null, List.of(new Format1Checkpoint.OffsetRange(0, endOffset))),
-        List.of(0),
-        false,
-        false,
-        false,
-        0,
-        0,
-        System.currentTimeMillis());
+  @AfterEach
+  void stopKafka() {
+    client.close();
+    committer.close();
+    kafka.close();
+  }
+
+  @Test
+  void repeatsAFormat1BatchOnlyOnceItHasReadTheWholeRange() {
+    // The partition has lost the last message of the range.
+    startSession(
+        new Format1Checkpoint(1, 0, "", null, List.of(new Format1Checkpoint.OffsetRange(0, 4))));
+    for (boolean isEndStale : List.of(true, false)) {
+      var response = fetchResponse();
+      if (isEndStale) {
+        response
+            .partitions()
+            .getFirst()
+            .setHighWatermark(0)
+            .setLastStableOffset(0)
+            .setRecords(null);
+      }
+      session.handleResponse(response);
+      session.startRequests(progress, client.findTopic());
+      assertThat(committer.canStart(true)).as("no commit has started").isEqualTo(isEndStale);
+    }
+  }
+
+  @Test
+  void readsABatchWithACorruptOffsetFromAFollower() throws Exception {
+    try (var segment =
+        FileChannel.open(
+            directory.resolve("log-0/input-0/00000000000000000000.log"),
+            StandardOpenOption.WRITE)) {
+      segment.write(ByteBuffer.allocate(Long.BYTES).putLong(0, 4_096), 0);
+    }
+    startSession(null);
+    long nextOffset = 0;
+    for (long clockMillis = 1_000; nextOffset < 3; clockMillis += 1_000) {
+      session.handleResponse(fetchResponse());
+      nextOffset =
+          session.takeReports(clockMillis).orElseThrow().stream()
+              .mapToLong(SourceReport::nextOffset)
+              .sum();
+    }
+    assertThat(nextOffset).isEqualTo(3);
+  }
+
+  private MemoryPool.Reservation createReservation() {
+    return pool.createReservation("source", 1);
+  }
+
+  private SourceClient.Response<SourceSession.Fetch> fetchResponse() {
+    List<SourceClient.Response<SourceSession.Fetch>> responses = List.of();
+    while (responses.isEmpty()) {
+      responses = client.pollResponses(session.startRequests(progress, client.findTopic()));
+    }
+    return responses.getFirst();
+  }
+
+  private void startSession(Format1Checkpoint format1Checkpoint) {
+    progress =
+        new SourceProgress(
+            JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1)),
+            client.findTopic().id(),
+            List.of(new SourceProgress.Partition(new SourceCheckpoint(0, 0, null, 0), null, 0)),
+            format1Checkpoint,
+            List.of(0),
+            false,
+            false,
+            false,
+            0,
+            0,
+            System.currentTimeMillis());
+    session =
+        new SourceSession(
+            new SourceSession.Resources(
+                new UUID(0, 0),
+                kafka.createSettings(),
+                client,
+                committer,
+                () -> null,
+                this::createReservation),
+            progress);
   }
 }

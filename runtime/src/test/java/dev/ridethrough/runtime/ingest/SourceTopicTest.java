@@ -27,7 +27,7 @@ class SourceTopicTest {
               new KafkaProducer<byte[], byte[]>(
                   settings.createProducerProperties(Map.of("transactional.id", "open")));
           SourceTopic topic = new SourceTopic(settings, "input")) {
-        kafka.createTopic("input");
+        kafka.createTopic("input", 0);
         producer.initTransactions();
         long startMillis = System.currentTimeMillis();
         for (int index = 0; index < 10; index++) {

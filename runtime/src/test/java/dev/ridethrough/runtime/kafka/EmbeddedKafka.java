@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
@@ -52,13 +53,14 @@ public final class EmbeddedKafka implements AutoCloseable {
         .raiseTimeouts(Duration.ofSeconds(20));
   }
 
-  public void createTopic(String name) throws ExecutionException, InterruptedException {
+  public void createTopic(String name, Integer... brokerIds)
+      throws ExecutionException, InterruptedException {
     try (Admin admin = Admin.create(createSettings().createAdminProperties())) {
-      admin.createTopics(List.of(new NewTopic(name, 1, (short) 1))).all().get();
+      admin.createTopics(List.of(new NewTopic(name, Map.of(0, List.of(brokerIds))))).all().get();
     }
   }
 
-  void startBroker(int brokerId) throws IOException {
+  public void startBroker(int brokerId) throws IOException {
     startServer(brokerId, "broker", "PLAINTEXT://127.0.0.1:0");
   }
 

@@ -33,6 +33,11 @@ public final class MockRegistry implements AutoCloseable {
     return ByteBuffer.allocate(1 + Integer.BYTES).putInt(1, schemas.size() - 1).array();
   }
 
+  /** Makes the next schemas reuse the IDs of the earlier ones. */
+  public void deleteSchemas() {
+    schemas.clear();
+  }
+
   /** An unavailable registry closes each connection without a response. */
   public void setAvailable(boolean isAvailable) {
     this.isAvailable = isAvailable;

@@ -140,6 +140,7 @@ class LatenessIT {
     QueryResult result =
         Stream.generate(() -> subscriber.takeResult().orElseThrow())
             .filter(each -> each.status() == QueryResult.Status.EXACT)
+            .filter(each -> each.windowStart().toEpochMilli() == START_MILLIS)
             .findFirst()
             .orElseThrow();
     return "amount=%d revision=%d final=%s"

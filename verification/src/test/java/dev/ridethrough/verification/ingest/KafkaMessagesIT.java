@@ -138,6 +138,32 @@ class KafkaMessagesIT {
   }
 
   @Test
+  void fetchesAReusedSchemaIdAgainForARecreatedTopic() throws Exception {
+    createTopic("reused");
+    try (MockRegistry registry = new MockRegistry();
+        CountingJob job =
+            submitJob("reused", "schema_registry: '%s'".formatted(registry.getUrl()))) {
+      sendMessage("reused", 0, HISTORY_MILLIS, registry.registerSchema("AVRO", AVRO_SCHEMA));
+      Waits.waitUntil(
+          "the empty message's rejection", TIMEOUT, () -> !job.listRejected().isEmpty());
+      admin.deleteTopics(List.of("reused")).all().get();
+      registry.deleteSchemas();
+      createTopic("reused");
+      byte[] json = formatJson(100);
+      sendMessage(
+          "reused",
+          0,
+          HISTORY_MILLIS,
+          ByteBuffer.allocate(5 + json.length)
+              .put(registry.registerSchema("JSON", "{}"))
+              .put(json)
+              .array());
+      sendMessage("reused", 0, HISTORY_MILLIS, formatJson(1));
+      assertThat(readAllAndSumAmounts(job, 2)).isEqualTo(101);
+    }
+  }
+
+  @Test
   void rejectsAMessageThatDecompressesToNearlyTheHeap() throws Exception {
     createTopic("oversized");
     byte[] padding = new byte[HEAP_BYTES / 10 * 9];

@@ -147,7 +147,7 @@ public final class SourceState {
    */
   public void openTopic(String newTopicId, List<Long> startOffsets) {
     if (deletedTopicIds.contains(newTopicId) || startOffsets.isEmpty()) {
-      wasTopicMissing |= startOffsets.isEmpty();
+      wasTopicMissing |= entryVersion > 2 && startOffsets.isEmpty();
       return;
     }
     boolean startsAtZero = entryVersion > 2 && (wasTopicMissing || !topicId.isEmpty());
