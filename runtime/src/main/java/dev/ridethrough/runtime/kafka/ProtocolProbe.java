@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.KafkaException;
@@ -30,6 +32,7 @@ final class ProtocolProbe {
   private static final long POLL_TIMEOUT_MILLIS = 100;
 
   private final Selector selector;
+  private final Set<String> requestedConnectionIds = new HashSet<>();
   private final Map<String, String> serversByConnectionId = new HashMap<>();
   private String failure = "no response within the timeout";
 
@@ -112,9 +115,12 @@ final class ProtocolProbe {
                                   ? "it is unreachable or speaks another protocol; check the port"
                                       + " and security.protocol"
                                   : KafkaErrors.describeCauses(state.exception())));
-      selector.connected().stream()
-          .filter(serversByConnectionId::containsKey)
-          .forEach(this::sendRequest);
+      for (String id : serversByConnectionId.keySet()) {
+        // A channel accepts a request only after its TLS handshake.
+        if (selector.isChannelReady(id) && requestedConnectionIds.add(id)) {
+          sendRequest(id);
+        }
+      }
     }
     throw new KafkaException("no bootstrap server responds as a Kafka broker: " + failure);
   }

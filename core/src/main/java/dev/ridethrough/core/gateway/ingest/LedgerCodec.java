@@ -200,7 +200,8 @@ final class LedgerCodec {
               .writeString(topicId)
               .writeList(offsets, writer::writeVarLong);
       case LedgerCommand.CommitSource(SourceAdvance advance, Commit commit) -> {
-        advance.writeTo(writer.writeByte(COMMIT_SOURCE_TAG));
+        (version < 3 ? advance.omitTruncations() : advance)
+            .writeTo(writer.writeByte(COMMIT_SOURCE_TAG));
         writeCommand(writer, commit, version);
       }
       case LedgerCommand.ReportSource(String topicId, List<SourceReport> reports) ->
