@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import org.apache.arrow.flatbuf.DictionaryBatch;
 import org.apache.arrow.flatbuf.Endianness;
 import org.apache.arrow.flatbuf.Field;
@@ -31,19 +32,21 @@ final class ArrowStreamParser {
   private final BatchBuilder builder;
   private final List<Field> fields = new ArrayList<>();
   private final Map<Integer, ArrowColumn> columnsByField = new HashMap<>();
+  private final LongConsumer allocationHandler;
   private long decodedBytes;
 
-  private ArrowStreamParser(InputSchema schema) {
+  private ArrowStreamParser(InputSchema schema, LongConsumer allocationHandler) {
+    this.allocationHandler = allocationHandler;
     builder = new BatchBuilder(schema, 0);
   }
 
-  static RowBatch parseStream(byte[] body, InputSchema schema) {
+  static RowBatch parseStream(byte[] body, InputSchema schema, LongConsumer allocationHandler) {
     if (new String(body, 0, Math.min(body.length, FILE_MAGIC.length()), US_ASCII)
         .equals(FILE_MAGIC)) {
       throw new MalformedBatchException(
           "the body is in the Arrow file (Feather) format; write the IPC stream format");
     }
-    ArrowStreamParser parser = new ArrowStreamParser(schema);
+    ArrowStreamParser parser = new ArrowStreamParser(schema, allocationHandler);
     try {
       parser.readMessages(ByteBuffer.wrap(body));
     } catch (IndexOutOfBoundsException
@@ -135,5 +138,6 @@ final class ArrowStreamParser {
           "the Arrow stream's strings and dictionaries decode to more than %d bytes; split it"
               .formatted(MAX_DECODED_BYTES));
     }
+    allocationHandler.accept(byteCount);
   }
 }

@@ -2,6 +2,7 @@ package dev.ridethrough.formats;
 
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.JobPlan;
+import java.util.function.LongConsumer;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -19,15 +20,29 @@ public final class BatchParser {
 
   /** An empty body is a batch with no rows. The batch keeps a reference to {@code body}. */
   public static RowBatch parseBatch(String contentType, byte[] body, JobPlan plan) {
+    return parseBatch(contentType, body, plan, _ -> {});
+  }
+
+  /**
+   * {@code allocationHandler} gets the size of Arrow's strings before they are copied, and may
+   * throw.
+   */
+  public static RowBatch parseBatch(
+      String contentType, byte[] body, JobPlan plan, LongConsumer allocationHandler) {
     InputFormat format =
         InputFormat.findFormat(contentType)
             .orElseThrow(() -> new MalformedBatchException("unsupported type " + contentType));
-    return parseBatch(format, body, InputSchema.fromPlan(plan));
+    return parseBatch(format, body, InputSchema.fromPlan(plan), allocationHandler);
   }
 
   public static RowBatch parseBatch(InputFormat format, byte[] body, InputSchema schema) {
+    return parseBatch(format, body, schema, _ -> {});
+  }
+
+  private static RowBatch parseBatch(
+      InputFormat format, byte[] body, InputSchema schema, LongConsumer allocationHandler) {
     return format == InputFormat.ARROW
-        ? ArrowStreamParser.parseStream(body, schema)
+        ? ArrowStreamParser.parseStream(body, schema, allocationHandler)
         : parseText(format, body, schema).batch();
   }
 

@@ -38,7 +38,8 @@ class ArrowStreamParserTest {
   void readsSameRowsFromEveryEncoding(String fixture) {
     TextFormat format = new TextFormat(',', null, "UTC", '.', List.of(), List.of());
     RowBatch batch =
-        ArrowStreamParser.parseStream(readArrowFixture(fixture), TestSources.createSchema(format));
+        BatchParser.parseBatch(
+            InputFormat.ARROW, readArrowFixture(fixture), TestSources.createSchema(format));
     assertThat(batch.listRejections()).isEmpty();
     assertThat(listValidRows(batch))
         .containsExactly(

@@ -10,6 +10,7 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a job's derived columns. An instance may be shared between threads. */
@@ -44,6 +45,13 @@ public final class DerivedColumnEvaluator {
    * expression overflows or divides by zero is rejected.
    */
   public void addDerivedColumns(RowBatch batch) {
+    addDerivedColumns(batch, _ -> {});
+  }
+
+  /**
+   * {@code textHandler} gets the length of each computed text before it is stored, and may throw.
+   */
+  public void addDerivedColumns(RowBatch batch, LongConsumer textHandler) {
     ValueRange batchTimes =
         expressions.isEmpty() ? ValueRange.EMPTY : batch.computeEventTimeRange();
     for (int index = 0; index < expressions.size(); index++) {
@@ -53,7 +61,8 @@ public final class DerivedColumnEvaluator {
               derivedColumns.get(index).column(),
               expressions.get(index),
               activeTimes[index],
-              batchTimes));
+              batchTimes,
+              textHandler));
     }
   }
 
@@ -80,7 +89,8 @@ public final class DerivedColumnEvaluator {
       Column column,
       CompiledExpression<RowCursor> expression,
       TimeRanges times,
-      ValueRange batchTimes) {
+      ValueRange batchTimes,
+      LongConsumer textHandler) {
     boolean isAlwaysActive = times.findFirstAbsent(batchTimes.minimum()) > batchTimes.maximum();
     ColumnVector vector = new ColumnVector(column.type(), batch.getRowCount());
     for (RowCursor cursor = new RowCursor(batch); cursor.row < batch.getRowCount(); cursor.row++) {
@@ -88,7 +98,11 @@ public final class DerivedColumnEvaluator {
         boolean isRead =
             !batch.isRejected(cursor.row)
                 && (isAlwaysActive || times.containsTime(batch.getEventTimeMillis(cursor.row)));
-        appendValue(vector, isRead ? expression.evaluateRow(cursor) : null);
+        Object value = isRead ? expression.evaluateRow(cursor) : null;
+        if (value instanceof String text) {
+          textHandler.accept(text.length());
+        }
+        appendValue(vector, value);
       } catch (ArithmeticException error) {
         batch.rejectRowByPlan(
             cursor.row, "cannot compute " + column.name() + ": " + error.getMessage());

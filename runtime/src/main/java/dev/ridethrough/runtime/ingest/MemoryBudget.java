@@ -54,6 +54,19 @@ final class MemoryBudget {
       }
     }
 
+    /** Grows the reservation for a certain need. One beyond the whole pool gets 413. */
+    void requireBytes(long byteCount, Duration timeout) {
+      if (byteCount > pool.getCapacityBytes()) {
+        throw new ProblemException(
+            Status.REQUEST_ENTITY_TOO_LARGE_413,
+            "the request's decoded strings and computed expressions need more than the gateway's %d bytes of memory; split it, or give the gateway a larger heap"
+                .formatted(pool.getCapacityBytes()));
+      }
+      if (byteCount > memory.getSizeBytes()) {
+        resizeReservation(byteCount, timeout);
+      }
+    }
+
     /** Releases whatever exceeds {@code byteCount}. */
     void shrinkReservation(long byteCount) {
       if (byteCount < memory.getSizeBytes()) {

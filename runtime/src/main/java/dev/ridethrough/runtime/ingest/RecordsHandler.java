@@ -238,18 +238,21 @@ final class RecordsHandler implements Handler {
     JobPlan plan = target.plan;
     long rowBytes = (long) VALUE_BYTES * plan.countBatchColumns() + ROW_BYTES;
     memory.resizeReservation(body.length / MIN_RECORD_BYTES * rowBytes, PARSE_MEMORY_TIMEOUT);
+    ExpansionMemory expansion = new ExpansionMemory(memory, body.length, PARSE_MEMORY_TIMEOUT);
     RowBatch rows;
     try {
       rows =
           body.length == 0
               ? RowBatch.fromRows(plan, List.of())
               : AddedColumnReader.readRows(
-                  plan, each -> BatchParser.parseBatch(contentType, body, each));
+                  plan,
+                  each -> BatchParser.parseBatch(contentType, body, each, expansion::reserveText));
     } catch (MalformedBatchException e) {
       throw new ProblemException(Status.BAD_REQUEST_400, String.valueOf(e.getMessage()));
     }
-    memory.shrinkReservation(rows.getRowCount() * rowBytes + body.length);
-    new DerivedColumnEvaluator(plan).addDerivedColumns(rows);
+    long derivedBytes = (long) VALUE_BYTES * plan.derivedColumns().size() * rows.getRowCount();
+    expansion.reserveColumns(rows.getRowCount() * rowBytes - derivedBytes, derivedBytes);
+    new DerivedColumnEvaluator(plan).addDerivedColumns(rows, expansion::reserveText);
     return rows;
   }
 

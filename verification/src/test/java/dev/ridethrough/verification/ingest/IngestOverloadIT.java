@@ -12,6 +12,7 @@ import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.faults.StalledSubscribers;
 import dev.ridethrough.verification.http.ApiResponse;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -22,8 +23,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -128,6 +131,47 @@ class IngestOverloadIT {
             assertThat(job.waitForRowCount(HISTORY_MILLIS)).isEqualTo(1);
           });
     }
+  }
+
+  @Test
+  void refusesARequestWhoseExpressionsExceedTheHeap() {
+    String sums =
+        IntStream.range(0, 48)
+            .mapToObj("SUM(id + %d)"::formatted)
+            .collect(Collectors.joining(", "));
+    try (CountingJob job = submitTextJob("expressions", sums)) {
+      job.postCsv("id,ts,name\n" + "1,1000,a\n".repeat(1_500_000)).requireStatus(413);
+
+      job.postCsv("id,ts,name\n1,1000,a\n").requireStatus(200);
+    }
+  }
+
+  @Test
+  void refusesAnArrowRequestWhoseStringsExceedTheHeap() throws IOException {
+    try (CountingJob job = submitTextJob("strings", "COUNT(name)");
+        InputStream body =
+            new GZIPInputStream(getClass().getResourceAsStream("/long-dictionary.arrows.gz"))) {
+      job.gateway()
+          .sendPost(
+              job.getPath("/records"), "application/vnd.apache.arrow.stream", body.readAllBytes())
+          .requireStatus(413);
+
+      job.postCsv("id,ts,name\n1,1000,a\n").requireStatus(200);
+    }
+  }
+
+  private static CountingJob submitTextJob(String name, String aggregates) {
+    String yaml =
+        """
+        name: %s
+        source:
+          {name: t, columns: {id: BIGINT, ts: TIMESTAMP, name: VARCHAR}, partition_key: id, event_time: ts}
+        queries:
+          totals:
+            sql: SELECT %s FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '2' SECOND)) GROUP BY window_end
+        """;
+    cluster.getGateway(0).submitJob(yaml.formatted(name, aggregates)).requireStatus(201);
+    return new CountingJob(cluster.getGateway(0), name);
   }
 
   /** Returns the number of refusals. */
