@@ -33,7 +33,7 @@ public record Credentials(@Nullable String token, @Nullable Path caFile) {
     return "Credentials[caFile=" + caFile + "]";
   }
 
-  ClientOptions createClientOptions(List<URI> gatewayUrls) {
+  public ClientOptions createClientOptions(List<URI> gatewayUrls) {
     ClientOptions options = new ClientOptions(gatewayUrls);
     if (token != null) {
       options.setToken(token);

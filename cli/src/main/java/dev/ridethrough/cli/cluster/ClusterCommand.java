@@ -2,8 +2,10 @@ package dev.ridethrough.cli.cluster;
 
 import dev.ridethrough.cli.node.BrokerCommand;
 import dev.ridethrough.runtime.config.ConfigurationException;
+import java.net.URI;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -59,12 +61,24 @@ public final class ClusterCommand {
           "Stops a node, and deletes its entry in cluster.json. For a broker, run `brokers remove`"
               + " first.")
   void removeNode(
-      @Mixin DirectoryOption directoryOption, @Parameters(paramLabel = "ID") String nodeId)
+      @Mixin DirectoryOption directoryOption,
+      @Parameters(paramLabel = "ID") String nodeId,
+      @Option(
+              names = "--url",
+              paramLabel = "URL",
+              split = ",",
+              description = "Gateways that confirm a broker's removal, if this machine has none.")
+          @Nullable List<URI> urls)
       throws InterruptedException {
     ClusterDirectory directory = directoryOption.openDirectory();
     NodeEntry node = directory.readDescriptor().requireNode(nodeId);
     if (directory.readDescriptor().withoutNode(node).bootstrapServers().isEmpty()) {
       throw new ConfigurationException(nodeId + " is the only broker");
+    }
+    directory.requireOldReleaseStopped();
+    if (node.role() == NodeRole.BROKER) {
+      BrokerRemoval.requireRemoved(
+          directory.readDescriptor(), nodeId, urls == null ? List.of() : urls);
     }
     new ClusterLauncher(directory).drainNodes(List.of(node));
     directory.updateDescriptor(stored -> stored.orElseThrow().withoutNode(node));

@@ -18,8 +18,11 @@ public record ClusterDescriptor(
     String idPrefix,
     int basePort,
     LaunchSettings settings) {
-  /** In version 1, the brokers are Kafka. */
-  static final int FORMAT_VERSION = 2;
+  /**
+   * In version 1, the brokers are Kafka. Version 3 has the fields of 2, and marks nodes that cannot
+   * run beside those of 2.
+   */
+  static final int FORMAT_VERSION = 3;
 
   public List<NodeEntry> listNodes(NodeRole role) {
     return nodes.stream().filter(node -> node.role() == role).toList();

@@ -70,22 +70,27 @@ public final class ClusterDirectory {
   }
 
   /**
-   * Throws {@link ConfigurationException} if this directory is of release 0.1.0, and that still
-   * runs.
+   * Throws {@link ConfigurationException} if this directory is of an earlier release, and that
+   * still runs.
    */
   void requireOldReleaseStopped() {
-    if (JsonFiles.readFile(getDescriptorFile(), ClusterDescriptor.FORMAT_VERSION, Header.class)
-        .filter(header -> header.formatVersion() == 1)
-        .isEmpty()) {
+    int version =
+        JsonFiles.readFile(getDescriptorFile(), ClusterDescriptor.FORMAT_VERSION, Header.class)
+            .map(Header::formatVersion)
+            .orElse(ClusterDescriptor.FORMAT_VERSION);
+    if (version == ClusterDescriptor.FORMAT_VERSION) {
       return;
     }
     ClusterDescriptor cluster = readDescriptor();
     for (NodeEntry node : cluster.nodes()) {
       if (NodeProcesses.findProcess(node).isPresent()) {
         throw new ConfigurationException(
-            "%s still runs release 0.1.0; run `cluster stop` on all machines before you start this release"
-                .formatted(node.id()));
+            "%s still runs %s; run `cluster stop` on all machines before you start this release"
+                .formatted(node.id(), version == 1 ? "release 0.1.0" : "an earlier release"));
       }
+    }
+    if (version > 1) {
+      return;
     }
     LaunchSettings settings = cluster.settings();
     if (!cluster.listNodes(NodeRole.BROKER).isEmpty()

@@ -160,7 +160,7 @@ final class ClusterWarmUp {
         BATCH_INTERVAL_MILLIS);
   }
 
-  private static Credentials loadCredentials(LaunchSettings settings) throws IOException {
+  static Credentials loadCredentials(LaunchSettings settings) throws IOException {
     String directory = settings.credentialsDir();
     if (directory == null) {
       return Credentials.NONE;

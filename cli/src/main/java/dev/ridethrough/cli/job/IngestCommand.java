@@ -181,7 +181,8 @@ public final class IngestCommand implements Callable<Integer> {
     }
     if (summary.counts().containsKey("late")) {
       output.println(
-          "Late records were not added by this load. Give files of one period in one command.");
+          "Late records were not added by this load; an earlier load with another --state-dir may"
+              + " have added them. Give files of one period in one command.");
     }
     return summary.counts().isEmpty() ? 0 : REJECTIONS_EXIT_CODE;
   }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,7 @@ public final class FileLoader {
   private final ReentrantLock batchLock = new ReentrantLock(true);
 
   private LoadProgress progress;
+  private InstantSource clock = InstantSource.system();
   private long sequence;
   private long recordCount;
   private boolean isLinkFast;
@@ -117,6 +119,10 @@ public final class FileLoader {
       return new Report(
           progress, resumedCount, input.getInvalidSummary().mergeSummary(progress.rejections()));
     }
+  }
+
+  void setClock(InstantSource clock) {
+    this.clock = clock;
   }
 
   /** An added column can change the text of unsent records, and with it the input's own ID. */
@@ -196,11 +202,11 @@ public final class FileLoader {
     try {
       LoadProgress inFlight = progress.markInFlight(batches);
       directory.writeProgress(contentId, inFlight);
-      Instant expiry = Instant.now().plus(ANSWER_RETENTION);
+      Instant expiry = clock.instant().plus(ANSWER_RETENTION);
       List<BatchReply> replies = sendBatches(batches);
       // After a suspension of this process, a retry may come too late for the first answer.
       boolean mayBeCounted =
-          Instant.now().isAfter(expiry)
+          clock.instant().isAfter(expiry)
               && replies.stream().anyMatch(BatchReply::followsUnknownAttempt);
       progress = (mayBeCounted ? inFlight : progress).addReplies(batches, replies);
       directory.writeProgress(contentId, progress);

@@ -47,9 +47,9 @@ class ClusterLayoutTest {
                 .dataDir())
         .isEqualTo(moved.resolve("broker-1").toString());
 
-    Files.writeString(moved.resolve("cluster.json"), "{\"format_version\": 3}");
+    Files.writeString(moved.resolve("cluster.json"), "{\"format_version\": 99}");
     assertThatThrownBy(ClusterDirectory.openDirectory(moved)::readDescriptor)
-        .hasMessageContaining("format_version=3");
+        .hasMessageContaining("format_version=99");
   }
 
   @Test

@@ -68,6 +68,25 @@ class NodeProcessesTest {
         .hasMessageContaining("pid=" + process.pid());
   }
 
+  @Test
+  void upgradesDescriptorOfVersion2OnlyOnceItsNodesHaveStopped() throws Exception {
+    String sample = Files.readString(Path.of("src/test/resources/stored-formats/v2/cluster.json"));
+    Path file =
+        Files.writeString(
+            original.resolve("cluster.json"),
+            sample.replace("12903", Long.toString(process.pid())));
+    ClusterDirectory directory = ClusterDirectory.openDirectory(original);
+
+    assertThatThrownBy(() -> directory.updateDescriptor(Optional::orElseThrow))
+        .hasMessageContaining("worker-0 still runs an earlier release");
+    process.destroyForcibly().waitFor();
+
+    assertThat(directory.updateDescriptor(Optional::orElseThrow).nodes())
+        .map(NodeEntry::id)
+        .containsExactly("broker-0", "gateway-0", "worker-0");
+    assertThat(file).content().contains("\"format_version\" : 3");
+  }
+
   private Optional<ProcessHandle> findProcess(Path directory) {
     return NodeProcesses.findProcess(
         new NodeEntry(

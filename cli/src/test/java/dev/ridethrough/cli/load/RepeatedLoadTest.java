@@ -20,9 +20,12 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,6 +33,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loads input repeatedly into a server that deduplicates batches as a gateway does. */
 class RepeatedLoadTest {
@@ -52,11 +58,16 @@ class RepeatedLoadTest {
   private static final Path ARROW_FILE =
       Path.of("../formats/src/test/resources/arrow/invalid-values.arrows");
 
+  private record Reply(int statusCode, String body, Duration delay) {}
+
   private record StoredBatch(String producerId, String sequence, String body) {}
 
   private final Set<StoredBatch> batches = new CopyOnWriteArraySet<>();
   private final HttpServer server;
   private volatile int answeredBatchLimit = Integer.MAX_VALUE;
+  private final Queue<Reply> scriptedReplies = new ConcurrentLinkedQueue<>();
+  private volatile Instant currentTime = Instant.EPOCH;
+  private Duration retryTimeout = Duration.ZERO;
   private JobPlan plan = PLAN;
   private String stateName = "state";
 
@@ -109,6 +120,35 @@ class RepeatedLoadTest {
     loadFiles(ARROW_FILE);
 
     assertThat(batches).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the progress file identifies Arrow records that have gained a column",
+      withExceptions = AssertionError.class)
+  void recognizesArrowFileWhoseLaterRecordsGainColumnWithoutProgress() throws IOException {
+    loadFiles(ARROW_FILE);
+    addPriceColumn(10_000);
+    stateName = "other-state";
+    loadFiles(ARROW_FILE);
+
+    assertThat(batches.stream().map(StoredBatch::producerId).distinct()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, late", "11, unconfirmed"})
+  void reportsLateRetryAsUnconfirmedOnceItsFirstAnswerMayHaveExpired(
+      int pauseMinutes, String expectedReason) throws IOException {
+    retryTimeout = Duration.ofMinutes(1);
+    scriptedReplies.add(new Reply(503, "{}", Duration.ofMinutes(pauseMinutes)));
+    scriptedReplies.add(
+        new Reply(
+            422,
+            "{\"accepted\":0,\"rejected\":[{\"index\":0,\"reason\":\"late\",\"message\":\"\"}]}",
+            Duration.ZERO));
+
+    assertThat(loadFiles(writeCsv("a", "1,5,")).rejections().counts())
+        .containsOnlyKeys(expectedReason);
   }
 
   @Test
@@ -198,7 +238,7 @@ class RepeatedLoadTest {
     RidethroughClient client =
         new RidethroughClient(
             new ClientOptions(List.of(url))
-                .setRetryTimeout(Duration.ZERO)
+                .setRetryTimeout(retryTimeout)
                 .setRequestTimeout(Duration.ofMinutes(1)));
     List<InputFile> files = Stream.of(paths).map(path -> InputFile.fromPath(path, null)).toList();
     try (PreparedInput input = new PreparedInput(PLAN, plan, directory)) {
@@ -206,6 +246,7 @@ class RepeatedLoadTest {
       input.readFiles(files, state::hasProgress);
       FileLoader loader =
           new FileLoader(client.withJobId(new UUID(1, 2)), "job", input, files, state);
+      loader.setClock(() -> currentTime);
       loader.checkOverlap();
       return loader.loadInput();
     }
@@ -222,8 +263,17 @@ class RepeatedLoadTest {
                 body));
       }
       long recordCount = body.lines().filter(line -> !line.startsWith("id,")).count();
-      exchange.sendResponseHeaders(batches.size() > answeredBatchLimit ? 503 : 200, 0);
-      exchange.getResponseBody().write(("{\"accepted\":" + recordCount + "}").getBytes(UTF_8));
+      Reply reply = scriptedReplies.poll();
+      if (reply == null) {
+        reply =
+            new Reply(
+                batches.size() > answeredBatchLimit ? 503 : 200,
+                "{\"accepted\":" + recordCount + "}",
+                Duration.ZERO);
+      }
+      currentTime = currentTime.plus(reply.delay);
+      exchange.sendResponseHeaders(reply.statusCode, 0);
+      exchange.getResponseBody().write(reply.body.getBytes(UTF_8));
     }
   }
 }

@@ -32,6 +32,8 @@ class BrokerMembershipIT {
       assertThat(
               Commands.runCli("brokers", "list", "--url=" + cluster.formatGatewayUrls()).stdout())
           .containsPattern("broker-3 +rack-0 +active +none +true");
+      assertThat(cluster.runClusterCommand("remove-node", List.of("broker-3"), Map.of()).stderr())
+          .contains("run `ridethrough brokers remove broker-3` first");
       runBrokersCommand(cluster, "drain", "broker-3").requireSuccess();
       runBrokersCommand(cluster, "activate", "broker-3").requireSuccess();
       cluster.killNode("broker-0");

@@ -124,6 +124,7 @@ class DashboardIT {
       browser.getNavigation().back();
       waitForSelectedItem(browser, 42);
 
+      browser.findElement("#group-search").sendKeys(Keys.BACK_SPACE, Keys.BACK_SPACE);
       browser.findElement("#group-viewport").sendKeys(Keys.DOWN, Keys.DOWN, Keys.UP);
       waitForSelectedItem(browser, 43);
       browser.waitForElement("#chart .window + .window + .window");

@@ -1,0 +1,58 @@
+package dev.ridethrough.cli.cluster;
+
+import dev.ridethrough.client.ClientOptions;
+import dev.ridethrough.client.RidethroughClient;
+import dev.ridethrough.runtime.config.ConfigurationException;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/** Checks that the cluster no longer needs a broker's directory. */
+final class BrokerRemoval {
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A gateway may learn of a removal shortly after another one has answered it. */
+  private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(3);
+
+  private BrokerRemoval() {}
+
+  /**
+   * Asks this machine's gateways, or else {@code otherUrls}, and throws unless the broker is
+   * removed.
+   */
+  static void requireRemoved(ClusterDescriptor cluster, String brokerId, List<URI> otherUrls)
+      throws InterruptedException {
+    RidethroughClient client = createClient(cluster, otherUrls);
+    if (!Polling.waitUntil(METADATA_TIMEOUT, () -> isRemoved(client.listBrokers(), brokerId))) {
+      throw new ConfigurationException(
+          "%s is still a member of the cluster, which may need its records; run `ridethrough brokers remove %1$s` first"
+              .formatted(brokerId));
+    }
+  }
+
+  private static boolean isRemoved(List<JsonNode> brokers, String brokerId) {
+    return !brokers.isEmpty()
+        && brokers.stream()
+            .filter(broker -> broker.path("id").asString().equals(brokerId))
+            .allMatch(broker -> broker.path("state").asString().equals("removed"));
+  }
+
+  private static RidethroughClient createClient(ClusterDescriptor cluster, List<URI> otherUrls) {
+    List<URI> localUrls =
+        cluster.listNodes(NodeRole.GATEWAY).stream().map(node -> URI.create(node.url())).toList();
+    if (localUrls.isEmpty() && otherUrls.isEmpty()) {
+      throw new ConfigurationException(
+          "this machine has no gateway to confirm that the broker is removed; name one with --url");
+    }
+    try {
+      ClientOptions options =
+          ClusterWarmUp.loadCredentials(cluster.settings())
+              .createClientOptions(localUrls.isEmpty() ? otherUrls : localUrls);
+      return new RidethroughClient(options.setRetryTimeout(RETRY_TIMEOUT));
+    } catch (IOException | IllegalArgumentException cause) {
+      throw new ConfigurationException("cannot call a gateway: " + cause, cause);
+    }
+  }
+}

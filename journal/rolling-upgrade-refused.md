@@ -1,0 +1,8 @@
+# `cluster restart` would have mixed incompatible builds
+
+**Found by** the lead developer, from reading: fixes have changed the ledger's format and the protocols, so a rolling upgrade would end the gateways of the earlier build.
+
+**Fix.** `cluster.json` has version 3. While a directory has version 2 and one of its nodes runs, every command that starts a node refuses, as for 0.1.0.
+It sees only its own directory, so the operator must still stop all machines first.
+
+**Cost.** This upgrade needs a full stop. **Test.** `NodeProcessesTest.upgradesDescriptorOfVersion2OnlyOnceItsNodesHaveStopped`.
