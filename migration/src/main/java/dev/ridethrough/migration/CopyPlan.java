@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Reconstructs a partition's log from its replicas, without a Kafka controller.
@@ -82,18 +83,29 @@ record CopyPlan(LogPartition partition, long startOffset, List<Piece> pieces) {
   }
 
   private static NavigableMap<Long, Integer> chooseEpochs(List<Replica> replicas) {
-    Optional<Replica> latest =
-        replicas.stream()
-            .filter(Replica::hasValidEpochs)
-            .max(
-                Comparator.comparingInt(Replica::getLatestEpoch)
-                    .thenComparingLong(replica -> -replica.leaderEpochs().firstKey()));
+    Optional<Replica> latest = findLatest(replicas, _ -> true);
     if (latest.isEmpty() && replicas.stream().anyMatch(replica -> !replica.extents().isEmpty())) {
       throw new ConfigurationException(
           "no replica of %s has an intact leader-epoch-checkpoint; restore one from a backup"
               .formatted(KafkaDirectory.formatName(replicas.getFirst().partition())));
     }
     return latest.map(Replica::leaderEpochs).orElseGet(TreeMap::new);
+  }
+
+  /**
+   * A checkpoint has no checksum, so only other batches may displace batches. A replica that merely
+   * extends the latest leader's log is therefore preferred to it.
+   */
+  private static Optional<Replica> findLatest(List<Replica> replicas, Predicate<Replica> filter) {
+    return replicas.stream()
+        .filter(Replica::hasValidEpochs)
+        .filter(filter)
+        .max(
+            Comparator.comparingInt(Replica::getLatestEpoch)
+                .thenComparingLong(replica -> -replica.leaderEpochs().firstKey()))
+        .map(
+            latest ->
+                findLatest(replicas, replica -> replica.extendsReplica(latest)).orElse(latest));
   }
 
   private static Optional<Piece> findMatchingPiece(

@@ -114,6 +114,7 @@ final class LogCopy {
             .collect(Collectors.groupingBy(Replica::partition))
             .values()
             .stream()
+            .map(LogCopy::requireOneTopicId)
             .map(replicas -> CopyPlan.planCopy(requireIntactTail(replicas, lostDiskCount)))
             .toList();
     for (CopyPlan plan : plans) {
@@ -125,6 +126,25 @@ final class LogCopy {
       }
     }
     return plans;
+  }
+
+  /** Clusters at the same addresses had the same cluster ID, but not the same topic IDs. */
+  private static List<Replica> requireOneTopicId(List<Replica> replicas) {
+    Map<String, List<String>> addressesById = new TreeMap<>();
+    for (Replica replica : replicas) {
+      if (replica.topicId() != null) {
+        addressesById
+            .computeIfAbsent(replica.topicId(), _ -> new ArrayList<>())
+            .add(replica.brokerAddress());
+      }
+    }
+    if (addressesById.size() > 1) {
+      throw new ConfigurationException(
+          "the replicas of %s are from different clusters, with the topic IDs %s; restore or empty the wrong directory"
+              .formatted(
+                  KafkaDirectory.formatName(replicas.getFirst().partition()), addressesById));
+    }
+    return replicas;
   }
 
   /** An acknowledged record may be on only two replicas, and nothing shows what a tail held. */

@@ -31,6 +31,8 @@ final class ReplicaScan {
 
   private static final Pattern SEGMENT_NAME = Pattern.compile("(\\d{20})\\.log");
 
+  private static final Pattern TOPIC_ID = Pattern.compile("topic_id: ([\\w-]{22})");
+
   private final Path directory;
   private final List<Extent> extents = new ArrayList<>();
   private @Nullable String corruptTail;
@@ -52,7 +54,8 @@ final class ReplicaScan {
         scan.readLeaderEpochs(),
         segmentOffsets.isEmpty() ? 0 : segmentOffsets.getFirst(),
         scan.extents,
-        scan.corruptTail);
+        scan.corruptTail,
+        scan.readTopicId());
   }
 
   static Path getSegmentFile(Path directory, long segmentOffset) {
@@ -67,6 +70,15 @@ final class ReplicaScan {
           .map(name -> Long.parseLong(name.group(1)))
           .sorted()
           .toList();
+    }
+  }
+
+  private @Nullable String readTopicId() {
+    try {
+      Matcher matcher = TOPIC_ID.matcher(Files.readString(directory.resolve("partition.metadata")));
+      return matcher.find() ? matcher.group(1) : null;
+    } catch (IOException _) {
+      return null;
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -117,6 +118,29 @@ class CopyPlanTest {
       Files.write(getSegment(0), Arrays.copyOf(content, byteCount));
       assertThat(planLog()).as("byteCount=%d", byteCount).isEqualTo("00");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 8 0", "00, 0 0;9 2", "0011, 9 4", "0011, 9 100"})
+  void keepsBatchesThatOnlyACorruptCheckpointContradicts(String log, String epochs)
+      throws IOException {
+    writeLogs("001", "0011", log);
+    Files.writeString(
+        getFile(2, "leader-epoch-checkpoint"), "0\n1\n" + epochs.replace(';', '\n') + "\n");
+
+    assertThat(planLog()).isEqualTo("0011");
+  }
+
+  @Test
+  void refusesAReplicaOfAnEarlierCluster() throws IOException {
+    writeLogs("000", "000", "0022");
+    for (int broker = 0; broker < 3; broker++) {
+      Files.writeString(
+          getFile(broker, "partition.metadata"),
+          "version: 0\ntopic_id: " + new Uuid(7, broker / 2));
+    }
+
+    assertThatThrownBy(this::planLog).hasMessageContaining("different clusters");
   }
 
   @Test
