@@ -102,7 +102,7 @@ final class BlobRepair {
 
   private void writeChunk(BlobId id, byte[] content) {
     if (!blobs.isSynced(id) && !blobs.isWriting(id)) {
-      blobs.writeBlob(id, content, () -> {});
+      blobs.writeChunk(id, content);
       blobs.cacheContent(id, content);
     }
   }

@@ -110,6 +110,15 @@ final class BlobStore {
 
   /** Runs {@code syncHandler} once the blob is durable, and never if the disk or queue is full. */
   void writeBlob(BlobId id, byte[] content, Runnable syncHandler) {
+    writeBlob(id, content, DiskReserve.getReservedBytes(id), syncHandler);
+  }
+
+  /** Leaves no reserve, since unwritten chunks stay in the journal, and then stop all appends. */
+  void writeChunk(BlobId id, byte[] content) {
+    writeBlob(id, content, 0, () -> {});
+  }
+
+  private void writeBlob(BlobId id, byte[] content, long reservedBytes, Runnable syncHandler) {
     Write write = writes.get(id);
     if (isSynced(id)) {
       syncHandler.run();
@@ -119,14 +128,14 @@ final class BlobStore {
       writes.put(id, new Write(content, new ArrayList<>(List.of(syncHandler))));
       queuedBytes += content.length;
       disk.submitOperation(
-          target -> writeFile(target, id, content),
+          target -> writeFile(target, id, content, reservedBytes),
           Callback.of(this::handleSync, cause -> handleWriteFailure(id, cause)));
     }
   }
 
-  private static BlobId writeFile(Disk target, BlobId id, byte[] content) throws IOException {
+  private static BlobId writeFile(Disk target, BlobId id, byte[] content, long reservedBytes)
+      throws IOException {
     long usableBytes = target.getUsableBytes();
-    long reservedBytes = DiskReserve.getReservedBytes(id);
     if (usableBytes - content.length < reservedBytes) {
       throw new IOException(
           "the disk has %d free bytes, of which %d are reserved; enlarge it, or cancel a job"

@@ -7,12 +7,30 @@ import dev.ridethrough.core.log.TopicSpec;
 import dev.ridethrough.core.log.Topics;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Results that exceed the voters' disks. */
 final class FullDiskTest {
   private static final long RESERVED_BYTES = 128L << 20;
+
+  @Test
+  void controlTopicTakesMoreChunksWithinTheReserveThanRaftHolds() {
+    OrderedCluster cluster = new OrderedCluster(1, 3);
+    CheckingClient writer = cluster.startClients(new TopicHistory("results")).getFirst();
+    String topic = Topics.CONTROL.topic();
+    cluster.<Integer>awaitCall(
+        callback -> writer.client.createTopics(List.of(new TopicSpec(topic, 1, true)), callback));
+    cluster.machines.forEach(machine -> machine.disk.setCapacityBytes(RESERVED_BYTES));
+
+    for (long offset = 0; offset < 700; offset++) {
+      assertThat(
+              cluster.<Long>awaitCall(
+                  callback -> writer.client.appendRecord(topic, 0, new byte[30_000], callback)))
+          .isEqualTo(offset);
+    }
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {10_000, 500_000})
