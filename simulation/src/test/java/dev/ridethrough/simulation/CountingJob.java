@@ -39,7 +39,11 @@ final class CountingJob {
   /** Submits the job once the nodes have joined, and returns the gateway's view of it. */
   static JobState submitJob(
       Scheduler scheduler, GatewayNode gateway, int partitionCount, String settings) {
-    String jobFile = JOB_FILE.formatted(partitionCount) + settings;
+    return submitJobFile(scheduler, gateway, JOB_FILE.formatted(partitionCount) + settings);
+  }
+
+  /** Like {@link #submitJob}, for any {@code jobFile} with the name {@code job}. */
+  static JobState submitJobFile(Scheduler scheduler, GatewayNode gateway, String jobFile) {
     scheduler.runFor(500);
     gateway.submitJob(
         jobFile, JobPlanner.planJob(jobFile, new ClusterSize(1, 1)), Callback.ignoreOutcome());

@@ -35,6 +35,10 @@ public final class RevisionState {
   private final Map<Integer, TimeRanges> outdatedEnds = new TreeMap<>();
   private final Map<Integer, TimeRanges> dueEnds = new TreeMap<>();
   private final NavigableMap<Long, RevisionRound> rounds = new TreeMap<>();
+
+  /** By query, the union of the pending windows of {@link #rounds}, which are disjoint. */
+  private final Map<Integer, TimeRanges> allPendingEnds = new TreeMap<>();
+
   private long position;
   private long duePosition;
   private long finalMillis;
@@ -67,6 +71,11 @@ public final class RevisionState {
   /** Returns the unfinished rounds, oldest first. */
   public Collection<RevisionRound> listRounds() {
     return rounds.values();
+  }
+
+  /** Returns the unfinished rounds with a higher number than {@code number}, oldest first. */
+  public Collection<RevisionRound> listRoundsAfter(long number) {
+    return rounds.tailMap(number, false).values();
   }
 
   /** Returns null if the round has finished or has not started. */
@@ -112,10 +121,11 @@ public final class RevisionState {
   }
 
   void applyProgress(ControlRecord.RevisionProgress progress) {
-    RevisionRound round = rounds.remove(progress.round());
+    RevisionRound round = rounds.get(progress.round());
     if (round == null) {
       return;
     }
+    removeRound(round);
     SortedMap<Integer, TimeRanges> pendingEnds = new TreeMap<>(round.pendingEnds());
     for (int index = 0; index < progress.finishedEnds().size(); index++) {
       TimeRanges ends =
@@ -152,7 +162,7 @@ public final class RevisionState {
     for (RevisionRound round : List.copyOf(rounds.values())) {
       SortedMap<Integer, TimeRanges> pendingEnds = new TreeMap<>(round.pendingEnds());
       pendingEnds.remove(queryIndex);
-      rounds.remove(round.number());
+      removeRound(round);
       addRound(round.number(), round.position(), pendingEnds);
     }
   }
@@ -178,7 +188,8 @@ public final class RevisionState {
     dueEnds.clear();
     dueEnds.putAll(snapshot.dueEnds());
     rounds.clear();
-    snapshot.rounds().forEach(round -> rounds.put(round.number(), round));
+    allPendingEnds.clear();
+    snapshot.rounds().forEach(this::putRound);
   }
 
   /** A window that ends after the position counts those records at its close. */
@@ -200,15 +211,25 @@ public final class RevisionState {
       long number, long roundPosition, SortedMap<Integer, TimeRanges> pendingEnds) {
     pendingEnds.values().removeIf(ends -> !ends.hasAny());
     if (!pendingEnds.isEmpty()) {
-      rounds.put(number, new RevisionRound(number, roundPosition, pendingEnds));
+      putRound(new RevisionRound(number, roundPosition, pendingEnds));
     }
     return !pendingEnds.isEmpty();
   }
 
+  private void putRound(RevisionRound round) {
+    rounds.put(round.number(), round);
+    round
+        .pendingEnds()
+        .forEach((index, ends) -> allPendingEnds.merge(index, ends, TimeRanges::addRanges));
+  }
+
+  private void removeRound(RevisionRound round) {
+    rounds.remove(round.number());
+    removeEnds(allPendingEnds, round.pendingEnds());
+  }
+
   private TimeRanges findPendingEnds(int queryIndex) {
-    return rounds.values().stream()
-        .map(round -> round.getPendingEnds(queryIndex))
-        .reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
+    return getEnds(allPendingEnds, queryIndex);
   }
 
   private WindowSpec getWindow(int queryIndex) {

@@ -2,10 +2,10 @@ package dev.ridethrough.core.plan;
 
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * Converts between sets of panes and sets of windows. In a set of windows, the window that ends at
@@ -13,7 +13,17 @@ import java.util.TreeMap;
  * however many of them are empty.
  */
 public final class WindowEnds {
+  /** A range takes at most 62 bytes as JSON, so this many fill half of a log record. */
+  public static final int MAX_RANGES_PER_RECORD = 8_192;
+
   private WindowEnds() {}
+
+  /** Returns as many of each query's oldest windows as fit in one log record. */
+  public static List<TimeRanges> limitToOneRecord(List<TimeRanges> endsByQuery) {
+    return endsByQuery.stream()
+        .map(ends -> ends.selectFirstRanges(MAX_RANGES_PER_RECORD / endsByQuery.size()))
+        .toList();
+  }
 
   /** Returns the set of windows that end from {@code firstEndMillis} to {@code lastEndMillis}. */
   public static TimeRanges createEnds(WindowSpec window, long firstEndMillis, long lastEndMillis) {
@@ -27,53 +37,47 @@ public final class WindowEnds {
 
   /** Returns the panes of all windows in {@code ends}. */
   public static TimeRanges getPanes(WindowSpec window, TimeRanges ends) {
-    TimeRanges panes = TimeRanges.EMPTY;
-    for (TimeRange range : ends.ranges()) {
-      long startMillis = window.getFirstPaneStart(window.getFirstEnd(range.startMillis() - 1));
-      panes = panes.addRanges(TimeRanges.of(startMillis, range.endMillis() - 1));
-    }
-    return panes;
+    return mapRanges(
+        ends,
+        range ->
+            TimeRanges.of(
+                window.getFirstPaneStart(window.getFirstEnd(range.startMillis() - 1)),
+                range.endMillis() - 1));
   }
 
   /** Returns the windows all of whose panes are in {@code panes}. */
   public static TimeRanges findCoveredEnds(WindowSpec window, TimeRanges panes) {
-    TimeRanges ends = TimeRanges.EMPTY;
-    for (TimeRange range : panes.ranges()) {
-      long firstEndMillis =
-          range.startMillis() == 0
-              ? window.getFirstEnd(0)
-              : window.getFirstEndStartingFrom(range.startMillis());
-      long lastEndMillis = window.getSliceStart(range.endMillis());
-      ends = ends.addRanges(createEnds(window, firstEndMillis, lastEndMillis));
-    }
-    return ends;
+    return mapRanges(
+        panes,
+        range ->
+            createEnds(
+                window,
+                range.startMillis() == 0
+                    ? window.getFirstEnd(0)
+                    : window.getFirstEndStartingFrom(range.startMillis()),
+                window.getSliceStart(range.endMillis())));
   }
 
   /** Returns the windows that have a pane in {@code panes}. */
   public static TimeRanges findOverlappingEnds(WindowSpec window, TimeRanges panes) {
-    return TimeRanges.EMPTY.addRanges(
-        new TimeRanges(
-            panes.ranges().stream()
-                .flatMap(
-                    range ->
-                        createEnds(
-                            window,
-                            window.getFirstEnd(range.startMillis()),
-                            window.getLastEnd(range.endMillis() - 1))
-                            .ranges()
-                            .stream())
-                .toList()));
+    return mapRanges(
+        panes,
+        range ->
+            createEnds(
+                window,
+                window.getFirstEnd(range.startMillis()),
+                window.getLastEnd(range.endMillis() - 1)));
   }
 
   /** Returns the windows whose ends are among {@code times}. */
   public static TimeRanges findContainedEnds(WindowSpec window, TimeRanges times) {
-    List<TimeRange> ends = new ArrayList<>();
-    for (TimeRange range : times.ranges()) {
-      long firstEndMillis = window.getFirstEnd(Math.max(0, range.startMillis() - 1));
-      ends.addAll(
-          createEnds(window, firstEndMillis, window.getSliceStart(range.endMillis() - 1)).ranges());
-    }
-    return TimeRanges.EMPTY.addRanges(new TimeRanges(ends));
+    return mapRanges(
+        times,
+        range ->
+            createEnds(
+                window,
+                window.getFirstEnd(Math.max(0, range.startMillis() - 1)),
+                window.getSliceStart(range.endMillis() - 1)));
   }
 
   public static long countWindows(WindowSpec window, TimeRanges ends) {
@@ -111,5 +115,9 @@ public final class WindowEnds {
     NavigableMap<Long, T> removed = selectWindows(windows, ends);
     removed.keySet().forEach(windows::remove);
     return removed;
+  }
+
+  private static TimeRanges mapRanges(TimeRanges times, Function<TimeRange, TimeRanges> mapper) {
+    return TimeRanges.computeUnion(times.ranges().stream().map(mapper));
   }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** An immutable set of event times, as sorted ranges that neither overlap nor touch. */
 public record TimeRanges(List<TimeRange> ranges) {
@@ -16,6 +17,13 @@ public record TimeRanges(List<TimeRange> ranges) {
     return startMillis < endMillis
         ? new TimeRanges(List.of(new TimeRange(startMillis, endMillis)))
         : EMPTY;
+  }
+
+  /** Returns the union of {@code sets} with one sort, however many they are. */
+  public static TimeRanges computeUnion(Stream<TimeRanges> sets) {
+    List<TimeRange> ranges = new ArrayList<>();
+    sets.forEach(set -> ranges.addAll(set.ranges));
+    return EMPTY.addRanges(new TimeRanges(ranges));
   }
 
   public static TimeRanges readFrom(ByteReader reader) {
@@ -42,12 +50,21 @@ public record TimeRanges(List<TimeRange> ranges) {
 
   /** Returns the smallest time at or after {@code fromMillis} that is not in this set. */
   public long findFirstAbsent(long fromMillis) {
-    for (TimeRange range : ranges) {
-      if (range.startMillis() <= fromMillis && fromMillis < range.endMillis()) {
-        return range.endMillis();
+    int index = findFirstIndexEndingAfter(fromMillis, 0);
+    return index < ranges.size() && ranges.get(index).startMillis() <= fromMillis
+        ? ranges.get(index).endMillis()
+        : fromMillis;
+  }
+
+  public boolean containsAny(TimeRanges other) {
+    int index = 0;
+    for (TimeRange range : other.ranges) {
+      index = findFirstIndexEndingAfter(range.startMillis(), index);
+      if (index < ranges.size() && ranges.get(index).startMillis() < range.endMillis()) {
+        return true;
       }
     }
-    return fromMillis;
+    return false;
   }
 
   public long sumLengths() {
@@ -71,21 +88,34 @@ public record TimeRanges(List<TimeRange> ranges) {
 
   public TimeRanges subtractRanges(TimeRanges other) {
     List<TimeRange> difference = new ArrayList<>();
+    int firstIndex = 0;
     for (TimeRange range : ranges) {
       long startMillis = range.startMillis();
-      for (TimeRange removed : other.ranges) {
-        if (removed.endMillis() > startMillis && removed.startMillis() < range.endMillis()) {
-          if (removed.startMillis() > startMillis) {
-            difference.add(new TimeRange(startMillis, removed.startMillis()));
-          }
-          startMillis = removed.endMillis();
+      firstIndex = other.findFirstIndexEndingAfter(startMillis, firstIndex);
+      for (int index = firstIndex;
+          index < other.ranges.size() && other.ranges.get(index).startMillis() < range.endMillis();
+          index++) {
+        TimeRange removed = other.ranges.get(index);
+        if (removed.startMillis() > startMillis) {
+          difference.add(new TimeRange(startMillis, removed.startMillis()));
         }
+        startMillis = removed.endMillis();
       }
       if (startMillis < range.endMillis()) {
-        difference.add(new TimeRange(startMillis, range.endMillis()));
+        difference.add(
+            startMillis == range.startMillis()
+                ? range
+                : new TimeRange(startMillis, range.endMillis()));
       }
     }
     return new TimeRanges(difference);
+  }
+
+  /** Returns the subset that consists of the first {@code maxCount} ranges. */
+  public TimeRanges selectFirstRanges(int maxCount) {
+    return ranges.size() <= maxCount
+        ? this
+        : new TimeRanges(List.copyOf(ranges.subList(0, maxCount)));
   }
 
   /** Returns a superset with at most {@code maxCount} ranges, by filling the smallest gaps. */
@@ -106,6 +136,24 @@ public record TimeRanges(List<TimeRange> ranges) {
   }
 
   public TimeRanges intersectRanges(TimeRanges other) {
-    return subtractRanges(subtractRanges(other));
+    return ranges.size() <= other.ranges.size()
+        ? subtractRanges(subtractRanges(other))
+        : other.intersectRanges(this);
+  }
+
+  /** Searches from {@code fromIndex} on, and returns the range count if no range ends later. */
+  private int findFirstIndexEndingAfter(long timeMillis, int fromIndex) {
+    int low = fromIndex;
+    int high = ranges.size();
+    // The step doubles, so a search costs the logarithm of its distance from fromIndex.
+    while (low < high) {
+      int probe = Math.min(low + (low - fromIndex), (low + high) >>> 1);
+      if (ranges.get(probe).endMillis() > timeMillis) {
+        high = probe;
+      } else {
+        low = probe + 1;
+      }
+    }
+    return low;
   }
 }

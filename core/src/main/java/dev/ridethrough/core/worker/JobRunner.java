@@ -129,7 +129,7 @@ final class JobRunner {
     replay = new ReplayScheduler(environment, job, codec, speed);
     host = new PartitionHost(environment, mergeService, standbyStore, backups, live, replay);
     replayPolicy = new ReplayPolicy(environment.clock(), plan, host, live, replay);
-    revisions = new RevisionScheduler(host, mergeService, memory);
+    revisions = new RevisionScheduler(environment.clock(), host, mergeService, memory);
     timeline = new TakeoverTimeline(environment.clock());
     earlyCloser = new EarlyCloser(environment.clock());
     hedges = new HedgePolicy(environment, context.peerMonitor(), speed);
@@ -210,6 +210,9 @@ final class JobRunner {
     reportReadyPartitions();
     lossReporter.reportChanges(job, host.listPartitions());
     inputStalled = host.isAnyAwaitingSeal(job, live.takeIdleAssemblers());
+    if (revisions.admitRounds(job)) {
+      revisions.handleJobChange(job, operators);
+    }
     revisions.limitCaches();
     if (nowMillis >= nextMeasurementMillis || !memory.hasRoom(AMPLE_FREE_BYTES)) {
       nextMeasurementMillis = nowMillis + AMPLE_MEMORY_INTERVAL_MILLIS;

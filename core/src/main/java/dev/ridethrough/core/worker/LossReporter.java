@@ -5,6 +5,7 @@ import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.Collection;
@@ -16,6 +17,9 @@ import java.util.TreeMap;
  * the primary.
  */
 final class LossReporter {
+  /** Bounds one partition's ranges, and those that precede it in a record. */
+  private static final int MAX_RANGE_COUNT = WindowEnds.MAX_RANGES_PER_RECORD / 2;
+
   private final NodeIdentity identity;
   private final ControlClient controlClient;
   private boolean isReportInFlight;
@@ -28,6 +32,7 @@ final class LossReporter {
   /** An earlier primary's report stands until this worker has read the pane. */
   void reportChanges(JobState job, Collection<PartitionState> partitions) {
     Map<Integer, TimeRanges> changes = new TreeMap<>();
+    int rangeCount = 0;
     for (PartitionState state : partitions) {
       TimeRanges reported =
           job.getLostPanesByPartition().getOrDefault(state.getPartition(), TimeRanges.EMPTY);
@@ -35,9 +40,12 @@ final class LossReporter {
           reported.hasAny()
               ? reported.intersectRanges(state.findNeededPanes()).addRanges(state.findLostPanes())
               : state.findLostPanes();
-      if (!lost.equals(reported)
+      lost = lost.selectFirstRanges(MAX_RANGE_COUNT);
+      if (rangeCount <= MAX_RANGE_COUNT
+          && !lost.equals(reported)
           && identity.equals(job.getAssignment(state.getPartition()).primary())) {
         changes.put(state.getPartition(), lost);
+        rangeCount += lost.ranges().size();
       }
     }
     if (!changes.isEmpty() && !isReportInFlight) {

@@ -6,6 +6,7 @@ import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
 /**
@@ -17,12 +18,29 @@ final class ReplayPause {
   private static final long MAX_CATCH_UP_MILLIS = 5_000;
   private static final long MAX_MARGIN_MILLIS = 1_000;
 
+  /**
+   * While a close is overdue, replay runs for a fifth of each pane or of this, if it is shorter.
+   */
+  private static final long MAX_CYCLE_MILLIS = 10_000;
+
   private final long paneMillis;
   private final long watermarkDelayMillis;
   private final PaneLayout closes;
+  private final LongUnaryOperator lastCloseByTime;
   private long catchUpDeadlineMillis = Long.MAX_VALUE;
 
-  ReplayPause(long paneMillis, long watermarkDelayMillis, List<WindowSpec> windows) {
+  /**
+   * Creates the pause for the ends of {@code windows}.
+   *
+   * @param lastCloseByTime the latest close at or before a time. The ledger closes no window of a
+   *     query before its start or after its removal.
+   */
+  ReplayPause(
+      long paneMillis,
+      long watermarkDelayMillis,
+      List<WindowSpec> windows,
+      LongUnaryOperator lastCloseByTime) {
+    this.lastCloseByTime = lastCloseByTime;
     this.paneMillis = paneMillis;
     this.watermarkDelayMillis = watermarkDelayMillis;
     closes = new PaneLayout(windows);
@@ -49,20 +67,21 @@ final class ReplayPause {
 
   /**
    * Pauses for at most a fifth of a pane, and not if a closing window has a missing pane. Replay
-   * may be what delays the ingest, so an overdue close leaves repairs only a fifth of the pane.
+   * may be what delays the ingest, so an overdue close leaves repairs only a fifth of the time.
    */
   private boolean isPausedForClose(
       long nowEpochMillis, long closedTimeMillis, Supplier<TimeRanges> missingPanes) {
     long marginMillis = Math.min(MAX_MARGIN_MILLIS, paneMillis / 10);
     long shiftedMillis = nowEpochMillis - watermarkDelayMillis + marginMillis;
-    long endMillis = closes.getPaneStart(shiftedMillis);
+    long endMillis = lastCloseByTime.applyAsLong(shiftedMillis);
     long phaseMillis = shiftedMillis - endMillis;
     // Windows with different offsets close more often than their slides suggest.
     long gapMillis =
         endMillis <= 0 ? paneMillis : Math.min(paneMillis, closes.getPaneMillis(endMillis));
     if (phaseMillis >= Math.min(2 * marginMillis, gapMillis / 5) || endMillis <= 0) {
+      long cycleMillis = Math.min(gapMillis, MAX_CYCLE_MILLIS);
       return closedTimeMillis < endMillis
-          && phaseMillis < gapMillis * 4 / 5
+          && phaseMillis % cycleMillis < cycleMillis * 4 / 5
           && !missingPanes.get().hasAny();
     }
     TimeRanges missing = missingPanes.get();

@@ -112,7 +112,8 @@ final class ReplayPolicy {
     return new ReplayPause(
         OperatorPlan.estimatePaneMillis(plan, operators),
         plan.source().watermarkDelayMillis(),
-        operators.stream().map(OperatorPlan::window).toList());
+        operators.stream().map(OperatorPlan::window).toList(),
+        plan::getLastWindowEnd);
   }
 
   /** Returns whether a window of several panes ends, or has ended, within a few seconds. */

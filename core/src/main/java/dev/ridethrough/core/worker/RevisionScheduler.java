@@ -1,6 +1,8 @@
 package dev.ridethrough.core.worker;
 
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.state.partition.PartitionState;
 import dev.ridethrough.core.worker.memory.BufferLimit;
 import dev.ridethrough.core.worker.memory.JobMemory;
@@ -19,9 +21,13 @@ final class RevisionScheduler {
   private final PartitionHost host;
   private final MergeService mergeService;
   private final JobMemory memory;
+  private final Clock clock;
+  private final RoundAdmission admission = new RoundAdmission();
   private List<OperatorRevisions> revisions = List.of();
+  private int partitionIndex;
 
-  RevisionScheduler(PartitionHost host, MergeService mergeService, JobMemory memory) {
+  RevisionScheduler(Clock clock, PartitionHost host, MergeService mergeService, JobMemory memory) {
+    this.clock = clock;
     this.host = host;
     this.mergeService = mergeService;
     this.memory = memory;
@@ -29,16 +35,34 @@ final class RevisionScheduler {
 
   void handleJobChange(JobState job, List<OperatorPlan> operators) {
     if (job.getPlan().source().allowsLateness()) {
-      revisions =
-          operators.stream().map(operator -> OperatorRevisions.fromJob(job, operator)).toList();
+      admitRounds(job);
+      List<OperatorRevisions> changedRevisions =
+          operators.stream()
+              .map(
+                  operator ->
+                      OperatorRevisions.fromJob(job, operator, admission.getLastAdmittedRound()))
+              .toList();
+      // Every step compares this list in each partition, which is fast only for the same object.
+      revisions = changedRevisions.equals(revisions) ? revisions : changedRevisions;
     }
+  }
+
+  /** Returns whether it has admitted a round, which the next {@link #handleJobChange} starts. */
+  boolean admitRounds(JobState job) {
+    return job.getPlan().source().allowsLateness()
+        && admission.admitRounds(job.getRevisions(), clock.getMonotonicMillis());
   }
 
   /** Runs one short step, or returns false. Hedges and lost partitions cache, but emit nothing. */
   boolean runStep() {
-    if (revisions.isEmpty()) {
-      return false;
-    }
+    return !revisions.isEmpty()
+        && (StepDeadline.startStep(clock).repeatAction(this::emitNextBatch) > 0
+            || host.listPartitions().stream()
+                .anyMatch(state -> state.getRevisions().cacheNextPanes()));
+  }
+
+  /** Selects the partitions in round-robin order, because a window needs all of them. */
+  private boolean emitNextBatch() {
     boolean selectsOldestOnly =
         mergeService.getRevisionBytes()
             > Math.min(
@@ -46,9 +70,14 @@ final class RevisionScheduler {
     for (PartitionState state : host.listPartitions()) {
       state.getRevisions().setRevisions(revisions, selectsOldestOnly);
     }
-    return host.listAssignedPartitions().stream()
-            .anyMatch(state -> state.getRevisions().emitRevisions())
-        || host.listPartitions().stream().anyMatch(state -> state.getRevisions().cacheNextPanes());
+    List<PartitionState> partitions = host.listAssignedPartitions();
+    for (int count = partitions.size(); count > 0; count--) {
+      partitionIndex = (partitionIndex + 1) % partitions.size();
+      if (partitions.get(partitionIndex).getRevisions().emitRevisions()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void limitCaches() {

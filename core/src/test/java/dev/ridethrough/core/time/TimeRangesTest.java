@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -28,6 +29,8 @@ class TimeRangesTest {
     assertThat(left.subtractRanges(right)).isEqualTo(toRanges(difference));
     assertThat(left.intersectRanges(right)).isEqualTo(toRanges(intersection));
     assertThat(right.containsAll(left)).isEqualTo(difference.isEmpty());
+    assertThat(left.containsAny(right)).isEqualTo(!intersection.isEmpty());
+    assertThat(TimeRanges.computeUnion(Stream.of(left, right))).isEqualTo(toRanges(union));
     assertThat(left.sumLengths()).isEqualTo(toBits(left).cardinality());
     assertThat(left.findFirstAbsent(5)).isEqualTo(toBits(left).nextClearBit(5));
   }

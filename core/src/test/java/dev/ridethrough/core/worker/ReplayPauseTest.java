@@ -3,6 +3,7 @@ package dev.ridethrough.core.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.node.SuppliedClock;
+import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
@@ -13,7 +14,7 @@ class ReplayPauseTest {
   private static final TimeRanges MISSING_PANES = TimeRanges.of(0, 50_000);
 
   private final ReplayPause pause =
-      new ReplayPause(
+      createPause(
           10_000, 500, List.of(new WindowSpec(10_000, 10_000), new WindowSpec(300_000, 300_000)));
 
   @Test
@@ -60,7 +61,7 @@ class ReplayPauseTest {
   @Test
   void leavesTimeBetweenClosesOfWindowsWithDifferentOffsets() {
     ReplayPause offsetPause =
-        new ReplayPause(
+        createPause(
             5_000,
             0,
             List.of(new WindowSpec(5_000, 5_000), new WindowSpec(5_000, 5_000, 1_000, null)));
@@ -104,7 +105,7 @@ class ReplayPauseTest {
 
   @Test
   void pausesAtMostOneFifthOfShortPanes() {
-    ReplayPause shortPause = new ReplayPause(1_000, 500, List.of(new WindowSpec(1_000, 1_000)));
+    ReplayPause shortPause = createPause(1_000, 500, List.of(new WindowSpec(1_000, 1_000)));
     assertThat(
             LongStream.range(100_000, 110_000)
                 .filter(
@@ -115,5 +116,28 @@ class ReplayPauseTest {
                             false,
                             () -> MISSING_PANES)))
         .hasSize(2_000);
+  }
+
+  @Test
+  void resumesWithinTenSecondsWhileCloseOfLongPaneIsOverdue() {
+    ReplayPause hourlyPause =
+        createPause(3_600_000, 0, List.of(new WindowSpec(3_600_000, 3_600_000)));
+
+    assertThat(countPausedMillis(hourlyPause, 3_660_000, 3_670_000)).isEqualTo(8_000);
+  }
+
+  private static long countPausedMillis(ReplayPause pause, long startMillis, long endMillis) {
+    return LongStream.range(startMillis, endMillis)
+        .filter(
+            nowMillis ->
+                pause.isPaused(
+                    new SuppliedClock(() -> nowMillis), 0, false, () -> TimeRanges.EMPTY))
+        .count();
+  }
+
+  private static ReplayPause createPause(
+      long paneMillis, long watermarkDelayMillis, List<WindowSpec> windows) {
+    return new ReplayPause(
+        paneMillis, watermarkDelayMillis, windows, new PaneLayout(windows)::getPaneStart);
   }
 }

@@ -51,6 +51,23 @@ class WorkSchedulerTest {
   }
 
   @Test
+  void leavesTimeToLiveTaskBesideManyIdleTasks() {
+    TimedTask live = new TimedTask(Priority.LIVE, 1);
+    for (int index = 0; index < 100; index++) {
+      scheduler.addTask(
+          () -> Priority.BACKGROUND,
+          () -> {
+            nowMillis++;
+            return 0;
+          });
+    }
+
+    runFor(10_000);
+
+    assertThat(live.busyMillis).isGreaterThan(4_500);
+  }
+
+  @Test
   void doesNotRunClosedTask() {
     new TimedTask(Priority.LIVE, 1).task.close();
     assertThat(scheduler.runNextStep()).isZero();

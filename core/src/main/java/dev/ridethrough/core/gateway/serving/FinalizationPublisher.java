@@ -4,6 +4,7 @@ import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
 import java.util.UUID;
@@ -29,10 +30,15 @@ final class FinalizationPublisher {
 
   void publishFinalWindows(List<TimeRanges> finalEnds) {
     long nowMillis = environment.clock().getMonotonicMillis();
-    if (nowMillis < nextAppendMillis
-        || IntStream.range(0, finalEnds.size())
-            .allMatch(
-                index -> job.getQuery(index).getFinalEnds().containsAll(finalEnds.get(index)))) {
+    if (nowMillis < nextAppendMillis) {
+      return;
+    }
+    List<TimeRanges> newEnds =
+        IntStream.range(0, finalEnds.size())
+            .mapToObj(
+                index -> finalEnds.get(index).subtractRanges(job.getQuery(index).getFinalEnds()))
+            .toList();
+    if (newEnds.stream().noneMatch(TimeRanges::hasAny)) {
       return;
     }
     nextAppendMillis = nowMillis + INTERVAL_MILLIS;
@@ -41,7 +47,7 @@ final class FinalizationPublisher {
         .appendRecord(
             Topics.getResults(jobId),
             Math.max(0, environment.clock().getEpochMillis()),
-            ResultRecordCodec.encodeFinalization(finalEnds),
+            ResultRecordCodec.encodeFinalization(WindowEnds.limitToOneRecord(newEnds)),
             Log.AppendMode.BATCHED,
             Callback.ignoreOutcome());
   }

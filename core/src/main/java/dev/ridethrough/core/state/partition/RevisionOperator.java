@@ -28,6 +28,12 @@ import org.jspecify.annotations.Nullable;
  * that are not final, so that a revision only adds late rows to them. Replay reads what it lacks.
  */
 final class RevisionOperator {
+  /** Bounds the ranges of one task that a batch answers, or for which replay is planned at once. */
+  private static final int MAX_RANGE_COUNT = 256;
+
+  /** Bounds a step over windows without rows, which {@link StepBudget} does not count. */
+  private static final int MAX_BATCH_WINDOW_COUNT = 8_192;
+
   private final WindowOperator onTimeOperator;
   private final OperatorPlan plan;
   private final WindowSpec window;
@@ -115,9 +121,9 @@ final class RevisionOperator {
 
   /** Returns the panes, and the positions in panes, that the selected windows still lack. */
   TimeRanges findUnreadTimes(boolean selectsOldestOnly) {
-    TimeRanges times = TimeRanges.EMPTY;
+    List<TimeRanges> times = new ArrayList<>();
     for (Task task : tasksByRound.values()) {
-      TimeRanges ends = selectEnds(task, selectsOldestOnly);
+      TimeRanges ends = selectEnds(task, selectsOldestOnly).selectFirstRanges(MAX_RANGE_COUNT);
       for (TimeRange range : WindowEnds.getPanes(window, ends).ranges()) {
         // The ledger admits no row of a window once the closing time is the lateness past its end.
         long lastPosition =
@@ -125,21 +131,17 @@ final class RevisionOperator {
         TimeRanges positions =
             TimeRanges.of(
                 window.getFirstEnd(range.startMillis()), Math.min(task.position(), lastPosition));
-        times =
-            times
-                .addRanges(
-                    TimeRanges.of(range.startMillis(), range.endMillis())
-                        .subtractRanges(cachedPanes))
-                .addRanges(positions.subtractRanges(lateSlices.getReadPositions()));
+        times.add(
+            TimeRanges.of(range.startMillis(), range.endMillis()).subtractRanges(cachedPanes));
+        times.add(positions.subtractRanges(lateSlices.getReadPositions()));
       }
     }
-    return times;
+    return TimeRanges.computeUnion(times.stream());
   }
 
   TimeRanges findUncachedPanes() {
-    return tasksByRound.values().stream()
-        .map(task -> WindowEnds.getPanes(window, task.ends()))
-        .reduce(TimeRanges.EMPTY, TimeRanges::addRanges)
+    return TimeRanges.computeUnion(
+            tasksByRound.values().stream().map(task -> WindowEnds.getPanes(window, task.ends())))
         .subtractRanges(cachedPanes);
   }
 
@@ -148,10 +150,10 @@ final class RevisionOperator {
       boolean selectsOldestOnly, LongUnaryOperator closedAtByEnd, Consumer<PartialBatch> output) {
     for (Task task : tasksByRound.values()) {
       TimeRanges ends = selectEnds(task, selectsOldestOnly);
-      TimeRanges completeEnds =
-          ends.hasAny() ? ends.intersectRanges(findCompleteEnds(task.position())) : ends;
+      TimeRanges completeEnds = ends.hasAny() ? selectCompleteEnds(ends, task.position()) : ends;
       if (completeEnds.hasAny()) {
-        PartialBatch batch = buildBatch(task, completeEnds.ranges().getFirst(), closedAtByEnd);
+        PartialBatch batch =
+            buildBatch(task, completeEnds.selectFirstRanges(MAX_RANGE_COUNT), closedAtByEnd);
         if (batch.ends().hasAny()) {
           setTaskEnds(task, task.ends().subtractRanges(batch.ends()));
           output.accept(batch);
@@ -225,10 +227,14 @@ final class RevisionOperator {
   }
 
   /** A window's late rows arrive from the end of its first slice to the lateness past its end. */
-  private TimeRanges findCompleteEnds(long position) {
-    TimeRanges panes = cachedPanes.intersectRanges(TimeRanges.of(0, position));
+  private TimeRanges selectCompleteEnds(TimeRanges ends, long position) {
+    long fromMillis = window.getFirstPaneStart(WindowEnds.getFirstEnd(window, ends));
+    long toMillis = Math.min(position, ends.ranges().getLast().endMillis() - 1);
+    TimeRanges panes = cachedPanes.intersectRanges(TimeRanges.of(fromMillis, toMillis));
     for (TimeRange unread :
-        TimeRanges.of(0, position).subtractRanges(lateSlices.getReadPositions()).ranges()) {
+        TimeRanges.of(fromMillis, position)
+            .subtractRanges(lateSlices.getReadPositions())
+            .ranges()) {
       long startMillis =
           Math.max(
               0,
@@ -238,16 +244,22 @@ final class RevisionOperator {
         panes = panes.subtractRanges(TimeRanges.of(startMillis, endMillis));
       }
     }
-    return WindowEnds.findCoveredEnds(window, panes);
+    return ends.intersectRanges(WindowEnds.findCoveredEnds(window, panes));
   }
 
   /** Returns a batch for a prefix of {@code ends}, which is empty if the budget went into sums. */
-  private PartialBatch buildBatch(Task task, TimeRange ends, LongUnaryOperator closedAtByEnd) {
+  private PartialBatch buildBatch(Task task, TimeRanges ends, LongUnaryOperator closedAtByEnd) {
     StepBudget budget = new StepBudget();
     List<WindowPartial> partials = new ArrayList<>();
-    long limitMillis = ends.startMillis();
-    while (limitMillis < ends.endMillis() && !budget.isExhausted()) {
-      long endMillis = window.getFirstEnd(limitMillis - 1);
+    long limitMillis = 0;
+    int rangeIndex = 0;
+    for (int windowCount = 0;
+        windowCount < MAX_BATCH_WINDOW_COUNT
+            && rangeIndex < ends.ranges().size()
+            && !budget.isExhausted();
+        windowCount++) {
+      TimeRange range = ends.ranges().get(rangeIndex);
+      long endMillis = window.getFirstEnd(Math.max(limitMillis, range.startMillis()) - 1);
       Optional<List<byte[]>> reductions =
           cache.encodePartials(endMillis, lateSlices, task.position(), budget);
       if (reductions.isEmpty()) {
@@ -259,11 +271,12 @@ final class RevisionOperator {
             new WindowPartial(endMillis, closedAtByEnd.applyAsLong(endMillis), reductions.get()));
       }
       limitMillis = endMillis + 1;
+      rangeIndex += limitMillis < range.endMillis() ? 0 : 1;
     }
     return new PartialBatch(
         plan.index(),
         List.of(partition),
-        TimeRanges.of(ends.startMillis(), limitMillis),
+        ends.intersectRanges(TimeRanges.of(0, limitMillis)),
         true,
         partials,
         task.round());

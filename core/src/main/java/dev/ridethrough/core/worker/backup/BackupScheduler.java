@@ -188,7 +188,8 @@ public final class BackupScheduler {
       input = inputTotals.get();
       planTasks(job);
       cap.recordCost(0, clock.getNanos() - startNanos, true);
-      return 1;
+      // A step precedes all busy tasks, so those of many finished backfills would starve live work.
+      return job.isLive() || !tasks.isEmpty() ? 1 : 0;
     }
     return 0;
   }

@@ -1,8 +1,7 @@
 package dev.ridethrough.core.worker.merge;
 
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.plan.WindowEnds;
-import java.util.List;
+import dev.ridethrough.core.control.RevisionRound;
 
 /**
  * The flow control class of a batch, which senders and mergers both derive from the control topic.
@@ -25,13 +24,11 @@ enum BatchPriority {
   static BatchPriority classifyBatch(PartialBatch batch, JobState job, FinishedWindows finished) {
     OperatorPlan operator = finished.operators().get(batch.operatorIndex());
     if (batch.round() > 0) {
-      List<OperatorRevisions.Task> tasks = OperatorRevisions.listTasks(job, operator);
+      RevisionRound oldestRound = operator.findOldestRound(job);
       boolean isOldest =
-          !tasks.isEmpty()
-              && tasks.getFirst().round() == batch.round()
-              && batch
-                  .ends()
-                  .containsTime(WindowEnds.getFirstEnd(operator.window(), tasks.getFirst().ends()));
+          oldestRound != null
+              && oldestRound.number() == batch.round()
+              && batch.ends().containsTime(operator.findFirstPendingEnd(oldestRound));
       return isOldest ? OLDEST : BACKLOG;
     }
     if (batch.ends().containsTime(finished.findFirstUnfinishedEnd(operator))) {

@@ -58,11 +58,8 @@ public record FinishedWindows(
     }
     RevisionRound round = job.getRevisions().findRound(batch.round());
     return round == null
-        || !operators
-            .get(batch.operatorIndex())
-            .findPendingEnds(round)
-            .intersectRanges(batch.ends())
-            .hasAny();
+        || operators.get(batch.operatorIndex()).queryIndexes().stream()
+            .noneMatch(index -> round.getPendingEnds(index).containsAny(batch.ends()));
   }
 
   /** Returns the earliest end of any unfinished window without a lost pane. */

@@ -7,6 +7,7 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.plan.Reduction;
+import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One aggregation over one window specification: the unit that has its own backup policy and its
@@ -90,6 +92,28 @@ public record OperatorPlan(
     return queryIndexes.stream()
         .map(round::getPendingEnds)
         .reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
+  }
+
+  /** Returns the oldest round that still needs a window of this operator. */
+  @Nullable RevisionRound findOldestRound(JobState job) {
+    for (RevisionRound round : job.getRevisions().listRounds()) {
+      if (findFirstPendingEnd(round) != Long.MAX_VALUE) {
+        return round;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the first of {@link #findPendingEnds}, or Long.MAX_VALUE if there is none. */
+  long findFirstPendingEnd(RevisionRound round) {
+    long endMillis = Long.MAX_VALUE;
+    for (int queryIndex : queryIndexes) {
+      TimeRanges ends = round.getPendingEnds(queryIndex);
+      if (ends.hasAny()) {
+        endMillis = Math.min(endMillis, WindowEnds.getFirstEnd(window, ends));
+      }
+    }
+    return endMillis;
   }
 
   /** Returns the window ends that have a durable exact result in all of this operator's queries. */

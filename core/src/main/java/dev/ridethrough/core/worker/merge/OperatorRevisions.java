@@ -1,6 +1,7 @@
 package dev.ridethrough.core.worker.merge;
 
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.RevisionRound;
 import dev.ridethrough.core.control.RevisionState;
 import dev.ridethrough.core.plan.QueryLifetime;
 import dev.ridethrough.core.plan.WindowEnds;
@@ -11,7 +12,7 @@ import java.util.List;
 /**
  * What the control topic asks of one operator's revisions, at one offset.
  *
- * @param tasks oldest first
+ * @param tasks those of the admitted rounds, oldest first
  * @param minPosition no present or future task has a lower position
  * @param neededPanes the panes of the windows that are not final
  */
@@ -19,9 +20,19 @@ public record OperatorRevisions(List<Task> tasks, long minPosition, TimeRanges n
   /** The windows of the operator that one round still needs. */
   public record Task(long round, long position, TimeRanges ends) {}
 
-  public static OperatorRevisions fromJob(JobState job, OperatorPlan operator) {
+  /** Omits the tasks of the rounds after {@code lastAdmittedRound}. */
+  public static OperatorRevisions fromJob(
+      JobState job, OperatorPlan operator, long lastAdmittedRound) {
     RevisionState revisions = job.getRevisions();
-    List<Task> tasks = listTasks(job, operator);
+    List<Task> tasks =
+        revisions.listRounds().stream()
+            .takeWhile(round -> round.number() <= lastAdmittedRound)
+            .map(
+                round ->
+                    new Task(round.number(), round.position(), operator.findPendingEnds(round)))
+            .filter(task -> task.ends.hasAny())
+            .toList();
+    RevisionRound oldestRound = operator.findOldestRound(job);
     TimeRanges finalEnds = operator.intersectEnds(revisions::findFinalEnds);
     WindowSpec window = operator.window();
     TimeRanges unfinalizedEnds =
@@ -29,14 +40,7 @@ public record OperatorRevisions(List<Task> tasks, long minPosition, TimeRanges n
             window, TimeRanges.of(1, QueryLifetime.UNBOUNDED_MILLIS + 1).subtractRanges(finalEnds));
     return new OperatorRevisions(
         tasks,
-        tasks.isEmpty() ? revisions.getPosition() : tasks.getFirst().position,
+        oldestRound == null ? revisions.getPosition() : oldestRound.position(),
         WindowEnds.getPanes(window, unfinalizedEnds));
-  }
-
-  static List<Task> listTasks(JobState job, OperatorPlan operator) {
-    return job.getRevisions().listRounds().stream()
-        .map(round -> new Task(round.number(), round.position(), operator.findPendingEnds(round)))
-        .filter(task -> task.ends.hasAny())
-        .toList();
   }
 }

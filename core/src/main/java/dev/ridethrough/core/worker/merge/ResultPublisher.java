@@ -9,6 +9,7 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.time.TimeRanges;
@@ -48,7 +49,10 @@ final class ResultPublisher {
   private final long round;
 
   private final List<QueryAssembler> assemblers = new ArrayList<>();
-  private final List<TimeRanges> durableEnds = new ArrayList<>();
+
+  /** By query, the windows with a durable result whose progress is not known to be durable. */
+  private final List<TimeRanges> unreportedEnds = new ArrayList<>();
+
   private final ResultAppender appender;
   private volatile ResultRecordCodec codec;
   private JobPlan plan;
@@ -84,7 +88,7 @@ final class ResultPublisher {
       assemblers.add(
           new QueryAssembler(plan, queryIndex, operators, environment.tasks(), memory, round > 0));
 
-      durableEnds.add(TimeRanges.EMPTY);
+      unreportedEnds.add(TimeRanges.EMPTY);
     }
   }
 
@@ -102,11 +106,7 @@ final class ResultPublisher {
 
   void dropFinishedWindows(IntFunction<TimeRanges> finishedEndsByQuery) {
     for (int queryIndex = 0; queryIndex < assemblers.size(); queryIndex++) {
-      TimeRanges finishedEnds = finishedEndsByQuery.apply(queryIndex);
-      assemblers.get(queryIndex).dropWindows(finishedEnds);
-      // The results topic would take a discarded window for one that is exact and empty.
-      TimeRanges publishedEnds = finishedEnds.intersectRanges(plan.getActiveEnds(queryIndex));
-      durableEnds.set(queryIndex, durableEnds.get(queryIndex).addRanges(publishedEnds));
+      assemblers.get(queryIndex).dropWindows(finishedEndsByQuery.apply(queryIndex));
     }
   }
 
@@ -191,7 +191,7 @@ final class ResultPublisher {
   }
 
   private void addDurableEnds(int queryIndex, TimeRanges ends) {
-    durableEnds.set(queryIndex, durableEnds.get(queryIndex).addRanges(ends));
+    unreportedEnds.set(queryIndex, unreportedEnds.get(queryIndex).addRanges(ends));
     if (ends.hasAny() && !progressChanged) {
       progressChanged = true;
       long nowMillis = environment.clock().getMonotonicMillis();
@@ -199,14 +199,22 @@ final class ResultPublisher {
     }
   }
 
+  private void removeReportedEnds(List<TimeRanges> reportedEnds) {
+    for (int index = 0; index < reportedEnds.size(); index++) {
+      unreportedEnds.set(index, unreportedEnds.get(index).subtractRanges(reportedEnds.get(index)));
+    }
+    progressInFlight = false;
+    progressChanged = unreportedEnds.stream().anyMatch(TimeRanges::hasAny);
+  }
+
   private void publishProgress(long nowMillis) {
     progressChanged = false;
     progressInFlight = true;
     progressAtMillis = nowMillis + PROGRESS_INTERVAL_MILLIS;
-    List<TimeRanges> finishedEnds = List.copyOf(durableEnds);
+    List<TimeRanges> finishedEnds = WindowEnds.limitToOneRecord(unreportedEnds);
     Callback<Long> controlCallback =
         Callback.of(
-            _ -> progressInFlight = false,
+            _ -> removeReportedEnds(finishedEnds),
             _ -> {
               progressInFlight = false;
               progressChanged = true;

@@ -1,0 +1,118 @@
+package dev.ridethrough.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.expression.DerivedColumnEvaluator;
+import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.gateway.ingest.BatchRequest;
+import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.worker.WorkerNode;
+import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.simulation.environment.SimulatedProcess;
+import dev.ridethrough.sql.UpdatePlanner;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** A job with allowed lateness on one worker. Each query counts rows with its own operator. */
+final class RevisionFixture {
+  private static final String SOURCE =
+      """
+      name: job
+      source:
+        name: events
+        columns: {item: BIGINT, ts: TIMESTAMP}
+        partition_key: item
+        event_time: ts
+        watermark_delay: 0s
+        allowed_lateness: 2h
+        revision_interval: %ds
+        partitions: %d
+      queries:
+      """;
+  private static final String QUERY =
+      """
+        counts_%1$d:
+          sql: >
+            SELECT window_end, COUNT(*) AS row_count
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL %2$s))
+            WHERE item >= -%1$d GROUP BY window_end
+      """;
+
+  final SimulatedCluster cluster = new SimulatedCluster(1);
+  final Scheduler scheduler = cluster.getScheduler();
+  final GatewayNode gateway =
+      cluster.startProcess("gateway", Role.GATEWAY, "rack-0", GatewayNode::new).getAgent();
+  final JobState job;
+  SimulatedProcess<WorkerNode> worker;
+  private long nextItem;
+
+  RevisionFixture(int queryCount, int partitionCount, int intervalSeconds) {
+    this(queryCount, partitionCount, intervalSeconds, "'1' SECOND", "");
+  }
+
+  RevisionFixture(
+      int queryCount, int partitionCount, int intervalSeconds, String windowSize, String settings) {
+    startWorker();
+    String jobFile =
+        SOURCE.formatted(intervalSeconds, partitionCount)
+            + IntStream.range(0, queryCount)
+                .mapToObj(index -> QUERY.formatted(index, windowSize))
+                .collect(Collectors.joining());
+    job = CountingJob.submitJobFile(scheduler, gateway, jobFile + settings);
+  }
+
+  void addQuery(String windowSize) {
+    String jobFile =
+        job.getSourceText() + QUERY.formatted(job.getPlan().queries().size(), windowSize);
+    gateway.updateJob(
+        job.getId(),
+        UpdatePlanner.planUpdate(job.getSourceText(), job.getPlan(), jobFile, Set.of()),
+        Callback.ignoreOutcome());
+    assertThat(scheduler.runUntil(() -> job.getSourceText().equals(jobFile), 10_000)).isTrue();
+  }
+
+  void startWorker() {
+    worker = cluster.startProcess("worker", Role.WORKER, "rack-1", WorkerNode::new);
+  }
+
+  /** Sends one row for each event time, and waits until all are acknowledged. */
+  void postRows(LongStream timesSeconds) {
+    List<List<Long>> rows =
+        timesSeconds.mapToObj(seconds -> List.of(nextItem++, seconds * 1_000)).toList();
+    RowBatch batch = RowBatch.fromRows(job.getPlan(), rows);
+    new DerivedColumnEvaluator(job.getPlan()).addDerivedColumns(batch);
+    CompletableFuture<IngestReply> reply = new CompletableFuture<>();
+    gateway
+        .getIngestService()
+        .ingestBatch(
+            job.getId(),
+            new BatchRequest(null, nextItem),
+            batch,
+            Callback.of(reply::complete, reply::completeExceptionally));
+    assertThat(scheduler.runUntil(reply::isDone, 10_000)).isTrue();
+    assertThat(reply.join().acceptedCount()).isEqualTo(rows.size());
+  }
+
+  void closeWindows(long timeSeconds) {
+    gateway
+        .getIngestService()
+        .closeWindows(job.getId(), timeSeconds * 1_000, Callback.ignoreOutcome());
+    scheduler.runFor(3_000);
+  }
+
+  /** Returns the number of windows with a result, in all queries. */
+  long countResults() {
+    return gateway.getResultService().summarizeQueries(job.getId()).stream()
+        .mapToLong(summary -> summary.windowCount())
+        .sum();
+  }
+}
