@@ -1,5 +1,7 @@
 package dev.ridethrough.cli.load;
 
+import static dev.ridethrough.cli.load.PreparedInputTest.JOB_FILE;
+import static dev.ridethrough.cli.load.PreparedInputTest.PLAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,8 +13,6 @@ import dev.ridethrough.client.ClientOptions;
 import dev.ridethrough.client.RidethroughClient;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
-import dev.ridethrough.sql.ClusterSize;
-import dev.ridethrough.sql.JobPlanner;
 import dev.ridethrough.sql.UpdatePlanner;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -39,22 +39,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loads input repeatedly into a server that deduplicates batches as a gateway does. */
 class RepeatedLoadTest {
-  private static final String JOB_FILE =
-      """
-      name: job
-      source:
-        name: events
-        columns: {id: BIGINT, ts: TIMESTAMP}
-        partition_key: id
-        event_time: ts
-      queries:
-        counts:
-          sql: >
-            SELECT window_start, window_end, COUNT(*) AS event_count
-            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND))
-            GROUP BY window_start, window_end
-      """;
-  private static final JobPlan PLAN = JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1));
+
   private static final Path ARROW_FILE =
       Path.of("../formats/src/test/resources/arrow/invalid-values.arrows");
 
