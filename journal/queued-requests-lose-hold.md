@@ -14,4 +14,7 @@ Two leads of the same tester are fixed too. Timeouts restart when a close gives 
 
 **Test:** `HoldRenewerTest`, `ProducerHoldTest.renewsMoreProducersThanFitInOneEntry` and `restartsTimeoutsWhenCloseTimesOutSilentGateway`, `IngestReadinessTest`.
 
+The tester's script passed 3 of 4 runs. The other came first, at a load average near 90, and starved the script's own producers: their event loop printed nothing for 55 s, and one
+sent nothing for 16 s. In a passing run, requests still waited up to 24 s before the first 429, so the probe's delay is far below a request's whole wait.
+
 **Cost:** a dead producer holds windows for as long as any gateway is that overloaded.
