@@ -417,6 +417,7 @@ components:
         revision: {type: integer, format: int64, description: "0 at the window's close, and 1 more for each revision with late records."}
         final: {type: boolean, description: Whether no version follows.}
         closed_at: {$ref: "#/components/schemas/Time"}
+        open: {type: boolean, description: "Only in an unavailable version whose window had not closed; closed_at is then the time of publication."}
         reason: {type: string, description: Why the window is unavailable.}
         groups:
           type: array

@@ -1,5 +1,7 @@
 package dev.ridethrough.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
@@ -9,6 +11,8 @@ import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** A job that counts rows in 1-second windows. */
@@ -49,6 +53,13 @@ final class CountingJob {
         jobFile, JobPlanner.planJob(jobFile, new ClusterSize(1, 1)), Callback.ignoreOutcome());
     scheduler.runFor(3_000);
     return gateway.getMember().getControlClient().getState().findJob("job");
+  }
+
+  static <T> T waitForResult(Scheduler scheduler, Consumer<Callback<T>> call) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    call.accept(Callback.of(future::complete, future::completeExceptionally));
+    assertThat(scheduler.runUntil(future::isDone, 10_000)).isTrue();
+    return future.join();
   }
 
   /** Sends four rows at {@code timeMillis}, without waiting for the answer. */

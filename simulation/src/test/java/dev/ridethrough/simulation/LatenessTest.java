@@ -23,8 +23,6 @@ import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -234,7 +232,8 @@ class LatenessTest {
                 .mapToObj(seconds -> List.of(nextItem++, seconds * 1_000))
                 .toList());
     IngestReply reply =
-        waitForResult(
+        CountingJob.waitForResult(
+            scheduler,
             callback ->
                 gateway
                     .getAgent()
@@ -255,7 +254,8 @@ class LatenessTest {
   private Version readVersion(int queryIndex, long endSeconds) {
     QueryHandle query = new QueryHandle(job.getId(), job.getPlan(), queryIndex);
     List<ServedResult> results =
-        waitForResult(
+        CountingJob.waitForResult(
+            scheduler,
             callback ->
                 gateway.getAgent().getResultService().listLatestResults(query, 1_000, callback));
     ServedResult result =
@@ -275,12 +275,5 @@ class LatenessTest {
         .findPartition(Topics.getInput(job.getId(), 0))
         .getOffsetRange()
         .startOffset();
-  }
-
-  private <T> T waitForResult(Consumer<Callback<T>> call) {
-    CompletableFuture<T> future = new CompletableFuture<>();
-    call.accept(Callback.of(future::complete, future::completeExceptionally));
-    assertThat(scheduler.runUntil(future::isDone, 10_000)).isTrue();
-    return future.join();
   }
 }

@@ -271,7 +271,8 @@ public final class GatewayNode implements Agent {
                         input.closedTimeMillis(),
                         job.isLive() ? input.onTimePanes() : TimeRanges.EMPTY,
                         job.findLostPanes().intersectRanges(input.populatedTimes()),
-                        input::getClosedAtMillis))
+                        input::getClosedAtMillis,
+                        ingestService.observeOpenInput(job.getId())))
             .ifPresent(windows -> resultService.publishOverdueWindows(job.getId(), windows));
       }
     }

@@ -57,7 +57,12 @@ public final class ResultJsonWriter implements AutoCloseable {
     generator.writeRaw(",\"status\":").writePOJO(version.status());
     generator.writeRaw(",\"revision\":").writeNumber(version.revision().number());
     generator.writeRaw(",\"final\":").writeBoolean(version.revision().isFinal());
-    generator.writeRaw(",\"closed_at\":").writeString(formatTime(version.closedAtMillis()));
+    // The field is required, so an open window has its publication time there.
+    long closedAtMillis = version.isOpen() ? version.publishedAtMillis() : version.closedAtMillis();
+    generator.writeRaw(",\"closed_at\":").writeString(formatTime(closedAtMillis));
+    if (version.isOpen()) {
+      generator.writeRaw(",\"open\":true");
+    }
     if (reason != null) {
       generator.writeRaw(",\"reason\":").writeString(reason);
     }

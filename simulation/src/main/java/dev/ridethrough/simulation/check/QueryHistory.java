@@ -214,6 +214,7 @@ public final class QueryHistory {
     long delayMillis = scheduler.getEpochMillis() - result.closedAtMillis();
     checkPromise(
         delayMillis <= delayLimit.getMaxDelayMillis()
+            || served.version().isOpen()
             || revision.number() > 0
             || (revision.isFinal() && job.latenessMillis() > 0)
             || versions.values().stream().map(Version::result).anyMatch(delayLimit::isMetBy),

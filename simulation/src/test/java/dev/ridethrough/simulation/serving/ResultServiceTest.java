@@ -7,6 +7,7 @@ import static dev.ridethrough.simulation.serving.ResultFixture.WINDOW_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.core.gateway.ingest.OpenInput;
 import dev.ridethrough.core.gateway.serving.ClosedWindows;
 import dev.ridethrough.core.gateway.serving.ResultService;
 import dev.ridethrough.core.gateway.serving.ServedResult;
@@ -170,7 +171,11 @@ class ResultServiceTest {
             .addRanges(TimeRanges.of(startMillis + 30_000, startMillis + 50_000));
     ClosedWindows closedWindows =
         new ClosedWindows(
-            startMillis + 50_000, populatedTimes, TimeRanges.EMPTY, endMillis -> endMillis + 500);
+            startMillis + 50_000,
+            populatedTimes,
+            TimeRanges.EMPTY,
+            endMillis -> endMillis + 500,
+            OpenInput.NONE);
     fixture.scheduler.runFor(54_000);
 
     gateway.submitTask(
@@ -195,7 +200,8 @@ class ResultServiceTest {
             endMillis,
             TimeRanges.of(endMillis - 1, endMillis),
             TimeRanges.EMPTY,
-            _ -> endMillis + closeDelayMillis);
+            _ -> endMillis + closeDelayMillis,
+            OpenInput.NONE);
     for (long marginMillis : List.of(-200L, 0L)) {
       fixture.scheduler.runFor(
           endMillis + expectedDelayMillis + marginMillis - fixture.scheduler.getEpochMillis());

@@ -250,6 +250,11 @@ public final class IngestService implements Agent {
     return findJob(jobId).map(job -> job.getState().getClosedInput());
   }
 
+  /** Must be called a few times a second while the job is live. */
+  public OpenInput observeOpenInput(UUID jobId) {
+    return findJob(jobId).map(JobIngest::observeOpenInput).orElse(OpenInput.NONE);
+  }
+
   /** Returns whether the control topic has every update that this gateway's ledger state has. */
   public boolean isPlanCurrent(UUID jobId) {
     return findJob(jobId)

@@ -35,6 +35,7 @@ final class JobIngest implements LedgerReader.Listener {
   private static final long SLOW_CHECK_INTERVAL_MILLIS = 100;
 
   private final NodeEnvironment environment;
+  private final OpenInputTracker openInput = new OpenInputTracker();
   private final LedgerReader reader;
   private final LedgerWriter writer;
   private final LedgerVersions versions;
@@ -272,6 +273,10 @@ final class JobIngest implements LedgerReader.Listener {
 
   SourceIngest getSource() {
     return source;
+  }
+
+  OpenInput observeOpenInput() {
+    return openInput.observeState(getState());
   }
 
   IngestStatus getStatus() {

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.gateway.serving;
 
+import dev.ridethrough.core.gateway.ingest.OpenInput;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.function.LongUnaryOperator;
 
@@ -15,4 +16,5 @@ public record ClosedWindows(
     long closedTimeMillis,
     TimeRanges populatedTimes,
     TimeRanges lostPanes,
-    LongUnaryOperator closedAtMillisByEnd) {}
+    LongUnaryOperator closedAtMillisByEnd,
+    OpenInput openInput) {}

@@ -159,7 +159,8 @@ final class QueryIndex {
       assembliesByEnd.subMap(range.startMillis(), range.endMillis()).clear();
       for (long endMillis :
           List.copyOf(groupStatusesByEnd.subMap(range.startMillis(), range.endMillis()).keySet())) {
-        long closedAtMillis = Objects.requireNonNull(versionsByEnd.get(endMillis)).closedAtMillis();
+        ResultVersion previous = Objects.requireNonNull(versionsByEnd.get(endMillis));
+        long closedAtMillis = previous.isOpen() ? timeMillis : previous.closedAtMillis();
         setVersion(
             new ResultVersion(
                 endMillis,

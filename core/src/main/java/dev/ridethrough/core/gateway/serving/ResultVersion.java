@@ -22,6 +22,9 @@ public record ResultVersion(
     List<Long> fragmentOffsets,
     long byteCount,
     Revision revision) {
+  /** The {@code closedAtMillis} of an unavailable version whose window had not closed. */
+  public static final long OPEN = 0;
+
   /** Creates a version of a job without allowed lateness. */
   public ResultVersion(
       long windowEndMillis,
@@ -40,6 +43,10 @@ public record ResultVersion(
         fragmentOffsets,
         byteCount,
         Revision.getFirst(status == ResultStatus.EXACT));
+  }
+
+  public boolean isOpen() {
+    return status == ResultStatus.UNAVAILABLE && closedAtMillis == OPEN;
   }
 
   static ResultVersion readFrom(ByteReader reader) {

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.gateway.serving;
 
+import dev.ridethrough.core.gateway.ingest.OpenInput;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
@@ -13,11 +14,12 @@ import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Publishes {@code unavailable} for a closed window that has rows and no result. Gateways do this,
- * since every worker may be dead. The index keeps the first such candidate, and none after a
- * result.
+ * Publishes {@code unavailable} for a window that has rows and no result, even if it is still open.
+ * Gateways do this, since every worker may be dead. The index keeps the first such candidate, and
+ * none after a result.
  */
 final class UnavailablePublisher {
   /** Leaves 2 s of the promised 15 s for the append and the delivery. */
@@ -29,6 +31,9 @@ final class UnavailablePublisher {
   /** A window that closes even later has missed the 15 s, and gets a deadline from its close. */
   private static final long LAST_DEADLINE_MILLIS = 14_500;
 
+  /** The ledger has an entry at least this often while a source or a gateway delays a close. */
+  private static final long LEDGER_INTERVAL_MILLIS = 1_000;
+
   private static final int MAX_APPENDS_PER_ROUND = 64;
   private static final String REASON =
       "the workers have produced no result within the error budget yet; the exact result follows"
@@ -37,6 +42,10 @@ final class UnavailablePublisher {
   private static final String LOSS_REASON =
       "acknowledged input of this window is missing from every replica of the log that answers;"
           + " the exact result follows if a replica with its blocks returns";
+
+  private static final String OPEN_REASON =
+      "this window was still open at its deadline, because it waits for %s; the exact result"
+          + " follows once it has closed";
 
   private final NodeEnvironment environment;
   private final UUID jobId;
@@ -93,25 +102,25 @@ final class UnavailablePublisher {
           WindowEnds.findOverlappingEnds(window, closedWindows.populatedTimes())
               .addRanges(lostEnds)
               .subtractRanges(TimeRanges.of(closedWindows.closedTimeMillis() + 1, Long.MAX_VALUE))
+              .addRanges(findOpenEnds(window, closedWindows))
               .subtractRanges(query.getFinishedEnds())
               .intersectRanges(job.getPlan().getActiveEnds(queryIndex));
       for (TimeRange range : unfinishedEnds.ranges().reversed()) {
         for (long endMillis = window.getSliceStart(range.endMillis() - 1);
             endMillis >= range.startMillis() && results.size() < maxSize;
             endMillis = window.getPreviousEnd(endMillis)) {
-          if (!query.hasVersion(endMillis)) {
-            long closedAtMillis = closedWindows.closedAtMillisByEnd().applyAsLong(endMillis);
-            boolean isLost = lostEnds.containsTime(endMillis);
-            if (isLost || isOverdue(endMillis, closedAtMillis)) {
-              results.add(
-                  new WindowResult(
-                      queryIndex,
-                      endMillis,
-                      closedAtMillis,
-                      ResultStatus.UNAVAILABLE,
-                      isLost ? LOSS_REASON : REASON,
-                      List.of()));
-            }
+          WindowResult result =
+              query.hasVersion(endMillis)
+                  ? null
+                  : endMillis > closedWindows.closedTimeMillis()
+                      ? createOpenResultIfDue(queryIndex, endMillis, closedWindows.openInput())
+                      : createClosedResultIfDue(
+                          queryIndex,
+                          endMillis,
+                          closedWindows.closedAtMillisByEnd().applyAsLong(endMillis),
+                          lostEnds.containsTime(endMillis));
+          if (result != null) {
+            results.add(result);
           }
         }
       }
@@ -119,13 +128,58 @@ final class UnavailablePublisher {
     return results;
   }
 
-  private boolean isOverdue(long endMillis, long closedAtMillis) {
+  /** Returns the open windows that have or expect rows, and are past their watermark delay. */
+  private TimeRanges findOpenEnds(WindowSpec window, ClosedWindows closedWindows) {
+    OpenInput input = closedWindows.openInput();
+    long dueMillis = input.ledgerTimeMillis() - job.getPlan().source().watermarkDelayMillis();
+    TimeRanges dueEnds =
+        WindowEnds.findContainedEnds(
+            window, TimeRanges.of(closedWindows.closedTimeMillis() + 1, dueMillis + 1));
+    return dueEnds.hasAny()
+        ? dueEnds.intersectRanges(WindowEnds.findOverlappingEnds(window, input.times()))
+        : dueEnds;
+  }
+
+  /** The ledger's clock must agree, so that one gateway's wrong clock publishes no window early. */
+  private @Nullable WindowResult createOpenResultIfDue(
+      int queryIndex, long endMillis, OpenInput input) {
+    long nowMillis =
+        Math.min(
+            environment.clock().getEpochMillis(),
+            input.ledgerTimeMillis() + LEDGER_INTERVAL_MILLIS);
+    long closeDueMillis = endMillis + job.getPlan().source().watermarkDelayMillis();
+    if (nowMillis < computeDeadlineMillis(endMillis, closeDueMillis)) {
+      return null;
+    }
+    String cause =
+        input.holderName() == null
+            ? "the requests that a gateway has in progress"
+            : "the watermark of producer " + input.holderName();
+    return createResult(queryIndex, endMillis, ResultVersion.OPEN, OPEN_REASON.formatted(cause));
+  }
+
+  private @Nullable WindowResult createClosedResultIfDue(
+      int queryIndex, long endMillis, long closedAtMillis, boolean isLost) {
+    return isLost
+            || environment.clock().getEpochMillis()
+                >= computeDeadlineMillis(endMillis, closedAtMillis)
+        ? createResult(queryIndex, endMillis, closedAtMillis, isLost ? LOSS_REASON : REASON)
+        : null;
+  }
+
+  private static WindowResult createResult(
+      int queryIndex, long endMillis, long closedAtMillis, String reason) {
+    return new WindowResult(
+        queryIndex, endMillis, closedAtMillis, ResultStatus.UNAVAILABLE, reason, List.of());
+  }
+
+  private static long computeDeadlineMillis(long endMillis, long closedAtMillis) {
     long closeDelayMillis = closedAtMillis - endMillis;
     long maxDelayMillis =
         closeDelayMillis > LAST_DEADLINE_MILLIS
             ? closeDelayMillis + RESULT_DEADLINE_MILLIS
             : Math.clamp(
                 closeDelayMillis + COMPUTE_MILLIS, RESULT_DEADLINE_MILLIS, LAST_DEADLINE_MILLIS);
-    return environment.clock().getEpochMillis() >= endMillis + maxDelayMillis;
+    return endMillis + maxDelayMillis;
   }
 }

@@ -1,0 +1,168 @@
+package dev.ridethrough.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.gateway.ingest.BatchRequest;
+import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
+import dev.ridethrough.core.gateway.serving.QueryHandle;
+import dev.ridethrough.core.gateway.serving.ServedResult;
+import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.worker.WorkerNode;
+import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.simulation.environment.SimulatedProcess;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Live 10-second windows that a named producer keeps open beyond their deadline. */
+class HeldWindowTest {
+  private static final String JOB_FILE =
+      """
+      name: job
+      source:
+        name: events
+        columns: {item: BIGINT, ts: TIMESTAMP}
+        partition_key: item
+        event_time: ts
+        watermark_delay: %ds
+        producer_timeout: 5m
+        partitions: 1
+      queries:
+        counts:
+          sql: >
+            SELECT window_end, COUNT(*) AS row_count
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND))
+            GROUP BY window_end
+      """;
+  private static final long START_MILLIS = Scheduler.START_EPOCH_MILLIS;
+
+  private final SimulatedCluster cluster = new SimulatedCluster(1);
+  private final Scheduler scheduler = cluster.getScheduler();
+  private final SimulatedProcess<GatewayNode> gateway =
+      cluster.startProcess("gateway", Role.GATEWAY, "rack-0", GatewayNode::new);
+  private JobState job;
+  private long nextSequence;
+
+  @Test
+  void publishesHeldWindowWithRecordsAsUnavailableWithoutClosingIt() {
+    startJob(0);
+
+    runUntilSecond(30 + 15);
+
+    ServedResult held = findResult(30).orElseThrow();
+    assertThat(held.version().status()).isEqualTo(ResultStatus.UNAVAILABLE);
+    assertThat(held.version().isOpen()).isTrue();
+    assertThat(held.decodeResult().reason()).contains("meter-1");
+    assertThat(postRow(29).acceptedCount()).isOne();
+    postRow(44);
+    postRow(45);
+    runUntilSecond(48);
+    assertThat(findResult(30).orElseThrow().version().status()).isEqualTo(ResultStatus.EXACT);
+    assertClosedSoonAfter(30, 45);
+  }
+
+  @Test
+  void publishesWindowsThatProducerWithBacklogHasNotReached() {
+    startJob(0);
+    runUntilSecond(60);
+    postRow(26);
+
+    runUntilSecond(60 + 15);
+
+    assertThat(findResult(60).orElseThrow().version().status()).isEqualTo(ResultStatus.UNAVAILABLE);
+    assertThat(findResult(70)).isEmpty();
+    postRow(74);
+    postRow(75);
+    runUntilSecond(78);
+    assertThat(findResult(60).orElseThrow().version().status()).isEqualTo(ResultStatus.EXACT);
+    assertClosedSoonAfter(60, 75);
+  }
+
+  @Test
+  void publishesNoEmptyWindowOfIdleProducer() {
+    startJob(0);
+
+    runUntilSecond(100);
+
+    assertThat(findResult(40)).isEmpty();
+  }
+
+  @Test
+  void publishesNoWindowEarlyByClockOfOneGateway() {
+    startJob(0);
+    runUntilSecond(60);
+    postRow(26);
+
+    gateway.getClock().setSkewMillis(3_600_000);
+    runUntilSecond(65);
+
+    assertThat(findResult(50)).isPresent();
+    assertThat(findResult(60)).isEmpty();
+    assertThat(findResult(100)).isEmpty();
+  }
+
+  @Test
+  void countsDeadlineFromEndOfLongWatermarkDelay() {
+    startJob(20);
+
+    runUntilSecond(30 + 20 + 12);
+    assertThat(findResult(30)).isEmpty();
+
+    runUntilSecond(30 + 20 + 15);
+    assertThat(findResult(30)).isPresent();
+  }
+
+  /** The producer sends a current row each second, and stops after second 25. */
+  private void startJob(int watermarkDelaySeconds) {
+    cluster.startProcess("worker", Role.WORKER, "rack-1", WorkerNode::new);
+    job =
+        CountingJob.submitJobFile(
+            scheduler, gateway.getAgent(), JOB_FILE.formatted(watermarkDelaySeconds));
+    for (int second = 5; second <= 25; second++) {
+      runUntilSecond(second);
+      postRow(second);
+    }
+    assertThat(job.isLive()).isTrue();
+  }
+
+  private void runUntilSecond(long second) {
+    scheduler.runFor(second * 1_000 - scheduler.getElapsedMillis());
+  }
+
+  private IngestReply postRow(long second) {
+    BatchRequest request =
+        new BatchRequest(new ProducerHeaders("meter-1", nextSequence++, null), second);
+    RowBatch rows =
+        RowBatch.fromRows(job.getPlan(), List.of(List.of(1L, START_MILLIS + second * 1_000)));
+    return CountingJob.waitForResult(
+        scheduler,
+        callback ->
+            gateway
+                .getAgent()
+                .getIngestService()
+                .ingestBatch(job.getId(), request, rows, callback));
+  }
+
+  private Optional<ServedResult> findResult(long endSecond) {
+    QueryHandle query = new QueryHandle(job.getId(), job.getPlan(), 0);
+    List<ServedResult> results =
+        CountingJob.waitForResult(
+            scheduler,
+            callback ->
+                gateway.getAgent().getResultService().listLatestResults(query, 1_000, callback));
+    return results.stream()
+        .filter(result -> result.version().windowEndMillis() == START_MILLIS + endSecond * 1_000)
+        .findFirst();
+  }
+
+  private void assertClosedSoonAfter(long endSecond, long closeSecond) {
+    assertThat(findResult(endSecond).orElseThrow().version().closedAtMillis() - START_MILLIS)
+        .isBetween(closeSecond * 1_000, closeSecond * 1_000 + 2_000);
+  }
+}
