@@ -49,7 +49,7 @@ function listResultAlerts(job, nowMillis) {
     : "Either no records arrived, or the workers are late.";
   const alerts = [
     job.state === "waiting" && ["unavailable", "No worker", `${formatCount(job.unassigned_partition_count, "partition")} without a worker.`],
-    job.state === "suspended" && ["unavailable", "Suspended", `Out of worker memory: ${job.suspension_reason}.`],
+    job.suspension_reason && ["unavailable", "Suspended", `Results are delayed: ${job.suspension_reason}.`],
     listNames("unavailable") && ["unavailable", "Unavailable", `${listNames("unavailable")}: the newest window has no result within the error budget yet.`],
     listNames("stale") && ["stale", "Stale", `${listNames("stale")}: the next result is overdue. ${staleCause}`],
     listNames("approximate") && ["approximate", "Approximate", `${listNames("approximate")}: served within certain bounds while replay computes the exact values.`],

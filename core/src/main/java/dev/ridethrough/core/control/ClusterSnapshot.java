@@ -1,5 +1,6 @@
 package dev.ridethrough.core.control;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.log.OffsetHints;
@@ -45,7 +46,9 @@ record ClusterSnapshot(
       @Nullable List<OffsetHints.Hint> startOffsets,
       @Nullable Map<Integer, TimeRanges> lostPanes,
       @Nullable Long timeToLiveMillis,
-      RevisionState.@Nullable Snapshot revisions) {}
+      RevisionState.@Nullable Snapshot revisions,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY)
+          @Nullable List<OversizedWindows.Report> oversized) {}
 
   /** An {@link Assignment} by node IDs, which suffice because only members are assigned. */
   record AssignmentSnapshot(

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.control;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ridethrough.core.codec.JsonCodec;
@@ -75,8 +76,19 @@ public sealed interface ControlRecord {
   record PanesLost(UUID jobId, Map<Integer, TimeRanges> panesByPartition)
       implements ControlRecord {}
 
-  /** Adds, for each query, window ends whose exact result is durable or that are empty. */
-  record JobProgress(UUID jobId, List<TimeRanges> finishedEnds) implements ControlRecord {}
+  /**
+   * Adds, for each query, window ends whose exact result is durable or that are empty, or reports
+   * windows that the root cannot build.
+   */
+  record JobProgress(
+      UUID jobId,
+      List<TimeRanges> finishedEnds,
+      @JsonInclude(JsonInclude.Include.NON_NULL) OversizedWindows.@Nullable Report oversized)
+      implements ControlRecord {
+    public JobProgress(UUID jobId, List<TimeRanges> finishedEnds) {
+      this(jobId, finishedEnds, null);
+    }
+  }
 
   /**
    * Reports the late records that the ledger has sealed, from a position that the writer has seen
@@ -93,9 +105,22 @@ public sealed interface ControlRecord {
   record RevisionProgress(UUID jobId, long round, List<TimeRanges> finishedEnds)
       implements ControlRecord {}
 
-  /** States that {@code worker} is live and exact. It completes moves and ends recoveries. */
-  record PartitionsReady(UUID jobId, List<Integer> partitions, NodeIdentity worker)
-      implements ControlRecord {}
+  /**
+   * States that {@code worker} is live and exact. It completes moves and ends recoveries.
+   *
+   * @param stalled true if the worker cannot catch up before the move, which only completes the
+   *     move
+   */
+  record PartitionsReady(
+      UUID jobId,
+      List<Integer> partitions,
+      NodeIdentity worker,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean stalled)
+      implements ControlRecord {
+    public PartitionsReady(UUID jobId, List<Integer> partitions, NodeIdentity worker) {
+      this(jobId, partitions, worker, null);
+    }
+  }
 
   /** A record that may change the node table. */
   sealed interface NodeRecord extends ControlRecord {}

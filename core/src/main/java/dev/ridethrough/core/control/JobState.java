@@ -49,6 +49,7 @@ public final class JobState {
   private volatile ControlRecord.@Nullable JobUpdated update;
   private final RevisionState revisions = new RevisionState(this);
 
+  private final OversizedWindows oversizedWindows = new OversizedWindows(this);
   private List<TimeRanges> finishedEnds;
   private RecoveryHistory recoveryHistory = new RecoveryHistory(List.of());
   private long placementVersion = 1;
@@ -135,6 +136,15 @@ public final class JobState {
   /** Returns the windows that have a durable exact result, are empty, or are not published. */
   public TimeRanges getFinishedEnds(int queryIndex) {
     return finishedEnds.get(queryIndex);
+  }
+
+  /** Returns the windows that need no partial now: the finished and the oversized ones. */
+  public TimeRanges findSkippedEnds(int queryIndex) {
+    return getFinishedEnds(queryIndex).addRanges(oversizedWindows.findEnds(queryIndex));
+  }
+
+  public OversizedWindows getOversizedWindows() {
+    return oversizedWindows;
   }
 
   public RevisionState getRevisions() {
@@ -286,6 +296,7 @@ public final class JobState {
 
   void applyProgress(ControlRecord.JobProgress progress) {
     addFinishedEnds(progress.finishedEnds());
+    Optional.ofNullable(progress.oversized()).ifPresent(oversizedWindows::addReport);
     revisions.startRound();
   }
 
@@ -304,7 +315,8 @@ public final class JobState {
         startOffsets.listHints(),
         new TreeMap<>(lostPanes),
         timeToLiveMillis,
-        getPlan().source().allowsLateness() ? revisions.createSnapshot() : null);
+        getPlan().source().allowsLateness() ? revisions.createSnapshot() : null,
+        oversizedWindows.listReports());
   }
 
   void restoreSnapshot(JobSnapshot snapshot, Membership membership) {
@@ -324,6 +336,8 @@ public final class JobState {
     }
     Objects.requireNonNullElse(snapshot.startOffsets(), List.<OffsetHints.Hint>of())
         .forEach(startOffsets::addHint);
+    Objects.requireNonNullElse(snapshot.oversized(), List.<OversizedWindows.Report>of())
+        .forEach(oversizedWindows::addReport);
     lostPanes.clear();
     setLostPanes(Objects.requireNonNullElse(snapshot.lostPanes(), Map.of()));
   }

@@ -92,9 +92,11 @@ record Placement(
       if (worker.equals(assignment.successor())) {
         // A new primary sends a new key dictionary anyway, and the former primary had the capacity.
         job.setAssignment(partition, new Assignment(worker, assignment.primary(), null, offset));
+        job.setPhase(partition, Phase.RESTORED);
         moved = true;
       }
-      if (worker.equals(job.getAssignment(partition).primary())) {
+      if (worker.equals(job.getAssignment(partition).primary())
+          && !Boolean.TRUE.equals(report.stalled())) {
         job.setPhase(partition, Phase.READY);
         readyPartitions.add(partition);
       }

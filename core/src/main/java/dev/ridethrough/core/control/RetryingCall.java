@@ -7,24 +7,24 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Limits a repeated asynchronous call to one attempt at a time, with a delay after a failure. */
-final class RetryingCall {
+public final class RetryingCall {
   private static final Logger LOGGER = LoggerFactory.getLogger(RetryingCall.class);
 
   private final Clock clock;
   private final long retryDelayMillis;
   private long nextAttemptMillis = Long.MIN_VALUE;
 
-  RetryingCall(Clock clock, long retryDelayMillis) {
+  public RetryingCall(Clock clock, long retryDelayMillis) {
     this.clock = clock;
     this.retryDelayMillis = retryDelayMillis;
   }
 
-  boolean isDue() {
+  public boolean isDue() {
     return clock.getMonotonicMillis() >= nextAttemptMillis;
   }
 
   /** Returns the callback of the attempt, until whose completion no other attempt is due. */
-  <T> Callback<T> startAttempt(Consumer<T> successHandler) {
+  public <T> Callback<T> startAttempt(Consumer<T> successHandler) {
     nextAttemptMillis = Long.MAX_VALUE;
     return Callback.of(
         value -> {

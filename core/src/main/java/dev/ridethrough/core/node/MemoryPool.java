@@ -30,6 +30,11 @@ public final class MemoryPool {
     return (long) (heapBytes * HEAP_SHARE);
   }
 
+  /** The inverse of {@link #computeCapacityBytes}. */
+  public static long computeHeapBytes(long capacityBytes) {
+    return (long) Math.ceil(capacityBytes / HEAP_SHARE);
+  }
+
   /** Returns an empty reservation. Reservations with an equal {@code owner} share one limit. */
   public Reservation createReservation(String owner) {
     return createReservation(owner, DEFAULT_OWNER_SHARE);

@@ -23,15 +23,15 @@ public record QueryPlan(
       columns.addAll(
           aggregations
               .get(reductions.get(index).aggregationIndex())
-              .listColumnIndexes(
-                  measure ->
-                      output
-                          .inputs()
-                          .contains(
-                              new OutputPlan.Input(
-                                  OutputPlan.InputKind.VALUE, reductionIndex, measure))));
+              .listColumnIndexes(measure -> readsMeasure(reductionIndex, measure)));
     }
     return columns;
+  }
+
+  public boolean readsMeasure(int reductionIndex, int measureIndex) {
+    return output
+        .inputs()
+        .contains(new OutputPlan.Input(OutputPlan.InputKind.VALUE, reductionIndex, measureIndex));
   }
 
   public boolean readsAggregation(int aggregationIndex) {

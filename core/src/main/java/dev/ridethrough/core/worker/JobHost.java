@@ -1,24 +1,34 @@
 package dev.ridethrough.core.worker;
 
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.node.FailureLatch;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.status.StatusRelay;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
-/** One job on one worker, which either has a runner or is suspended for lack of memory. */
+/**
+ * One job on one worker, which either has a runner or is suspended, for lack of memory or because
+ * the runner threw. If that ended the worker, the job's roles would move on and end every other
+ * one.
+ */
 final class JobHost {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobHost.class);
   private static final long STATUS_INTERVAL_MILLIS = 1_000;
 
   private final NodeEnvironment environment;
   private final StatusRelay statusRelay;
-  private final Function<JobState, JobRunner> runnerFactory;
+  private final BiFunction<JobState, FailureLatch, JobRunner> runnerFactory;
+  private final Consumer<Throwable> failureListener;
+  private FailureLatch latch = new FailureLatch();
   private JobState job;
   private int planVersion;
   private @Nullable JobRunner runner;
@@ -28,18 +38,35 @@ final class JobHost {
   JobHost(
       NodeEnvironment environment,
       StatusRelay statusRelay,
-      Function<JobState, JobRunner> runnerFactory,
+      BiFunction<JobState, FailureLatch, JobRunner> runnerFactory,
+      Consumer<Throwable> failureListener,
       JobState job) {
     this.environment = environment;
     this.statusRelay = statusRelay;
     this.runnerFactory = runnerFactory;
+    this.failureListener = failureListener;
     this.job = job;
-    runner = runnerFactory.apply(job);
+    planVersion = job.getPlan().getVersion();
+    createRunner();
   }
 
   /** Returns null while the job is suspended. */
   @Nullable JobRunner findRunner() {
     return runner;
+  }
+
+  /** Passes the runner to {@code action}, unless the job is suspended or has just failed. */
+  void callRunner(Consumer<JobRunner> action) {
+    JobRunner current = runner;
+    if (current != null) {
+      latch.runAction(() -> action.accept(current));
+    }
+  }
+
+  /** Returns 0 if the job is suspended or has just failed. */
+  long readMetric(ToLongFunction<JobRunner> metric) {
+    JobRunner current = runner;
+    return current == null ? 0 : latch.computeValue(() -> metric.applyAsLong(current), 0L);
   }
 
   long getReservedBytes() {
@@ -52,9 +79,8 @@ final class JobHost {
 
   void handleJobChange(JobState changedJob) {
     job = changedJob;
-    if (runner != null) {
-      runner.handleJobChange(job);
-    }
+    suspendIfFailed();
+    callRunner(current -> current.handleJobChange(job));
     int version = job.getPlan().getVersion();
     // The update may have discarded the query that did not fit.
     if (runner == null && version != planVersion) {
@@ -65,23 +91,17 @@ final class JobHost {
 
   /** Drops some of the job's standby state or, if it holds none, suspends the job. */
   void releaseMemory(long requiredBytes) {
-    if (runner == null || runner.dropStandbyState()) {
-      return;
+    if (runner != null && !latch.computeValue(runner::dropStandbyState, false)) {
+      suspendJob(requiredBytes);
     }
-    close();
-    lastSuspension =
-        JobSuspension.startSuspension(
-            requiredBytes,
-            countAssignments(),
-            environment.clock().getMonotonicMillis(),
-            lastSuspension);
-    nextStatusMillis = Long.MIN_VALUE;
-    LOGGER.warn("Suspended job={}: {}", job.getPlan().name(), describeReason(lastSuspension));
   }
 
   void runTimers() {
-    if (runner != null) {
-      runner.runTimers();
+    callRunner(JobRunner::runTimers);
+    suspendIfFailed();
+    if (runner != null && runner.needsRestart()) {
+      close();
+      resumeJob();
     }
     long nowMillis = environment.clock().getMonotonicMillis();
     if (nowMillis < nextStatusMillis || (runner != null && runner.isSealing())) {
@@ -89,7 +109,7 @@ final class JobHost {
     }
     nextStatusMillis = nowMillis + STATUS_INTERVAL_MILLIS;
     if (runner != null) {
-      statusRelay.reportStatuses(job, runner.describePartitions(), null);
+      callRunner(current -> statusRelay.reportStatuses(job, current.describePartitions(), null));
       return;
     }
     JobSuspension suspension = Objects.requireNonNull(lastSuspension);
@@ -110,8 +130,40 @@ final class JobHost {
   private void resumeJob() {
     LOGGER.info(
         "Resuming job={} with availableBytes={}", job.getPlan().name(), getAvailableBytes());
-    runner = runnerFactory.apply(job);
-    runner.handleJobChange(job);
+    createRunner();
+    callRunner(current -> current.handleJobChange(job));
+  }
+
+  private void createRunner() {
+    latch.runAction(() -> runner = runnerFactory.apply(job, latch));
+  }
+
+  private void suspendIfFailed() {
+    if (latch.findFailure() != null) {
+      suspendJob(0);
+    }
+  }
+
+  /** Closing changes only the worker's shared state, so an exception from it halts the node. */
+  private void suspendJob(long requiredBytes) {
+    Throwable failure = latch.findFailure();
+    latch = new FailureLatch();
+    close();
+    lastSuspension =
+        JobSuspension.startSuspension(
+            requiredBytes,
+            failure,
+            countAssignments(),
+            environment.clock().getMonotonicMillis(),
+            lastSuspension);
+    nextStatusMillis = Long.MIN_VALUE;
+    LOGGER
+        .atLevel(failure == null ? Level.WARN : Level.ERROR)
+        .setCause(failure)
+        .log("Suspended job={}: {}", job.getPlan().name(), describeReason(lastSuspension));
+    if (failure != null) {
+      failureListener.accept(failure);
+    }
   }
 
   private String describeReason(JobSuspension suspension) {

@@ -2,14 +2,14 @@ package dev.ridethrough.core.worker;
 
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.control.ControlClient;
-import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.FailureLatch;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.status.PartitionStatus;
+import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.WorkScheduler.Priority;
 import dev.ridethrough.core.worker.backup.BackupMessage;
 import dev.ridethrough.core.worker.backup.BackupScheduler;
@@ -27,7 +27,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /**
  * A running job on one worker, as three tasks: live input with merges and backups, replay, and the
@@ -45,16 +47,6 @@ final class JobRunner {
   /** Standby copies are decoded only while this share of the memory pool is free. */
   private static final double MIN_FREE_SHARE_FOR_DECODING = 0.3;
 
-  /** Memory is measured again after this much work, or later if it cannot have run out. */
-  private static final long MEMORY_INTERVAL_NANOS = 2_000_000;
-
-  /** With this much free memory, the periodic measurement is rarer. */
-  private static final long AMPLE_FREE_BYTES = 1L << 30;
-
-  private static final long AMPLE_MEMORY_INTERVAL_MILLIS = 1_000;
-
-  private static final long MAX_GROWTH_BYTES_PER_NANO = 16;
-
   /** Beyond this many bytes of unfinished partials, only the oldest window's input is read. */
   private static final long MAX_RETAINED_PARTIAL_BYTES = 64 << 20;
 
@@ -62,8 +54,8 @@ final class JobRunner {
   private static final int CLOSE_PRIORITY_DIVISOR = 4;
 
   private final NodeEnvironment environment;
-  private final ControlClient controlClient;
   private final JobMemory memory;
+  private final MeasurementSchedule measurements;
   private final WorkerSpeed speed;
   private final WorkCounters counters;
   private final InputRecordCodec codec;
@@ -73,6 +65,7 @@ final class JobRunner {
   private final BackupScheduler backups;
   private final LiveReader live;
   private final LossReporter lossReporter;
+  private final ReadinessReporter readinessReporter;
   private final ReplayScheduler replay;
   private final PartitionHost host;
   private final ReplayPolicy replayPolicy;
@@ -92,25 +85,29 @@ final class JobRunner {
 
   private FinishedWindows finished;
   private long nextMaintenanceMillis = Long.MIN_VALUE;
-  private long nextMeasurementMillis = Long.MIN_VALUE;
   private long nextHedgeMillis = Long.MIN_VALUE;
   private long firstUnfinishedEndMillis;
 
   private long onTimeAtMillis;
   private long overdueMillis;
   private long sealMillis;
-  private long unmeasuredNanos;
   private long closedTimeMillis;
   private long closePriorityEndMillis = Long.MIN_VALUE;
 
-  private boolean readyReportInFlight;
+  private boolean needsRestart;
 
   private boolean inputStalled;
 
-  JobRunner(WorkerContext context, WorkerSpeed speed, WorkCounters counters, JobState job) {
+  JobRunner(
+      WorkerContext context,
+      WorkerSpeed speed,
+      WorkCounters counters,
+      FailureLatch latch,
+      JobState job) {
     environment = context.environment();
-    controlClient = context.controlClient();
+    ControlClient controlClient = context.controlClient();
     memory = new JobMemory(environment.memory(), job.getPlan().name());
+    measurements = new MeasurementSchedule(memory);
     this.speed = speed;
     this.counters = counters;
     this.job = job;
@@ -128,21 +125,21 @@ final class JobRunner {
     live = new LiveReader(environment, job, codec);
     replay = new ReplayScheduler(environment, job, codec, speed);
     host = new PartitionHost(environment, mergeService, standbyStore, backups, live, replay);
+    readinessReporter = new ReadinessReporter(environment, controlClient, host);
     replayPolicy = new ReplayPolicy(environment.clock(), plan, host, live, replay);
     revisions = new RevisionScheduler(environment.clock(), host, mergeService, memory);
     timeline = new TakeoverTimeline(environment.clock());
     earlyCloser = new EarlyCloser(environment.clock());
     hedges = new HedgePolicy(environment, context.peerMonitor(), speed);
     onTimeAtMillis = environment.clock().getMonotonicMillis();
+    BiFunction<Supplier<Priority>, IntSupplier, WorkScheduler.Task> taskFactory =
+        (priority, step) ->
+            context.scheduler().addTask(priority, () -> latch.computeValue(() -> runStep(step), 0));
     tasks =
         List.of(
-            context.scheduler().addTask(this::getLivePriority, () -> runStep(this::runLiveStep)),
-            context
-                .scheduler()
-                .addTask(this::getReplayPriority, () -> runStep(this::runReplayStep)),
-            context
-                .scheduler()
-                .addTask(() -> Priority.BACKGROUND, () -> runStep(this::runStandbyStep)));
+            taskFactory.apply(this::getLivePriority, this::runLiveStep),
+            taskFactory.apply(this::getReplayPriority, this::runReplayStep),
+            taskFactory.apply(() -> Priority.BACKGROUND, this::runStandbyStep));
   }
 
   void handleJobChange(JobState changedJob) {
@@ -154,7 +151,11 @@ final class JobRunner {
       codec.applyPlan(plan);
       host.applyPlan(plan, operators);
     }
+    List<TimeRanges> skippedEnds = finished.endsByOperator();
     finished = FinishedWindows.fromJob(job, operators);
+    for (int index = 0; index < skippedEnds.size(); index++) {
+      needsRestart |= !finished.getEnds(index).containsAll(skippedEnds.get(index));
+    }
     if (isUpdated || finished.listRunningOperators().size() != runningOperators.size()) {
       runningOperators = finished.listRunningOperators();
       replayPolicy.applyPlan(plan, runningOperators);
@@ -207,36 +208,46 @@ final class JobRunner {
     host.restartStalledPartitions(job, job.isLive() && findLivePauseTimeMillis() == Long.MAX_VALUE);
     replayPolicy.updateState(job, finished);
 
-    reportReadyPartitions();
+    readinessReporter.reportPartitions(
+        job, findBacklogPauseTimeMillis(), findLivePauseTimeMillis());
     lossReporter.reportChanges(job, host.listPartitions());
     inputStalled = host.isAnyAwaitingSeal(job, live.takeIdleAssemblers());
     if (revisions.admitRounds(job)) {
       revisions.handleJobChange(job, operators);
     }
     revisions.limitCaches();
-    if (nowMillis >= nextMeasurementMillis || !memory.hasRoom(AMPLE_FREE_BYTES)) {
-      nextMeasurementMillis = nowMillis + AMPLE_MEMORY_INTERVAL_MILLIS;
+    if (measurements.pollTimer(nowMillis)) {
       measureMemory();
     }
   }
 
+  /** Releases what the worker shares. It reads no partition, whose state may be inconsistent. */
   void close() {
     tasks.forEach(WorkScheduler.Task::close);
-    host.stopAllPartitions();
+    live.closeScans();
+    replay.closeScans();
     memory.recordUsage(0, 0);
+  }
+
+  /** Returns whether a new root needs oversized windows that the partitions have skipped. */
+  boolean needsRestart() {
+    return needsRestart;
   }
 
   JobMemory getMemory() {
     return memory;
   }
 
-  /** Frees the first of a revision cache, decoded keys, hedges and copies, or returns false. */
+  /**
+   * Frees the first of a revision cache, decoded keys, hedges, copies and hints, or returns false.
+   */
   boolean dropStandbyState() {
     boolean hasDropped =
         revisions.dropCache()
             || standbyStore.dropDecodedKeys()
             || dropHedges()
-            || standbyStore.dropCopies();
+            || standbyStore.dropCopies()
+            || mergeService.dropHints();
     measureMemory();
     return hasDropped;
   }
@@ -334,26 +345,26 @@ final class JobRunner {
   private int runStep(IntSupplier step) {
     long startNanos = environment.clock().getNanos();
     int workCount = step.getAsInt();
-    unmeasuredNanos += workCount == 0 ? 0 : environment.clock().getNanos() - startNanos;
-    if (unmeasuredNanos >= MEMORY_INTERVAL_NANOS
-        && !memory.hasRoom(MAX_GROWTH_BYTES_PER_NANO * unmeasuredNanos)) {
+    if (measurements.recordWork(workCount == 0 ? 0 : environment.clock().getNanos() - startNanos)) {
       measureMemory();
     }
     return workCount;
   }
 
   private void measureMemory() {
-    unmeasuredNanos = 0;
+    long startNanos = environment.clock().getNanos();
     LongSummaryStatistics partitionBytes = host.measurePartitions();
     memory.recordUsage(
         partitionBytes.getSum()
             + memory.estimateStepBytes(Math.max(0, partitionBytes.getMax()))
             + getStandbyBytes()
+            + mergeService.getReceivedHintBytes()
             + live.getPendingBytes()
             + replay.getPendingBytes(),
         mergeService.getRetainedBytes()
             + mergeService.getPendingBytes()
             + mergeService.getQueuedBytes());
+    measurements.recordMeasurement(environment.clock().getNanos() - startNanos);
   }
 
   private int startPartitions() {
@@ -459,16 +470,6 @@ final class JobRunner {
       timeline.recordRead(rowCount, environment.clock().getNanos() - startNanos);
     }
     return workCount;
-  }
-
-  private void reportReadyPartitions() {
-    List<Integer> partitions = readyReportInFlight ? List.of() : host.listNewlyReadyPartitions(job);
-    if (!partitions.isEmpty()) {
-      readyReportInFlight = true;
-      controlClient.appendRecord(
-          new ControlRecord.PartitionsReady(job.getId(), partitions, environment.identity()),
-          Callback.of(_ -> readyReportInFlight = false, _ -> readyReportInFlight = false));
-    }
   }
 
   List<PartitionStatus> describePartitions() {

@@ -83,6 +83,11 @@ final class LiveReader {
     }
   }
 
+  void closeScans() {
+    scans.forEach(LogScan::close);
+    scans.clear();
+  }
+
   boolean hasCaughtUp(PartitionState partition) {
     return scans.stream()
         .anyMatch(

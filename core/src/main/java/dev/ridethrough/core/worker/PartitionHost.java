@@ -155,7 +155,8 @@ final class PartitionHost {
     List<PartitionStatus> statuses = new ArrayList<>();
     for (PartitionState state : listPartitions()) {
       Assignment assignment = job.getAssignment(state.getPartition());
-      if (environment.identity().equals(assignment.primary())) {
+      // A hedge is the primary in the cluster state before this worker applies that change.
+      if (environment.identity().equals(assignment.primary()) && !isHedged(state)) {
         statuses.add(
             new PartitionStatus(
                 state.getPartition(),
@@ -276,10 +277,27 @@ final class PartitionHost {
                 successorPartitions.contains(s.getPartition())
                     || !job.isPartitionReady(s.getPartition()))
         .filter(state -> live.hasCaughtUp(state) && !state.findUnreadPanes().hasAny())
+        .filter(state -> !state.getLiveAssembler().hasApproximatePane())
         .filter(
             state ->
                 !job.isLive()
                     || state.getLiveAssembler().getSealedTimeMillis() >= job.getClosedTimeMillis())
+        .map(PartitionState::getPartition)
+        .toList();
+  }
+
+  /**
+   * Returns the successors that have read all that flow control admits: the backlog before {@code
+   * backlogPauseMillis}, and the live input before {@code livePauseMillis}.
+   */
+  List<Integer> listPausedSuccessors(JobState job, long backlogPauseMillis, long livePauseMillis) {
+    long minSealedMillis = Math.min(livePauseMillis, job.getClosedTimeMillis());
+    TimeRanges admittedPanes = TimeRanges.of(0, backlogPauseMillis);
+    return successorPartitions.stream()
+        .map(this::getPartition)
+        .filter(state -> state.getLiveAssembler().getSealedTimeMillis() >= minSealedMillis)
+        .filter(state -> !state.findUnreadPanes().intersectRanges(admittedPanes).hasAny())
+        .filter(state -> livePauseMillis != Long.MAX_VALUE || !state.findMissingPanes().hasAny())
         .map(PartitionState::getPartition)
         .toList();
   }

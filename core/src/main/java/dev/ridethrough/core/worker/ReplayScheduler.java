@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Reads one job's sealed panes that its partitions still need. The backlog is derived from the
  * windows without an exact result, so no crash can forget it. Panes without which a current window
  * has no result come first, and then the oldest, and then those of revisions. Lost panes are tried
- * again when there is nothing else to read.
+ * again when there is nothing else to read. An approximate open pane is read before its seal,
+ * unless that is near.
  */
 final class ReplayScheduler {
   /** Bounds one worker's load on the brokers, and the memory of its replay cursors. */
@@ -43,6 +44,9 @@ final class ReplayScheduler {
 
   private static final long MIN_LOST_PANE_DELAY_MILLIS = 1_000;
   private static final long MAX_LOST_PANE_DELAY_MILLIS = 30_000;
+
+  /** A live pane that ends within this time of now is replayed only after its seal. */
+  private static final long NEAR_SEAL_MILLIS = 12_000;
 
   private record Task(
       int logPartition, boolean urgent, TimeRange range, Map<PartitionState, TimeRanges> panes) {}
@@ -62,6 +66,10 @@ final class ReplayScheduler {
       this.revises = revises;
       this.scan = scan;
       this.urgent = urgent;
+    }
+
+    boolean isRebuilding() {
+      return scan.listAssemblers().stream().anyMatch(PaneAssembler::isRebuilding);
     }
   }
 
@@ -122,6 +130,12 @@ final class ReplayScheduler {
     nextPlanningMillis = Long.MIN_VALUE;
   }
 
+  /** Closes the cursors, and leaves the assemblers unchanged. */
+  void closeScans() {
+    runs.forEach(run -> run.scan.close());
+    runs.clear();
+  }
+
   /** Stops replay for {@code partition}. Only its open panes are lost. */
   void stopPartition(PartitionState partition) {
     for (Run run : runs) {
@@ -176,10 +190,47 @@ final class ReplayScheduler {
     for (Task task : tasks) {
       boolean allowed =
           task.urgent() || (!hasUrgentTask && task.range().startMillis() < pauseTimeMillis);
-      if (allowed && runs.size() < MAX_SCAN_COUNT && !isRunning(task)) {
+      if (allowed && countRuns(false) < MAX_SCAN_COUNT && !isRunning(task)) {
         startRun(task, revises);
       }
     }
+    if ((tasks.isEmpty() || revises) && pauseTimeMillis == Long.MAX_VALUE) {
+      startRebuilds(partitions.get());
+    }
+  }
+
+  /** Rebuilds have their own limit, because one that lacks a block waits for the pane's seal. */
+  private void startRebuilds(List<PartitionState> partitions) {
+    Map<Integer, List<PaneAssembler>> targetsByLogPartition = new TreeMap<>();
+    for (PartitionState state : partitions) {
+      PaneAssembler live = state.getLiveAssembler();
+      if (live.needsRebuild()
+          && !isNearSeal(state)
+          && environment.identity().equals(job.getAssignment(state.getPartition()).primary())) {
+        targetsByLogPartition
+            .computeIfAbsent(layout.getLogPartition(state.getPartition()), _ -> new ArrayList<>())
+            .add(live);
+      }
+    }
+    targetsByLogPartition.forEach(
+        (logPartition, targets) -> {
+          if (countRuns(true) < MAX_SCAN_COUNT) {
+            List<PaneAssembler> rebuilders =
+                targets.stream().map(PaneAssembler::startRebuild).toList();
+            runs.add(new Run(openScan(logPartition, rebuilders), false, false));
+          }
+        });
+  }
+
+  private boolean isNearSeal(PartitionState state) {
+    long endMillis =
+        state.getPaneLayout().getPaneEnd(state.getLiveAssembler().getSealedTimeMillis());
+    return job.isLive()
+        && Math.abs(endMillis - environment.clock().getEpochMillis()) < NEAR_SEAL_MILLIS;
+  }
+
+  private long countRuns(boolean isRebuilding) {
+    return runs.stream().filter(run -> run.isRebuilding() == isRebuilding).count();
   }
 
   /** Reads for a few milliseconds, within the job's replay limit. */
@@ -195,6 +246,9 @@ final class ReplayScheduler {
       run.busyNanos += endNanos - startNanos;
       run.waitNanos += Math.min(MAX_WAIT_NANOS, startNanos - run.idleAtNanos.orElse(startNanos));
       run.idleAtNanos = workCount == 0 ? OptionalLong.of(endNanos) : OptionalLong.empty();
+      if (workCount > 0) {
+        run.scan.listAssemblers().forEach(PaneAssembler::finishRebuildIfCaughtUp);
+      }
       if (isComplete(run)) {
         recordFetchSpeed(run);
         stopRuns(run::equals);
@@ -290,7 +344,8 @@ final class ReplayScheduler {
           .removeIf(
               partition ->
                   run.scan.listAssemblers().stream()
-                      .anyMatch(assembler -> assembler.feeds(partition)));
+                      .anyMatch(
+                          assembler -> assembler.feeds(partition) && !assembler.isRebuilding()));
     }
     return task.panes().isEmpty();
   }
@@ -305,16 +360,12 @@ final class ReplayScheduler {
                         ? partition.openRevisionAssembler(panes)
                         : partition.openAssembler(panes)));
 
-    LogScan scan =
-        new LogScan(
-            environment,
-            job,
-            codec,
-            task.logPartition(),
-            Log.ReadClass.REPLAY,
-            counters,
-            assemblers);
-    runs.add(new Run(scan, task.urgent(), revises));
+    runs.add(new Run(openScan(task.logPartition(), assemblers), task.urgent(), revises));
+  }
+
+  private LogScan openScan(int logPartition, List<PaneAssembler> assemblers) {
+    return new LogScan(
+        environment, job, codec, logPartition, Log.ReadClass.REPLAY, counters, assemblers);
   }
 
   private void stopRuns(Predicate<Run> condition) {

@@ -5,6 +5,7 @@ import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Agent;
+import dev.ridethrough.core.node.FailureLatch;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.status.StatusRelay;
@@ -17,8 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /** A worker: a cluster member that runs its share of every job. */
 public final class WorkerNode implements Agent {
@@ -36,6 +37,7 @@ public final class WorkerNode implements Agent {
   private final WorkerContext context;
   private final LoadReporter loadReporter;
   private final Map<UUID, JobHost> jobs = new LinkedHashMap<>();
+  private Consumer<Throwable> jobFailureListener = _ -> {};
   private long nextApplyNanos;
   private int backupSessionCount;
   private long idleIntervalMillis = IDLE_INTERVAL_MILLIS;
@@ -63,11 +65,16 @@ public final class WorkerNode implements Agent {
     return member;
   }
 
+  /** Sets the receiver of each exception for which this worker has suspended a job. */
+  public void setJobFailureListener(Consumer<Throwable> listener) {
+    jobFailureListener = listener;
+  }
+
   public WorkerMetrics getMetrics() {
     return counters.createMetrics(
-        streamRunners().mapToInt(JobRunner::getPartitionCount).sum(),
-        streamRunners().mapToLong(JobRunner::getStateBytes).sum(),
-        streamRunners().mapToLong(JobRunner::getStandbyBytes).sum());
+        (int) sumMetric(JobRunner::getPartitionCount),
+        sumMetric(JobRunner::getStateBytes),
+        sumMetric(JobRunner::getStandbyBytes));
   }
 
   @Override
@@ -122,27 +129,37 @@ public final class WorkerNode implements Agent {
     }
     for (JobState job : state.listJobs()) {
       jobs.computeIfAbsent(
-              job.getId(), _ -> new JobHost(environment, statusRelay, this::createRunner, job))
+              job.getId(),
+              _ ->
+                  new JobHost(
+                      environment,
+                      statusRelay,
+                      this::createRunner,
+                      failure -> jobFailureListener.accept(failure),
+                      job))
           .handleJobChange(job);
     }
   }
 
-  private Stream<JobRunner> streamRunners() {
-    return jobs.values().stream().flatMap(job -> Stream.ofNullable(job.findRunner()));
+  private long sumMetric(ToLongFunction<JobRunner> metric) {
+    return jobs.values().stream().mapToLong(job -> job.readMetric(metric)).sum();
   }
 
-  private @Nullable JobRunner findRunner(UUID jobId) {
+  private void callRunner(UUID jobId, Consumer<JobRunner> action) {
     JobHost job = jobs.get(jobId);
-    return job == null ? null : job.findRunner();
+    if (job != null) {
+      job.callRunner(action);
+    }
   }
 
-  private JobRunner createRunner(JobState job) {
+  private JobRunner createRunner(JobState job, FailureLatch latch) {
     // A hidden job may be a warm-up, whose interpreted code would distort other jobs' estimates.
     boolean isHidden = job.getPlan().isHidden();
     return new JobRunner(
         context,
         isHidden ? createSpeed(environment) : speed,
         isHidden ? new WorkCounters() : counters,
+        latch,
         job);
   }
 
@@ -151,19 +168,13 @@ public final class WorkerNode implements Agent {
   }
 
   private void handleMergeMessage(MergeRelay.Route returnRoute, MergeMessage message) {
-    JobRunner runner = findRunner(message.jobId());
-    if (runner != null) {
-      runner.handleMergeMessage(returnRoute, message);
-    }
+    callRunner(message.jobId(), runner -> runner.handleMergeMessage(returnRoute, message));
   }
 
   private void handleBackupMessage(String senderAddress, byte[] bytes) {
     long startNanos = environment.clock().getNanos();
     BackupMessage message = BackupMessage.decodeMessage(bytes);
-    JobRunner runner = findRunner(message.jobId());
-    if (runner != null) {
-      runner.handleBackupMessage(senderAddress, message);
-    }
+    callRunner(message.jobId(), runner -> runner.handleBackupMessage(senderAddress, message));
     long nanos = environment.clock().getNanos() - startNanos;
     counters.addBackupCost(0, nanos);
     counters.addBusyTime(nanos);

@@ -65,8 +65,9 @@ record JobView(
     String definition) {
 
   /**
-   * DEGRADED means that input is missing or a Kafka endpoint fails, and WAITING that some partition
-   * has no worker; SUSPENDED, that one lacks memory.
+   * DEGRADED means that input is missing, a window is too large or a Kafka endpoint fails, and
+   * WAITING that some partition has no worker; SUSPENDED, that one lacks memory or has had an
+   * exception.
    */
   enum State {
     RUNNING,
@@ -147,7 +148,9 @@ record JobView(
         plan.name(),
         job.getId(),
         getState(gateway, job, report),
-        report.suspensionReason(),
+        report.suspensionReason() == null
+            ? job.getOversizedWindows().findReason()
+            : report.suspensionReason(),
         ingest == null ? null : ingest.mode(),
         ingest == null ? null : ingest.watermark(),
         ingest == null ? null : ingest.closedUntil(),
@@ -217,7 +220,7 @@ record JobView(
     if (report.suspensionReason() != null) {
       return State.SUSPENDED;
     }
-    if (job.findLostPanes().hasAny()) {
+    if (job.findLostPanes().hasAny() || job.getOversizedWindows().findReason() != null) {
       return State.DEGRADED;
     }
     boolean recovering =

@@ -11,6 +11,7 @@ import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.TaskRunner;
 import dev.ridethrough.core.node.Transport;
+import dev.ridethrough.core.worker.WorkerNode;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -78,6 +79,14 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
         agentFactory.apply(
             new NodeEnvironment(
                 identity, clock, scheduler.getRandom().split(), agentLog, this, this, memory));
+    if (agent instanceof WorkerNode worker) {
+      // The retry of a suspended job would hide the defect from the checkers.
+      worker.setJobFailureListener(
+          failure -> {
+            throw new IllegalStateException(
+                "a job failed on " + identity.id() + ": " + failure, failure);
+          });
+    }
     scheduler.scheduleMicros(
         scheduler.getRandom().nextLong(IDLE_INTERVAL_MICROS), this::runIdleStep);
   }

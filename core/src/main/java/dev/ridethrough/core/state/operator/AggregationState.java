@@ -24,6 +24,11 @@ public final class AggregationState {
   private static final int KEYS_VERSION = 1;
   private static final int MIN_COMPACTION_KEY_COUNT = 64;
 
+  /** The objects of an empty dictionary and buffer, and those for each measure. */
+  private static final long OVERHEAD_BYTES = 3_072;
+
+  private static final long MEASURE_OVERHEAD_BYTES = 256;
+
   private final AggregationSchema schema;
 
   private final RowBuffer buffer;
@@ -195,7 +200,9 @@ public final class AggregationState {
 
   /** Returns the size of the dictionary and the buffers, without the segments. */
   public long getRetainedBytes() {
-    return dictionary.getRetainedBytes()
+    return OVERHEAD_BYTES
+        + MEASURE_OVERHEAD_BYTES * schema.getMeasureCount()
+        + dictionary.getRetainedBytes()
         + buffer.getRetainedBytes()
         + (spareSlots == null ? 0 : spareSlots.getRetainedBytes());
   }

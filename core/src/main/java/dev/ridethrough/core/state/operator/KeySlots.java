@@ -14,6 +14,11 @@ final class KeySlots {
   /** The layout becomes dense at one present key in this many, and sparse at half that density. */
   private static final int DENSE_RATIO = 16;
 
+  /** The objects and array headers of these slots and their segment, and those of each measure. */
+  private static final long OVERHEAD_BYTES = 400;
+
+  private static final long MEASURE_OVERHEAD_BYTES = 160;
+
   private final List<Measure.Kind> kinds;
   private MeasureColumn[] measures;
 
@@ -124,7 +129,9 @@ final class KeySlots {
   }
 
   long getRetainedBytes() {
-    return presentSlots.getRetainedBytes()
+    return OVERHEAD_BYTES
+        + MEASURE_OVERHEAD_BYTES * measures.length
+        + presentSlots.getRetainedBytes()
         + (sparseSlots == null ? 0 : sparseSlots.getRetainedBytes())
         + Arrays.stream(measures).mapToLong(MeasureColumn::getRetainedBytes).sum();
   }

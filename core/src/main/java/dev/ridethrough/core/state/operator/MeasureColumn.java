@@ -5,6 +5,7 @@ import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.plan.Measure;
 import dev.ridethrough.core.result.Interval;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +106,11 @@ final class MeasureColumn {
   }
 
   @Nullable Interval getInterval(int slot) {
-    return lower.isNull(slot) ? null : new Interval(lower.getValue(slot), upper.getValue(slot));
+    if (lower.isNull(slot)) {
+      return null;
+    }
+    BigInteger lowerBound = lower.getValue(slot);
+    return new Interval(lowerBound, isExact() ? lowerBound : upper.getValue(slot));
   }
 
   void ensureCapacity(int slotCount) {

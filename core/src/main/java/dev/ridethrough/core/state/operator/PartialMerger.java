@@ -4,6 +4,8 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Reduction;
 import dev.ridethrough.core.result.ReducedTable;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +63,29 @@ public final class PartialMerger {
 
   /** Returns the merged table. The rows of a ranking are in order of group, then rank. */
   public ReducedTable buildTable() {
-    return TableBuilder.buildTable(schema, reduction, getMergedPartial());
+    return buildTable(_ -> true);
+  }
+
+  /** As {@link #buildTable()}, with null for each measure whose index is not selected. */
+  public ReducedTable buildTable(IntPredicate measureSelector) {
+    return TableBuilder.buildTable(schema, reduction, getMergedPartial(), measureSelector);
+  }
+
+  public int getMeasureCount() {
+    return schema.getMeasureCount();
+  }
+
+  /** Returns the UTF-8 length of each element of the key, over all rows of the merged table. */
+  public long[] countTextBytesByKey() {
+    Partial partial = getMergedPartial();
+    int[] rows = IntMapping.createIdentity(countTableRows());
+    if (!Partial.isRanking(reduction)) {
+      return partial.groups().countTextBytes(rows).toArray();
+    }
+    int[] groupIds = Arrays.copyOf(partial.members().getGroupIds(), rows.length);
+    return LongStream.concat(
+            partial.groups().countTextBytes(groupIds), partial.members().countTextBytes(rows))
+        .toArray();
   }
 
   /**

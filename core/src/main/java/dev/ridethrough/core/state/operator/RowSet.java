@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -203,6 +204,16 @@ final class RowSet {
             && !vector.hasNulls()
         ? vector.getValues()
         : null;
+  }
+
+  /** Returns, by column, the UTF-8 length of {@code rows}, which may repeat; 0 for a number. */
+  LongStream countTextBytes(int[] rows) {
+    return Arrays.stream(columns)
+        .mapToLong(
+            column ->
+                column instanceof TextVector text
+                    ? Arrays.stream(rows).mapToLong(text::getLength).sum()
+                    : 0);
   }
 
   long getRetainedBytes() {

@@ -6,7 +6,9 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.Reduction;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -80,19 +82,40 @@ public final class ScaleHints {
       if (reduction instanceof Reduction.TopMembers ranking) {
         hints.add(createRankingHint(ranking, partial, partitionCount));
       } else if (reduction instanceof Reduction.AllKeys) {
+        KeyTable groups = copyGroups(partial);
         for (int index = 0; index < partial.scales().length; index++) {
-          hints.add(createSumHint(reduction, index, partial, partitionCount));
+          hints.add(createSumHint(reduction, index, partial, groups, partitionCount));
         }
       }
     }
     return new ScaleHints(windowMillis, hints);
   }
 
+  /** Returns a limit on the encoded size of the hints of {@code merger}, which repeat its keys. */
+  public static long estimateBytes(PartialMerger merger) {
+    int hintCount =
+        switch (merger.getReduction()) {
+          case Reduction.TopMembers _ -> 1;
+          case Reduction.AllKeys _ -> merger.getMeasureCount();
+          default -> 0;
+        };
+    RowSet groups = merger.getMergedPartial().groups();
+    return hintCount * (groups.getRetainedBytes() + (long) Double.BYTES * groups.getRowCount());
+  }
+
+  /** Includes the hash indexes, which the first lookup builds. */
+  public long getRetainedBytes() {
+    return hints.stream().map(Hint::groups).distinct().mapToLong(KeyTable::getRetainedBytes).sum()
+        + Double.BYTES * hints.stream().mapToLong(hint -> hint.magnitudes().length).sum();
+  }
+
   public static ScaleHints decodeHints(JobPlan plan, int aggregationIndex, byte[] bytes) {
     AggregationSchema schema = AggregationSchema.fromPlan(plan, aggregationIndex);
     ByteReader reader = new ByteReader(bytes);
     reader.checkVersion("scale hints", VERSION);
-    return new ScaleHints(reader.readVarLong(), reader.readList(() -> readHint(reader, schema)));
+    Map<Reduction, KeyTable> groupsByReduction = new HashMap<>();
+    return new ScaleHints(
+        reader.readVarLong(), reader.readList(() -> readHint(reader, schema, groupsByReduction)));
   }
 
   public byte[] encodeHints() {
@@ -163,7 +186,7 @@ public final class ScaleHints {
   }
 
   private static Hint createSumHint(
-      Reduction reduction, int measureIndex, Partial partial, int partitionCount) {
+      Reduction reduction, int measureIndex, Partial partial, KeyTable groups, int partitionCount) {
     Accumulator totals = partial.groupValues()[measureIndex].getLower();
     Accumulator negativeTotals =
         partial.groupValues()[partial.scales().length + measureIndex].getLower();
@@ -175,7 +198,7 @@ public final class ScaleHints {
       magnitudes[group] = Math.max(0, Math.abs(total) - CANCELLATION_WEIGHT * cancelled);
     }
     double scale = partial.scales()[measureIndex] / partitionCount;
-    return new Hint(reduction, measureIndex, scale, copyGroups(partial), magnitudes);
+    return new Hint(reduction, measureIndex, scale, groups, magnitudes);
   }
 
   private static KeyTable copyGroups(Partial partial) {
@@ -197,7 +220,9 @@ public final class ScaleHints {
     IntegerCodec.writeLongs(writer, codes, codes.length);
   }
 
-  private static Hint readHint(ByteReader reader, AggregationSchema schema) {
+  /** The hints of one reduction have the same groups, and share the first copy. */
+  private static Hint readHint(
+      ByteReader reader, AggregationSchema schema, Map<Reduction, KeyTable> groupsByReduction) {
     int measureIndex = reader.readVarInt();
     Reduction reduction =
         reader.readBoolean()
@@ -207,8 +232,9 @@ public final class ScaleHints {
     double scale = Double.longBitsToDouble(reader.readLong());
     RowSet groups = schema.createGroupRows().readRows(reader, 0);
 
-    double[] magnitudes = readMagnitudes(reader, groups.getRowCount());
-    return new Hint(reduction, measureIndex, scale, new KeyTable(groups), magnitudes);
+    KeyTable table = groupsByReduction.computeIfAbsent(reduction, _ -> new KeyTable(groups));
+    double[] magnitudes = readMagnitudes(reader, table.getKeys().getRowCount());
+    return new Hint(reduction, measureIndex, scale, table, magnitudes);
   }
 
   private static double[] readMagnitudes(ByteReader reader, int count) {

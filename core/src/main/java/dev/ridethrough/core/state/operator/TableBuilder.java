@@ -9,20 +9,31 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a fully merged {@link Partial} to a {@link ReducedTable}. */
 final class TableBuilder {
   private final Partial partial;
+  private final int[] selectedMeasures;
   private final List<ReducedTable.Row> rows = new ArrayList<>();
   private final Map<List<@Nullable Object>, BigInteger> unlistedBounds = new LinkedHashMap<>();
 
-  private TableBuilder(Partial partial) {
+  private TableBuilder(Partial partial, int[] selectedMeasures) {
+    this.selectedMeasures = selectedMeasures;
     this.partial = partial;
   }
 
-  static ReducedTable buildTable(AggregationSchema schema, Reduction reduction, Partial partial) {
-    TableBuilder builder = new TableBuilder(partial);
+  static ReducedTable buildTable(
+      AggregationSchema schema,
+      Reduction reduction,
+      Partial partial,
+      IntPredicate measureSelector) {
+    TableBuilder builder =
+        new TableBuilder(
+            partial,
+            IntStream.range(0, schema.getMeasureCount()).filter(measureSelector).toArray());
     switch (reduction) {
       case Reduction.AllKeys _ -> builder.addGroupRows(schema.getMeasureCount());
       case Reduction.DistinctCount _ -> builder.addCountRows();
@@ -69,11 +80,11 @@ final class TableBuilder {
     }
   }
 
-  private static List<@Nullable Interval> listIntervals(MeasureColumn[] measures, int slot) {
-    List<@Nullable Interval> intervals = new ArrayList<>(measures.length);
-    for (MeasureColumn measure : measures) {
-      intervals.add(measure.getInterval(slot));
+  private List<@Nullable Interval> listIntervals(MeasureColumn[] measures, int slot) {
+    @Nullable Interval[] intervals = new Interval[measures.length];
+    for (int index : selectedMeasures) {
+      intervals[index] = measures[index].getInterval(slot);
     }
-    return intervals;
+    return Arrays.asList(intervals);
   }
 }

@@ -222,7 +222,7 @@ final class TextVector extends ValueVector {
     maxLength = Math.max(maxLength, length);
   }
 
-  private int getLength(int row) {
+  int getLength(int row) {
     return offsets[row + 1] - offsets[row];
   }
 

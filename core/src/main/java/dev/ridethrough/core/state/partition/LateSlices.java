@@ -86,6 +86,16 @@ final class LateSlices {
     }
   }
 
+  long getRetainedBytes() {
+    long byteCount = mergedRows.getRetainedBytes();
+    for (NavigableMap<Long, Segment> byPosition : recentRowsBySlice.values()) {
+      for (Segment segment : byPosition.values()) {
+        byteCount += segment.getRetainedBytes();
+      }
+    }
+    return byteCount;
+  }
+
   Stream<Segment> streamSegments() {
     return Stream.concat(
         mergedRows.streamSegments(),

@@ -81,6 +81,10 @@ public final class Pane {
     }
   }
 
+  boolean isExact() {
+    return segments.stream().allMatch(Segment::isExact);
+  }
+
   public int getLossCount() {
     return lossCount;
   }
@@ -113,7 +117,7 @@ public final class Pane {
             .map(LateSegment::segment));
   }
 
-  long getBufferedBytes() {
+  private long getBufferedBytes() {
     return lateRows == null ? 0 : lateRows.getBufferedBytes();
   }
 

@@ -40,6 +40,12 @@ public final class PaneAssembler {
   private long rowsSinceMemoryCheck;
   private long revisedPosition;
 
+  /** The assembler that reads this one's open panes again; see {@link #startRebuild}. */
+  private @Nullable PaneAssembler rebuilder;
+
+  /** The assembler whose open panes this one will replace. */
+  private @Nullable PaneAssembler rebuildTarget;
+
   PaneAssembler(PartitionState owner, TimeRanges selectedPanes, TimeRanges lateOnlyPanes) {
     this.lateOnlyPanes = lateOnlyPanes;
     this.owner = owner;
@@ -55,6 +61,45 @@ public final class PaneAssembler {
       pane.addSegments(owner.listAggregations());
       openPanes.put(pane.getStartMillis(), pane);
     }
+  }
+
+  /** Returns whether an open pane was restored from a lossy checkpoint. */
+  public boolean hasApproximatePane() {
+    return !openPanes.values().stream().allMatch(Pane::isExact);
+  }
+
+  public boolean needsRebuild() {
+    return rebuilder == null && hasApproximatePane();
+  }
+
+  /**
+   * Returns an empty assembler for the same panes, which the caller feeds from their start. It also
+   * gets each further block of this one, so it catches up however slowly it is fed.
+   */
+  public PaneAssembler startRebuild() {
+    rebuilder =
+        owner.openAssembler(selectedPanes.subtractRanges(TimeRanges.of(0, sealedTimeMillis)));
+    rebuilder.rebuildTarget = this;
+    return rebuilder;
+  }
+
+  public boolean isRebuilding() {
+    return rebuildTarget != null;
+  }
+
+  /** If this rebuilder has every block of its target, gives it the open panes and is complete. */
+  public void finishRebuildIfCaughtUp() {
+    PaneAssembler target = rebuildTarget;
+    if (target == null || target.appliedBlocks.findPanesMissingFrom(appliedBlocks).hasAny()) {
+      return;
+    }
+    target.releasePanes(0);
+    target.openPanes.putAll(openPanes);
+    target.appliedBlocks.addAll(appliedBlocks);
+    target.deselectPanes(Math.min(getEndMillis(), target.getEndMillis()));
+    openPanes.clear();
+    owner.invalidateBackups();
+    stopRebuild();
   }
 
   public long getSealedTimeMillis() {
@@ -112,19 +157,19 @@ public final class PaneAssembler {
 
   /** Returns whether the open panes hold every unsealed row of the applied blocks. */
   public boolean holdsAllUnsealedRows() {
-    return selectedPanes.ranges().getLast().endMillis() == Long.MAX_VALUE;
+    return getEndMillis() == Long.MAX_VALUE;
   }
 
   /** Returns whether every selected pane has been sealed. */
   public boolean isComplete() {
-    return sealedTimeMillis >= selectedPanes.ranges().getLast().endMillis();
+    return sealedTimeMillis >= getEndMillis();
   }
 
   /** Returns whether {@code block} is new, and a manifest of a selected open pane may list it. */
   public boolean needsBlock(Block block) {
     Series series = block.getSeries();
     return series.endMillis() > sealedTimeMillis
-        && series.startMillis() < selectedPanes.ranges().getLast().endMillis()
+        && series.startMillis() < getEndMillis()
         && !appliedBlocks.containsBlock(block);
   }
 
@@ -137,6 +182,9 @@ public final class PaneAssembler {
       return 0;
     }
     appliedBlocks.addBlock(block);
+    if (rebuilder != null) {
+      rebuilder.applyBlock(block);
+    }
     if (!block.getSeries().isLate() && lateOnlyPanes.containsTime(block.getPaneStartMillis())) {
       return 0;
     }
@@ -186,6 +234,18 @@ public final class PaneAssembler {
    * discarded.
    */
   public void applyManifest(Manifest manifest) {
+    if (rebuildTarget != null) {
+      // Only panes behind the live assembler may be sealed by another.
+      finishRebuildIfCaughtUp();
+      stopRebuild();
+      return;
+    }
+    if (rebuilder != null) {
+      // It continues as the replay of the sealed panes.
+      rebuilder.deselectPanes(manifest.getEndMillis());
+      rebuilder.rebuildTarget = null;
+      rebuilder = null;
+    }
     TimeRanges incompletePanes = findIncompletePanes(manifest);
     TimeRanges completePanes = selectOpenPanes(manifest).subtractRanges(incompletePanes);
     sealedTimeMillis = manifest.getEndMillis();
@@ -241,9 +301,38 @@ public final class PaneAssembler {
 
   /** Discards the open panes. The assembler must not be fed again. */
   public void close() {
-    openPanes.values().forEach(Pane::release);
-    openPanes.clear();
+    if (rebuilder != null) {
+      rebuilder.stopRebuild();
+    }
+    stopRebuild();
+    releasePanes(0);
     owner.removeAssembler(this);
+  }
+
+  /** Makes a rebuilder complete, so that it takes no further block or manifest. */
+  private void stopRebuild() {
+    if (rebuildTarget != null) {
+      rebuildTarget.rebuilder = null;
+      rebuildTarget = null;
+      releasePanes(0);
+      sealedTimeMillis = Long.MAX_VALUE;
+    }
+  }
+
+  private long getEndMillis() {
+    return selectedPanes.ranges().getLast().endMillis();
+  }
+
+  private void deselectPanes(long fromMillis) {
+    selectedPanes = selectedPanes.intersectRanges(TimeRanges.of(0, fromMillis));
+    releasePanes(fromMillis);
+  }
+
+  private void releasePanes(long fromMillis) {
+    Map<Long, Pane> released = openPanes.tailMap(fromMillis);
+    released.values().forEach(Pane::release);
+    released.clear();
+    recentPane = null;
   }
 
   private TimeRanges selectOpenPanes(Manifest manifest) {
@@ -268,11 +357,7 @@ public final class PaneAssembler {
       Pane pane = panes.next();
       byteCount += pane.getRetainedBytes();
       if (byteCount > MAX_FURTHER_PANE_BYTES) {
-        selectedPanes = selectedPanes.intersectRanges(TimeRanges.of(0, pane.getStartMillis()));
-        Map<Long, Pane> evicted = openPanes.tailMap(pane.getStartMillis());
-        evicted.values().forEach(Pane::release);
-        evicted.clear();
-        recentPane = null;
+        deselectPanes(pane.getStartMillis());
         return;
       }
     }

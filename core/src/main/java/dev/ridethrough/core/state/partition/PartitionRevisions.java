@@ -24,6 +24,9 @@ import java.util.stream.Stream;
  * copying them delays no result. Without allowed lateness it has no operator, and keeps nothing.
  */
 public final class PartitionRevisions {
+  /** An entry of a sorted map, with two boxed numbers. */
+  private static final long SEAL_ENTRY_BYTES = 88;
+
   private record SealedPanes(TimeRanges range, List<Pane> panes) {}
 
   private final List<RevisionOperator> operators = new ArrayList<>();
@@ -153,6 +156,12 @@ public final class PartitionRevisions {
     return operators.stream()
         .map(RevisionOperator::findUncachedPanes)
         .reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
+  }
+
+  /** Omits the queued panes. */
+  long getRetainedBytes() {
+    return SEAL_ENTRY_BYTES * closedAtBySealTime.size()
+        + operators.stream().mapToLong(RevisionOperator::getCacheBytes).sum();
   }
 
   Stream<Pane> streamQueuedPanes() {

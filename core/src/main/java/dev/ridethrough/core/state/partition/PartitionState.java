@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * replay assemblers read older ones; both feed the same operators and share their key dictionaries.
  */
 public final class PartitionState {
-  private static final long MIN_COMPACTION_PERIOD_MILLIS = 60_000;
+  /** The objects of a partition without operators, with its assembler and backup stream. */
+  private static final long OVERHEAD_BYTES = 2_048;
 
   private final int partition;
   private final Consumer<PartialBatch> output;
@@ -43,6 +44,7 @@ public final class PartitionState {
   /** For each aggregation, the panes that any of its queries needs. */
   private List<TimeRanges> aggregatedTimes;
 
+  private List<CompactionSchedule> compactionSchedules;
   private boolean keepsLastPane;
 
   private PaneAssembler live;
@@ -54,7 +56,7 @@ public final class PartitionState {
   /** False only if no operator has a due window. */
   private boolean hasPendingWindows;
 
-  private long compactedTimeMillis;
+  private long previousLiveSealMillis;
   private long sealedLiveRowCount;
   private int dictionaryVersion;
 
@@ -88,7 +90,7 @@ public final class PartitionState {
     this.aggregations = new ArrayList<>(aggregations);
     loadPlan(plan, operatorPlans);
 
-    compactedTimeMillis = liveStartMillis;
+    previousLiveSealMillis = liveStartMillis;
     this.liveStartMillis = liveStartMillis;
     live = openAssembler(TimeRanges.of(liveStartMillis, Long.MAX_VALUE));
   }
@@ -152,7 +154,10 @@ public final class PartitionState {
     return sealedLiveRowCount + live.countOpenRows();
   }
 
-  /** Returns a number that changes whenever key IDs are renumbered. */
+  /**
+   * Returns a number that changes whenever key IDs are renumbered or the open panes are replaced,
+   * so that no backup can extend an earlier one.
+   */
   public int getDictionaryVersion() {
     return dictionaryVersion;
   }
@@ -262,12 +267,11 @@ public final class PartitionState {
   }
 
   public long getRetainedBytes() {
-    long byteCount = streamPanes().mapToLong(Pane::getBufferedBytes).sum();
-    for (int index = 0; index < aggregations.size(); index++) {
-      byteCount += aggregations.get(index).getRetainedBytes();
-      byteCount += streamSegments(index).mapToLong(Segment::getRetainedBytes).sum();
-    }
-    return byteCount;
+    return OVERHEAD_BYTES
+        + streamPanes().mapToLong(Pane::getRetainedBytes).sum()
+        + aggregations.stream().mapToLong(AggregationState::getRetainedBytes).sum()
+        + operators.stream().mapToLong(WindowOperator::getRetainedBytes).sum()
+        + revisions.getRetainedBytes();
   }
 
   Pane createPane(long startMillis) {
@@ -287,6 +291,10 @@ public final class PartitionState {
     lostPanes = lostPanes.addRanges(panes);
   }
 
+  void invalidateBackups() {
+    dictionaryVersion++;
+  }
+
   void removeAssembler(PaneAssembler assembler) {
     assemblers.remove(assembler);
   }
@@ -304,7 +312,10 @@ public final class PartitionState {
       }
       sealedLiveRowCount += panes.stream().mapToLong(Pane::getRowCount).sum();
       replaceLastPane(null);
-      compactKeys(seal.timeMillis(), panes);
+      compactKeys(previousLiveSealMillis, seal.timeMillis(), true, panes);
+      previousLiveSealMillis = seal.timeMillis();
+    } else if (range.hasAny()) {
+      compactKeys(range.ranges().getFirst().startMillis(), seal.timeMillis(), false, panes);
     }
     for (WindowOperator operator : operators) {
       // The partial of a longer window takes another pass over the keys, and so a step of its own.
@@ -355,18 +366,14 @@ public final class PartitionState {
     return Objects.requireNonNull(closedAtBySealTime.ceilingEntry(endMillis)).getValue();
   }
 
-  /** Runs when the longest window is full and not yet released, so that its keys count as alive. */
-  private void compactKeys(long sealedTimeMillis, List<Pane> sealedPanes) {
-    WindowSpec longestWindow = plan.findLongestWindow();
-    long compactionSliceCount =
-        Math.ceilDiv(MIN_COMPACTION_PERIOD_MILLIS, longestWindow.sizeMillis())
-            * longestWindow.getSliceCount();
-    if (longestWindow.getSliceIndex(sealedTimeMillis) / compactionSliceCount
-        == longestWindow.getSliceIndex(compactedTimeMillis) / compactionSliceCount) {
-      return;
-    }
-    compactedTimeMillis = sealedTimeMillis;
+  private void compactKeys(
+      long fromMillis, long sealedTimeMillis, boolean isLive, List<Pane> sealedPanes) {
     for (int index = 0; index < aggregations.size(); index++) {
+      CompactionSchedule schedule = compactionSchedules.get(index);
+      if (!schedule.isDue(
+          fromMillis, sealedTimeMillis, isLive, aggregations.get(index).getAggregatedKeyCount())) {
+        continue;
+      }
       List<Segment> segments = new ArrayList<>(streamSegments(index).toList());
       for (Pane pane : sealedPanes) {
         pane.streamSegments(index).forEach(segments::add);
@@ -377,6 +384,7 @@ public final class PartitionState {
       if (aggregations.get(index).compactKeys(segments)) {
         dictionaryVersion++;
       }
+      schedule.recordCompaction(aggregations.get(index).getAggregatedKeyCount());
     }
   }
 
@@ -386,6 +394,10 @@ public final class PartitionState {
     addAggregations(aggregations, plan, partition);
     aggregatedTimes =
         IntStream.range(0, aggregations.size()).mapToObj(plan::findAggregatedTimes).toList();
+    compactionSchedules =
+        IntStream.range(0, aggregations.size())
+            .mapToObj(index -> new CompactionSchedule(loadedPlan, index))
+            .toList();
     for (OperatorPlan operator : operatorPlans) {
       if (operator.index() < operators.size()) {
         operators.get(operator.index()).applyPlan(operator, paneLayout);

@@ -194,7 +194,7 @@ final class RevisionOperator {
   }
 
   long getCacheBytes() {
-    return streamSegments().mapToLong(Segment::getRetainedBytes).sum();
+    return cache.getRetainedBytes();
   }
 
   Stream<Segment> streamSegments() {

@@ -15,12 +15,16 @@ import java.util.stream.Stream;
  * part once it has all those panes and no others.
  */
 final class Slice {
+  /** The slice, its list of parts and its entry in a sorted map. */
+  private static final long OVERHEAD_BYTES = 160;
+
   private record ApproximatePart(
       TimeRanges panes, Segment summary, int lossCount, Segment repair) {}
 
   private final AggregationState aggregation;
   private final Segment exact;
   private final List<ApproximatePart> parts = new ArrayList<>();
+  private long measuredBytes;
 
   Slice(AggregationState aggregation) {
     this.aggregation = aggregation;
@@ -76,6 +80,21 @@ final class Slice {
     List<Segment> segments = new ArrayList<>(listValueSegments());
     parts.forEach(part -> segments.add(part.repair()));
     return segments;
+  }
+
+  /** Returns the size at the last {@link #measureGrowth}, or 0 before the first. */
+  long getMeasuredBytes() {
+    return measuredBytes;
+  }
+
+  /** Measures the size, and returns its change since the previous call. */
+  long measureGrowth() {
+    long previousBytes = measuredBytes;
+    measuredBytes = OVERHEAD_BYTES + exact.getRetainedBytes();
+    for (ApproximatePart part : parts) {
+      measuredBytes += part.summary().getRetainedBytes() + part.repair().getRetainedBytes();
+    }
+    return measuredBytes - previousBytes;
   }
 
   void release() {

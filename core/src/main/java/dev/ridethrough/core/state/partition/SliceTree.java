@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class SliceTree {
   private static final int FAN_OUT = 8;
 
+  /** How many slices that were not opened each measurement visits. */
+  private static final int REMEASURED_SLICE_COUNT = 8;
+
+  /** {@code byteCount} is the size at its creation. */
+  private record Sum(Segment segment, long byteCount) {}
+
   /** The partials of the slices that start from {@code firstMillis} to {@code lastMillis}. */
   private record CachedPartials(long firstMillis, long lastMillis, List<byte[]> partials) {}
 
@@ -33,7 +40,10 @@ final class SliceTree {
   private final WindowSpec window;
   private final long topSliceCount;
   private final NavigableMap<Long, Slice> slicesByStart = new TreeMap<>();
-  private final Map<TimeRange, Segment> sums = new LinkedHashMap<>();
+  private final Map<TimeRange, Sum> sums = new LinkedHashMap<>();
+  private final NavigableMap<Long, Slice> unmeasuredSlices = new TreeMap<>();
+  private long measuredBytes;
+  private long remeasuredStartMillis;
 
   /** Consecutive windows with the same slices have the same partials. */
   private @Nullable CachedPartials cachedPartials;
@@ -58,14 +68,18 @@ final class SliceTree {
   /** Returns a new or existing slice for modification, and discards what was derived from it. */
   Slice openSlice(long startMillis) {
     invalidateCaches(startMillis);
-    return slicesByStart.computeIfAbsent(startMillis, _ -> new Slice(aggregation));
+    Slice slice = slicesByStart.computeIfAbsent(startMillis, _ -> new Slice(aggregation));
+    unmeasuredSlices.put(startMillis, slice);
+    return slice;
   }
 
   /** Releases the slices that start in {@code range}. */
   void removeSlices(TimeRange range) {
     Map<Long, Slice> removed = slicesByStart.subMap(range.startMillis(), range.endMillis());
     removed.keySet().forEach(this::invalidateCaches);
+    removed.values().forEach(slice -> measuredBytes -= slice.getMeasuredBytes());
     removed.values().forEach(Slice::release);
+    removed.keySet().forEach(unmeasuredSlices::remove);
     removed.clear();
   }
 
@@ -127,7 +141,24 @@ final class SliceTree {
   Stream<Segment> streamSegments() {
     return Stream.concat(
         slicesByStart.values().stream().flatMap(slice -> slice.listAllSegments().stream()),
-        sums.values().stream());
+        sums.values().stream().map(Sum::segment));
+  }
+
+  /**
+   * Measures only the slices that were opened since the previous call, and a few others in
+   * rotation, because a backup or a compaction of the keys also changes a slice's size.
+   */
+  long getRetainedBytes() {
+    for (int count = Math.min(REMEASURED_SLICE_COUNT, slicesByStart.size()); count > 0; count--) {
+      Map.Entry<Long, Slice> next =
+          Objects.requireNonNullElseGet(
+              slicesByStart.higherEntry(remeasuredStartMillis), slicesByStart::firstEntry);
+      remeasuredStartMillis = next.getKey();
+      measuredBytes += next.getValue().measureGrowth();
+    }
+    unmeasuredSlices.values().forEach(slice -> measuredBytes += slice.measureGrowth());
+    unmeasuredSlices.clear();
+    return measuredBytes;
   }
 
   /**
@@ -157,7 +188,8 @@ final class SliceTree {
 
   private boolean collectSum(
       TimeRange node, long sliceCount, StepBudget budget, List<Segment> output) {
-    Segment sum = sums.get(node);
+    Sum cached = sums.get(node);
+    Segment sum = cached == null ? null : cached.segment();
     if (sum == null) {
       List<Segment> children = new ArrayList<>();
 
@@ -172,7 +204,9 @@ final class SliceTree {
         sum = aggregation.createSegment();
         children.forEach(sum::addSegment);
         budget.chargeSegments(children);
-        sums.put(node, sum);
+        long byteCount = sum.getRetainedBytes();
+        sums.put(node, new Sum(sum, byteCount));
+        measuredBytes += byteCount;
       }
     }
     output.add(sum);
@@ -186,9 +220,10 @@ final class SliceTree {
       cachedPartials = null;
     }
     for (long sliceCount = topSliceCount; sliceCount > 1; sliceCount /= FAN_OUT) {
-      Segment sum = sums.remove(getNode(startMillis, sliceCount));
+      Sum sum = sums.remove(getNode(startMillis, sliceCount));
       if (sum != null) {
-        sum.release();
+        measuredBytes -= sum.byteCount();
+        sum.segment().release();
       }
     }
   }

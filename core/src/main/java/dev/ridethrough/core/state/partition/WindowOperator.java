@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * restored. A pane that is neither is unknown, never zero.
  */
 public final class WindowOperator {
+  /** The objects of an operator without slices, with those that plan its backups. */
+  private static final long OVERHEAD_BYTES = 2_048;
 
   /** The partials of the window that ends with {@code pane}, as of {@code rowCount} of its rows. */
   private record EarlyPartials(Pane pane, long rowCount, List<byte[]> partials) {}
@@ -277,6 +279,10 @@ public final class WindowOperator {
   /** Returns the end of the oldest window whose exact partial is still owed. */
   long getFirstPendingEnd() {
     return WindowEnds.findFirstAbsentEnd(window, doneEnds);
+  }
+
+  long getRetainedBytes() {
+    return OVERHEAD_BYTES + tree.getRetainedBytes() + lateSlices.getRetainedBytes();
   }
 
   public Stream<Segment> streamSegments() {

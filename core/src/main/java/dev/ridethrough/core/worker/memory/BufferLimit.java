@@ -22,6 +22,8 @@ public enum BufferLimit {
   /** Beyond it, a live job too reads only the input of the oldest window. */
   LIVE_PARTIALS(0.4),
 
+  /** Beyond it, the root derives no scale hints from a window, and a worker decodes none. */
+  SCALE_HINTS(0.1),
   /** Beyond it, only the oldest window of each operator is revised. */
   REVISION_PARTIALS(0.08),
 

@@ -10,6 +10,8 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.state.operator.PartialMerger;
 import dev.ridethrough.core.state.operator.ScaleHints;
+import dev.ridethrough.core.worker.memory.BufferLimit;
+import dev.ridethrough.core.worker.memory.JobMemory;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,12 +20,19 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Sends what the root learns about each operator's scale down the merge tree to the partitions. */
+/**
+ * Sends what the root learns about each operator's scale down the merge tree to the partitions.
+ * Hints only make backups smaller, so each step omits those for which it lacks memory.
+ */
 final class HintChannel {
   private static final long INTERVAL_MILLIS = 9_000;
 
+  /** The peak memory of encoding or decoding hints, as a multiple of their size. */
+  private static final long CODEC_EXPANSION_FACTOR = 4;
+
   private final NodeEnvironment environment;
 
+  private final JobMemory memory;
   private final MergeTree tree;
 
   private final Map<Integer, ScaleHints> receivedHints = new HashMap<>();
@@ -33,8 +42,13 @@ final class HintChannel {
   private long sentBytes;
 
   HintChannel(
-      NodeEnvironment environment, JobPlan plan, MergeTree tree, List<OperatorPlan> operators) {
+      NodeEnvironment environment,
+      JobMemory memory,
+      JobPlan plan,
+      MergeTree tree,
+      List<OperatorPlan> operators) {
     this.environment = environment;
+    this.memory = memory;
     this.plan = plan;
     this.tree = tree;
     this.operators = operators;
@@ -47,6 +61,17 @@ final class HintChannel {
 
   @Nullable ScaleHints findHints(OperatorPlan operator) {
     return receivedHints.get(findSource(operator).index());
+  }
+
+  long getRetainedBytes() {
+    return receivedHints.values().stream().mapToLong(ScaleHints::getRetainedBytes).sum();
+  }
+
+  /** Returns false if there were none. */
+  boolean dropHints() {
+    boolean hasHints = !receivedHints.isEmpty();
+    receivedHints.clear();
+    return hasHints;
   }
 
   /** Returns the bytes sent since the previous call. */
@@ -67,6 +92,10 @@ final class HintChannel {
     }
     nextSendMillis.put(operator.index(), nowMillis + INTERVAL_MILLIS);
     List<PartialMerger> reductions = batch.windows().lastEntry().getValue().reductions();
+    if (!admitsHints(reductions.stream().mapToLong(ScaleHints::estimateBytes).sum())) {
+      // Empty hints replace those of an earlier window.
+      reductions = List.of();
+    }
     ScaleHints hints =
         ScaleHints.fromMergers(
             plan, operator.aggregationIndex(), operator.window().sizeMillis(), reductions);
@@ -82,24 +111,38 @@ final class HintChannel {
     MergerId merger = message.target();
     if (merger == null) {
       int aggregationIndex = operators.get(message.operatorIndex()).aggregationIndex();
-      receivedHints.put(
-          message.operatorIndex(), ScaleHints.decodeHints(plan, aggregationIndex, message.hints()));
+      receivedHints.remove(message.operatorIndex());
+      if (admitsHints(message.hints().length)) {
+        receivedHints.put(
+            message.operatorIndex(),
+            ScaleHints.decodeHints(plan, aggregationIndex, message.hints()));
+      }
       return;
     }
+    long queuedBytes = 0;
     Set<String> partitionAddresses = new HashSet<>();
     for (int offset = 0; offset < tree.getInputCount(merger); offset++) {
       int input = tree.getFirstInput(merger) + offset;
       MergerId child = merger.level() == 0 ? null : new MergerId(merger.level() - 1, input);
       NodeIdentity worker =
           (child == null ? job.getAssignment(input) : job.getMergerAssignment(child)).primary();
+      if (!memory.hasRoom(queuedBytes + CODEC_EXPANSION_FACTOR * message.hints().length)) {
+        return;
+      }
       if (worker != null && (child != null || partitionAddresses.add(worker.address()))) {
         byte[] bytes =
             new MergeMessage.Hints(job.getId(), child, message.operatorIndex(), message.hints())
                 .encodeMessage();
         sentBytes += bytes.length;
+        queuedBytes += bytes.length;
         environment.transport().sendMessage(worker.address(), Transport.Channel.MERGE, bytes);
       }
     }
+  }
+
+  private boolean admitsHints(long byteCount) {
+    return byteCount <= memory.getLimitBytes(BufferLimit.SCALE_HINTS)
+        && memory.hasRoom(CODEC_EXPANSION_FACTOR * byteCount);
   }
 
   private boolean hasConsumer(OperatorPlan source) {

@@ -77,7 +77,10 @@ public final class MergeService {
       for (OperatorPlan operator : operators) {
         operatorMergers
             .get(operator.index())
-            .dropFinishedWindows(operator.intersectEnds(finishedEnds));
+            .dropFinishedWindows(
+                revision == null
+                    ? operator.getFinishedEnds(job)
+                    : operator.intersectEnds(finishedEnds));
       }
       if (publisher != null) {
         publisher.dropFinishedWindows(finishedEnds);
@@ -121,7 +124,7 @@ public final class MergeService {
     this.operators = operators;
     finished = FinishedWindows.fromJob(job, operators);
     outbox = new PartialOutbox(environment, controlClient, peers, memory);
-    hintChannel = new HintChannel(environment, job.getPlan(), tree, operators);
+    hintChannel = new HintChannel(environment, memory, job.getPlan(), tree, operators);
   }
 
   /** Delivers a partition's batch to its leaf merger, wherever that is or moves. */
@@ -151,6 +154,15 @@ public final class MergeService {
 
   public @Nullable ScaleHints findHints(OperatorPlan operator) {
     return hintChannel.findHints(operator);
+  }
+
+  public long getReceivedHintBytes() {
+    return hintChannel.getRetainedBytes();
+  }
+
+  /** Frees the received scale hints, or returns false if there are none. */
+  public boolean dropHints() {
+    return hintChannel.dropHints();
   }
 
   /** Returns the bytes of scale hints sent since the previous call. */

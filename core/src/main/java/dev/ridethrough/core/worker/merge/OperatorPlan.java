@@ -116,9 +116,12 @@ public record OperatorPlan(
     return endMillis;
   }
 
-  /** Returns the window ends that have a durable exact result in all of this operator's queries. */
+  /**
+   * Returns the window ends that have a durable exact result, or are too large for the root, in all
+   * of this operator's queries.
+   */
   public TimeRanges getFinishedEnds(JobState job) {
-    return intersectEnds(job::getFinishedEnds);
+    return intersectEnds(job::findSkippedEnds);
   }
 
   /** Returns the window ends that {@code endsByQuery} has for all of this operator's queries. */

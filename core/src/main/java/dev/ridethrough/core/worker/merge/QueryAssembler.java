@@ -1,5 +1,6 @@
 package dev.ridethrough.core.worker.merge;
 
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.TaskRunner;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
@@ -24,16 +25,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** At the root, joins the merged operators of one query into candidate results. */
 final class QueryAssembler {
   private static final ReducedTable EMPTY_TABLE = new ReducedTable(List.of(), Map.of());
-
-  /** An estimate of the objects that hold one row, and each of its values, during a build. */
-  private static final long ROW_BYTES = 400;
-
-  private static final long VALUE_BYTES = 200;
 
   /** What one of the query's operators has delivered and the query has not yet used up. */
   private static final class Input {
@@ -77,18 +74,26 @@ final class QueryAssembler {
   /**
    * A window's result before it is built.
    *
+   * @param buildBytes the memory that building and encoding it takes
    * @param resultBuilder may run on any thread, and returns null if there is nothing to publish
    * @param finishedEnds the windows that are finished once the result is durable
+   * @param isOversized whether the result only names the heap that the window needs
    */
   record Candidate(
-      int rowCount, Supplier<@Nullable WindowResult> resultBuilder, TimeRanges finishedEnds) {}
+      int rowCount,
+      long buildBytes,
+      Supplier<@Nullable WindowResult> resultBuilder,
+      TimeRanges finishedEnds,
+      boolean isOversized) {}
 
   /** The mergers of a window's reductions; null stands for one without rows. */
   private record WindowInput(
+      QueryPlan query,
       ResultBuilder builder,
       long endMillis,
       long closedAtMillis,
-      List<@Nullable PartialMerger> mergers) {
+      List<@Nullable PartialMerger> mergers,
+      long buildBytes) {
     int countRows() {
       return mergers.stream()
           .mapToInt(merger -> merger == null ? 0 : merger.countTableRows())
@@ -131,7 +136,13 @@ final class QueryAssembler {
       input.exactEnds = input.exactEnds.addRanges(batch.ends());
       hasNewExactInput = true;
     }
-    WindowEnds.selectWindows(batch.windows(), newEnds).forEach(input::putWindow);
+    WindowEnds.selectWindows(batch.windows(), newEnds)
+        .forEach(
+            (endMillis, window) -> {
+              if (batch.exact() || !usableEnds.contains(endMillis)) {
+                input.putWindow(endMillis, window);
+              }
+            });
     if (query.errorBudget().allowsError() || !plan.history().previousBudgets().isEmpty()) {
       for (Input other : inputsByAggregation.values()) {
         TimeRanges inexactEnds = newEnds.subtractRanges(other.exactEnds);
@@ -146,12 +157,6 @@ final class QueryAssembler {
     return inputsByAggregation.values().stream().mapToLong(input -> input.retainedBytes).sum();
   }
 
-  /** Returns the memory that building and encoding a result of {@code rowCount} rows takes. */
-  long estimateBuildBytes(int rowCount) {
-    int columnCount = query.output().keyColumns().size() + query.output().rowColumns().size();
-    return rowCount * (ROW_BYTES + VALUE_BYTES * columnCount);
-  }
-
   /** Forgets windows that need no further candidate. */
   void dropWindows(TimeRanges ends) {
     assembledEnds = assembledEnds.addRanges(ends);
@@ -160,10 +165,14 @@ final class QueryAssembler {
     usableEnds.removeIf(ends::containsTime);
   }
 
-  /** Ends the approximations of a window once every group has been served. */
+  /** Ends the approximations of a window, and frees their input, once every group is served. */
   void markUsable(long endMillis) {
     if (!assembledEnds.containsTime(endMillis)) {
       usableEnds.add(endMillis);
+      TimeRanges ends = TimeRanges.of(endMillis, endMillis + 1);
+      inputsByAggregation
+          .values()
+          .forEach(input -> input.removeWindows(ends.subtractRanges(input.exactEnds)));
     }
   }
 
@@ -201,25 +210,31 @@ final class QueryAssembler {
         hasRows = true;
       }
     }
-    WindowInput window = hasRows ? collectWindow(endMillis) : null;
-    if (window != null
-        && fitsHeap(window)
-        && !memory.requestRoom(estimateBuildBytes(window.countRows()))) {
+    WindowInput window = hasRows ? collectWindow(endMillis, true) : null;
+    if (window != null && fitsHeap(window) && !memory.requestRoom(window.buildBytes)) {
       return null;
     }
     TimeRanges finishedEnds = TimeRanges.of(range.startMillis(), endMillis + 1);
     dropWindows(finishedEnds);
     if (window == null) {
-      return new Candidate(0, () -> null, finishedEnds);
+      return new Candidate(0, 0, () -> null, finishedEnds, false);
     }
     if (!fitsHeap(window)) {
       // The window stays unfinished, so its input is kept for a root with a larger heap.
       WindowResult result = createOversizedResult(window);
       return new Candidate(
-          0, () -> result, finishedEnds.subtractRanges(TimeRanges.of(endMillis, endMillis + 1)));
+          0,
+          0,
+          () -> result,
+          finishedEnds.subtractRanges(TimeRanges.of(endMillis, endMillis + 1)),
+          true);
     }
     return new Candidate(
-        window.countRows(), () -> buildResult(window, ResultStatus.EXACT), finishedEnds);
+        window.countRows(),
+        window.buildBytes,
+        () -> buildResult(window, ResultStatus.EXACT),
+        finishedEnds,
+        false);
   }
 
   private @Nullable Candidate createApproximateCandidate(long endMillis) {
@@ -232,16 +247,18 @@ final class QueryAssembler {
         || !plan.getErrorBudget(queryIndex, endMillis).allowsError()) {
       return null;
     }
-    WindowInput window = collectWindow(endMillis);
-    return fitsHeap(window) && memory.hasRoom(estimateBuildBytes(window.countRows()))
+    WindowInput window = collectWindow(endMillis, false);
+    return fitsHeap(window) && memory.hasRoom(window.buildBytes)
         ? new Candidate(
             window.countRows(),
+            window.buildBytes,
             () -> buildResult(window, ResultStatus.APPROXIMATE),
-            TimeRanges.EMPTY)
+            TimeRanges.EMPTY,
+            false)
         : null;
   }
 
-  private WindowInput collectWindow(long endMillis) {
+  private WindowInput collectWindow(long endMillis, boolean isExact) {
     long closedAtMillis = Long.MAX_VALUE;
     List<@Nullable PartialMerger> mergers = new ArrayList<>();
     for (Reduction reduction : query.reductions()) {
@@ -258,17 +275,19 @@ final class QueryAssembler {
     if (!budget.equals(builder.getErrorBudget())) {
       builder = new ResultBuilder(query.withErrorBudget(budget), queryIndex);
     }
-    return new WindowInput(builder, endMillis, closedAtMillis, mergers);
+    long buildBytes =
+        BuildEstimator.estimateBytes(
+            query.output(),
+            mergers.stream().filter(Objects::nonNull).map(Objects::requireNonNull).toList(),
+            isExact);
+    return new WindowInput(query, builder, endMillis, closedAtMillis, mergers, buildBytes);
   }
 
   /**
    * Returns null if an approximation serves no group, or a result that replaces none has no groups.
    */
   private @Nullable WindowResult buildResult(WindowInput window, ResultStatus expectedStatus) {
-    List<ReducedTable> tables =
-        window.mergers.stream()
-            .map(merger -> merger == null ? EMPTY_TABLE : merger.buildTable())
-            .toList();
+    List<ReducedTable> tables = buildTables(window.query, window.mergers);
     boolean exact = expectedStatus == ResultStatus.EXACT;
     WindowResult result =
         window.builder.buildResult(window.endMillis, window.closedAtMillis, exact, tables);
@@ -278,14 +297,31 @@ final class QueryAssembler {
         : result;
   }
 
+  /** Omits the measures that only other queries of a shared aggregation read. */
+  static List<ReducedTable> buildTables(QueryPlan query, List<@Nullable PartialMerger> mergers) {
+    return IntStream.range(0, mergers.size())
+        .mapToObj(
+            index -> {
+              PartialMerger merger = mergers.get(index);
+              return merger == null
+                  ? EMPTY_TABLE
+                  : merger.buildTable(measure -> query.readsMeasure(index, measure));
+            })
+        .toList();
+  }
+
   /** A root that ran out of memory would move to the next worker, and end that one too. */
   private boolean fitsHeap(WindowInput window) {
     return computeRequiredHeapBytes(window) <= tasks.getHeapBytes();
   }
 
-  /** Leaves a quarter of the heap to everything else. */
+  /** The build and its merged input must both fit the memory pool. */
   private long computeRequiredHeapBytes(WindowInput window) {
-    return estimateBuildBytes(window.countRows()) * 4 / 3;
+    long inputBytes =
+        window.mergers.stream()
+            .mapToLong(merger -> merger == null ? 0 : merger.getRetainedBytes())
+            .sum();
+    return MemoryPool.computeHeapBytes(window.buildBytes + inputBytes);
   }
 
   private WindowResult createOversizedResult(WindowInput window) {

@@ -4,6 +4,7 @@ import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.FailureLatch;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
@@ -35,11 +36,13 @@ final class ResultAppender {
 
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
+  private final FailureLatch latch;
   private final UUID jobId;
   private final Map<Long, PendingAppend> pendingBySequence = new LinkedHashMap<>();
   private final Set<Long> directSequences = new HashSet<>();
   private final Set<Long> relayedSequences = new HashSet<>();
   private long nextSequence;
+  private long pendingBytes;
   private long retryAtMillis = Long.MIN_VALUE;
   private long directDeadlineMillis = Long.MAX_VALUE;
   private long relayDeadlineMillis;
@@ -47,7 +50,9 @@ final class ResultAppender {
   /** The node that has confirmed an append during this stall, and has not timed out since. */
   private @Nullable String confirmedRelayAddress;
 
-  ResultAppender(NodeEnvironment environment, ControlClient controlClient, UUID jobId) {
+  ResultAppender(
+      NodeEnvironment environment, ControlClient controlClient, FailureLatch latch, UUID jobId) {
+    this.latch = latch;
     this.environment = environment;
     this.controlClient = controlClient;
     this.jobId = jobId;
@@ -68,7 +73,12 @@ final class ResultAppender {
     return pendingBySequence.size();
   }
 
+  long getPendingBytes() {
+    return pendingBytes;
+  }
+
   void appendUntilDurable(byte[] record, Runnable successHandler) {
+    pendingBytes += record.length;
     long sequence = nextSequence++;
     pendingBySequence.put(sequence, new PendingAppend(record, successHandler));
     appendDirectly(sequence, record, environment.clock().getMonotonicMillis());
@@ -150,7 +160,8 @@ final class ResultAppender {
     relayedSequences.remove(sequence);
     PendingAppend pending = pendingBySequence.remove(sequence);
     if (pending != null) {
-      pending.successHandler.run();
+      pendingBytes -= pending.record.length;
+      latch.runAction(pending.successHandler);
     }
   }
 

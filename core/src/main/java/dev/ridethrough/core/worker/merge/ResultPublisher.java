@@ -6,6 +6,7 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.RevisionState;
 import dev.ridethrough.core.gateway.serving.ResultRecordCodec;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.FailureLatch;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
@@ -17,6 +18,7 @@ import dev.ridethrough.core.worker.memory.JobMemory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.IntFunction;
@@ -37,8 +39,15 @@ final class ResultPublisher {
   /** A larger result is built off the event loop, where it would delay heartbeats. */
   private static final int MAX_INLINE_ROW_COUNT = 20_000;
 
+  private static final long MAX_INLINE_BUILD_BYTES = 64 << 20;
+
   /** {@code usableEndMillis} names the window if every group is served. */
-  private record EncodedCandidate(List<byte[]> fragments, OptionalLong usableEndMillis) {}
+  private record EncodedCandidate(List<byte[]> fragments, OptionalLong usableEndMillis) {
+    static final EncodedCandidate EMPTY = new EncodedCandidate(List.of(), OptionalLong.empty());
+  }
+
+  /** Carries an exception of a background build or a callback to the job's next step. */
+  private final FailureLatch latch = new FailureLatch();
 
   private final NodeEnvironment environment;
   private final BitSet buildingQueries = new BitSet();
@@ -54,6 +63,7 @@ final class ResultPublisher {
   private final List<TimeRanges> unreportedEnds = new ArrayList<>();
 
   private final ResultAppender appender;
+  private final OversizeReporter oversizeReporter;
   private volatile ResultRecordCodec codec;
   private JobPlan plan;
   private int nextQueryIndex;
@@ -74,7 +84,8 @@ final class ResultPublisher {
     this.controlClient = controlClient;
     this.memory = memory;
     jobId = job.getId();
-    appender = new ResultAppender(environment, controlClient, jobId);
+    oversizeReporter = new OversizeReporter(environment, controlClient, job, round);
+    appender = new ResultAppender(environment, controlClient, latch, jobId);
     this.plan = plan;
     codec = new ResultRecordCodec(plan);
   }
@@ -101,7 +112,8 @@ final class ResultPublisher {
   }
 
   long getRetainedBytes() {
-    return assemblers.stream().mapToLong(QueryAssembler::getRetainedBytes).sum();
+    return assemblers.stream().mapToLong(QueryAssembler::getRetainedBytes).sum()
+        + appender.getPendingBytes();
   }
 
   void dropFinishedWindows(IntFunction<TimeRanges> finishedEndsByQuery) {
@@ -112,8 +124,10 @@ final class ResultPublisher {
 
   /** Publishes at most one candidate. */
   int doWork() {
+    latch.rethrowFailure();
     long nowMillis = environment.clock().getMonotonicMillis();
     appender.retryAppends(nowMillis);
+    oversizeReporter.appendNextReport();
     if (progressChanged && !progressInFlight && nowMillis >= progressAtMillis) {
       publishProgress(nowMillis);
     }
@@ -133,28 +147,32 @@ final class ResultPublisher {
   }
 
   private void publishCandidate(int queryIndex, QueryAssembler.Candidate candidate) {
+    if (candidate.isOversized()) {
+      oversizeReporter.addResult(Objects.requireNonNull(candidate.resultBuilder().get()));
+    }
     long candidateId = environment.random().nextLong();
     TimeRanges finishedEnds = candidate.finishedEnds();
     boolean isFinal =
         finishedEnds.hasAny()
             && revisions.isLastRevision(
                 queryIndex, finishedEnds.ranges().getLast().endMillis() - 1);
-    if (candidate.rowCount() <= MAX_INLINE_ROW_COUNT) {
+    if (candidate.rowCount() <= MAX_INLINE_ROW_COUNT
+        && candidate.buildBytes() <= MAX_INLINE_BUILD_BYTES) {
       appendCandidate(queryIndex, encodeCandidate(candidate, candidateId, isFinal), finishedEnds);
       return;
     }
     buildingQueries.set(queryIndex);
-    MemoryPool.Reservation reservation =
-        memory.reserveResultBuild(
-            assemblers.get(queryIndex).estimateBuildBytes(candidate.rowCount()));
+    MemoryPool.Reservation reservation = memory.reserveResultBuild(candidate.buildBytes());
     environment
         .tasks()
         .runTask(
-            () -> encodeCandidate(candidate, candidateId, isFinal),
+            () ->
+                latch.computeValue(
+                    () -> encodeCandidate(candidate, candidateId, isFinal), EncodedCandidate.EMPTY),
             encoded -> {
               reservation.close();
               buildingQueries.clear(queryIndex);
-              appendCandidate(queryIndex, encoded, finishedEnds);
+              latch.runAction(() -> appendCandidate(queryIndex, encoded, finishedEnds));
             });
   }
 
@@ -162,7 +180,7 @@ final class ResultPublisher {
       QueryAssembler.Candidate candidate, long candidateId, boolean isFinal) {
     WindowResult result = candidate.resultBuilder().get();
     if (result == null) {
-      return new EncodedCandidate(List.of(), OptionalLong.empty());
+      return EncodedCandidate.EMPTY;
     }
     boolean isUsable =
         result.groups().stream().noneMatch(group -> group.status() == ResultStatus.UNAVAILABLE);
