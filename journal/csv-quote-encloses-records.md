@@ -12,7 +12,7 @@ Such text is valid RFC 4180.
 
 ## Fix
 
-A record is rejected if a line inside its quoted field has the header's field count and a valid event time.
+A record is rejected if several of its lines each have the header's field count and a valid event time. A first rule needed only one later line, and rejected every line break in a first field; `ResultsContractIT` showed that.
 
 ## Test
 

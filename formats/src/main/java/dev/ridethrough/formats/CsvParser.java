@@ -152,14 +152,17 @@ final class CsvParser {
     return end;
   }
 
-  /** Returns whether a later line of a record has the header's fields and a valid event time. */
+  /**
+   * Returns whether several lines of a record each have the header's fields and a valid event time.
+   */
   private boolean enclosesRecord(int start, int end) {
     String separator = Pattern.quote(String.valueOf(source.textFormat().separator()));
     return new String(body, start, end - start, StandardCharsets.UTF_8)
-        .lines()
-        .skip(1)
-        .map(line -> line.split(separator, -1))
-        .anyMatch(values -> values.length == fieldColumns.length && hasValidEventTime(values));
+            .lines()
+            .map(line -> line.split(separator, -1))
+            .filter(values -> values.length == fieldColumns.length && hasValidEventTime(values))
+            .count()
+        > 1;
   }
 
   private boolean hasValidEventTime(String[] values) {
@@ -169,7 +172,7 @@ final class CsvParser {
           builder
               .getParser(fieldColumns[index])
               .getTimestamps()
-              .parseTimestamp(values[index].strip());
+              .parseTimestamp(values[index].replace("\"", "").strip());
         }
       }
       return true;

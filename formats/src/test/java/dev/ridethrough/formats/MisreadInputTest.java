@@ -53,6 +53,13 @@ class MisreadInputTest {
   }
 
   @Test
+  void acceptsALineBreakInTheFirstField() {
+    String body = "name,id,ts,count,price,flag\n\"two\nlines\",1,1000,1,1,t";
+
+    assertThat(listValidRows(TestSources.parseBody(InputFormat.CSV, body))).hasSize(1);
+  }
+
+  @Test
   void rejectsAQuotedFieldThatEnclosesRecords() {
     String body =
         """
