@@ -19,4 +19,7 @@ The cost: segment version 2, and a Raft commit and a small write each second on 
 together, the manifests of the last second wait for the gateways' next repetition. Segments of version 1 have no checkpoints, so a backup
 from an earlier release must be simultaneous.
 
+A reviewer found that this stalled revisions: no gateway repeated the dropped last manifest of a finished window. `Sealer` now repeats the last
+closed pane of a waiting round, and the latest closes when it starts (`LatenessTest.revisesWindowAfterTheLogHasLostItsLastManifest`).
+
 **Test.** `StoreRestoreTest`, which fails when the checkpoints are ignored.

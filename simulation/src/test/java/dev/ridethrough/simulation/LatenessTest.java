@@ -16,9 +16,11 @@ import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.worker.WorkerNode;
+import dev.ridethrough.simulation.environment.RecordDefect;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
+import dev.ridethrough.simulation.environment.StoredPartition;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import java.math.BigDecimal;
@@ -26,6 +28,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Late rows in a backfill with a short, a hopping and a daily window. Times are in seconds. */
 class LatenessTest {
@@ -200,6 +204,33 @@ class LatenessTest {
                 .getFirst()
                 .windowCount())
         .isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revisesWindowAfterTheLogHasLostItsLastManifest(boolean restartsGateway) {
+    postRows(null, DAY_SECONDS - 1);
+    closeWindows(DAY_SECONDS);
+    StoredPartition input = cluster.getBroker().findPartition(Topics.getInput(job.getId(), 0));
+    long endOffset = input.getOffsetRange().endOffset();
+    closeWindows(DAY_SECONDS + 600);
+    worker.killProcess();
+    for (long offset = endOffset; offset < input.getOffsetRange().endOffset(); offset++) {
+      for (int replicaIndex = 0; replicaIndex < StoredPartition.REPLICA_COUNT; replicaIndex++) {
+        input.setDefect(replicaIndex, offset, RecordDefect.SKIPPED);
+      }
+    }
+    if (restartsGateway) {
+      gateway.killProcess();
+      gateway = startGateway();
+    }
+    worker = startWorker();
+    scheduler.runFor(10_000);
+
+    postRows(null, DAY_SECONDS - 2);
+    scheduler.runFor(restartsGateway ? 0 : 120_000);
+
+    assertThat(readVersion(DAILY_QUERY, DAY_SECONDS)).isEqualTo(new Version(2, 1, false));
   }
 
   private SimulatedProcess<GatewayNode> startGateway() {

@@ -28,10 +28,14 @@ import java.util.stream.IntStream;
  * no leader, fencing or truncation, and an empty, old or damaged disk only lacks entries.
  */
 public final class BlockStore implements Agent {
-  /**
-   * Beyond this share of the index's memory, the store reports no room, but still takes manifests.
-   */
+  /** Beyond this share of the index's memory, the store reports at most {@link #LOW_ROOM_BYTES}. */
   private static final double INDEX_SOFT_LIMIT_SHARE = 0.8;
+
+  /** With this little room, gateways serve only the producers that hold the oldest window. */
+  private static final long LOW_ROOM_BYTES = 96L << 20;
+
+  /** Beyond this share, the store reports no room, but still takes manifests. */
+  private static final double INDEX_LIMIT_SHARE = 0.92;
 
   /** Trimming is repeated, because a scan or a late copy can bring trimmed entries back. */
   private static final long TRIM_INTERVAL_MILLIS = 5_000;
@@ -233,8 +237,11 @@ public final class BlockStore implements Agent {
               .mapToObj(partitionIndex -> new PartitionKey(request.topicId(), partitionIndex))
               .map(partition -> index.getPartition(partition).getStoredBytes())
               .toList();
-      long usableBytes =
-          index.exceedsMemoryShare(INDEX_SOFT_LIMIT_SHARE) ? 0 : writer.getUsableBytes();
+      long usableBytes = writer.getUsableBytes();
+      if (index.exceedsMemoryShare(INDEX_SOFT_LIMIT_SHARE)) {
+        usableBytes =
+            index.exceedsMemoryShare(INDEX_LIMIT_SHARE) ? 0 : Math.min(usableBytes, LOW_ROOM_BYTES);
+      }
       outbox.addMessage(
           address,
           Channel.STORE_REPLY,

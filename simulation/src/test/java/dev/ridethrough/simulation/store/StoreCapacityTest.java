@@ -9,7 +9,10 @@ import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.node.Callback;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +65,20 @@ final class StoreCapacityTest {
     cluster.scheduler.runFor(500);
     assertThat(usableBytes)
         .isCompletedWithValueMatching(byteCount -> (byteCount == 0) == hasDeadStore);
+  }
+
+  @Test
+  void fillingIndexLeavesRoomForHoldersBeforeItReportsNone() {
+    cluster.stores.forEach(store -> store.process.getMemoryPool().setCapacityBytes(100_000));
+    List<Long> reports = new ArrayList<>();
+    for (int count = 0; count < 100 && !reports.contains(0L); count++) {
+      LongStream.range(0, 32)
+          .forEach(timestampMillis -> appendRecord(timestampMillis, new byte[1]));
+      cluster.scheduler.runFor(50);
+      client.getQuorumUsableBytes(Callback.of(reports::add, _ -> {}));
+      cluster.scheduler.runFor(50);
+    }
+    assertThat(reports).endsWith(96L << 20, 96L << 20, 0L);
   }
 
   private CompletableFuture<Long> appendRecord(long timestampMillis, byte[] value) {

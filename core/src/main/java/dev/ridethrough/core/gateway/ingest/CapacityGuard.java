@@ -148,8 +148,9 @@ final class CapacityGuard {
     return quorumUsableBytes >= HOLDER_DISK_RESERVE_BYTES + inFlightBytes
         ? null
         : refusal
-            + "; no further window can close, so unless closed windows still await their"
-            + " exact results, enlarge the brokers' disks or cancel a job";
+            + "; no further window can close, so unless closed windows still await their exact"
+            + " results, cancel a job or enlarge the brokers' disks, or their heaps if the disks"
+            + " have room";
   }
 
   /** Returns whether the job's next close waits for records of this producer. */

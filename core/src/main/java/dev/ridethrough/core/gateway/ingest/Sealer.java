@@ -60,6 +60,7 @@ final class Sealer {
   private TimeRanges awaitedPanes = TimeRanges.EMPTY;
   private TimeRanges repeatedPanes = TimeRanges.EMPTY;
   private boolean awaitsUpgrade;
+  private boolean hasRepeatedLastCloses;
 
   Sealer(
       NodeEnvironment environment, ControlClient controlClient, JobState job, LedgerWriter writer) {
@@ -89,6 +90,11 @@ final class Sealer {
     if (awaitsUpgrade) {
       awaitsUpgrade = false;
       repeatManifests(state, TimeRanges.of(0, getSealedMillis()));
+    }
+    // Only revisions read the manifests of finished windows.
+    if (!hasRepeatedLastCloses && state.findLateInput() != null) {
+      hasRepeatedLastCloses = true;
+      repeatManifests(state, findLastClosedPanes(state));
     }
     long nowMillis = environment.clock().getMonotonicMillis();
     repeatIfDue(state, nowMillis);
@@ -181,16 +187,30 @@ final class Sealer {
     repeatedPanes = panes;
   }
 
-  /** Returns the last pane of each revision round, whose manifest may have no successor. */
+  /** Returns the last closed pane of each revision round, whose manifest may have no successor. */
   private TimeRanges findRevisedPanes() {
     PaneLayout panes = job.getPlan().createPaneLayout();
     return job.getRevisions().listRounds().stream()
+        .map(round -> Math.clamp(job.getClosedTimeMillis(), 1, round.position()) - 1)
         .map(
-            round ->
-                TimeRanges.of(
-                    panes.getPaneStart(round.position() - 1),
-                    panes.getPaneEnd(round.position() - 1)))
+            lastMillis ->
+                TimeRanges.of(panes.getPaneStart(lastMillis), panes.getPaneEnd(lastMillis)))
         .reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
+  }
+
+  /** Returns the panes whose manifests the stores may have dropped at a restart of the cluster. */
+  private static TimeRanges findLastClosedPanes(LedgerState state) {
+    List<Seal> closes = state.getClosedInput().recentCloses();
+    long startMillis =
+        closes.stream()
+            .filter(
+                close ->
+                    close.closedAtMillis()
+                        < closes.getLast().closedAtMillis() - MIN_REPEAT_DELAY_MILLIS)
+            .mapToLong(Seal::timeMillis)
+            .max()
+            .orElse(0);
+    return TimeRanges.of(startMillis, state.getClosedMillis());
   }
 
   private void repeatManifests(LedgerState state, TimeRanges panes) {
