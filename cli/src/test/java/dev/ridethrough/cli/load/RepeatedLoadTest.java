@@ -1,7 +1,5 @@
 package dev.ridethrough.cli.load;
 
-import static dev.ridethrough.cli.load.PreparedInputTest.JOB_FILE;
-import static dev.ridethrough.cli.load.PreparedInputTest.PLAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +11,8 @@ import dev.ridethrough.client.ClientOptions;
 import dev.ridethrough.client.RidethroughClient;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.sql.ClusterSize;
+import dev.ridethrough.sql.JobPlanner;
 import dev.ridethrough.sql.UpdatePlanner;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -40,6 +40,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Loads input repeatedly into a server that deduplicates batches as a gateway does. */
 class RepeatedLoadTest {
 
+  private static final String JOB_FILE = PreparedInputTest.JOB_FILE.replace(", note: VARCHAR", "");
+  private static final JobPlan PLAN = JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1));
   private static final Path ARROW_FILE =
       Path.of("../formats/src/test/resources/arrow/invalid-values.arrows");
 
