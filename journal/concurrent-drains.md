@@ -9,4 +9,5 @@ entries.
 
 **Test.** `VoterChangeTest.refusesOneOfTwoConcurrentDrainsOfARack`.
 
-**Cost.** A broker of the previous release does not know the command, so a rolling upgrade must end before a drain.
+**What failed.** A reviewer drained a broker midway through a rolling upgrade, and both old voters halted at the unknown command. A drain now gets 409 while a live broker runs
+the previous release, and a vote then moves without a fourth voter (`RollingUpgradeTest`). A broker that was down during a drain must return on this release.

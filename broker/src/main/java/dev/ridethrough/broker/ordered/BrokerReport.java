@@ -1,6 +1,7 @@
 package dev.ridethrough.broker.ordered;
 
 import dev.ridethrough.broker.raft.RecordCodec;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 
@@ -39,4 +40,12 @@ record BrokerReport(
   record Silence(String address, long durationMillis) {}
 
   static final RecordCodec<BrokerReport> CODEC = new RecordCodec<>(BrokerReport.class);
+
+  /** Returns the brokers that have yet to be upgraded. */
+  static List<String> listOldBrokerIds(Collection<BrokerReport> reports) {
+    return reports.stream()
+        .filter(report -> report.process.isEmpty())
+        .map(BrokerReport::brokerId)
+        .toList();
+  }
 }

@@ -181,7 +181,8 @@ final class LeaderDuties {
         reports.keySet(),
         writable,
         current,
-        complete);
+        complete,
+        BrokerReport.listOldBrokerIds(reports.values()).isEmpty());
   }
 
   private void acceptProcesses(Map<String, BrokerReport> reports, VoterPlanner planner) {

@@ -58,6 +58,9 @@ public final class OrderedServer implements Agent {
       int missingBlobCount,
       long repairedBlobCount) {}
 
+  /** After a longer pause, a broker needs this long to learn whether it still has its vote. */
+  private static final long PAUSE_MILLIS = 2_000;
+
   private final Config config;
   private final Clock clock;
   private final MessageLink link;
@@ -77,6 +80,8 @@ public final class OrderedServer implements Agent {
   /** The log index whose blobs a voter must have copied before it is ready. */
   private long readyIndex = Long.MAX_VALUE;
 
+  private long stepMillis;
+  private long staleUntilMillis = Long.MIN_VALUE;
   private boolean wasAccepted;
   private volatile long confirmedClusterId;
 
@@ -84,6 +89,7 @@ public final class OrderedServer implements Agent {
       Config config, Clock clock, RandomGenerator random, Transport transport, Storage storage) {
     this.config = config;
     this.clock = clock;
+    stepMillis = clock.getMonotonicMillis();
     processId = random.nextLong();
     link = new MessageLink(transport, this::createOrigin);
     state = new OrderedState(new StateListener());
@@ -111,6 +117,10 @@ public final class OrderedServer implements Agent {
   @Override
   public int doWork() {
     long nowMillis = clock.getMonotonicMillis();
+    if (nowMillis - stepMillis > PAUSE_MILLIS) {
+      staleUntilMillis = nowMillis + PAUSE_MILLIS;
+    }
+    stepMillis = nowMillis;
     raft.checkTimers(nowMillis);
     confirmedClusterId = raft.getConfirmedClusterId();
     duties.runDuties();
@@ -122,7 +132,7 @@ public final class OrderedServer implements Agent {
     repair.repairBlobs(nowMillis);
     statuses.pushChanges(nowMillis);
     readyIndex =
-        isVoter()
+        isVoter() && nowMillis >= staleUntilMillis
             ? Math.min(readyIndex, raft.findLeaderIndex().orElse(Long.MAX_VALUE))
             : Long.MAX_VALUE;
     return remainingCount;
@@ -174,6 +184,8 @@ public final class OrderedServer implements Agent {
     boolean isVoter = isVoter();
     boolean isReady =
         raft.findLeaderAddress().isPresent()
+            && stepMillis >= staleUntilMillis
+            && clock.getMonotonicMillis() - stepMillis <= PAUSE_MILLIS
             && raft.isClusterIdStored()
             && raft.isJournalHealthy()
             && (isVoter
@@ -197,8 +209,8 @@ public final class OrderedServer implements Agent {
 
   private void handleMessage(String address, Message message) {
     switch (message) {
-      case Message.Submit submit -> router.handleRequest(submit, address);
-      case Message.Forward forward -> router.handleRequest(forward.submit(), null);
+      case Message.Submit submit -> handleRequest(submit, address);
+      case Message.Forward forward -> handleRequest(forward.submit(), null);
       case Message.Fetch fetch -> fetches.handleFetch(address, fetch);
       case Message.StatusRequest request ->
           statuses.handleRequest(address, request.metadataVersion());
@@ -213,6 +225,24 @@ public final class OrderedServer implements Agent {
                   position.index() <= raft.getCommitIndex()
                       && state.getHistory().getPosition(position.index()).equals(position)));
       case Message.Response _ -> {}
+    }
+  }
+
+  /** A broker that has yet to be upgraded would halt at a {@link Command.DrainBroker}. */
+  private void handleRequest(Message.Submit submit, @Nullable String clientAddress) {
+    List<String> oldBrokerIds =
+        submit.request().command() instanceof Command.DrainBroker
+            ? BrokerReport.listOldBrokerIds(collectLiveReports().values())
+            : List.of();
+    if (oldBrokerIds.isEmpty()) {
+      router.handleRequest(submit, clientAddress);
+    } else {
+      router.sendReply(
+          clientAddress,
+          submit.request(),
+          Outcome.fromError(
+              "the brokers %s run the previous release; upgrade them before a drain",
+              oldBrokerIds));
     }
   }
 

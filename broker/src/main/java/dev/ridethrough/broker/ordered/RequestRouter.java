@@ -94,7 +94,7 @@ final class RequestRouter {
     return pending;
   }
 
-  private void sendReply(@Nullable String clientAddress, Request request, Outcome outcome) {
+  void sendReply(@Nullable String clientAddress, Request request, Outcome outcome) {
     if (clientAddress != null) {
       Optional<Message.Status> status =
           request.command() instanceof Command.MetadataCommand

@@ -20,6 +20,7 @@ import java.util.Set;
  * @param writableAddresses those that can write their journal
  * @param currentAddresses the live ones whose log has reached the present configuration
  * @param completeAddresses those that also hold every blob
+ * @param allowsFourVoters is false during an upgrade, since an old leader would commit on two
  */
 record VoterPlanner(
     Members members,
@@ -28,7 +29,8 @@ record VoterPlanner(
     Set<String> liveAddresses,
     Set<String> writableAddresses,
     Set<String> currentAddresses,
-    Set<String> completeAddresses) {
+    Set<String> completeAddresses,
+    boolean allowsFourVoters) {
   record Step(String address, MembershipChangeMode mode) {}
 
   Optional<Step> planStep() {
@@ -66,6 +68,9 @@ record VoterPlanner(
         hasVacancy
             ? currentAddresses.contains(candidate)
             : canReplace && completeAddresses.contains(candidate);
+    if (isPromotable && leaving != null && !hasVacancy && !allowsFourVoters) {
+      return Optional.of(new Step(leaving, MembershipChangeMode.REMOVE_MEMBER));
+    }
     return isPromotable
         ? Optional.of(new Step(candidate, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER))
         : Optional.empty();

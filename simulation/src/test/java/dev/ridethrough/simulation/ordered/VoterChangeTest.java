@@ -70,6 +70,22 @@ class VoterChangeTest extends OrderedScenario {
   }
 
   @Test
+  void brokerThatLostItsVoteDuringAPauseVotesOnceItIsReady() {
+    startCluster(13, 3);
+    Machine paused = cluster.listFollowers().getFirst();
+    Machine other = cluster.listFollowers().getLast();
+    paused.process.pauseProcess(130_000);
+    // Its peers close their stalled connections, so it receives nothing at first.
+    Runnable reconnect = cluster.isolateBroker(paused);
+    cluster.scheduler.runFor(130_050);
+    assertThat(paused.getStatus().isReady()).isFalse();
+    reconnect.run();
+    cluster.waitUntilHealthy();
+    cluster.cutPower(other);
+    appendRecord();
+  }
+
+  @Test
   void electsALeaderBesideAFormerOneWithAFullDisk() {
     startCluster(4, 3);
     List<Machine> followers = cluster.listFollowers();
