@@ -12,5 +12,6 @@ there is none, appends wait.
 
 **Rejected.** Always the lower clock, as first proposed: one that is over a minute behind makes every current record `future`.
 
-**Cost.** With one voter down and a clock that was wrong since the start, ingest and reads answer 503 until it is corrected or the voter returns. The
-brokers log that.
+**What failed.** A reviewer showed that restarting one of the two brokers made it forget the agreed time, and stopped the log while both were ready. Brokers now report that time to each other.
+
+**Cost.** If one voter is down, one clock is wrong and both other voters restart together, ingest and reads answer 503 until the clock is corrected or the voter returns. The brokers log that, and are not ready.

@@ -28,13 +28,15 @@ record BrokerReport(
    * @param id is random
    * @param hasNewDisk whether it started on an empty disk, and no leader has accepted it since
    * @param acceptedIds from the leader: the registered processes to which no vote is due to move
+   * @param agreedEpochMillis the time of its {@link MedianClock}, if two clocks have confirmed it
    */
   record ProcessState(
       long id,
       boolean hasNewDisk,
       boolean isJournalHealthy,
       List<Long> acceptedIds,
-      List<Silence> silences) {}
+      List<Silence> silences,
+      Optional<Long> agreedEpochMillis) {}
 
   /** How long no broker has heard from {@code address}. */
   record Silence(String address, long durationMillis) {}

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,8 +37,15 @@ final class MedianClock {
     this.clock = clock;
   }
 
-  void recordPeerTime(String address, long epochMillis, List<String> voters) {
-    offsetsMillis.put(address, epochMillis - clock.getMonotonicMillis());
+  void recordPeerTime(String address, BrokerReport report, List<String> voters) {
+    long monotonicMillis = clock.getMonotonicMillis();
+    offsetsMillis.put(address, report.epochMillis() - monotonicMillis);
+    if (confirmedOffsetMillis == null) {
+      report
+          .process()
+          .flatMap(BrokerReport.ProcessState::agreedEpochMillis)
+          .ifPresent(agreedMillis -> confirmedOffsetMillis = agreedMillis - monotonicMillis);
+    }
     // A follower needs the confirmed offset too, once it leads.
     boolean wasUnconfirmed = isUnconfirmed;
     isUnconfirmed = findEpochMillis(voters).isEmpty() && !offsetsMillis.isEmpty();
@@ -48,6 +56,16 @@ final class MedianClock {
           offsetsMillis.keySet(),
           MAX_DIFFERENCE_MILLIS);
     }
+  }
+
+  /** Returns whether two voters' clocks disagree, and nothing tells which one is right. */
+  boolean isUnconfirmed() {
+    return isUnconfirmed;
+  }
+
+  Optional<Long> findAgreedEpochMillis() {
+    return Optional.ofNullable(confirmedOffsetMillis)
+        .map(offsetMillis -> clock.getMonotonicMillis() + offsetMillis);
   }
 
   OptionalLong findEpochMillis(List<String> voters) {

@@ -188,6 +188,7 @@ public final class OrderedServer implements Agent {
             && clock.getMonotonicMillis() - stepMillis <= PAUSE_MILLIS
             && raft.isClusterIdStored()
             && raft.isJournalHealthy()
+            && !appendClock.isUnconfirmed()
             && (isVoter
                 ? raft.isCurrent()
                     && state.getClusterId() != 0
@@ -268,7 +269,8 @@ public final class OrderedServer implements Agent {
                 raft.hasNewDisk() && !wasAccepted,
                 raft.isJournalHealthy(),
                 duties.listAcceptedProcessIds(),
-                duties.listSilences())));
+                duties.listSilences(),
+                appendClock.findAgreedEpochMillis())));
   }
 
   private Map<String, BrokerReport> collectLiveReports() {
@@ -289,7 +291,7 @@ public final class OrderedServer implements Agent {
     public void handleAttachment(String address, byte[] attachment) {
       BrokerReport report = BrokerReport.CODEC.decodeValue(attachment);
       peerReports.put(address, report);
-      appendClock.recordPeerTime(address, report.epochMillis(), raft.getMembers().voters());
+      appendClock.recordPeerTime(address, report, raft.getMembers().voters());
     }
   }
 

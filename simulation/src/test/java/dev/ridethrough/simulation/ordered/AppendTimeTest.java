@@ -36,11 +36,28 @@ class AppendTimeTest extends OrderedScenario {
   }
 
   @ParameterizedTest
+  @CsvSource({"0,-30000", "0,30000", "1,-30000", "1,30000"})
+  void restartedVoterLearnsWhichClockIsWrong(int wrongIndex, long skewMillis) {
+    startCluster(1, 3);
+    getMachine(wrongIndex).process.getClock().setSkewMillis(skewMillis);
+    cluster.scheduler.runFor(1_000);
+    getMachine(2).process.killProcess();
+    for (int index = 0; index < 2; index++) {
+      getMachine(index).process.killProcess();
+      cluster.startBroker(getMachine(index));
+      getMachine(wrongIndex).process.getClock().setSkewMillis(skewMillis);
+      cluster.scheduler.runFor(1_000);
+      checkAppendTime();
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {-3_600_000, 3_600_000})
   void waitsForAThirdClockIfTwoHaveNeverAgreed(long skewMillis) {
     restartTwoVoters();
     getMachine(0).process.getClock().setSkewMillis(skewMillis);
     assertThat(tryAppend()).isFalse();
+    assertThat(getMachine(1).getStatus().isReady()).isFalse();
     cluster.startBroker(getMachine(2));
     cluster.scheduler.runFor(1_000);
     checkAppendTime();
