@@ -1,6 +1,7 @@
 package dev.ridethrough.core.plan;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,30 @@ public record OutputPlan(
 
   /** One item of ORDER BY. */
   public record SortKey(Expression expression, boolean descending, boolean nullsFirst) {}
+
+  /** Returns whether aggregates are only served or ranked as they are, and so in their own unit. */
+  public boolean usesAggregatesUnchanged() {
+    return Stream.of(
+            rowExpressions.stream(),
+            Stream.ofNullable(having),
+            Stream.ofNullable(ranking)
+                .flatMap(each -> each.sortKeys().stream())
+                .map(SortKey::expression))
+        .flatMap(Function.identity())
+        .noneMatch(
+            expression -> expression instanceof Expression.Call && dependsOnAggregate(expression));
+  }
+
+  public boolean dependsOnAggregate(Expression expression) {
+    return switch (expression) {
+      case Expression.Literal _ -> false;
+      case Expression.Call call -> call.operands().stream().anyMatch(this::dependsOnAggregate);
+      case Expression.ColumnReference column -> {
+        InputKind kind = inputs.get(column.index()).kind();
+        yield kind == InputKind.VALUE || kind == InputKind.RANKED_VALUE;
+      }
+    };
+  }
 
   private static Stream<Input> listInputs(InputKind kind, List<Column> columns) {
     return IntStream.range(0, columns.size()).mapToObj(index -> new Input(kind, 0, index));

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.plan;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,6 +14,16 @@ public record QueryPlan(
 
   public QueryPlan withErrorBudget(ErrorBudget budget) {
     return new QueryPlan(name, window, budget, reductions, output);
+  }
+
+  /**
+   * Returns the budget that backups may spend on each measure. The absolute part is in the unit of
+   * an output column, so it says nothing about the operands of an expression such as an average.
+   */
+  public ErrorBudget computeMeasureBudget() {
+    return output.usesAggregatesUnchanged()
+        ? errorBudget
+        : new ErrorBudget(errorBudget.relative(), BigDecimal.ZERO);
   }
 
   /** Returns the log columns that the query reads, without those of other queries' measures. */

@@ -11,7 +11,6 @@ import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.OutputPlan;
-import dev.ridethrough.core.plan.OutputPlan.InputKind;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.result.WindowResult.Bounds;
 import java.math.BigDecimal;
@@ -71,7 +70,7 @@ final class RowProjector {
 
   /** A relative error has no meaning for a timestamp or a key. */
   private boolean allowsApproximation(Expression expression) {
-    return expression.type().holdsNumbers() && dependsOnAggregate(expression);
+    return expression.type().holdsNumbers() && output.dependsOnAggregate(expression);
   }
 
   private boolean fitsRankingBudget(Range rankedValue) {
@@ -101,16 +100,5 @@ final class RowProjector {
     return type.kind() == ColumnType.Kind.TIMESTAMP
         ? Instant.ofEpochMilli(number.longValueExact())
         : number.setScale(type.scale());
-  }
-
-  private boolean dependsOnAggregate(Expression expression) {
-    return switch (expression) {
-      case Expression.Literal _ -> false;
-      case Expression.Call call -> call.operands().stream().anyMatch(this::dependsOnAggregate);
-      case Expression.ColumnReference column -> {
-        InputKind kind = output.inputs().get(column.index()).kind();
-        yield kind == InputKind.VALUE || kind == InputKind.RANKED_VALUE;
-      }
-    };
   }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * One aggregation over one window specification: the unit that has its own backup policy and its
  * own stream of partials. Several queries may read one operator, and a query may read several.
  *
- * @param errorBudget the strictest budget of its queries
+ * @param errorBudget the strictest {@link QueryPlan#computeMeasureBudget} of its queries
  */
 public record OperatorPlan(
     int index,
@@ -69,22 +69,20 @@ public record OperatorPlan(
     List<QueryPlan> readers = currentQueries.isEmpty() ? queries : currentQueries;
     ErrorBudget budget =
         readers.stream()
-            .map(QueryPlan::errorBudget)
-            .filter(ErrorBudget::allowsError)
+            .map(QueryPlan::computeMeasureBudget)
             .reduce(
                 (left, right) ->
                     new ErrorBudget(
                         left.relative().min(right.relative()),
                         left.absolute().min(right.absolute())))
             .orElse(ErrorBudget.ZERO);
-    boolean allAllowError = readers.stream().allMatch(query -> query.errorBudget().allowsError());
     return new OperatorPlan(
         index,
         key.aggregationIndex(),
         key.window(),
         reductions,
         List.copyOf(queryIndexes),
-        allAllowError ? budget : ErrorBudget.ZERO);
+        budget.allowsError() ? budget : ErrorBudget.ZERO);
   }
 
   /** Returns the window ends that {@code round} still needs for any of this operator's queries. */
