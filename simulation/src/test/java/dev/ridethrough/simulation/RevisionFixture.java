@@ -8,16 +8,20 @@ import dev.ridethrough.core.expression.DerivedColumnEvaluator;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.gateway.ingest.BatchRequest;
 import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.gateway.serving.QueryHandle;
+import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.NodeIdentity.Role;
+import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.worker.WorkerNode;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
 import dev.ridethrough.sql.UpdatePlanner;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -61,18 +65,55 @@ final class RevisionFixture {
 
   RevisionFixture(
       int queryCount, int partitionCount, int intervalSeconds, String windowSize, String settings) {
+    this(formatJob(queryCount, partitionCount, intervalSeconds, windowSize) + settings);
+  }
+
+  RevisionFixture(String jobFile) {
     startWorker();
-    String jobFile =
-        SOURCE.formatted(intervalSeconds, partitionCount)
-            + IntStream.range(0, queryCount)
-                .mapToObj(index -> QUERY.formatted(index, windowSize))
-                .collect(Collectors.joining());
-    job = CountingJob.submitJobFile(scheduler, gateway, jobFile + settings);
+    job = CountingJob.submitJobFile(scheduler, gateway, jobFile);
+  }
+
+  static String formatJob(
+      int queryCount, int partitionCount, int intervalSeconds, String windowSize) {
+    return SOURCE.formatted(intervalSeconds, partitionCount)
+        + IntStream.range(0, queryCount)
+            .mapToObj(index -> formatQuery(index, windowSize))
+            .collect(Collectors.joining());
+  }
+
+  static String formatQuery(int queryIndex, String windowSize) {
+    return QUERY.formatted(queryIndex, windowSize);
+  }
+
+  /** Starts a second worker, and waits until it is the standby of the first partition. */
+  void startStandby() {
+    NodeIdentity standby =
+        cluster.startProcess("standby", Role.WORKER, "rack-2", WorkerNode::new).getIdentity();
+    assertThat(scheduler.runUntil(() -> standby.equals(job.getAssignment(0).standby()), 60_000))
+        .isTrue();
+  }
+
+  /** Returns 0 unless the window has an exact result with rows. */
+  long readExactRowCount(int queryIndex, long endSeconds) {
+    QueryHandle query = new QueryHandle(job.getId(), job.getPlan(), queryIndex);
+    List<ServedResult> results =
+        CountingJob.waitForResult(
+            scheduler,
+            callback -> gateway.getResultService().listLatestResults(query, 1_000, callback));
+    return results.stream()
+        .map(ServedResult::decodeResult)
+        .filter(
+            result ->
+                result.windowEndMillis() == endSeconds * 1_000
+                    && result.status() == ResultStatus.EXACT)
+        .flatMap(result -> result.groups().stream())
+        .mapToLong(
+            group -> ((BigDecimal) group.rows().getFirst().values().getLast()).longValueExact())
+        .sum();
   }
 
   void addQuery(String windowSize) {
-    String jobFile =
-        job.getSourceText() + QUERY.formatted(job.getPlan().queries().size(), windowSize);
+    String jobFile = job.getSourceText() + formatQuery(job.getPlan().queries().size(), windowSize);
     gateway.updateJob(
         job.getId(),
         UpdatePlanner.planUpdate(job.getSourceText(), job.getPlan(), jobFile, Set.of()),
@@ -90,16 +131,14 @@ final class RevisionFixture {
         timesSeconds.mapToObj(seconds -> List.of(nextItem++, seconds * 1_000)).toList();
     RowBatch batch = RowBatch.fromRows(job.getPlan(), rows);
     new DerivedColumnEvaluator(job.getPlan()).addDerivedColumns(batch);
-    CompletableFuture<IngestReply> reply = new CompletableFuture<>();
-    gateway
-        .getIngestService()
-        .ingestBatch(
-            job.getId(),
-            new BatchRequest(null, nextItem),
-            batch,
-            Callback.of(reply::complete, reply::completeExceptionally));
-    assertThat(scheduler.runUntil(reply::isDone, 10_000)).isTrue();
-    assertThat(reply.join().acceptedCount()).isEqualTo(rows.size());
+    IngestReply reply =
+        CountingJob.waitForResult(
+            scheduler,
+            callback ->
+                gateway
+                    .getIngestService()
+                    .ingestBatch(job.getId(), new BatchRequest(null, nextItem), batch, callback));
+    assertThat(reply.acceptedCount()).isEqualTo(rows.size());
   }
 
   void closeWindows(long timeSeconds) {

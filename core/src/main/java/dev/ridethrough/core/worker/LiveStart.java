@@ -1,6 +1,7 @@
 package dev.ridethrough.core.worker;
 
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.merge.FinishedWindows;
@@ -23,7 +24,9 @@ final class LiveStart {
       JobState job, FinishedWindows finished, OptionalLong backedTimeMillis, long nowEpochMillis) {
     long paneMillis = job.getPlan().estimatePaneMillis(job.getClosedTimeMillis());
     long closedMillis = job.getClosedTimeMillis();
-    long startMillis = backedTimeMillis.orElse(job.isLive() ? closedMillis : 0);
+    long startMillis =
+        backedTimeMillis.orElse(
+            job.isLive() ? closedMillis : findBackfillStartMillis(job, finished));
     if (job.isLive() && startMillis < closedMillis - paneMillis - RECOVERY_DEADLINE_MILLIS) {
       startMillis = closedMillis;
     }
@@ -36,5 +39,21 @@ final class LiveStart {
       startMillis = Math.min(startMillis, job.getPlan().getPaneStart(endMillis - 1));
     }
     return Math.max(job.findUnfinishedStartMillis(), startMillis);
+  }
+
+  /**
+   * With a replay limit, returns the end of the last finished window, because earlier panes have
+   * been read before. Without one, a single live scan of all panes is fastest.
+   */
+  private static long findBackfillStartMillis(JobState job, FinishedWindows finished) {
+    long startMillis = 0;
+    if (job.getPlan().recovery().maxReplayRowsPerSecond() != null) {
+      for (OperatorPlan operator : finished.listRunningOperators()) {
+        long endMillis =
+            WindowEnds.findFirstAbsentEnd(operator.window(), finished.getEnds(operator.index()));
+        startMillis = Math.max(startMillis, operator.window().getPreviousEnd(endMillis));
+      }
+    }
+    return Math.min(startMillis, job.getClosedTimeMillis());
   }
 }

@@ -26,6 +26,7 @@ final class LateSlices {
   private final SliceTree mergedRows;
 
   private final NavigableMap<Long, NavigableMap<Long, Segment>> recentRowsBySlice = new TreeMap<>();
+  private final OpenWindowLateRows openWindowRows = new OpenWindowLateRows();
   private TimeRanges readPositions = TimeRanges.EMPTY;
   private TimeRanges neededPanes = TimeRanges.of(0, Long.MAX_VALUE);
   private long mergedPosition;
@@ -35,6 +36,10 @@ final class LateSlices {
     this.aggregation = aggregation;
     window = plan.window();
     mergedRows = new SliceTree(plan, aggregation);
+  }
+
+  OpenWindowLateRows getOpenWindowRows() {
+    return openWindowRows;
   }
 
   TimeRanges getReadPositions() {
@@ -64,6 +69,13 @@ final class LateSlices {
         recentRowsBySlice.subMap(window.getStart(endMillis), endMillis).values()) {
       output.addAll(byPosition.headMap(position).values());
     }
+    if (!openWindowRows.isEmpty()) {
+      // Rows from backups substitute for the positions that have not been read.
+      openWindowRows
+          .streamRows(TimeRanges.of(0, Math.min(position, endMillis)).subtractRanges(readPositions))
+          .filter(late -> late.paneStartMillis() >= window.getStart(endMillis))
+          .forEach(late -> output.add(late.segment()));
+    }
     return mergedRows.collectSegments(endMillis, budget, output);
   }
 
@@ -87,7 +99,11 @@ final class LateSlices {
   }
 
   long getRetainedBytes() {
-    long byteCount = mergedRows.getRetainedBytes();
+    long byteCount =
+        mergedRows.getRetainedBytes()
+            + (openWindowRows.isEmpty()
+                ? 0
+                : openWindowRows.streamSegments().mapToLong(Segment::getRetainedBytes).sum());
     for (NavigableMap<Long, Segment> byPosition : recentRowsBySlice.values()) {
       for (Segment segment : byPosition.values()) {
         byteCount += segment.getRetainedBytes();
@@ -98,7 +114,7 @@ final class LateSlices {
 
   Stream<Segment> streamSegments() {
     return Stream.concat(
-        mergedRows.streamSegments(),
+        Stream.concat(mergedRows.streamSegments(), openWindowRows.streamSegments()),
         recentRowsBySlice.values().stream().flatMap(byPosition -> byPosition.values().stream()));
   }
 

@@ -56,9 +56,6 @@ public final class WindowOperator {
   /** The exact panes, and those that were restored from a lossy backup. */
   private TimeRanges knownPanes = TimeRanges.EMPTY;
 
-  /** The panes in which late rows arrived for another slice of an open window, which hops. */
-  private TimeRanges lateArrivalPanes = TimeRanges.EMPTY;
-
   private TimeRanges approximatedEnds = TimeRanges.EMPTY;
 
   /** The windows that are finished, or whose exact partial has been emitted. */
@@ -88,21 +85,28 @@ public final class WindowOperator {
 
   /**
    * Takes ownership of the backup of a {@link SliceContent}, and adds it unless its slice has some
-   * of {@code panes}.
+   * of {@code panes}. Returns whether it did.
    */
-  public void restoreSlice(long lastEndMillis, TimeRanges panes, Segment segment, int lossCount) {
+  public boolean restoreSlice(
+      long lastEndMillis, TimeRanges panes, Segment segment, int lossCount) {
     long startMillis = window.getFirstPaneStart(lastEndMillis);
     TimeRanges slicePanes = panes.subtractRanges(TimeRanges.of(0, startMillis));
     if (!isNeeded(startMillis)
         || (tree.getSlices().containsKey(startMillis)
             && knownPanes.intersectRanges(slicePanes).hasAny())) {
       segment.release();
-      return;
+      return false;
     }
 
     knownPanes = knownPanes.addRanges(panes);
     exactPanes = exactPanes.addRanges(segment.isExact() ? panes : panes.subtractRanges(slicePanes));
     tree.openSlice(startMillis).addRestored(slicePanes, segment, lossCount);
+    return true;
+  }
+
+  /** Takes ownership of the late rows of a backup that {@link #restoreSlice} has just added. */
+  public void restoreLateRows(TimeRanges panes, List<LateSegment> segments) {
+    lateSlices.getOpenWindowRows().replaceRows(panes, segments);
   }
 
   /** Returns the panes that backups can cover for the windows that end after {@code timeMillis}. */
@@ -111,11 +115,8 @@ public final class WindowOperator {
     if (slices.isEmpty()) {
       return TimeRanges.EMPTY;
     }
-    TimeRanges panes =
-        findNeededPanes(window.getFirstEnd(timeMillis), window.getFirstEnd(slices.lastKey()))
-            .intersectRanges(knownPanes);
-    // A slice's backup lacks the late rows that arrived in it for other slices.
-    return panes.intersectRanges(lateArrivalPanes).hasAny() ? TimeRanges.EMPTY : panes;
+    return findNeededPanes(window.getFirstEnd(timeMillis), window.getFirstEnd(slices.lastKey()))
+        .intersectRanges(knownPanes);
   }
 
   /**
@@ -134,7 +135,6 @@ public final class WindowOperator {
   public Optional<SliceContent> findSlice(long timeMillis, long lastEndMillis) {
     return Optional.of(window.getFirstPaneStart(lastEndMillis))
         .filter(tree.getSlices()::containsKey)
-        .filter(_ -> !lateArrivalPanes.hasAny() || findBackupPanes(timeMillis).hasAny())
         .map(startMillis -> describeSlice(startMillis, findBackupPanes(timeMillis)));
   }
 
@@ -263,9 +263,10 @@ public final class WindowOperator {
     doneEnds = doneEnds.addRanges(ends);
     approximatedEnds = approximatedEnds.subtractRanges(ends);
     WindowEnds.removeWindows(readyPartials, ends);
-    if (lateArrivalPanes.hasAny()) {
-      lateArrivalPanes =
-          lateArrivalPanes.subtractRanges(TimeRanges.of(0, window.getStart(getFirstPendingEnd())));
+    if (!lateSlices.getOpenWindowRows().isEmpty()) {
+      lateSlices
+          .getOpenWindowRows()
+          .replaceRows(TimeRanges.of(0, window.getStart(getFirstPendingEnd())), List.of());
     }
     if (!tree.getSlices().isEmpty()) {
       long endMillis = window.getFirstEnd(tree.getSlices().lastKey());
@@ -304,6 +305,7 @@ public final class WindowOperator {
     List<LateSegment> segments =
         panes.stream().flatMap(pane -> pane.listLateSegments().stream()).toList();
     lateSlices.addRows(range, segments);
+    List<LateSegment> copies = new ArrayList<>();
     for (LateSegment late : segments) {
       long position = late.position();
       if (late.aggregationIndex() == plan.aggregationIndex()
@@ -311,11 +313,13 @@ public final class WindowOperator {
           && position < window.getLastEnd(late.paneStartMillis())
           && isNeeded(position)) {
         tree.openSlice(window.getSliceStart(position));
-        lateArrivalPanes =
-            lateArrivalPanes.addRanges(
-                TimeRanges.of(paneLayout.getPaneStart(position), paneLayout.getPaneEnd(position)));
+        Segment copy = aggregation.createSegment();
+        copy.addSegment(late.segment());
+        copies.add(
+            new LateSegment(position, late.paneStartMillis(), late.aggregationIndex(), copy));
       }
     }
+    lateSlices.getOpenWindowRows().replaceRows(range, copies);
   }
 
   private void addExactPane(long paneStartMillis, Segment segment) {
@@ -402,6 +406,10 @@ public final class WindowOperator {
             .intersectRanges(TimeRanges.of(startMillis, window.getFirstEnd(startMillis)))
             .addRanges(backupPanes.intersectRanges(TimeRanges.of(gapStartMillis, startMillis)));
     return new SliceContent(
-        window.getLastEnd(startMillis), panes, slice.listValueSegments(), slice.getLossCount());
+        window.getLastEnd(startMillis),
+        panes,
+        slice.listValueSegments(),
+        slice.getLossCount(),
+        lateSlices.getOpenWindowRows().streamRows(panes).toList());
   }
 }

@@ -21,6 +21,7 @@ sealed interface BackupEntry {
    *
    * @param endMillis the end of the last window that contains the slice
    * @param incremental whether it adds to the slice's earlier entries, or replaces them
+   * @param lateSegments the rows of other slices that arrived in {@code panes}
    */
   record Window(
       int operatorIndex,
@@ -28,7 +29,8 @@ sealed interface BackupEntry {
       TimeRanges panes,
       boolean incremental,
       int lossCount,
-      byte[] segment)
+      byte[] segment,
+      List<LateBackup> lateSegments)
       implements BackupEntry {}
 
   /**
@@ -73,14 +75,15 @@ sealed interface BackupEntry {
     int kind = reader.readByte();
     return switch (kind) {
       case 0 -> new Keys(reader.readVarInt(), reader.readBytes());
-      case 1 ->
+      case 1, 6 ->
           new Window(
               reader.readVarInt(),
               reader.readVarLong(),
               TimeRanges.readFrom(reader),
               reader.readBoolean(),
               reader.readVarInt(),
-              reader.readBytes());
+              reader.readBytes(),
+              kind == 1 ? List.of() : reader.readList(() -> LateBackup.readFrom(reader)));
       case 2 ->
           new Checkpoint(
               reader.readVarLong(),
@@ -111,15 +114,25 @@ sealed interface BackupEntry {
         };
   }
 
+  default boolean isSliceWithLateRows() {
+    return this instanceof Window window && !window.lateSegments().isEmpty();
+  }
+
   default void writeTo(ByteWriter writer) {
     switch (this) {
       case Keys keys ->
           writer.writeByte(0).writeVarLong(keys.aggregationIndex()).writeBytes(keys.keys());
       case Window window -> {
-        writer.writeByte(1).writeVarLong(window.operatorIndex()).writeVarLong(window.endMillis());
+        writer
+            .writeByte(isSliceWithLateRows() ? 6 : 1)
+            .writeVarLong(window.operatorIndex())
+            .writeVarLong(window.endMillis());
         window.panes().writeTo(writer);
         writer.writeBoolean(window.incremental()).writeVarLong(window.lossCount());
         writer.writeBytes(window.segment());
+        if (isSliceWithLateRows()) {
+          writer.writeList(window.lateSegments(), late -> late.writeTo(writer));
+        }
       }
       case Checkpoint checkpoint -> {
         checkpoint

@@ -2,8 +2,11 @@ package dev.ridethrough.core.worker.backup;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * A message on the backup channel: entries from a primary, or a standby's load. A standby's message
@@ -30,14 +33,19 @@ public record BackupMessage(
   public static BackupMessage decodeMessage(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     reader.checkVersion("backup message", VERSION);
+    UUID jobId = reader.readUuid();
+    int partition = reader.readVarInt();
+    BackupSession session = new BackupSession(reader.readSignedVarLong(), reader.readVarInt());
+    boolean fromStandby = reader.readBoolean();
+    long sequence = reader.readVarLong();
+    List<BackupEntry> entries =
+        new ArrayList<>(reader.readList(() -> BackupEntry.readFrom(reader)));
+    int planVersion = reader.readVarInt();
+    if (reader.getRemainingBytes() > 0) {
+      entries.addAll(reader.readList(() -> BackupEntry.readFrom(reader)));
+    }
     return new BackupMessage(
-        reader.readUuid(),
-        reader.readVarInt(),
-        new BackupSession(reader.readSignedVarLong(), reader.readVarInt()),
-        reader.readBoolean(),
-        reader.readVarLong(),
-        reader.readList(() -> BackupEntry.readFrom(reader)),
-        reader.readVarInt());
+        jobId, partition, session, fromStandby, sequence, entries, planVersion);
   }
 
   byte[] encodeMessage() {
@@ -48,9 +56,13 @@ public record BackupMessage(
             .writeVarLong(partition);
     writer.writeSignedVarLong(session.epoch()).writeVarLong(session.number());
     writer.writeBoolean(fromStandby).writeVarLong(sequence);
+    // Slices with late rows come last, where a standby of the previous release ignores them.
+    Map<Boolean, List<BackupEntry>> entriesByLateRows =
+        entries.stream().collect(Collectors.partitioningBy(BackupEntry::isSliceWithLateRows));
     return writer
-        .writeList(entries, entry -> entry.writeTo(writer))
+        .writeList(entriesByLateRows.getOrDefault(false, List.of()), entry -> entry.writeTo(writer))
         .writeVarLong(planVersion)
+        .writeList(entriesByLateRows.getOrDefault(true, List.of()), entry -> entry.writeTo(writer))
         .toByteArray();
   }
 }

@@ -163,6 +163,13 @@ final class BackupStream {
             .listAggregations()
             .get(operator.aggregationIndex())
             .encodeBackup(segments, completeness);
+    TimeRanges sentPanes = panes;
+    List<LateBackup> lateSegments =
+        LateBackup.encodeSegments(
+            state,
+            slice.lateSegments().stream()
+                .filter(late -> sentPanes.containsTime(late.position()))
+                .toList());
     addAllKeys(operator.aggregationIndex());
     pendingEntries.add(
         new BackupEntry.Window(
@@ -171,7 +178,8 @@ final class BackupStream {
             panes,
             incrementCount > 0,
             slice.lossCount() + 1,
-            segment));
+            segment,
+            lateSegments));
     long sealedTimeMillis = state.getLiveAssembler().getSealedTimeMillis();
     heldSlices.keySet().removeIf(old -> old.lastEndMillis() <= sealedTimeMillis);
     heldSlices.put(
@@ -206,7 +214,7 @@ final class BackupStream {
               deduplicator.listIds(knownIdCount),
               deduplicator.getAdmittedLimits(),
               backups,
-              LateBackup.encodeSegments(state, pane)));
+              LateBackup.encodeSegments(state, pane.listLateSegments())));
       held.setRowCount(pane.getRowCount());
       openPanes.put(pane, held);
     }

@@ -4,17 +4,19 @@ import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.state.operator.Completeness;
 import dev.ridethrough.core.state.partition.LateSegment;
-import dev.ridethrough.core.state.partition.Pane;
 import dev.ridethrough.core.state.partition.PartitionState;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The exact backup of a {@link LateSegment} of an open pane. Each checkpoint has all of them. */
+/**
+ * The exact backup of a {@link LateSegment} of an open pane or a slice, whose backup has all of
+ * them.
+ */
 @SuppressWarnings("ArrayRecordComponent")
 record LateBackup(long position, long paneStartMillis, int aggregationIndex, byte[] segment) {
-  static List<LateBackup> encodeSegments(PartitionState state, Pane pane) {
+  static List<LateBackup> encodeSegments(PartitionState state, List<LateSegment> segments) {
     List<LateBackup> backups = new ArrayList<>();
-    for (LateSegment late : pane.listLateSegments()) {
+    for (LateSegment late : segments) {
       byte[] segment =
           state
               .listAggregations()

@@ -124,7 +124,11 @@ public final class StandbyCopy {
             .listAggregations()
             .get(operator.getPlan().aggregationIndex())
             .decodeBackup(window.segment());
-    operator.restoreSlice(window.endMillis(), window.panes(), segment, window.lossCount());
+    if (operator.restoreSlice(window.endMillis(), window.panes(), segment, window.lossCount())) {
+      operator.restoreLateRows(
+          window.panes(),
+          window.lateSegments().stream().map(late -> late.decodeSegment(state)).toList());
+    }
   }
 
   private void addWindow(BackupEntry.Window window) {
