@@ -20,6 +20,7 @@ together, the manifests of the last second wait for the gateways' next repetitio
 from an earlier release must be simultaneous.
 
 A reviewer found that this stalled revisions: no gateway repeated the dropped last manifest of a finished window. `Sealer` now repeats the last
-closed pane of a waiting round, and the latest closes when it starts (`LatenessTest.revisesWindowAfterTheLogHasLostItsLastManifest`).
+closed pane of a waiting round (`LatenessTest.revisesWindowAfterTheLogHasLostItsLastManifest`). That missed open longer windows, which read
+such panes too. So every gateway also appends each retained manifest once more after 4 to 8 s, and the latest ones when it starts (`DroppedManifestTest`).
 
 **Test.** `StoreRestoreTest`, which fails when the checkpoints are ignored.

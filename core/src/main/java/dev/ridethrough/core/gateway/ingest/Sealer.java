@@ -60,7 +60,11 @@ final class Sealer {
   private TimeRanges awaitedPanes = TimeRanges.EMPTY;
   private TimeRanges repeatedPanes = TimeRanges.EMPTY;
   private boolean awaitsUpgrade;
-  private boolean hasRepeatedLastCloses;
+
+  /** The manifests before this time have been appended a second time. -1 until the first check. */
+  private long duplicatedMillis = -1;
+
+  private long checkedClosedMillis;
 
   Sealer(
       NodeEnvironment environment, ControlClient controlClient, JobState job, LedgerWriter writer) {
@@ -90,11 +94,6 @@ final class Sealer {
     if (awaitsUpgrade) {
       awaitsUpgrade = false;
       repeatManifests(state, TimeRanges.of(0, getSealedMillis()));
-    }
-    // Only revisions read the manifests of finished windows.
-    if (!hasRepeatedLastCloses && state.findLateInput() != null) {
-      hasRepeatedLastCloses = true;
-      repeatManifests(state, findLastClosedPanes(state));
     }
     long nowMillis = environment.clock().getMonotonicMillis();
     repeatIfDue(state, nowMillis);
@@ -169,6 +168,7 @@ final class Sealer {
       return;
     }
     nextRepeatCheckMillis = nowMillis + MIN_REPEAT_DELAY_MILLIS;
+    duplicateManifests(state);
     TimeRanges previousPanes = awaitedPanes;
     awaitedPanes =
         job.findUnfinishedPanes(job.getClosedTimeMillis())
@@ -198,19 +198,36 @@ final class Sealer {
         .reduce(TimeRanges.EMPTY, TimeRanges::addRanges);
   }
 
-  /** Returns the panes whose manifests the stores may have dropped at a restart of the cluster. */
-  private static TimeRanges findLastClosedPanes(LedgerState state) {
-    List<Seal> closes = state.getClosedInput().recentCloses();
-    long startMillis =
-        closes.stream()
-            .filter(
-                close ->
-                    close.closedAtMillis()
-                        < closes.getLast().closedAtMillis() - MIN_REPEAT_DELAY_MILLIS)
-            .mapToLong(Seal::timeMillis)
-            .max()
-            .orElse(0);
-    return TimeRanges.of(startMillis, state.getClosedMillis());
+  /**
+   * Appends each retained manifest again after one check interval, and the latest ones at the
+   * start, because stores that restart together drop those of their last second.
+   */
+  private void duplicateManifests(LedgerState state) {
+    if (duplicatedMillis < 0) {
+      List<Seal> closes = state.getClosedInput().recentCloses();
+      duplicatedMillis =
+          closes.stream()
+              .filter(
+                  close ->
+                      close.closedAtMillis()
+                          < closes.getLast().closedAtMillis() - MIN_REPEAT_DELAY_MILLIS)
+              .mapToLong(Seal::timeMillis)
+              .max()
+              .orElse(0);
+      repeatManifests(state, TimeRanges.of(duplicatedMillis, state.getClosedMillis()));
+    } else if (checkedClosedMillis > duplicatedMillis) {
+      long startMillis = duplicatedMillis;
+      duplicatedMillis = checkedClosedMillis;
+      Seal seal =
+          new Seal(duplicatedMillis, state.getClosedInput().getClosedAtMillis(duplicatedMillis));
+      appendManifests(
+          state,
+          state.getManifests().createManifests(startMillis, seal),
+          _ ->
+              Callback.of(
+                  _ -> {}, _ -> duplicatedMillis = Math.min(duplicatedMillis, startMillis)));
+    }
+    checkedClosedMillis = Math.min(getSealedMillis(), state.getClosedMillis());
   }
 
   private void repeatManifests(LedgerState state, TimeRanges panes) {

@@ -1,0 +1,73 @@
+package dev.ridethrough.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.block.InputRecordCodec;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.worker.WorkerNode;
+import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.simulation.environment.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Stores that restart together drop their newest manifests, which an open longer window needs. */
+final class DroppedManifestTest {
+  private static final long HOUR_MILLIS = 3_600_000;
+  private static final String JOB_FILE =
+      """
+      name: job
+      source:
+        name: events
+        columns: {item: BIGINT, ts: TIMESTAMP}
+        partition_key: item
+        event_time: ts
+        partitions: 1
+      queries:
+        hourly:
+          sql: >
+            SELECT window_end, COUNT(*) AS row_count
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' HOUR)) GROUP BY window_end
+        daily:
+          sql: >
+            SELECT window_end, COUNT(*) AS row_count
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' DAY)) GROUP BY window_end
+      """;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsManifestOfFinishedWindow(boolean restartsGateway) {
+    SimulatedCluster cluster = new SimulatedCluster(1);
+    Scheduler scheduler = cluster.getScheduler();
+    SimulatedProcess<GatewayNode> process =
+        cluster.startProcess("gateway", NodeIdentity.Role.GATEWAY, "rack-0", GatewayNode::new);
+    GatewayNode gateway = process.getAgent();
+    cluster.startProcess("worker", NodeIdentity.Role.WORKER, "rack-1", WorkerNode::new);
+    JobState job = CountingJob.submitJobFile(scheduler, gateway, JOB_FILE);
+    gateway.getIngestService().closeWindows(job.getId(), HOUR_MILLIS, Callback.ignoreOutcome());
+    scheduler.runFor(900);
+    assertThat(job.getClosedTimeMillis()).isEqualTo(HOUR_MILLIS);
+
+    List<Long> timestamps = new ArrayList<>();
+    cluster
+        .getBroker()
+        .addAppendListener(
+            (_, record) -> {
+              if (InputRecordCodec.isManifest(record.value())) {
+                timestamps.add(record.timestampMillis());
+              }
+            });
+    if (restartsGateway) {
+      process.killProcess();
+      cluster.startProcess("gateway", NodeIdentity.Role.GATEWAY, "rack-0", GatewayNode::new);
+    }
+    scheduler.runFor(120_000);
+
+    assertThat(timestamps).containsOnly(HOUR_MILLIS - 1).hasSizeLessThan(3);
+  }
+}
