@@ -159,6 +159,10 @@ final class SourceSession implements AutoCloseable {
       } else if (FetchResponse.isDivergingEpoch(data)) {
         long commonOffset = Math.min(offset, data.divergingEpoch().endOffset());
         skipLostOffsets(cursor, new SourcePosition(commonOffset, data.divergingEpoch().epoch()));
+      } else if (data.highWatermark() < offset) {
+        cursor.handleFetchFailure(
+            "partition=%d has highWatermark=%d, below the offset=%d that has been read"
+                .formatted(data.partitionIndex(), data.highWatermark(), offset));
       } else {
         readPartitions.add(data);
       }

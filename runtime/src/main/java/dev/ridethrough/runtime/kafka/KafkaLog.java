@@ -44,7 +44,7 @@ public final class KafkaLog implements Log, AutoCloseable {
   private final Map<ReadClass, List<LogFetcher>> fetchers = new EnumMap<>(ReadClass.class);
   private final BatchBoundaryFinder boundaryFinder;
   private final TrimmedBytesEstimator trimmedBytes = new TrimmedBytesEstimator();
-  private @Nullable ReplicaReassigner reassigner;
+  private volatile @Nullable ReplicaReassigner reassigner;
   private boolean hasConfirmedClock;
 
   /**
@@ -215,6 +215,17 @@ public final class KafkaLog implements Log, AutoCloseable {
     return listOffset(admin, partition, OffsetSpec.earliest());
   }
 
+  /**
+   * A corrupt leader can acknowledge records that no follower has, and a new leader drops them.
+   * Only a ledger tolerates that, because its entries have no effect until they are read.
+   */
+  private void reportBlockedCursor(TopicPartition partition) {
+    ReplicaReassigner current = reassigner;
+    if (current != null && partition.topic().endsWith(".ledger")) {
+      current.requestLeaderChange(partition);
+    }
+  }
+
   private LogFetcher selectFetcher(TopicPartition partition, ReadClass readClass) {
     List<LogFetcher> classFetchers = fetchers.computeIfAbsent(readClass, _ -> new ArrayList<>());
     for (LogFetcher fetcher : classFetchers) {
@@ -222,7 +233,9 @@ public final class KafkaLog implements Log, AutoCloseable {
         return fetcher;
       }
     }
-    classFetchers.add(new LogFetcher(settings, this::findLiveServers, readClass, recordListener));
+    classFetchers.add(
+        new LogFetcher(
+            settings, this::findLiveServers, readClass, recordListener, this::reportBlockedCursor));
     return classFetchers.getLast();
   }
 

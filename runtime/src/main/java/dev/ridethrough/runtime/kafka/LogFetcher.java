@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.TopicPartition;
@@ -37,6 +38,7 @@ final class LogFetcher implements AutoCloseable {
   private final Map<String, Object> fetchProperties;
   private final Supplier<String> bootstrapServers;
   private final Runnable recordListener;
+  private final Consumer<TopicPartition> blockedListener;
   private final Map<TopicPartition, KafkaCursor> cursors = new ConcurrentHashMap<>();
   private final Thread thread;
   private volatile @Nullable FetchClient activeClient;
@@ -46,7 +48,9 @@ final class LogFetcher implements AutoCloseable {
       KafkaClientSettings settings,
       Supplier<String> bootstrapServers,
       ReadClass readClass,
-      Runnable recordListener) {
+      Runnable recordListener,
+      Consumer<TopicPartition> blockedListener) {
+    this.blockedListener = blockedListener;
     this.bootstrapServers = bootstrapServers;
     this.recordListener = recordListener;
     this.settings = settings;
@@ -113,6 +117,10 @@ final class LogFetcher implements AutoCloseable {
             LockSupport.park();
           } else {
             reportRecords(client.fetchRecords(cursors.values()));
+            cursors.values().stream()
+                .filter(cursor -> cursor.getRouter().isBlocked())
+                .map(KafkaCursor::getPartition)
+                .forEach(blockedListener);
           }
         }
       } catch (RuntimeException e) {

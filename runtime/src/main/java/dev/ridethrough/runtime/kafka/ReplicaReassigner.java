@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
@@ -64,6 +65,8 @@ final class ReplicaReassigner implements AutoCloseable {
   /** The topics whose {@code min.insync.replicas} is known to exceed 1. */
   private final Set<String> checkedTopicNames = new HashSet<>();
 
+  private final AtomicReference<@Nullable TopicPartition> unreadablePartition =
+      new AtomicReference<>();
   private volatile @Nullable SampledAppend sample;
   private long slowAppendMillis = Long.MIN_VALUE;
 
@@ -83,6 +86,10 @@ final class ReplicaReassigner implements AutoCloseable {
     if (current == null || current.outcome().isDone()) {
       sample = new SampledAppend(partition, clock.getMonotonicMillis(), outcome);
     }
+  }
+
+  void requestLeaderChange(TopicPartition partition) {
+    unreadablePartition.set(partition);
   }
 
   @Override
@@ -113,7 +120,7 @@ final class ReplicaReassigner implements AutoCloseable {
       if (findAppendOlderThan(SLOW_APPEND_MILLIS) != null) {
         slowAppendMillis = nowMillis;
       }
-      boolean isUrgent = hasSlowAppends();
+      boolean isUrgent = hasSlowAppends() || unreadablePartition.get() != null;
       prober.setUrgent(isUrgent);
       if (nowMillis >= checkMillis + (isUrgent ? URGENT_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS)) {
         checkMillis = nowMillis;
@@ -166,8 +173,10 @@ final class ReplicaReassigner implements AutoCloseable {
     leaderChangeMillisByPartition
         .values()
         .removeIf(timeMillis -> timeMillis + LEADER_CHANGE_INTERVAL_MILLIS <= nowMillis);
-    if (stalled != null && !leaderChangeMillisByPartition.containsKey(stalled.partition())) {
-      changeLeader(stalled.partition(), layout, isHealthy);
+    TopicPartition partition =
+        stalled != null ? stalled.partition() : unreadablePartition.getAndSet(null);
+    if (partition != null && !leaderChangeMillisByPartition.containsKey(partition)) {
+      changeLeader(partition, layout, isHealthy);
     }
   }
 

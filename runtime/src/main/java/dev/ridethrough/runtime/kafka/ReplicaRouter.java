@@ -35,6 +35,7 @@ final class ReplicaRouter {
   private Node backoffReplica = Node.noNode();
   private long backoffEndNanos = System.nanoTime();
   private boolean isLeaderCorrupt;
+  private boolean isBlocked;
   private long nextWarningNanos = System.nanoTime();
   private long nextErrorNanos = System.nanoTime();
 
@@ -53,6 +54,13 @@ final class ReplicaRouter {
         : replica;
   }
 
+  /**
+   * Returns whether the last request found the leader still corrupt, after no follower had helped.
+   */
+  boolean isBlocked() {
+    return isBlocked;
+  }
+
   int getReplicaCount() {
     return replicaCount;
   }
@@ -67,6 +75,7 @@ final class ReplicaRouter {
   /** Applies the outcome of a request to the selected replica at {@code fetchOffset}. */
   void applyStep(Step step, long fetchOffset) {
     String corruption = step.corruption();
+    isBlocked = replicaIndex == 0 && corruption != null && isLeaderCorrupt;
     if (corruption != null) {
       reportCorruption(corruption, fetchOffset);
     }
@@ -80,7 +89,7 @@ final class ReplicaRouter {
       return;
     }
     if (replicaIndex == 0) {
-      if (corruption != null && isLeaderCorrupt) {
+      if (isBlocked) {
         reportBlockedCursor(corruption, fetchOffset);
       }
       isLeaderCorrupt = corruption != null;

@@ -120,6 +120,16 @@ class SourceSessionTest {
     assertThat(nextOffset).isEqualTo(3);
   }
 
+  @Test
+  void doesNotTakeAnEndBeforeItsPositionAsSilence() {
+    startSession(null);
+    session.handleResponse(fetchResponse());
+    var response = fetchResponse();
+    response.partitions().getFirst().setHighWatermark(0).setLastStableOffset(0);
+    session.handleResponse(response);
+    assertThat(session.takeReports(1_000).orElseThrow()).isEmpty();
+  }
+
   private MemoryPool.Reservation createReservation() {
     return pool.createReservation("source", 1);
   }

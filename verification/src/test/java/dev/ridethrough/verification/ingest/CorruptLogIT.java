@@ -192,6 +192,19 @@ class CorruptLogIT {
         "an acknowledgement", Duration.ofSeconds(8), () -> job.postCsv(body).status() == 200);
   }
 
+  /** The leader then finds no later batch, and takes its followers to be in sync. */
+  @Test
+  void resumesIngestAfterLastLedgerBatchHasCorruptLength() throws Exception {
+    var ledger = new TopicPartition(input.topic().replace(".input", ".ledger"), 0);
+    cluster.killNodes(cluster.listNodes(Role.GATEWAY));
+    listBatches(listReplicas(ledger).getFirst(), ledger).getLast().flipBits(9, 16);
+    cluster.startNodes(cluster.listNodes(Role.GATEWAY));
+    sendRows(HISTORY_MILLIS);
+    job.closeWindows(HISTORY_MILLIS + WINDOW_MILLIS);
+    assertThat(job.waitForRowCount(HISTORY_MILLIS))
+        .isEqualTo((REQUEST_COUNT + 1) * ROWS_PER_REQUEST);
+  }
+
   @Test
   void readsCorruptLedgerBatchesFromAnotherReplica() throws Exception {
     var ledger = new TopicPartition(input.topic().replace(".input", ".ledger"), 0);
