@@ -6,6 +6,9 @@
 
 **Fix.** The reader stops before a batch that does not continue the offsets, and asks each follower for that offset. If none has it, the partition counts as compacted for a minute.
 
+**Failed attempt.** The first version asked each follower once, and its test failed in most runs: a follower learns late that a message is committed. The reader now repeats the
+round for 5 s, unless a follower has the same gap.
+
 **Test.** `SourceSessionTest.readsABatchWithACorruptOffsetFromAFollower`.
 
 **Cost.** A compacted partition needs up to one more fetch for each replica and minute.

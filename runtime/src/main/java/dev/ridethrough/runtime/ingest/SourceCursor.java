@@ -97,6 +97,10 @@ final class SourceCursor {
   void handleFetchFailure(String cause) {
     gapCheck.skipFollower();
     failure = cause;
+    delayFetch();
+  }
+
+  void delayFetch() {
     retryNanos = System.nanoTime() + MIN_RETRY_DELAY.toNanos();
   }
 

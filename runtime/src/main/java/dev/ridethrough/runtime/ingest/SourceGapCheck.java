@@ -14,6 +14,11 @@ final class SourceGapCheck {
   /** After a gap that no follower can fill, the partition counts as compacted for this long. */
   private static final Duration COMPACTION_PERIOD = Duration.ofMinutes(1);
 
+  /** A follower serves a message only some time after the leader does. */
+  private static final Duration FOLLOWER_TIMEOUT = Duration.ofSeconds(5);
+
+  private long gapOffset = -1;
+  private long deadlineNanos;
   private int replicaIndex;
   private long leaderEndOffset;
   private long nextCheckNanos = System.nanoTime();
@@ -27,9 +32,16 @@ final class SourceGapCheck {
     replicaIndex += replicaIndex > 0 ? 1 : 0;
   }
 
-  void acceptGaps() {
+  /**
+   * Follows the last follower. Returns whether the gap is accepted, or else must be checked again.
+   */
+  boolean finishRound(int followerCount) {
     replicaIndex = 0;
-    nextCheckNanos = System.nanoTime() + COMPACTION_PERIOD.toNanos();
+    boolean isAccepted = followerCount == 0 || System.nanoTime() - deadlineNanos >= 0;
+    if (isAccepted) {
+      nextCheckNanos = System.nanoTime() + COMPACTION_PERIOD.toNanos();
+    }
+    return isAccepted;
   }
 
   /**
@@ -50,6 +62,11 @@ final class SourceGapCheck {
     }
     if (replicaIndex == 0) {
       leaderEndOffset = data.highWatermark();
+      deadlineNanos =
+          gapOffset == fetchOffset ? deadlineNanos : System.nanoTime() + FOLLOWER_TIMEOUT.toNanos();
+      gapOffset = fetchOffset;
+    } else if (hasGap) {
+      deadlineNanos = System.nanoTime();
     }
     // A follower learns of the end late.
     data.setHighWatermark(Math.max(data.highWatermark(), leaderEndOffset));

@@ -346,7 +346,9 @@ final class SourceSession implements AutoCloseable {
       if (gapCheck.getReplicaIndex() <= followers.size()) {
         return followers.get(gapCheck.getReplicaIndex() - 1);
       }
-      gapCheck.acceptGaps();
+      if (!gapCheck.finishRound(followers.size())) {
+        cursor.delayFetch();
+      }
     }
     return resources.kafka.findLeader(cursor.getPartitionIndex());
   }

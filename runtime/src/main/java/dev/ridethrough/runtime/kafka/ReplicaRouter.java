@@ -89,7 +89,7 @@ final class ReplicaRouter {
       return;
     }
     if (replicaIndex == 0) {
-      if (isBlocked) {
+      if (corruption != null && isBlocked) {
         reportBlockedCursor(corruption, fetchOffset);
       }
       isLeaderCorrupt = corruption != null;
