@@ -6,6 +6,8 @@
 
 **Fix.** They also change the leader of a ledger that no replica can serve. The new leader lacks the later entries, which had no effect, and their writers repeat them.
 
+**Failed attempt.** The first version also required fast answers from all brokers. On a busy machine the leader then never changed, presumably for that reason.
+
 **Test.** `CorruptLogIT.resumesIngestAfterLastLedgerBatchHasCorruptLength`.
 
 **Limit.** The control and results topics still stop at such a batch, with an error in the log. Their writers rely on acknowledgements, so a new leader would lose records silently.

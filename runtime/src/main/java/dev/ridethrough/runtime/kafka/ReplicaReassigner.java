@@ -176,7 +176,8 @@ final class ReplicaReassigner implements AutoCloseable {
     TopicPartition partition =
         stalled != null ? stalled.partition() : unreadablePartition.getAndSet(null);
     if (partition != null && !leaderChangeMillisByPartition.containsKey(partition)) {
-      changeLeader(partition, layout, isHealthy);
+      // A slow broker explains a stalled append, but not an unreadable batch.
+      changeLeader(partition, layout, stalled != null ? isHealthy : layout.brokers()::contains);
     }
   }
 
@@ -215,7 +216,7 @@ final class ReplicaReassigner implements AutoCloseable {
     TopicPartitionInfo info = layout.partitions().get(partition);
     if (info != null
         && reassignPartitions(
-            "appends have stalled",
+            "appends or reads have stalled",
             Map.of(partition, info),
             _ -> ReplicaPlanner.planLeaderChange(info, isHealthy))) {
       leaderChangeMillisByPartition.put(partition, clock.getMonotonicMillis());
