@@ -12,12 +12,16 @@ The binary readers lacked two rules of the text readers.
 
 ## Fix
 
-Arrow timestamps without a zone, and Avro's `local-timestamp-*` and `date`, need `source.time_zone`. A schema that has an aggregated column under a similar name is refused.
+Arrow timestamps without a zone need `source.time_zone`. A schema that has an aggregated column under a similar name is refused.
 
 ## Test
 
 `MisreadInputTest.rejectsABinaryLocalTimeWithoutAZone` and `AvroMessageTest.rejectsASchemaThatSpellsAnAggregatedColumnDifferently`.
 
 ## Rejected options and cost
+
+The rule first covered Avro's local times too. An independent tester of the fix showed that a running Kafka job then rejects every message
+after the upgrade, and cannot be given a zone. That was worse, so Avro keeps UTC, as a known issue. The same tester found that the rule for
+similar names rejected messages after an update had replaced the column; it now skips such columns.
 
 Senders of such times must act; the changelog has the step. Two cases stay open, as expected failures in `MisreadInputTest`. The serial 46393 is the same input as the documented millisecond 46393. A record with `enrgy_wh` is the same input as one with an undeclared key and an omitted NULL. Rejecting either needs a new job setting, or breaks documented input.

@@ -133,7 +133,8 @@ final class RecordTarget {
                       .collect(Collectors.joining(", "))));
     }
     aggregatedColumns.stream()
-        .filter(column -> column < builder.getRequiredColumnCount() && !schemaColumns.get(column))
+        .filter(
+            column -> builder.getSchema().isAlwaysAggregated(column) && !schemaColumns.get(column))
         .forEach(this::checkAbsentColumn);
     int[] columns = schemaColumns.stream().toArray();
     return input -> {
@@ -206,7 +207,11 @@ final class RecordTarget {
     }
 
     void setTime(long epochMillis, boolean isLocal) throws InvalidRecordException {
-      parser.appendTime(clearValue(), epochMillis, isLocal);
+      // Without a zone it is UTC: a running job cannot get one, and its producers see no rejection.
+      parser.appendTime(
+          clearValue(),
+          epochMillis,
+          isLocal && builder.getSource().textFormat().timeZone() != null);
     }
 
     void setBoolean(boolean value) throws InvalidRecordException {

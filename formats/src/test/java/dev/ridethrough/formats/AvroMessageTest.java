@@ -36,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Avro's own writer produces the messages. */
 class AvroMessageTest {
@@ -338,5 +339,42 @@ class AvroMessageTest {
 
     assertRejection(
         writer, "energy_wh BIGINT", List.of(0, 2), encodeRecord(writer, 5L), "but has 'energyWh'");
+  }
+
+  @Test
+  void acceptsALocalTimestampInAJobWithoutAZone() {
+    assertThat(listValidRows(parseLocalTimestamp()))
+        .map(row -> row.get(1))
+        .containsExactly(TIME_MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail("a local Avro time is read as UTC in a job without time_zone")
+  void guessesNoZoneForALocalTimestamp() {
+    assertThat(listValidRows(parseLocalTimestamp())).isEmpty();
+  }
+
+  @Test
+  void acceptsASimilarFieldOnceAnUpdateHasReplacedTheColumn() {
+    WriterSchema.Avro writer =
+        parseSchema(
+            "{'name': 'import_wh', 'type': 'long'}", "{'name': 'export_wh', 'type': 'long'}");
+    InputSchema columns =
+        createSchema(List.of(), "id BIGINT", "ts TIMESTAMP", "wh BIGINT", "import_wh BIGINT");
+    InputSchema schema =
+        new InputSchema(columns.source(), 10_000, List.of(List.of(2), List.of(3)), 3);
+
+    assertThat(listValidRows(parsePayloads(schema, writer, encodeRecord(writer, 5L, 6L))))
+        .containsExactly(Arrays.asList(7L, TIME_MILLIS, null, 5L));
+  }
+
+  private static RowBatch parseLocalTimestamp() {
+    String text =
+        "{'type': 'record', 'name': 'R', 'fields': [{'name': 'id', 'type': 'long'}, {'name': 'ts', 'type': %s}]}"
+            .formatted(formatLong("local-timestamp-millis"));
+    var writer =
+        (WriterSchema.Avro)
+            WriterSchema.parseAvro(List.of(new Document("", text.replace('\'', '"'))));
+    return parsePayloads(TestSources.SCHEMA, writer, encodeRecord(writer));
   }
 }
