@@ -4,6 +4,7 @@ import static dev.ridethrough.core.gateway.ingest.EventTimeSummary.CLOCK_TOLERAN
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.time.TimeRanges;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +78,17 @@ final class EventTimeProgress {
     return jumpMillis > 0;
   }
 
-  void addSummary(EventTimeSummary summary, @Nullable ProducerHeaders producer) {
+  void addSummary(
+      EventTimeSummary summary, TimeRanges storedPanes, @Nullable ProducerHeaders producer) {
+    long recentMillis = time.getAppendTimeMillis() - MAX_CATCH_UP_MILLIS;
+    if (doubtsClockJumps
+        && confirmedMillis == 0
+        && summary.corroboratedMillis() >= recentMillis
+        && storedPanes.hasAny()
+        && storedPanes.ranges().getFirst().endMillis() < recentMillis) {
+      // The job's first batch contains the jump. This time makes it one, and closes no window.
+      confirmedMillis = 1;
+    }
     if (hasUnconfirmedJump() && contradictsJump(summary) && followsAdvancingBatch(producer)) {
       tracker.resetReachedTime(confirmedMillis);
       jumpMillis = 0;
@@ -113,7 +124,7 @@ final class EventTimeProgress {
     }
   }
 
-  private boolean isClockJump(long timeMillis) {
+  boolean isClockJump(long timeMillis) {
     return doubtsClockJumps
         && confirmedMillis > 0
         && timeMillis - confirmedMillis > MAX_CATCH_UP_MILLIS

@@ -340,15 +340,12 @@ final class JobIngest implements LedgerReader.Listener {
 
   /** A later sequence may be answered first, and must not start the run without this one. */
   private void announceSequence(ProducerHeaders headers) {
-    ProducerTable producers = getState().getProducers();
-    ProducerState producer = producers.findProducer(headers.id());
-    long sequence = Objects.requireNonNullElse(headers.sequence(), Long.MAX_VALUE);
-    boolean mayStartRun =
-        headers.sequence() != null
-            && headers.watermarkMillis() == null
-            && (producer == null || producer.getRun().isBeforeStart(sequence));
-    // A renewal does not register a deleted producer, so its next request must.
-    if (mayStartRun || (producer == null && producers.isDeleted(headers.id()))) {
+    Long sequence = headers.sequence();
+    if (sequence == null || headers.watermarkMillis() != null) {
+      return;
+    }
+    ProducerState producer = getState().getProducers().findProducer(headers.id());
+    if (producer == null || producer.getRun().isBeforeStart(sequence)) {
       submitCommand(new LedgerCommand.AnnounceSequence(headers.id(), sequence), _ -> {}, _ -> {});
     }
   }

@@ -4,6 +4,7 @@ import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.time.TimeRanges;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -53,8 +54,14 @@ final class JobWatermark {
     return source;
   }
 
-  void addSummary(EventTimeSummary summary, @Nullable ProducerHeaders producer) {
-    progress.addSummary(summary, producer);
+  /** Returns whether a batch shows a backfill to be at the present, which is not confirmed yet. */
+  boolean isClockJump(@Nullable EventTimeSummary summary) {
+    return !isLive && summary != null && progress.isClockJump(summary.leadingMillis());
+  }
+
+  void addSummary(
+      EventTimeSummary summary, TimeRanges storedPanes, @Nullable ProducerHeaders producer) {
+    progress.addSummary(summary, storedPanes, producer);
     recordActiveMillis = time.getActiveMillis();
   }
 

@@ -49,6 +49,21 @@ sealed interface LedgerCommand {
           : range;
     }
 
+    Commit omitSummary() {
+      return new Commit(
+          batchId,
+          range,
+          storedPanes,
+          null,
+          producer,
+          reusesSequence,
+          blocks,
+          planVersion,
+          rowsEndMillis,
+          lateArrival,
+          claim);
+    }
+
     boolean storedBefore(long timeMillis) {
       return storedPanes.hasAny() && storedPanes.ranges().getFirst().startMillis() < timeMillis;
     }

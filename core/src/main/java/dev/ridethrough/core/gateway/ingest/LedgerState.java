@@ -305,10 +305,7 @@ final class LedgerState {
         }
       }
       case RenewProducer(String id) -> {
-        ProducerState producer =
-            producers.isDeleted(id)
-                ? producers.findProducer(id)
-                : producers.registerProducer(id, closingMillis);
+        ProducerState producer = producers.registerProducer(id, closingMillis);
         if (producer != null) {
           producer.restartTimeout(time.getActiveMillis());
         }
@@ -322,12 +319,7 @@ final class LedgerState {
       }
       case CountRejections count -> rejections.addBatch(count.batchId(), count.rejections());
       case ReportRefusal(String message) -> rejections.recordRefusal(message);
-      case DeleteProducer(String id) -> {
-        producers.deleteProducer(id);
-        if (formatVersion >= 3) {
-          producers.recordDeletion(id);
-        }
-      }
+      case DeleteProducer(String id) -> producers.deleteProducer(id);
       case ForceClose(long timeMillis) -> {
         long forcedMillis = Math.clamp(timeMillis, 0, Math.max(0, clockMillis));
         watermark.forceWatermark(forcedMillis);
@@ -397,7 +389,7 @@ final class LedgerState {
     }
     closedInput = closedInput.addPanes(commit);
     if (commit.summary() != null) {
-      watermark.addSummary(commit.summary(), commit.producer());
+      watermark.addSummary(commit.summary(), commit.storedPanes(), commit.producer());
     }
     applyProducerHeaders(commit);
     firstCommits.addCommit(commit);
@@ -405,14 +397,10 @@ final class LedgerState {
 
   private void applyProducerHeaders(Commit commit) {
     ProducerHeaders headers = commit.producer();
-    if (headers != null && producers.isDeleted(headers.id()) && firstCommits.isRepeat(commit)) {
-      // The attempt's announcement may have registered the producer again.
-      producers.deleteProducer(headers.id());
-    } else if (headers != null) {
-      producers.clearDeletion(headers.id());
+    if (headers != null) {
       ProducerState producer = producers.registerProducer(headers.id(), closingMillis);
       if (producer != null) {
-        producer.applyCommit(headers, commit, getPlan().source(), time, formatVersion);
+        producer.applyCommit(headers, commit, getPlan().source(), time, watermark, formatVersion);
       }
     }
   }

@@ -109,17 +109,22 @@ final class ProducerState {
       LedgerCommand.Commit commit,
       SourcePlan source,
       LedgerTime time,
+      JobWatermark jobWatermark,
       int formatVersion) {
+    // Until the job confirms the jump, the producer holds its earlier watermark.
+    boolean isClockJump =
+        headers.watermarkMillis() == null && jobWatermark.isClockJump(commit.summary());
     boolean hadGap = run.hasGap();
     boolean isResuming = isTimedOut && commit.storedPanes().hasAny();
     boolean isBackfill =
         formatVersion >= 3
+            && !jobWatermark.isLive()
             && commit.summary() != null
             && commit.summary().leadingMillis() + source.watermarkDelayMillis()
                 < time.getAppendTimeMillis() - EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
     addToRun(
         headers,
-        commit,
+        isClockJump ? commit.omitSummary() : commit,
         source,
         time,
         isBackfill ? BACKFILL_RUN_START_DELAY_MILLIS : RUN_START_DELAY_MILLIS);
@@ -132,7 +137,7 @@ final class ProducerState {
     }
     // A missing sequence gets a whole timeout, however long the producer was idle before.
     boolean opensGap = !hadGap && run.hasGap() && !isRenewedByGap;
-    if (formatVersion >= 3 && (isResuming || opensGap)) {
+    if (formatVersion >= 3 && (isResuming || opensGap || isClockJump)) {
       restartTimeout(time.getActiveMillis());
       isRenewedByGap = opensGap;
     }

@@ -6,7 +6,6 @@ import dev.ridethrough.core.plan.SourcePlan;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** The named producers of a job, and the hold that they have on its windows. */
@@ -17,9 +16,6 @@ final class ProducerTable {
   private final SourcePlan source;
   private final LedgerTime time;
   private final Map<String, ProducerState> producers = new LinkedHashMap<>();
-
-  /** The active times of deletions that no new batch or heartbeat has followed, oldest first. */
-  private final SequencedMap<String, Long> deletionTimes = new LinkedHashMap<>();
 
   private @Nullable ProducerState holder;
   private long maxDeclaredWatermarkMillis;
@@ -35,16 +31,10 @@ final class ProducerTable {
     reader
         .readList(() -> ProducerState.readFrom(reader, formatVersion))
         .forEach(producer -> producers.put(producer.getId(), producer));
-    for (int count = formatVersion >= 3 ? reader.readVarInt() : 0; count > 0; count--) {
-      deletionTimes.put(reader.readString(), reader.readVarLong());
-    }
   }
 
   void writeTo(ByteWriter writer) {
     writer.writeList(producers.values(), producer -> producer.writeTo(writer));
-    writer.writeList(
-        deletionTimes.entrySet(),
-        each -> writer.writeString(each.getKey()).writeVarLong(each.getValue()));
   }
 
   Collection<ProducerState> listProducers() {
@@ -77,22 +67,6 @@ final class ProducerTable {
     producers.remove(id);
   }
 
-  /** Remembers a deletion, so that the producer's abandoned attempts do not undo it. */
-  void recordDeletion(String id) {
-    deletionTimes.putLast(id, time.getActiveMillis());
-    if (deletionTimes.size() > MAX_PRODUCER_COUNT) {
-      deletionTimes.pollFirstEntry();
-    }
-  }
-
-  boolean isDeleted(String id) {
-    return deletionTimes.containsKey(id);
-  }
-
-  void clearDeletion(String id) {
-    deletionTimes.remove(id);
-  }
-
   /** Gives every producer that has not timed out a whole timeout again. */
   void restartTimeouts() {
     for (ProducerState producer : producers.values()) {
@@ -105,9 +79,7 @@ final class ProducerTable {
 
   void checkTimeouts(int formatVersion) {
     long removalMillis = time.getActiveMillis() - BatchTable.RETENTION_MILLIS;
-    while (!deletionTimes.isEmpty() && deletionTimes.firstEntry().getValue() < removalMillis) {
-      deletionTimes.pollFirstEntry();
-    }
+
     producers.values().forEach(producer -> producer.checkTimeout(source, time, formatVersion));
     producers
         .values()
