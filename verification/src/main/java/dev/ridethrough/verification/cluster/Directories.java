@@ -2,9 +2,12 @@ package dev.ridethrough.verification.cluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Creates and deletes directory trees. */
@@ -45,6 +48,22 @@ public final class Directories {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  /** Searches the process logs directly in {@code directory}. */
+  static List<String> findLogLines(Path directory, String text) {
+    List<String> matches = new ArrayList<>();
+    try (Stream<Path> paths = Files.list(directory)) {
+      for (Path path : paths.filter(Directories::isProcessLog).toList()) {
+        new String(Files.readAllBytes(path), StandardCharsets.UTF_8)
+            .lines()
+            .filter(line -> line.contains(text))
+            .forEach(matches::add);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return matches;
   }
 
   private static boolean isProcessLog(Path path) {

@@ -216,6 +216,11 @@ public final class LocalCluster implements AutoCloseable {
     return kafka.getBootstrapServers();
   }
 
+  /** Returns the lines of the nodes' logs that contain {@code text}. */
+  public List<String> findLogLines(String text) {
+    return Directories.findLogLines(dataDirectory.resolve("logs"), text);
+  }
+
   public boolean hasKafkaLog() {
     return options.kafkaUse() == KafkaUse.LOG;
   }

@@ -77,6 +77,13 @@ final class FaultInjector {
     }
   }
 
+  /** Reports every exception in a job's computation, which ends no worker. */
+  void reportJobFailures() {
+    cluster
+        .findLogLines("the job's computation failed")
+        .forEach(line -> run.getViolations().addViolation(Promise.SERVICE_RECOVERS, line));
+  }
+
   private void applyFault(Fault fault, List<Node> victims, Duration duration) {
     switch (fault.kind()) {
       case KILL ->

@@ -179,5 +179,6 @@ public final class FaultsCommand implements Callable<Integer> {
       injector.restartCrashedNodes();
       injector.injectFault(fault, maxFaultDuration.multipliedBy(percent).dividedBy(100));
     } while (System.currentTimeMillis() < deadlineMillis && !(once && remaining.isEmpty()));
+    injector.reportJobFailures();
   }
 }
