@@ -7,7 +7,6 @@
 **Fix.** The root reports such windows in an optional field of `JobProgress`, with the epoch of its assignment (`OversizedWindows`). Workers skip them, while the log keeps their input.
 When the root changes, a worker that has skipped a window restarts the job and reads it again. The job is `degraded`, and `suspension_reason` and the root's log name the window and the heap.
 
-**Test.** Two cases of `WorkerMemoryTest`. Before, the window after 40 oversized ones never finished, and the revision had no reason.
+**Test.** Three cases of `WorkerMemoryTest`. Before, the window after 40 oversized ones never finished, the one after 10 oversized revisions was not revised, and no revision had a reason.
 
 **Cost and limits.** While a job has such a window, a change of its root replays the job without backups. The kept input still counts towards `max_log_size`.
-The partials of an oversized revision are still kept, and beyond their limit they delay later revisions.

@@ -3,6 +3,9 @@ package dev.ridethrough.core.control;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,25 @@ public final class OversizedWindows {
   /** Returns why some result or revision waits for a larger heap, or null. */
   public @Nullable String findReason() {
     return listReports().stream().map(Report::reason).findFirst().orElse(null);
+  }
+
+  /** Returns the epoch of the root for which workers skip windows, if they skip any. */
+  public OptionalLong findRootEpoch() {
+    return listReports().stream().mapToLong(Report::rootEpoch).findFirst();
+  }
+
+  /** Returns {@code round} without its oversized windows. */
+  public RevisionRound selectBuildableWindows(RevisionRound round) {
+    RevisionRound selected = round;
+    for (Report report : reports) {
+      if (report.round == round.number()) {
+        SortedMap<Integer, TimeRanges> ends = new TreeMap<>(selected.pendingEnds());
+        ends.computeIfPresent(
+            report.queryIndex, (_, all) -> all.subtractRanges(findPendingEnds(report)));
+        selected = new RevisionRound(round.number(), round.position(), ends);
+      }
+    }
+    return selected;
   }
 
   /** Returns the windows whose result at their close cannot be built. */

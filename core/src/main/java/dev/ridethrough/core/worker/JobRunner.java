@@ -9,7 +9,6 @@ import dev.ridethrough.core.node.StepDeadline;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.RecoveryPlan;
 import dev.ridethrough.core.status.PartitionStatus;
-import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.WorkScheduler.Priority;
 import dev.ridethrough.core.worker.backup.BackupMessage;
 import dev.ridethrough.core.worker.backup.BackupScheduler;
@@ -27,6 +26,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -94,6 +94,7 @@ final class JobRunner {
   private long closedTimeMillis;
   private long closePriorityEndMillis = Long.MIN_VALUE;
 
+  private OptionalLong oversizedRootEpoch = OptionalLong.empty();
   private boolean needsRestart;
 
   private boolean inputStalled;
@@ -151,11 +152,10 @@ final class JobRunner {
       codec.applyPlan(plan);
       host.applyPlan(plan, operators);
     }
-    List<TimeRanges> skippedEnds = finished.endsByOperator();
     finished = FinishedWindows.fromJob(job, operators);
-    for (int index = 0; index < skippedEnds.size(); index++) {
-      needsRestart |= !finished.getEnds(index).containsAll(skippedEnds.get(index));
-    }
+    long rootEpoch = job.getMergerAssignment(job.getMergeTree().getRoot()).epoch();
+    needsRestart |= oversizedRootEpoch.orElse(rootEpoch) != rootEpoch;
+    oversizedRootEpoch = job.getOversizedWindows().findRootEpoch();
     if (isUpdated || finished.listRunningOperators().size() != runningOperators.size()) {
       runningOperators = finished.listRunningOperators();
       replayPolicy.applyPlan(plan, runningOperators);

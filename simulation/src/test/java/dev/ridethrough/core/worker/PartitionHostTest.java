@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -171,6 +172,19 @@ class PartitionHostTest {
       assertThat(agent.host.measurePartitions().getCount()).isZero();
     }
     assertThat(stepCount).isGreaterThan(BATCH_COUNT);
+  }
+
+  @Test
+  void omitsStatusOfHedgeUntilItsAssignmentIsApplied() {
+    RestoringAgent agent = startAgent(0).getAgent();
+    agent.host.setHedgedPartitions(job, Set.of(0));
+    while (agent.host.isStartingPartitions()) {
+      agent.host.startPartitions(job, finished, agent.passedDeadline);
+    }
+    assertThat(agent.host.describePartitions(job)).isEmpty();
+
+    agent.host.handleJobChange(job, finished);
+    assertThat(agent.host.describePartitions(job)).hasSize(1);
   }
 
   private SimulatedProcess<RestoringAgent> startAgent(int messageCount) {

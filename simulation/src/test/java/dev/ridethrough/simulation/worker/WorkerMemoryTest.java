@@ -139,6 +139,37 @@ class WorkerMemoryTest extends WorkerFixture {
   }
 
   @Test
+  void revisesLaterWindowWhileEarlierRevisionsAreTooLargeForRoot() {
+    addWorkers(2, 8 << 20);
+    JobState job =
+        submitJob(
+            formatJob(
+                "job",
+                4,
+                "  allowed_lateness: 1h\n  revision_interval: 1s",
+                formatQuery(", id, amount", "COUNT(*) AS n", "'1' MINUTE")));
+    ingestRows(job, 1, id -> List.of(id, 0L, 0L));
+    closeWindows(job, 12 * 60_000);
+    for (long window = 0; window <= 10; window++) {
+      long timeMillis = window * 60_000;
+      ingestRows(
+          job,
+          window < 10 ? 8_000 : 10,
+          id -> List.of(id * ID_MULTIPLIER, -id * ID_MULTIPLIER, timeMillis));
+      scheduler.runFor(500);
+    }
+    scheduler.runFor(60_000);
+    assertThat(job.getRevisions().findUnrevisedEnds(0).containsTime(11 * 60_000)).isFalse();
+    assertThat(getResult(job, 10 * 60_000).groups()).hasSize(10);
+
+    getWorker(job.getMergerAssignment(job.getMergeTree().getRoot()).primary()).killProcess();
+    workers.forEach(worker -> worker.setHeapBytes(1 << 30));
+    scheduler.runFor(30_000);
+    assertThat(IntStream.range(0, 10))
+        .allMatch(window -> getResult(job, window * 60_000L).groups().size() == 8_000);
+  }
+
+  @Test
   void reportsRevisionThatIsTooLargeForRoot() {
     addWorkers(1, 8 << 20);
     JobState job =

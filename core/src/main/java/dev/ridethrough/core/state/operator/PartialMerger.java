@@ -24,6 +24,8 @@ public final class PartialMerger {
   /** The result for the partials added so far, once it has been requested. */
   private @Nullable Partial merged;
 
+  private long @Nullable [] textBytesByKey;
+
   public PartialMerger(JobPlan plan, Reduction reduction) {
     this.reduction = reduction;
     schema = AggregationSchema.fromPlan(plan, reduction.aggregationIndex());
@@ -38,6 +40,7 @@ public final class PartialMerger {
   public void addPartial(byte[] bytes) {
     Partial partial = Partial.decodePartial(schema, reduction, bytes);
     merged = null;
+    textBytesByKey = null;
     Arrays.setAll(scales, index -> scales[index] + partial.scales()[index]);
     int[] groupIds = groups.resolveKeys(partial.groups());
     addValues(groupValues, groups.getKeys().getRowCount(), groupIds, partial.groupValues());
@@ -77,6 +80,13 @@ public final class PartialMerger {
 
   /** Returns the UTF-8 length of each element of the key, over all rows of the merged table. */
   public long[] countTextBytesByKey() {
+    if (textBytesByKey == null) {
+      textBytesByKey = sumTextLengths();
+    }
+    return textBytesByKey;
+  }
+
+  private long[] sumTextLengths() {
     Partial partial = getMergedPartial();
     int[] rows = IntMapping.createIdentity(countTableRows());
     if (!Partial.isRanking(reduction)) {

@@ -24,12 +24,16 @@ enum BatchPriority {
   static BatchPriority classifyBatch(PartialBatch batch, JobState job, FinishedWindows finished) {
     OperatorPlan operator = finished.operators().get(batch.operatorIndex());
     if (batch.round() > 0) {
-      RevisionRound oldestRound = operator.findOldestRound(job);
-      boolean isOldest =
-          oldestRound != null
-              && oldestRound.number() == batch.round()
-              && batch.ends().containsTime(operator.findFirstPendingEnd(oldestRound));
-      return isOldest ? OLDEST : BACKLOG;
+      for (RevisionRound round : job.getRevisions().listRounds()) {
+        long endMillis =
+            operator.findFirstPendingEnd(job.getOversizedWindows().selectBuildableWindows(round));
+        if (endMillis != Long.MAX_VALUE) {
+          return round.number() == batch.round() && batch.ends().containsTime(endMillis)
+              ? OLDEST
+              : BACKLOG;
+        }
+      }
+      return BACKLOG;
     }
     if (batch.ends().containsTime(finished.findFirstUnfinishedEnd(operator))) {
       return OLDEST;

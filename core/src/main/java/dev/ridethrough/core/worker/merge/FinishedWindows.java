@@ -57,9 +57,12 @@ public record FinishedWindows(
       return getEnds(batch.operatorIndex()).containsAll(batch.ends());
     }
     RevisionRound round = job.getRevisions().findRound(batch.round());
-    return round == null
-        || operators.get(batch.operatorIndex()).queryIndexes().stream()
-            .noneMatch(index -> round.getPendingEnds(index).containsAny(batch.ends()));
+    if (round == null) {
+      return true;
+    }
+    RevisionRound buildable = job.getOversizedWindows().selectBuildableWindows(round);
+    return operators.get(batch.operatorIndex()).queryIndexes().stream()
+        .noneMatch(index -> buildable.getPendingEnds(index).containsAny(batch.ends()));
   }
 
   /** Returns the earliest end of any unfinished window without a lost pane. */

@@ -74,13 +74,14 @@ public final class MergeService {
       RevisionRound revision = job.getRevisions().findRound(round);
       IntFunction<TimeRanges> finishedEnds =
           revision == null ? job::getFinishedEnds : revision::computeFinishedEnds;
+      IntFunction<TimeRanges> skippedEnds =
+          revision == null
+              ? job::findSkippedEnds
+              : job.getOversizedWindows().selectBuildableWindows(revision)::computeFinishedEnds;
       for (OperatorPlan operator : operators) {
         operatorMergers
             .get(operator.index())
-            .dropFinishedWindows(
-                revision == null
-                    ? operator.getFinishedEnds(job)
-                    : operator.intersectEnds(finishedEnds));
+            .dropFinishedWindows(operator.intersectEnds(skippedEnds));
       }
       if (publisher != null) {
         publisher.dropFinishedWindows(finishedEnds);

@@ -27,11 +27,13 @@ public record OperatorRevisions(List<Task> tasks, long minPosition, TimeRanges n
     List<Task> tasks =
         revisions.listRounds().stream()
             .takeWhile(round -> round.number() <= lastAdmittedRound)
+            .map(job.getOversizedWindows()::selectBuildableWindows)
             .map(
                 round ->
                     new Task(round.number(), round.position(), operator.findPendingEnds(round)))
             .filter(task -> task.ends.hasAny())
             .toList();
+    // A later root builds the oversized windows, so their rounds still limit the position.
     RevisionRound oldestRound = operator.findOldestRound(job);
     TimeRanges finalEnds = operator.intersectEnds(revisions::findFinalEnds);
     WindowSpec window = operator.window();
