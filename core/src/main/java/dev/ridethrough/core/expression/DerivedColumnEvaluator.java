@@ -49,7 +49,8 @@ public final class DerivedColumnEvaluator {
   }
 
   /**
-   * {@code textHandler} gets the length of each computed text before it is stored, and may throw.
+   * {@code textHandler} gets the length of each computed text and error message before it is
+   * stored, and may throw.
    */
   public void addDerivedColumns(RowBatch batch, LongConsumer textHandler) {
     ValueRange batchTimes =
@@ -93,6 +94,8 @@ public final class DerivedColumnEvaluator {
       LongConsumer textHandler) {
     boolean isAlwaysActive = times.findFirstAbsent(batchTimes.minimum()) > batchTimes.maximum();
     ColumnVector vector = new ColumnVector(column.type(), batch.getRowCount());
+    String cause = "";
+    String message = "";
     for (RowCursor cursor = new RowCursor(batch); cursor.row < batch.getRowCount(); cursor.row++) {
       try {
         boolean isRead =
@@ -104,8 +107,13 @@ public final class DerivedColumnEvaluator {
         }
         appendValue(vector, value);
       } catch (ArithmeticException error) {
-        batch.rejectRowByPlan(
-            cursor.row, "cannot compute " + column.name() + ": " + error.getMessage());
+        // The message quotes the expression, so it can be far longer than its record.
+        if (!cause.equals(error.getMessage())) {
+          cause = String.valueOf(error.getMessage());
+          message = "cannot compute " + column.name() + ": " + cause;
+          textHandler.accept(message.length());
+        }
+        batch.rejectRowByPlan(cursor.row, message);
         vector.appendNull();
       }
     }
