@@ -17,3 +17,4 @@ verified by the hash, or 409. Here the row count differs, so it gets 409, which 
 row acknowledged. That case is now 409.
 
 **Cost:** about 7 bytes for each commit, 15 with invalid rows. A differing repeat reads the whole rejected list.
+A gateway of the previous release halts on format 3, so the upgrade needs a full stop. A negotiation of the format passed a rolling restart, and was removed because other fixes need that stop too.

@@ -44,7 +44,6 @@ public final class IngestService implements Agent {
   private final ControlClient controlClient;
   private final PeerMonitor peers;
   private final Map<UUID, JobIngest> jobs = new LinkedHashMap<>();
-  private final LedgerVersions versions = new LedgerVersions();
   private final Deque<Departure> departures = new ArrayDeque<>();
   private List<NodeIdentity> memberGateways = List.of();
   private long clusterVersion;
@@ -291,8 +290,7 @@ public final class IngestService implements Agent {
     updateGateways(state);
     List<JobState> ownedJobs = state.listOwnedJobs(environment.identity());
     for (JobState job : state.listJobs()) {
-      jobs.computeIfAbsent(
-              job.getId(), _ -> new JobIngest(environment, controlClient, peers, versions, job))
+      jobs.computeIfAbsent(job.getId(), _ -> new JobIngest(environment, controlClient, peers, job))
           .setOwned(ownedJobs.contains(job));
     }
     for (UUID jobId : List.copyOf(jobs.keySet())) {

@@ -38,7 +38,6 @@ final class JobIngest implements LedgerReader.Listener {
   private final OpenInputTracker openInput = new OpenInputTracker();
   private final LedgerReader reader;
   private final LedgerWriter writer;
-  private final LedgerVersions versions;
   private final ConditionQueue conditions;
   private final AdmissionTable admissions;
   private final AppendGroup appendGroup;
@@ -66,12 +65,7 @@ final class JobIngest implements LedgerReader.Listener {
   private long slowCheckTimeMillis;
 
   JobIngest(
-      NodeEnvironment environment,
-      ControlClient controlClient,
-      PeerMonitor peers,
-      LedgerVersions versions,
-      JobState job) {
-    this.versions = versions;
+      NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers, JobState job) {
     this.environment = environment;
     jobName = job.getPlan().name();
     reader = new LedgerReader(environment, job.getId(), job.getSubmittedPlan(), this);
@@ -133,10 +127,8 @@ final class JobIngest implements LedgerReader.Listener {
       workCount += maintenance.maintainInput(getState());
     }
     writer.retryIfDue();
-    int version = versions.selectVersion(getState().getFormatVersion(), isCaughtUp(), gateways);
-    if ((version > getState().getFormatVersion() && !writer.hasUnappliedEntry())
-        || schedule.isEntryDue(getState(), silentGateways.hasAny(), isReachable)) {
-      writer.sendEntry(version, admissions.isAdmitting(), admissions.computeDrainedMillis());
+    if (schedule.isEntryDue(getState(), silentGateways.hasAny(), isReachable)) {
+      writer.sendEntry(admissions.isAdmitting(), admissions.computeDrainedMillis());
       workCount++;
     }
     reader.setDelayTolerant(!isEntryAwaited(nowMillis));
@@ -159,7 +151,6 @@ final class JobIngest implements LedgerReader.Listener {
       long previousSealedPosition) {
     writer.handleEntry(
         entry, appendTimeMillis, previousClosedMillis, previousSealedPosition, getState());
-    versions.addEntry(entry);
     source.handleEntry(entry);
     schedule.handleEntry(entry);
     conditions.markChanged();
@@ -231,7 +222,7 @@ final class JobIngest implements LedgerReader.Listener {
   }
 
   void renewAllProducers() {
-    if (getState().getFormatVersion() >= 3 && getState().getProducers().getActiveCount() > 0) {
+    if (getState().getProducers().getActiveCount() > 0) {
       submitCommand(new LedgerCommand.RenewAllProducers(), _ -> {}, _ -> {});
     }
   }

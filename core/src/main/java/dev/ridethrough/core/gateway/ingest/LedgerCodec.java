@@ -57,18 +57,13 @@ final class LedgerCodec {
   private LedgerCodec() {}
 
   static byte[] encodeRecord(LedgerRecord record) {
-    int version = record instanceof Entry entry ? entry.version() : VERSION;
-    ByteWriter writer = new ByteWriter().writeByte(version);
+    ByteWriter writer = new ByteWriter().writeByte(VERSION);
     switch (record) {
       case Entry entry -> {
         writer.writeByte(ENTRY_TAG).writeLong(entry.writerId()).writeVarLong(entry.sequence());
         writer.writeSignedVarLong(entry.writerClockMillis()).writeBoolean(entry.isAdmitting());
         writer.writeVarLong(entry.drainedMillis());
-        writer.writeList(entry.commands(), command -> writeCommand(writer, command, version));
-        // The previous release ignores the bytes after the commands.
-        if (entry.maxVersion() > version) {
-          writer.writeByte(entry.maxVersion());
-        }
+        writer.writeList(entry.commands(), command -> writeCommand(writer, command));
       }
       case Snapshot(SnapshotFragment fragment) -> {
         writer.writeByte(SNAPSHOT_TAG).writeVarLong(fragment.baseOffset());
@@ -84,7 +79,15 @@ final class LedgerCodec {
     int version = reader.readVersion("ledger record", VERSION);
     int tag = reader.readByte();
     return switch (tag) {
-      case ENTRY_TAG -> readEntry(reader, version);
+      case ENTRY_TAG ->
+          new Entry(
+              version,
+              reader.readLong(),
+              reader.readVarLong(),
+              reader.readSignedVarLong(),
+              reader.readBoolean(),
+              reader.readVarLong(),
+              reader.readList(() -> readCommand(reader, version)));
       case SNAPSHOT_TAG -> new Snapshot(readFragment(reader, version));
       default -> throw new FormatException("ledger record has unknown tag=" + tag);
     };
@@ -92,27 +95,8 @@ final class LedgerCodec {
 
   static int measureCommandBytes(LedgerCommand command) {
     ByteWriter writer = new ByteWriter();
-    writeCommand(writer, command, VERSION);
+    writeCommand(writer, command);
     return writer.getLength();
-  }
-
-  private static Entry readEntry(ByteReader reader, int version) {
-    long writerId = reader.readLong();
-    long sequence = reader.readVarLong();
-    long writerClockMillis = reader.readSignedVarLong();
-    boolean isAdmitting = reader.readBoolean();
-    long drainedMillis = reader.readVarLong();
-    List<LedgerCommand> commands = reader.readList(() -> readCommand(reader, version));
-    int maxVersion = reader.getRemainingBytes() > 0 ? reader.readByte() : version;
-    return new Entry(
-        version,
-        maxVersion,
-        writerId,
-        sequence,
-        writerClockMillis,
-        isAdmitting,
-        drainedMillis,
-        commands);
   }
 
   private static SnapshotFragment readFragment(ByteReader reader, int version) {
@@ -133,7 +117,7 @@ final class LedgerCodec {
     return new SnapshotFragment(baseOffset, 0, 0, 1, bytes);
   }
 
-  private static void writeCommand(ByteWriter writer, LedgerCommand command, int version) {
+  private static void writeCommand(ByteWriter writer, LedgerCommand command) {
     switch (command) {
       case LedgerCommand.UpdatePlan(UUID jobId, JobUpdate update) ->
           writer.writeByte(UPDATE_PLAN_TAG).writeUuid(jobId).writeBytes(update.encodeUpdate());
@@ -154,9 +138,7 @@ final class LedgerCodec {
         if (lateArrival != null) {
           lateArrival.writeTo(writer);
         }
-        if (version >= 3) {
-          writer.writeOptional(commit.claim(), claim -> claim.writeTo(writer));
-        }
+        writer.writeOptional(commit.claim(), claim -> claim.writeTo(writer));
       }
       case LedgerCommand.ReportOffsets report ->
           writer
@@ -200,9 +182,8 @@ final class LedgerCodec {
               .writeString(topicId)
               .writeList(offsets, writer::writeVarLong);
       case LedgerCommand.CommitSource(SourceAdvance advance, Commit commit) -> {
-        (version < 3 ? advance.omitTruncations() : advance)
-            .writeTo(writer.writeByte(COMMIT_SOURCE_TAG));
-        writeCommand(writer, commit, version);
+        advance.writeTo(writer.writeByte(COMMIT_SOURCE_TAG));
+        writeCommand(writer, commit);
       }
       case LedgerCommand.ReportSource(String topicId, List<SourceReport> reports) ->
           writer

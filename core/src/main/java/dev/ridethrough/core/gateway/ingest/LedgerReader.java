@@ -79,7 +79,6 @@ final class LedgerReader implements StateMachine<LedgerState> {
   void writeSnapshotIfDue() {
     long activeMillis = state.getTime().getActiveMillis();
     if (activeMillis - snapshotActiveMillis < computeSnapshotIntervalMillis()
-        || state.getFormatVersion() < LedgerCodec.VERSION
         || follower.isWritingSnapshot()) {
       return;
     }

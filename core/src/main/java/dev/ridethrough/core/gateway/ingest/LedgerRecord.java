@@ -10,7 +10,6 @@ sealed interface LedgerRecord {
    * the windows that the holds and the clocks allow.
    *
    * @param version the format version in which the entry is stored
-   * @param maxVersion the newest format version that the gateway reads
    * @param writerId the gateway's incarnation
    * @param sequence increases with each entry of the writer; the state machine ignores repeated
    *     entries
@@ -20,7 +19,6 @@ sealed interface LedgerRecord {
    */
   record Entry(
       int version,
-      int maxVersion,
       long writerId,
       long sequence,
       long writerClockMillis,

@@ -119,10 +119,10 @@ final class LedgerState {
    * for an entry that follows one of a newer format, which its writer cannot have read back.
    */
   boolean applyEntry(LedgerRecord.Entry entry, long appendTimeMillis) {
-    if (entry.maxVersion() < formatVersion || writers.isDuplicate(entry)) {
+    if (entry.version() < formatVersion || writers.isDuplicate(entry)) {
       return false;
     }
-    formatVersion = Math.max(formatVersion, entry.version());
+    formatVersion = entry.version();
     watermark.getSource().setEntryVersion(formatVersion);
     needsInputUpgrade |= formatVersion == 1;
     watermark.selectRules(formatVersion);
@@ -186,11 +186,6 @@ final class LedgerState {
   /** Returns the version in force, which the control topic may not have yet. */
   JobPlan getPlan() {
     return planState.getPlan();
-  }
-
-  /** Returns the newest version of any entry, whose rules apply to all later entries. */
-  int getFormatVersion() {
-    return formatVersion;
   }
 
   PlanState getPlanState() {

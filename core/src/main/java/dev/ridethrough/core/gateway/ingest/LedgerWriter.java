@@ -172,7 +172,7 @@ final class LedgerWriter {
   }
 
   /** Sends the queued commands. {@code drainedMillis} covers every commit that is not queued. */
-  void sendEntry(int version, boolean isAdmitting, long drainedMillis) {
+  void sendEntry(boolean isAdmitting, long drainedMillis) {
     List<LedgerCommand> commands = new ArrayList<>();
     while (!renewedProducerIds.isEmpty() && commands.size() < MAX_RENEWALS_PER_ENTRY) {
       commands.add(new LedgerCommand.RenewProducer(renewedProducerIds.removeFirst()));
@@ -184,7 +184,6 @@ final class LedgerWriter {
     }
     LedgerRecord.Entry entry =
         new LedgerRecord.Entry(
-            version,
             LedgerCodec.VERSION,
             getWriterId(),
             nextSequence++,

@@ -15,8 +15,7 @@ final class OpenInputTracker {
 
   /** Must be called a few times a second while the job is live. */
   OpenInput observeState(LedgerState state) {
-    // The gateways of earlier formats would serve an open window as closed in 1970.
-    if (!state.getWatermark().isLive() || state.getFormatVersion() < 3) {
+    if (!state.getWatermark().isLive()) {
       return OpenInput.NONE;
     }
     long ledgerTimeMillis = state.getTime().getAppendTimeMillis();

@@ -33,25 +33,6 @@ public record SourceAdvance(String topicId, @Nullable String gap, List<Step> ste
                     reader.readVarInt(), reader.readLong(), SourceCheckpoint.readFrom(reader))));
   }
 
-  /** Returns the part of this advance that an entry of format version 2 can store. */
-  SourceAdvance omitTruncations() {
-    return new SourceAdvance(
-        topicId,
-        gap,
-        steps.stream()
-            .map(
-                step ->
-                    new Step(
-                        step.partitionIndex,
-                        step.previousVersion,
-                        new SourceCheckpoint(
-                            step.next.version(),
-                            step.next.offset(),
-                            step.next.leaderEpoch(),
-                            step.next.reachedMillis())))
-            .toList());
-  }
-
   void writeTo(ByteWriter writer) {
     writer.writeString(topicId).writeOptional(gap, writer::writeString);
     writer.writeList(

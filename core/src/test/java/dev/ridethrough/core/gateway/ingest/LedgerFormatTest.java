@@ -23,7 +23,6 @@ class LedgerFormatTest {
   private static final LedgerRecord.Entry ENTRY =
       new LedgerRecord.Entry(
           1,
-          1,
           -5,
           3,
           TIME_MILLIS,
