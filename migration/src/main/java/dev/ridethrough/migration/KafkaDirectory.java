@@ -76,7 +76,8 @@ final class KafkaDirectory {
           .filter(history -> history.formatVersion() == FENCED_HISTORY_VERSION)
           .isPresent();
     } catch (ConfigurationException _) {
-      return false;
+      // A run of 0.1.0 leaves an intact file.
+      return true;
     }
   }
 

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionService;
@@ -33,6 +34,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
@@ -130,7 +132,7 @@ final class LogCopy {
 
   /** Clusters at the same addresses had the same cluster ID, but not the same topic IDs. */
   private static List<Replica> requireOneTopicId(List<Replica> replicas) {
-    Map<String, List<String>> addressesById = new TreeMap<>();
+    SortedMap<String, List<String>> addressesById = new TreeMap<>();
     for (Replica replica : replicas) {
       if (replica.topicId() != null) {
         addressesById
@@ -138,13 +140,22 @@ final class LogCopy {
             .add(replica.brokerAddress());
       }
     }
-    if (addressesById.size() > 1) {
+    if (addressesById.keySet().stream()
+        .anyMatch(id -> areUnrelated(id, addressesById.firstKey()))) {
       throw new ConfigurationException(
           "the replicas of %s are from different clusters, with the topic IDs %s; restore or empty the wrong directory"
               .formatted(
                   KafkaDirectory.formatName(replicas.getFirst().partition()), addressesById));
     }
     return replicas;
+  }
+
+  /** Random IDs differ in most characters, and a corrupt copy of one in few. */
+  private static boolean areUnrelated(String id, String otherId) {
+    return IntStream.range(0, id.length())
+            .filter(index -> id.charAt(index) != otherId.charAt(index))
+            .count()
+        > id.length() / 2;
   }
 
   /** An acknowledged record may be on only two replicas, and nothing shows what a tail held. */

@@ -124,16 +124,25 @@ public final class Migration implements SenderFilter {
 
   /** Refuses a Kafka log that was restored beside the new log, which would hide its records. */
   private void loadMarker(Path dataDirectory) throws IOException {
-    Optional<Marker> marker = JsonFiles.readFile(markerFile, MARKER_FORMAT_VERSION, Marker.class);
+    Optional<Marker> marker = readMarker();
     boolean wasOffered = marker.map(Marker::isLogOffered).orElse(false);
     if (kafkaDirectory.isFenced() || kafkaDirectory.listPartitions().isEmpty()) {
       isLogOffered = wasOffered;
     } else if (hadRaftFiles && (marker.isEmpty() || wasOffered)) {
       throw new ConfigurationException(
           ("data-dir=%s holds a log of release 0.1.0 in log/, and the files of an earlier upgrade;"
-                  + " to upgrade that log, delete ordered/, blocks/ and the witness file of every"
-                  + " broker; to keep the earlier upgrade instead, move log/ elsewhere")
+               + " to keep that upgrade, move log/ elsewhere; only if every broker was rolled back"
+               + " to 0.1.0, move each one's ordered/, blocks/ and witness file elsewhere instead")
               .formatted(dataDirectory));
+    }
+  }
+
+  private Optional<Marker> readMarker() {
+    try {
+      return JsonFiles.readFile(markerFile, MARKER_FORMAT_VERSION, Marker.class);
+    } catch (ConfigurationException _) {
+      // Without the proof, the log is moved aside instead of deleted.
+      return Optional.of(new Marker(false));
     }
   }
 

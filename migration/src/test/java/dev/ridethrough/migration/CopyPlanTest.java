@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -137,10 +136,22 @@ class CopyPlanTest {
     for (int broker = 0; broker < 3; broker++) {
       Files.writeString(
           getFile(broker, "partition.metadata"),
-          "version: 0\ntopic_id: " + new Uuid(7, broker / 2));
+          "version: 0\ntopic_id: "
+              + (broker < 2 ? "m3AKqpftSduFsKoV6Hm8Eg" : "ydO64WVYOhqrSzHfcolLnQ"));
     }
 
     assertThatThrownBy(this::planLog).hasMessageContaining("different clusters");
+  }
+
+  @Test
+  void toleratesACorruptByteInOneTopicId() throws IOException {
+    writeLogs("000", "000", "000");
+    for (int broker = 0; broker < 3; broker++) {
+      Files.writeString(getFile(broker, "partition.metadata"), "topic_id: m3AKqpftSduFsKoV6Hm8Eg");
+    }
+    flipBit(getFile(0, "partition.metadata"), 10 * Byte.SIZE);
+
+    assertThat(planLog()).isEqualTo("000");
   }
 
   @Test

@@ -52,6 +52,17 @@ final class MigrationStartTest {
         .hasMessageContaining("first brokers are not 127.0.0.1:9092");
   }
 
+  @Test
+  void corruptFenceIsNoRollback(@TempDir Path directory) throws IOException {
+    KafkaDirectory log = createLog(directory, "");
+    Path historyFile =
+        Files.writeString(directory.resolve("log/history.json"), "{\"format_version\": 1}");
+    assertThat(log.isFenced()).isFalse();
+    log.fenceOldRelease();
+    Files.writeString(historyFile, "{");
+    assertThat(log.isFenced()).isTrue();
+  }
+
   private static KafkaDirectory createLog(Path directory, String metaContent) throws IOException {
     Files.writeString(
         Files.createDirectory(directory.resolve("log")).resolve("meta.properties"), metaContent);
