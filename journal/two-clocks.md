@@ -5,7 +5,8 @@ final results expired, and current records were `late` for two days.
 
 **Cause.** `MedianClock` used the leader's own clock unless it knew two others.
 
-**Fix.** Of two clocks within 20 s, the lower counts. Beyond that, the one counts that still matches the last agreed time on the monotonic clock. If
+**Fix.** Of two clocks within 20 s, their median with the last agreed time counts; a reviewer showed that the lower one closed windows 15 s late.
+Beyond that, the one counts that still matches the last agreed time on the monotonic clock. If
 there is none, appends wait.
 
 **Test.** `AppendTimeTest`.

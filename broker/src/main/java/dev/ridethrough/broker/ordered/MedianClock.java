@@ -13,9 +13,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The median of the voters' wall clocks, so that one wrong clock changes no append time. Of two
- * clocks that is the lower. If they are far apart, it is the one that has not jumped, and otherwise
- * there is no time. See {@code journal/wall-clock-steps.md}.
+ * The median of the voters' wall clocks, so that one wrong clock changes no append time. With two
+ * clocks, the last agreed time is the third. If they are far apart, it is the one that has not
+ * jumped, and otherwise there is no time. See {@code journal/wall-clock-steps.md}.
  */
 final class MedianClock {
   private static final Logger LOGGER = LoggerFactory.getLogger(MedianClock.class);
@@ -78,6 +78,10 @@ final class MedianClock {
     offsets.add(clock.getEpochMillis() - monotonicMillis);
     Collections.sort(offsets);
     if (offsets.size() > 2 || offsets.getLast() - offsets.getFirst() <= MAX_DIFFERENCE_MILLIS) {
+      if (offsets.size() == 2 && confirmedOffsetMillis != null) {
+        offsets.add(confirmedOffsetMillis);
+        Collections.sort(offsets);
+      }
       confirmedOffsetMillis = offsets.get((offsets.size() - 1) / 2);
       return OptionalLong.of(monotonicMillis + confirmedOffsetMillis);
     }

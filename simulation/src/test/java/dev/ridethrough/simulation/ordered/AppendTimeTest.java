@@ -21,7 +21,15 @@ class AppendTimeTest extends OrderedScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"true,3600000", "true,-3600000", "false,3600000", "false,-3600000", "true,5000"})
+  @CsvSource({
+    "true,3600000",
+    "true,-3600000",
+    "false,3600000",
+    "false,-3600000",
+    "true,5000",
+    "true,-15000",
+    "false,-15000"
+  })
   void ignoresTheClockThatJumps(boolean isLeader, long skewMillis) {
     restartTwoVoters();
     int leaderIndex = cluster.machines.indexOf(cluster.getLeader());
@@ -36,7 +44,7 @@ class AppendTimeTest extends OrderedScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"0,-30000", "0,30000", "1,-30000", "1,30000"})
+  @CsvSource({"0,-30000", "0,30000", "1,-30000", "1,30000", "1,-15000"})
   void restartedVoterLearnsWhichClockIsWrong(int wrongIndex, long skewMillis) {
     startCluster(1, 3);
     getMachine(wrongIndex).process.getClock().setSkewMillis(skewMillis);
