@@ -14,5 +14,8 @@ after an outage of Kafka, because the reader is then at the end.
 
 **Test.** `SourceWatermarkTest.keepsTheBacklogOfAnOutageOnTimeInSpiteOfFastClocks`.
 
-**Cost.** While a backlog is read, windows close 60 s of event time later, and the reader makes one more pass over the event times. With fast clocks, a partition's time
-trails by about 16 messages, or two fetches.
+**Cost.** While a backlog is read, windows close 60 s of event time later, and the reader makes one more pass over the event times. With fast clocks, a partition that is over 5 s behind the clock
+trails by about 16 further messages, or two fetches.
+
+**Found afterwards.** A reviewer measured results 7.8 s late at 2 messages a second, because the median always trailed like that. Two messages that agree with each other and with the clock now
+count at once (`closesOnTimeAtALowRateInSpiteOfFastClocks`).

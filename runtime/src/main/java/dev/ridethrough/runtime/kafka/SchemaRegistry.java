@@ -60,6 +60,13 @@ final class SchemaRegistry implements SchemaResolver {
   /** When the registry first and last answered that it has no schema with an ID. */
   private record Absence(long firstNanos, long lastNanos, Duration timeout, boolean isFinal) {}
 
+  /** The registry has refused this principal one schema or all. */
+  private static final class ForbiddenException extends IOException {
+    ForbiddenException(String message) {
+      super(message);
+    }
+  }
+
   private final Map<Integer, Absence> absences = new HashMap<>();
   private long rejectionEndNanos;
   private int preferredUrlIndex;
@@ -149,8 +156,15 @@ final class SchemaRegistry implements SchemaResolver {
 
   private boolean hasAdjacentSchema(int schemaId, int direction) throws IOException {
     for (int distance = 1; distance <= ADJACENT_ID_COUNT; distance++) {
-      if (fetchJson("/schemas/ids/" + (schemaId + direction * distance)) != null) {
+      try {
+        if (fetchJson("/schemas/ids/" + (schemaId + direction * distance)) != null) {
+          return true;
+        }
+      } catch (ForbiddenException _) {
         return true;
+      } catch (IOException _) {
+        // Without an answer, schemaId may be new.
+        return direction < 0;
       }
     }
     return false;
@@ -270,6 +284,7 @@ final class SchemaRegistry implements SchemaResolver {
         status == 401 || status == 403
             ? "; check the credentials and schema.registry.url in --external-kafka-config"
             : "";
-    throw new IOException("GET %s has status=%d and no schema%s".formatted(path, status, advice));
+    String message = "GET %s has status=%d and no schema%s".formatted(path, status, advice);
+    throw status == 403 ? new ForbiddenException(message) : new IOException(message);
   }
 }

@@ -181,6 +181,22 @@ class SchemaRegistryTest {
   }
 
   @Test
+  void takesAForbiddenAdjacentIdToExist() {
+    servers
+        .getFirst()
+        .createContext(
+            "/schemas/ids/3",
+            exchange -> {
+              try (exchange) {
+                exchange.sendResponseHeaders(403, -1);
+              }
+            });
+    SchemaRegistry registry = createRegistry(url, Map.of());
+    assertUnavailableFor(registry, 2, 10);
+    assertThat(registry.findSchema(2)).isNull();
+  }
+
+  @Test
   void rejectsANewIdAfterItsTimeout() {
     SchemaRegistry registry = createRegistry(url, Map.of());
     for (;

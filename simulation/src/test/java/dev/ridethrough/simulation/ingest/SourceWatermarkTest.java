@@ -169,6 +169,20 @@ class SourceWatermarkTest {
   }
 
   @Test
+  void closesOnTimeAtALowRateInSpiteOfFastClocks() {
+    topic = new SourceTopicModel(readerCount, 1, "");
+    for (int index = 0; index < 200; index++) {
+      long timeMillis = topic.getClockMillis() + (index % 20 < 18 ? 0 : 45_000);
+      topic.writeMessages(0, timeMillis, timeMillis + 1, 1);
+      topic.readTopic();
+      if (index % 20 == 10) {
+        assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS + 500);
+      }
+      topic.runProducers(400);
+    }
+  }
+
+  @Test
   void keepsASparsePartitionCloseToALargeBacklog() {
     topic = new SourceTopicModel(readerCount, 2, "");
     topic.startBackfill();

@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
  */
 final class FastClockFilter {
   private static final long MIN_DISORDER_MILLIS = 1_000;
+  private static final long REAL_TIME_LAG_MILLIS = 5_000;
   private static final int MAX_UNREAD_END_COUNT = 1_024;
   private static final int SAMPLE_SIZE = Integer.SIZE;
 
@@ -30,6 +31,10 @@ final class FastClockFilter {
   private int behindBits;
 
   private long sampleCount;
+
+  // The time of the last sample that was behind, and the lower time of the last two.
+  private long lastBehindMillis;
+  private long agreedMillis;
 
   /** Every message that was written before this clock time has been read. */
   private long completeMillis;
@@ -82,6 +87,10 @@ final class FastClockFilter {
       long[] sortedMillis = Arrays.copyOf(sampleTimesMillis, count);
       Arrays.sort(sortedMillis);
       timeMillis = sortedMillis[count / 2];
+      // The median trails by half of the sample, which at a low rate is many seconds.
+      if (agreedMillis >= observation.clockMillis() - REAL_TIME_LAG_MILLIS) {
+        timeMillis = Math.max(timeMillis, agreedMillis);
+      }
     }
     // A full log may have no room for another minute of the backlog, so the sample must suffice.
     return Math.clamp(
@@ -107,6 +116,10 @@ final class FastClockFilter {
       if (!rows.isRejected(row) && rows.getEventTimeMillis(row) >= closingMillis) {
         long timeMillis = rows.getEventTimeMillis(row);
         boolean isBehind = timeMillis < Math.min(maxMillis, reachedMillis) - disorderMillis;
+        if (isBehind) {
+          agreedMillis = Math.min(lastBehindMillis, timeMillis);
+          lastBehindMillis = timeMillis;
+        }
         behindBits = behindBits << 1 | (isBehind ? 1 : 0);
         sampleTimesMillis[(int) (sampleCount++ % SAMPLE_SIZE)] = timeMillis;
       }
