@@ -19,3 +19,6 @@ trails by about 16 further messages, or two fetches.
 
 **Found afterwards.** A reviewer measured results 7.8 s late at 2 messages a second, because the median always trailed like that. Two messages that agree with each other and with the clock now
 count at once (`closesOnTimeAtALowRateInSpiteOfFastClocks`).
+
+The reviewer also lost a paused producer's backlog with a restart or an update during the pause, because only the reader's memory knew of the fast clocks. Its reports now carry the latest
+fast time to the next reader (`remembersFastClocksThroughRestartsDuringAPause`).

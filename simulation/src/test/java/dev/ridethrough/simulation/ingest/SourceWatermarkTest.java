@@ -183,6 +183,23 @@ class SourceWatermarkTest {
   }
 
   @Test
+  void remembersFastClocksThroughRestartsDuringAPause() {
+    topic = new SourceTopicModel(readerCount, 1, "");
+    runMeters(5_000, 45_000);
+    topic.runProducers(200, 100);
+    long timeMillis = topic.getClockMillis();
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      topic.runProducers(30_000);
+      topic.restartReader(0);
+    }
+    for (; timeMillis < topic.getClockMillis(); timeMillis += 1_000) {
+      writeReadings(timeMillis, 45_000);
+      topic.readTopic();
+    }
+    assertThat(topic.getLateCount()).isZero();
+  }
+
+  @Test
   void keepsASparsePartitionCloseToALargeBacklog() {
     topic = new SourceTopicModel(readerCount, 2, "");
     topic.startBackfill();

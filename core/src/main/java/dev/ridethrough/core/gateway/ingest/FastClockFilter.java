@@ -39,7 +39,8 @@ final class FastClockFilter {
   /** Every message that was written before this clock time has been read. */
   private long completeMillis;
 
-  private boolean hasFastClocks;
+  /** The latest event time that was ahead of the clock when it was reached, or 0. */
+  private long fastMillis;
 
   FastClockFilter(long delayMillis) {
     disorderMillis = Math.max(delayMillis, MIN_DISORDER_MILLIS);
@@ -49,7 +50,13 @@ final class FastClockFilter {
    * Notes that messages had reached {@code eventTimeMillis} at the true time {@code clockMillis}.
    */
   void compareClocks(long eventTimeMillis, long clockMillis) {
-    hasFastClocks |= eventTimeMillis > clockMillis + disorderMillis;
+    if (eventTimeMillis > clockMillis + disorderMillis) {
+      fastMillis = Math.max(fastMillis, eventTimeMillis);
+    }
+  }
+
+  long getFastMillis() {
+    return fastMillis;
   }
 
   /**
@@ -71,8 +78,13 @@ final class FastClockFilter {
       completeMillis = unreadEnds.removeFirst().clockMillis;
     }
     compareClocks(reachedMillis, observation.clockMillis());
-    if (hasFastClocks || read.countUnreadOffsets() > 0) {
-      sampleRows(rows, read, observation.closingMillis(), previousMillis, reachedMillis);
+    if (fastMillis > 0 || read.countUnreadOffsets() > 0) {
+      sampleRows(
+          rows,
+          read,
+          observation.closingMillis(),
+          Math.max(previousMillis, fastMillis),
+          Math.max(reachedMillis, fastMillis));
     } else {
       sampleCount = 0;
       behindBits = 0;

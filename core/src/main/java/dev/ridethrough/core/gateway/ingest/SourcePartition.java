@@ -67,8 +67,10 @@ final class SourcePartition {
     fastClocks = new FastClockFilter(source.watermarkDelayMillis());
     inheritedReport = stored.report();
     if (inheritedReport != null) {
-      fastClocks.compareClocks(
-          inheritedReport.times().leadingMillis(), inheritedReport.times().reachedMillis());
+      if (progress.isLive()) {
+        fastClocks.compareClocks(
+            inheritedReport.times().leadingMillis(), inheritedReport.times().reachedMillis());
+      }
       pattern = inheritedReport.pattern();
       delayedMillis = inheritedReport.times().delayedMillis();
       silentMillis = inheritedReport.silentMillis();
@@ -95,7 +97,8 @@ final class SourcePartition {
             lastRead.endOffset(),
             new EventTimes(
                 reachedMillis,
-                tracker.getLeadingMillis(),
+                // This tells the next reader of the fast clocks.
+                Math.max(tracker.getLeadingMillis(), fastClocks.getFastMillis()),
                 delayedMillis,
                 Math.min(pendingMillis, committingMillis)),
             silentMillis,
