@@ -11,3 +11,5 @@ A load that has a progress file for the order of the command line keeps that ord
 **Cost.** One more pass and copy on disk for several files. Their ID can differ from an earlier release's, so repeating such a load needs its progress directory.
 
 **Test.** `RepeatedLoadTest`.
+
+An independent tester of the fix found that a resumed load crashed at its first rejection: the reordered examples were an immutable list (`RepeatedLoadTest.reportsRejectionOfResumedLoad`).

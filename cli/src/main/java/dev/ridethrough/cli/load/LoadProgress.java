@@ -2,8 +2,10 @@ package dev.ridethrough.cli.load;
 
 import dev.ridethrough.client.BatchReply;
 import dev.ridethrough.core.time.TimeRange;
+import dev.ridethrough.runtime.config.ConfigurationException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param inFlight whether the group at {@code nextSequence} may have been sent
  * @param acceptedRange the event times of the acknowledged and the unconfirmed records
  * @param inFlightRange the event times of the group in flight; null in version 1
+ * @param inFlightChecksum that of the bodies in flight; null in version 1
  * @param fingerprint null if the load began with version 1
  */
 public record LoadProgress(
@@ -25,6 +28,7 @@ public record LoadProgress(
     TimeRange acceptedRange,
     RejectionSummary rejections,
     @Nullable TimeRange inFlightRange,
+    @Nullable Long inFlightChecksum,
     @Nullable InputFingerprint fingerprint) {
   /** Any change to how batches are cut changes their identity, and needs a new version. */
   static final int FORMAT_VERSION = 2;
@@ -38,16 +42,34 @@ public record LoadProgress(
         new TimeRange(Long.MAX_VALUE, 0),
         RejectionSummary.createEmpty(),
         null,
+        null,
         fingerprint);
   }
 
+  /** Throws if an earlier run sent other bodies, since the gateway would count both. */
   LoadProgress markInFlight(List<PreparedInput.Batch> batches) {
+    CRC32C checksum = new CRC32C();
+    batches.forEach(batch -> checksum.update(batch.body()));
+    if (inFlightChecksum != null && inFlightChecksum != checksum.getValue()) {
+      throw new ConfigurationException(
+          "the batches that were in flight when an earlier run stopped differ now, as after an"
+              + " added column, and could be counted twice; nothing was sent. Load only the missing"
+              + " records from another file");
+    }
     TimeRange range =
         new TimeRange(
             batches.getFirst().records().getFirst().timeMillis(),
             batches.getLast().records().getLast().timeMillis() + 1);
     return new LoadProgress(
-        paths, nextSequence, true, acceptedCount, acceptedRange, rejections, range, fingerprint);
+        paths,
+        nextSequence,
+        true,
+        acceptedCount,
+        acceptedRange,
+        rejections,
+        range,
+        checksum.getValue(),
+        fingerprint);
   }
 
   /** Makes the rejections refer to the same files in the order of {@code current}. */
@@ -68,6 +90,7 @@ public record LoadProgress(
         acceptedRange,
         reordered,
         inFlightRange,
+        inFlightChecksum,
         current);
   }
 
@@ -110,6 +133,7 @@ public record LoadProgress(
         acceptedCount + replies.stream().mapToLong(BatchReply::acceptedCount).sum(),
         new TimeRange(startMillis, endMillis),
         rejections,
+        null,
         null,
         fingerprint);
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -42,7 +43,7 @@ public record RejectionSummary(Map<String, Long> counts, List<Example> examples)
                 each ->
                     new Example(
                         mapper.applyAsInt(each.fileIndex), each.line, each.reason, each.message))
-            .toList());
+            .collect(Collectors.toCollection(ArrayList::new)));
   }
 
   RejectionSummary mergeSummary(RejectionSummary other) {

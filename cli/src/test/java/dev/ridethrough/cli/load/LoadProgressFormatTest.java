@@ -21,6 +21,14 @@ class LoadProgressFormatTest {
     assertThat(JsonFiles.readFile(file, LoadProgress.FORMAT_VERSION, LoadProgress.class))
         .hasValue(
             new LoadProgress(
-                List.of("/data/readings.csv"), 3, true, 2_999, range, rejections, null, null));
+                List.of("/data/readings.csv"),
+                3,
+                true,
+                2_999,
+                range,
+                rejections,
+                null,
+                null,
+                null));
   }
 }

@@ -202,6 +202,30 @@ class RepeatedLoadTest {
     assertThat(listStoredRecords()).hasSize(257).doesNotHaveDuplicates();
   }
 
+  @Test
+  void reportsRejectionOfResumedLoad() throws IOException {
+    Path file = writeCsv("a", "1,5,");
+    scriptedReplies.add(new Reply(503, "{}", Duration.ZERO));
+    assertThatThrownBy(() -> loadFiles(file)).isInstanceOf(ClientException.class);
+    scriptedReplies.add(
+        new Reply(
+            422,
+            "{\"accepted\":0,\"rejected\":[{\"index\":0,\"reason\":\"future\",\"message\":\"\"}]}",
+            Duration.ZERO));
+
+    assertThat(loadFiles(file).rejections().counts()).containsOnlyKeys("future");
+  }
+
+  @Test
+  void refusesArrowBatchInFlightWhoseRecordsGainColumn() throws IOException {
+    scriptedReplies.add(new Reply(503, "{}", Duration.ZERO));
+    assertThatThrownBy(() -> loadFiles(ARROW_FILE)).isInstanceOf(ClientException.class);
+    plan = updatePlan("price: 'DECIMAL(18,4)'", 10_000);
+
+    assertThatThrownBy(() -> loadFiles(ARROW_FILE)).hasMessageContaining("counted twice");
+    assertThat(batches).hasSize(1);
+  }
+
   private void addPriceColumn(long boundaryMillis) {
     plan = updatePlan("price: 'DECIMAL(10,2)'", boundaryMillis);
   }
