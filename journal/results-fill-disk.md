@@ -15,3 +15,5 @@ The first version also applied the 128 MB to the chunks of small records. A revi
 stop all appends, so chunks now have no reserve.
 
 **Test.** `FullDiskTest`.
+
+An independent tester of the fixes found that the reserve also refused the marker of a read, so reads and the status gave 503, and no result could expire. Values up to 128 bytes now stay inline (`FullDiskTest.resultsTopicTakesAReadMarkerWithinTheReserve`).

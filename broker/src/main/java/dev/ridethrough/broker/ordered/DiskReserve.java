@@ -13,6 +13,9 @@ final class DiskReserve {
   private static final long RESERVED_BYTES = 128L << 20;
   private static final long ESSENTIAL_RESERVED_BYTES = 16L << 20;
 
+  /** Reads and the expiry of results append a marker, which must pass within the reserve. */
+  private static final int MAX_MARKER_BYTES = 128;
+
   private DiskReserve() {}
 
   static long createBlobNumber(String topic, long sequence) {
@@ -24,8 +27,10 @@ final class DiskReserve {
   }
 
   /** A voter cannot refuse an inline value, so near the reserve small values become blobs too. */
-  static boolean permitsInlineValues(String topic, long usableBytes) {
-    return isEssential(topic) || usableBytes >= RESERVED_BYTES * 3 / 2;
+  static int getMaxInlineBytes(String topic, long usableBytes) {
+    return isEssential(topic) || usableBytes >= RESERVED_BYTES * 3 / 2
+        ? StoredRecord.MAX_INLINE_BYTES
+        : MAX_MARKER_BYTES;
   }
 
   private static boolean isEssential(String topic) {

@@ -63,10 +63,7 @@ final class PayloadUploader {
   void prepareRecord(
       String topic, long timestampMillis, byte[] value, Callback<StoredRecord> callback) {
     long usableBytes = view.findStatus().map(Message.Status::usableBytes).orElse(Long.MAX_VALUE);
-    if (value.length
-        <= (DiskReserve.permitsInlineValues(topic, usableBytes)
-            ? StoredRecord.MAX_INLINE_BYTES
-            : 0)) {
+    if (value.length <= DiskReserve.getMaxInlineBytes(topic, usableBytes)) {
       callback.handleSuccess(StoredRecord.fromValue(timestampMillis, value));
       return;
     }

@@ -62,4 +62,17 @@ final class FullDiskTest {
                 callback -> client.appendRecord("other", 0, new byte[valueBytes], callback)))
         .isZero();
   }
+
+  @Test
+  void resultsTopicTakesAReadMarkerWithinTheReserve() {
+    OrderedCluster cluster = new OrderedCluster(1, 3);
+    CheckingClient writer = cluster.startClients(new TopicHistory("results")).getFirst();
+    cluster.machines.forEach(machine -> machine.disk.setCapacityBytes(100L << 20));
+    cluster.scheduler.runFor(5_000);
+
+    writer.appendValue(40);
+    cluster.waitUntil("the outcome", writer::isIdle);
+
+    assertThat(writer.failureCount).isZero();
+  }
 }
