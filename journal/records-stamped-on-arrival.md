@@ -22,3 +22,5 @@ Both have tests in `KnownIngestBugsTest`.
 - **Wrong times in the past, or a pause of over 10 s after wrong records.** Up to the next batch, the gateways see the same requests as from correct input with a gap, whose windows must close.
   Any wait only moves the threshold, and waiting at every gap would delay each step of a sparse backfill.
 - **A lone last record far ahead closes nothing.** It is the same input as one wrong clock before a pause. Closing would lose the rest of that backfill, while an open window loses nothing, and `POST /watermark` closes it.
+
+An independent tester of the fix found two more regressions. One old record every 5 s kept a job from turning live, so after the first second only a batch of several records that are over an hour old contradicts the jump. A producer whose every batch ended with current timestamps never advanced, so its watermark now follows the bulk of such a batch. Both cases are in `BackfillClosingTest`.

@@ -193,6 +193,36 @@ class BackfillClosingTest {
   }
 
   @Test
+  void turnsLiveAlthoughOneMeterKeepsSendingOldRecords() {
+    fixture.postHistory(null, 1, 2, 3, 4);
+    for (int second = 0; second < 30; second++) {
+      fixture.postRows(
+          null, LongStream.generate(fixture.scheduler::getEpochMillis).limit(4).toArray());
+      fixture.scheduler.runFor(1_000);
+      if (second % 5 == 4) {
+        fixture.postRows(null, fixture.scheduler.getEpochMillis() - 120_000);
+      }
+    }
+
+    assertThat(fixture.getStatus(0).mode()).isEqualTo(IngestStatus.Mode.LIVE);
+  }
+
+  @Test
+  void closesWindowsIfEveryBatchEndsWithCurrentTimestamps() {
+    for (long sequence = 0; sequence < 8; sequence++) {
+      long timeMillis = HISTORY_MILLIS + sequence * 30_000;
+      fixture.postRows(
+          new ProducerHeaders("a", sequence, null),
+          LongStream.range(0, 52)
+              .map(row -> row < 50 ? timeMillis : fixture.scheduler.getEpochMillis())
+              .toArray());
+    }
+
+    assertThat(fixture.runAndGetSealed(2_000))
+        .isBetween(HISTORY_MILLIS + 180_000, HISTORY_MILLIS + 210_000);
+  }
+
+  @Test
   void turnsLiveWhenNothingContradictsJumpToCurrentTime() {
     fixture.postHistory(null, 1, 2, 3, 4);
     for (int second = 0; second < 11; second++) {

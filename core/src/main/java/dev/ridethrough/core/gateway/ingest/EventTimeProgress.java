@@ -133,6 +133,12 @@ final class EventTimeProgress {
 
   private boolean contradictsJump(EventTimeSummary summary) {
     long timeMillis = summary.bulkMillis() > 0 ? summary.bulkMillis() : summary.leadingMillis();
+    // In the longer wait, a straggler among current input must not pass for the backfill.
+    if (isClockJump(jumpMillis)
+        && time.getActiveMillis() - jumpActiveMillis >= CONFIRMATION_DELAY_MILLIS
+        && (summary.corroboratedMillis() == 0 || isClockJump(timeMillis))) {
+      return false;
+    }
     return timeMillis < tracker.getReachedMillis() - CLOCK_TOLERANCE_MILLIS;
   }
 

@@ -59,6 +59,17 @@ final class JobWatermark {
     return !isLive && summary != null && progress.isClockJump(summary.leadingMillis());
   }
 
+  /** Returns the summary of the batch's bulk, or null if that is part of the jump. */
+  @Nullable EventTimeSummary removeClockJump(@Nullable EventTimeSummary summary) {
+    if (summary == null
+        || summary.bulkMillis() == 0
+        || progress.isClockJump(summary.bulkMillis())) {
+      return null;
+    }
+    long bulkMillis = summary.bulkMillis();
+    return new EventTimeSummary(bulkMillis, bulkMillis, bulkMillis, summary.fingerprint());
+  }
+
   void addSummary(
       EventTimeSummary summary, TimeRanges storedPanes, @Nullable ProducerHeaders producer) {
     progress.addSummary(summary, storedPanes, producer);

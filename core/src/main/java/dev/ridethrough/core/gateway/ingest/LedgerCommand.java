@@ -49,12 +49,12 @@ sealed interface LedgerCommand {
           : range;
     }
 
-    Commit omitSummary() {
+    Commit withSummary(@Nullable EventTimeSummary otherSummary) {
       return new Commit(
           batchId,
           range,
           storedPanes,
-          null,
+          otherSummary,
           producer,
           reusesSequence,
           blocks,

@@ -124,7 +124,7 @@ final class ProducerState {
                 < time.getAppendTimeMillis() - EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
     addToRun(
         headers,
-        isClockJump ? commit.omitSummary() : commit,
+        isClockJump ? commit.withSummary(jobWatermark.removeClockJump(commit.summary())) : commit,
         source,
         time,
         isBackfill ? BACKFILL_RUN_START_DELAY_MILLIS : RUN_START_DELAY_MILLIS);
