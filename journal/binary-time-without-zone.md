@@ -25,3 +25,5 @@ after the upgrade, and cannot be given a zone. That was worse, so Avro keeps UTC
 similar names rejected messages after an update had replaced the column; it now skips such columns.
 
 Senders of such times must act; the changelog has the step. Two cases stay open, as expected failures in `MisreadInputTest`. The serial 46393 is the same input as the documented millisecond 46393. A record with `enrgy_wh` is the same input as one with an undeclared key and an omitted NULL. Rejecting either needs a new job setting, or breaks documented input.
+
+The rule for similar names first matched shared words, as for JSON. It rejected a schema with `voltage_class` and no `voltage`, so it now ignores only underscores and case.

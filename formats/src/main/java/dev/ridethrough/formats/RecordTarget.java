@@ -151,11 +151,11 @@ final class RecordTarget {
     };
   }
 
-  /** Applies the rule for JSON keys to an aggregated column that the schema lacks. */
+  /** Refuses a schema that has an aggregated column only with other underscores. */
   private void checkAbsentColumn(int column) {
     String name = builder.getSchema().getColumnName(column);
     undeclaredPaths.stream()
-        .filter(path -> ColumnNames.isWordSubset(path, name))
+        .filter(path -> path.replace("_", "").equalsIgnoreCase(name.replace("_", "")))
         .findFirst()
         .ifPresent(
             path ->

@@ -42,6 +42,8 @@ final class TimestampParser {
   private static final ValueRange USUAL_MILLIS =
       new ValueRange(1_000_000_000_000L, 9_999_999_999_999L);
 
+  private static final int MAX_ROUNDED_DIGITS = 6;
+
   private static final Pattern QUOTED_LITERAL = Pattern.compile("'([^']*)'");
 
   /** Finds a name of UTC in a pattern's literal, unless an offset follows, as in GMT+1. */
@@ -118,8 +120,8 @@ final class TimestampParser {
     if (patternFormatter == null && NumberConverter.isNumber(text)) {
       BigDecimal number = new BigDecimal(text);
       long millis = convertEpochNumber(number);
-      // A spreadsheet writes E+09 after rounding, and Java writes E9 with every digit.
-      if (text.indexOf('+') > 0) {
+      // Spreadsheets and %g round to six digits. Java writes every digit, and no plus sign.
+      if (text.indexOf('+') > 0 && number.precision() <= MAX_ROUNDED_DIGITS) {
         NumberConverter.checkFloatingInteger(number.multiply(BigDecimal.valueOf(millisPerUnit)));
       }
       return millis;

@@ -368,6 +368,14 @@ class AvroMessageTest {
         .containsExactly(Arrays.asList(7L, TIME_MILLIS, null, 5L));
   }
 
+  @Test
+  void acceptsAnUnrelatedFieldThatSharesAWordWithAnAbsentColumn() {
+    WriterSchema.Avro writer = parseSchema("{'name': 'voltage_class', 'type': 'long'}");
+    InputSchema schema = createSchema(List.of(0, 2), "id BIGINT", "ts TIMESTAMP", "voltage BIGINT");
+
+    assertThat(listValidRows(parsePayloads(schema, writer, encodeRecord(writer, 5L)))).hasSize(1);
+  }
+
   private static RowBatch parseLocalTimestamp() {
     String text =
         "{'type': 'record', 'name': 'R', 'fields': [{'name': 'id', 'type': 'long'}, {'name': 'ts', 'type': %s}]}"

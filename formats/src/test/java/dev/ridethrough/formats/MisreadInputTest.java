@@ -41,6 +41,7 @@ class MisreadInputTest {
     TimestampParser parser = createParser("epoch_seconds", null);
 
     assertThat(parser.parseTimestamp("1.76761234E9")).isEqualTo(1_767_612_340_000L);
+    assertThat(parser.parseTimestamp("1.76761081e+09")).isEqualTo(1_767_610_810_000L);
     assertThatThrownBy(() -> parser.parseTimestamp("1.76761E+09"))
         .hasMessageContaining("lost digits");
   }
