@@ -1,0 +1,12 @@
+# What the fixes cost
+
+`benchmarks/run gridwell --long-window 30s --warm-up 20s` on 32 otherwise idle cores of an AMD EPYC, with the two commits in turn. No run had a violation.
+
+| | 37541fa | d4ae549 |
+| --- | --- | --- |
+| readings per CPU-second | 1.09M, 1.30M, 1.35M | 1.19M, 1.26M, 1.29M |
+| delay without a fault, p99, ms | 688, 703, 698 | 708, 686, 741 |
+| delay after the rack's loss, ms | 685, 620, 600 | 636, 640, 665 |
+| acknowledgement p99, ms | 35, 32, 30 | 35, 32, 36 |
+
+The median rate is 3% lower, which is inside the range of 37541fa. The backfill of a Kafka source and `ingest` each gained a pass over their input, and were not measured.
