@@ -50,7 +50,9 @@ final class OrderedState implements ReplicatedState {
     void handleRestore();
   }
 
-  private static final int VERSION = 1;
+  /** Version 1 has no term IDs and no {@link Command.DrainBroker}. */
+  private static final int VERSION = 2;
+
   private static final int CHUNK_BYTES = 256 << 10;
   private static final int MAX_TOTAL_TAIL_BYTES = 2 << 20;
   private static final RecordCodec<Entry> ENTRIES = new RecordCodec<>(Entry.class);
@@ -134,7 +136,7 @@ final class OrderedState implements ReplicatedState {
   @Override
   public void applyEntry(long index, byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
-    reader.checkVersion("Raft entry", VERSION);
+    reader.readVersion("Raft entry", VERSION);
     Entry entry = ENTRIES.readValue(reader);
     entryIndex = index;
     entry.termId().ifPresent(termId -> history.addTerm(new HistoryPosition(termId, index)));
@@ -232,7 +234,7 @@ final class OrderedState implements ReplicatedState {
   @Override
   public void restoreSnapshot(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
-    reader.checkVersion("Raft snapshot", VERSION);
+    reader.readVersion("Raft snapshot", VERSION);
     Snapshot snapshot = SNAPSHOTS.readValue(reader);
     clusterId = snapshot.clusterId();
     epoch = snapshot.epoch();

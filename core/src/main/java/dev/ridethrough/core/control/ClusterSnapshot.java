@@ -26,12 +26,12 @@ record ClusterSnapshot(
     List<JobSnapshot> jobs,
     List<UUID> retiredJobIds,
     RebalanceSchedule.Snapshot schedule) {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   /** The first byte of a zlib stream. Version 1 is not compressed. */
   private static final byte ZLIB_HEADER = 0x78;
 
-  /** The stored form of {@link JobState}. Version 1 lacks the nullable fields. */
+  /** The stored form of {@link JobState}. Earlier versions may lack the nullable fields. */
   record JobSnapshot(
       ControlRecord.JobSubmitted submission,
       ControlRecord.@Nullable JobUpdated update,

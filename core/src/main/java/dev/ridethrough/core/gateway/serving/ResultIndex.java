@@ -25,7 +25,8 @@ final class ResultIndex {
   /** Bounds the time for which one barrier occupies the event loop. */
   private static final int MAX_EXPIRED_COUNT_PER_BARRIER = 100_000;
 
-  private static final int SNAPSHOT_VERSION = 1;
+  /** Version 1 has the same layout, but no open window. */
+  private static final int SNAPSHOT_VERSION = 2;
 
   private final boolean allowsLateness;
   private final List<QueryIndex> queries;
@@ -52,7 +53,7 @@ final class ResultIndex {
 
   static ResultIndex decodeSnapshot(JobPlan plan, byte[] snapshot) {
     ByteReader reader = new ByteReader(snapshot);
-    reader.checkVersion("result snapshot", SNAPSHOT_VERSION);
+    reader.readVersion("result snapshot", SNAPSHOT_VERSION);
     ResultIndex resultIndex =
         new ResultIndex(
             plan,

@@ -16,7 +16,9 @@ import java.util.List;
 
 /** Encodes and decodes the records of a job's results topic. */
 public final class ResultRecordCodec {
-  private static final int FORMAT_VERSION = 1;
+  /** Version 1 has the same layout, but no candidate of an open window. */
+  private static final int FORMAT_VERSION = 2;
+
   private static final int CANDIDATE = 0;
   private static final int PROGRESS = 1;
   private static final int SNAPSHOT = 2;
@@ -113,7 +115,7 @@ public final class ResultRecordCodec {
 
   ResultRecord decodeRecord(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
-    reader.checkVersion("result record", FORMAT_VERSION);
+    reader.readVersion("result record", FORMAT_VERSION);
     int kind = reader.readByte();
     return switch (kind) {
       case CANDIDATE -> readCandidate(reader, 0, true);
