@@ -9,5 +9,5 @@ entries.
 
 **Test.** `VoterChangeTest.refusesOneOfTwoConcurrentDrainsOfARack`.
 
-**What failed.** A reviewer drained a broker midway through a rolling upgrade, and both old voters halted at the unknown command. A drain now gets 409 while a live broker runs
-the previous release, and a vote then moves without a fourth voter (`RollingUpgradeTest`). A broker that was down during a drain must return on this release.
+**What failed.** A reviewer drained a broker midway through a rolling upgrade, and both old voters halted at the unknown command. A guard that refused such a drain worked.
+It was removed once [the upgrade needed a full stop](rolling-upgrade-refused.md).

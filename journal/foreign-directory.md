@@ -14,5 +14,4 @@ gets neither messages nor metadata.
 `ClusterTransportTest`.
 
 **Cost.** 16 bytes for each store message, and about 25 for each ordered one. A node that reaches only one of several bootstrap brokers starts 1 s
-later. The new fields are trailing, because a new protocol version would have broken the rolling upgrade; messages of nodes that are not upgraded yet
-are unchecked.
+later.

@@ -8,8 +8,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Confines the messages of block stores to one cluster, since topic IDs are unique only there. The
- * cluster's ID is a trailer, which the messages' decoder ignores. A node that has yet to be
- * upgraded sends none.
+ * cluster's ID is a trailer, which the messages' decoder ignores.
  *
  * @param clusterIdSupplier returns 0 while the ID is unknown
  * @param requiresClusterId whether to drop every message until then
@@ -17,8 +16,6 @@ import java.util.function.LongSupplier;
 record ClusterTransport(
     Transport transport, LongSupplier clusterIdSupplier, boolean requiresClusterId)
     implements Transport {
-  private static final long MAGIC = 0xF7_43_4C_55_53_54_45_52L;
-  private static final int TRAILER_BYTES = 2 * Long.BYTES;
 
   @Override
   public void setHandler(Channel channel, Handler handler) {
@@ -49,10 +46,10 @@ record ClusterTransport(
     if (clusterId == 0) {
       return !requiresClusterId;
     }
-    ByteBuffer buffer = ByteBuffer.wrap(message);
-    int trailerIndex = message.length - TRAILER_BYTES;
-    boolean hasTrailer = trailerIndex >= 0 && buffer.getLong(trailerIndex) == MAGIC;
-    long senderClusterId = hasTrailer ? buffer.getLong(trailerIndex + Long.BYTES) : 0;
+    if (message.length < Long.BYTES) {
+      return false;
+    }
+    long senderClusterId = ByteBuffer.wrap(message).getLong(message.length - Long.BYTES);
     return senderClusterId == 0 || senderClusterId == clusterId;
   }
 
@@ -66,10 +63,7 @@ record ClusterTransport(
     List<ByteBuffer> extendedParts = new ArrayList<>(parts.size() + 1);
     extendedParts.addAll(parts);
     extendedParts.add(
-        ByteBuffer.allocate(TRAILER_BYTES)
-            .putLong(MAGIC)
-            .putLong(clusterIdSupplier.getAsLong())
-            .flip());
+        ByteBuffer.allocate(Long.BYTES).putLong(clusterIdSupplier.getAsLong()).flip());
     transport.sendParts(address, channel, extendedParts);
   }
 }

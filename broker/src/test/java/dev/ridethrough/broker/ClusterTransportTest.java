@@ -23,18 +23,15 @@ class ClusterTransportTest {
         }
       };
 
-  /** A negative {@code senderClusterId} stands for a node that has yet to be upgraded. */
+  /** An ID of 0 stands for a node that does not know its cluster yet. */
   @ParameterizedTest
-  @CsvSource({"7,7,1", "8,7,0", "7,0,0", "-1,7,1", "-1,0,0"})
+  @CsvSource({"7,7,1", "8,7,0", "7,0,0", "0,7,1", "0,0,0"})
   void storeReceivesOnlyFromItsOwnCluster(
       long senderClusterId, long storeClusterId, int expectedCount) {
     List<byte[]> messages = new ArrayList<>();
     new ClusterTransport(loopback, () -> storeClusterId, true)
         .setHandler(Transport.Channel.STORE_APPEND, (_, message) -> messages.add(message));
-    Transport sender =
-        senderClusterId < 0
-            ? loopback
-            : new ClusterTransport(loopback, () -> senderClusterId, false);
+    Transport sender = new ClusterTransport(loopback, () -> senderClusterId, false);
     sender.sendMessage("store.invalid:1", Transport.Channel.STORE_APPEND, new byte[40]);
     assertThat(messages).hasSize(expectedCount);
   }

@@ -1,7 +1,6 @@
 package dev.ridethrough.broker.ordered;
 
 import dev.ridethrough.broker.raft.RecordCodec;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 
@@ -11,7 +10,6 @@ import java.util.Optional;
  * @param completeIndex the last commit index at which it held every referenced blob
  * @param syncedChunks the unreleased chunks whose files it has synced
  * @param liveAddresses the brokers from which it receives reports
- * @param process is empty if the broker has yet to be upgraded
  */
 record BrokerReport(
     String brokerId,
@@ -21,7 +19,7 @@ record BrokerReport(
     long completeIndex,
     List<BlobId> syncedChunks,
     List<String> liveAddresses,
-    Optional<ProcessState> process) {
+    ProcessState process) {
   /**
    * The state of a broker's process.
    *
@@ -42,12 +40,4 @@ record BrokerReport(
   record Silence(String address, long durationMillis) {}
 
   static final RecordCodec<BrokerReport> CODEC = new RecordCodec<>(BrokerReport.class);
-
-  /** Returns the brokers that have yet to be upgraded. */
-  static List<String> listOldBrokerIds(Collection<BrokerReport> reports) {
-    return reports.stream()
-        .filter(report -> report.process.isEmpty())
-        .map(BrokerReport::brokerId)
-        .toList();
-  }
 }

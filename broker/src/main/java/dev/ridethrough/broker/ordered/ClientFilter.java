@@ -4,7 +4,6 @@ import dev.ridethrough.broker.ordered.MessageLink.Origin;
 import dev.ridethrough.broker.raft.RaftReplica;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 
@@ -49,12 +48,12 @@ final class ClientFilter implements MessageLink.Receiver {
   }
 
   @Override
-  public void handleMessage(String address, Message message, Optional<Origin> origin) {
+  public void handleMessage(String address, Message message, Origin origin) {
     RaftReplica raft = context.raft();
     long clusterId = raft.getConfirmedClusterId();
-    long senderClusterId = origin.map(Origin::clusterId).orElse(0L);
+    long senderClusterId = origin.clusterId();
     boolean isOwnCluster = clusterId != 0 && (senderClusterId == 0 || senderClusterId == clusterId);
-    HistoryPosition position = origin.map(Origin::position).orElse(HistoryPosition.START);
+    HistoryPosition position = origin.position();
     if (isOwnCluster && position.index() <= raft.getCommitIndex()) {
       deliverMessage(address, message, position);
       return;

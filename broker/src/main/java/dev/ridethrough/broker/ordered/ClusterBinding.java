@@ -28,7 +28,6 @@ final class ClusterBinding {
   private long chosenClusterId;
   private long agreementDeadlineMillis = Long.MAX_VALUE;
   private HistoryPosition position = HistoryPosition.START;
-  private boolean isDuringUpgrade;
 
   /** Without a {@code clusterIdSupplier}, the cluster is that of most bootstrap addresses. */
   ClusterBinding(int bootstrapCount, Clock clock, @Nullable LongSupplier clusterIdSupplier) {
@@ -47,7 +46,7 @@ final class ClusterBinding {
   }
 
   boolean isBound() {
-    return getClusterId() != 0 || isDuringUpgrade;
+    return getClusterId() != 0;
   }
 
   /** Returns no origin for a message that could reach the wrong cluster. */
@@ -61,12 +60,7 @@ final class ClusterBinding {
   }
 
   /** Returns whether the client may use the response. Throws if its history has been discarded. */
-  boolean admitResponse(String address, Message message, Optional<Origin> optionalOrigin) {
-    Origin origin = optionalOrigin.orElse(null);
-    if (origin == null) {
-      isDuringUpgrade = clusterIdSupplier == null;
-      return isBound();
-    }
+  boolean admitResponse(String address, Message message, Origin origin) {
     if (origin.clusterId() == 0) {
       return false;
     }

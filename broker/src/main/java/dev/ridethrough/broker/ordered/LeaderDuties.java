@@ -168,12 +168,8 @@ final class LeaderDuties {
     complete.removeIf(
         address -> Objects.requireNonNull(reports.get(address)).completeIndex() < members.index());
     Set<String> writable = new HashSet<>(reports.keySet());
-    reports.forEach(
-        (address, report) ->
-            report
-                .process()
-                .filter(process -> !process.isJournalHealthy())
-                .ifPresent(_ -> writable.remove(address)));
+    writable.removeIf(
+        address -> !Objects.requireNonNull(reports.get(address)).process().isJournalHealthy());
     return new VoterPlanner(
         members,
         context.state().getMetadata().brokers(),
@@ -181,8 +177,7 @@ final class LeaderDuties {
         reports.keySet(),
         writable,
         current,
-        complete,
-        BrokerReport.listOldBrokerIds(reports.values()).isEmpty());
+        complete);
   }
 
   private void acceptProcesses(Map<String, BrokerReport> reports, VoterPlanner planner) {
@@ -193,7 +188,7 @@ final class LeaderDuties {
           && report.brokerId().equals(broker.id())
           && !reusesRemovedId(broker, report)
           && !planner.isVoteDue(broker.address())) {
-        report.process().ifPresent(process -> processIds.add(process.id()));
+        processIds.add(report.process().id());
       }
     }
     acceptedProcessIds = processIds;
@@ -202,10 +197,8 @@ final class LeaderDuties {
   /** A broker on a new disk has only the ID in common with the one that was removed. */
   private boolean reusesRemovedId(Broker known, BrokerReport report) {
     return known.state() == BrokerState.REMOVED
-        && report
-            .process()
-            .filter(process -> process.hasNewDisk() && !acceptedProcessIds.contains(process.id()))
-            .isPresent();
+        && report.process().hasNewDisk()
+        && !acceptedProcessIds.contains(report.process().id());
   }
 
   private void registerBrokers(Map<String, BrokerReport> reports, List<Command> commands) {
@@ -250,8 +243,7 @@ final class LeaderDuties {
     List<String> previous = context.state().listAbsentAddresses();
     Set<String> expired = new HashSet<>(previous);
     reports.values().stream()
-        .flatMap(report -> report.process().stream())
-        .flatMap(process -> process.silences().stream())
+        .flatMap(report -> report.process().silences().stream())
         .filter(silence -> silence.durationMillis() >= ABSENCE_TIMEOUT_MILLIS)
         .forEach(silence -> expired.add(silence.address()));
     List<String> absent = silenceMillis.keySet().stream().filter(expired::contains).toList();

@@ -43,7 +43,7 @@ final class MedianClock {
     if (confirmedOffsetMillis == null) {
       report
           .process()
-          .flatMap(BrokerReport.ProcessState::agreedEpochMillis)
+          .agreedEpochMillis()
           .ifPresent(agreedMillis -> confirmedOffsetMillis = agreedMillis - monotonicMillis);
     }
     // A follower needs the confirmed offset too, once it leads.

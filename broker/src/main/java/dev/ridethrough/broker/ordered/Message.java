@@ -25,7 +25,7 @@ sealed interface Message
    *
    * @param firstEpoch no copy of the request was applied in an earlier epoch
    */
-  record Submit(Request request, Optional<Long> firstEpoch) implements Message {}
+  record Submit(Request request, long firstEpoch) implements Message {}
 
   /** A request that a follower passes to the leader. */
   record Forward(Submit submit) implements Message {}

@@ -26,11 +26,10 @@ final class MessageLink {
   record Origin(long clusterId, HistoryPosition position) {}
 
   interface Receiver {
-    /** {@code origin} is empty if the sender has yet to be upgraded. */
-    void handleMessage(String address, Message message, Optional<Origin> origin);
+    void handleMessage(String address, Message message, Origin origin);
   }
 
-  private record Envelope(int version, Message message, Optional<Origin> origin) {}
+  private record Envelope(int version, Message message, Origin origin) {}
 
   private static final RecordCodec<Envelope> ENVELOPES = new RecordCodec<>(Envelope.class);
 
@@ -57,8 +56,7 @@ final class MessageLink {
     }
     int expectedBytes =
         message instanceof Message.Records reply ? StoredRecord.sumInlineBytes(reply.records()) : 0;
-    byte[] bytes =
-        ENVELOPES.encodeValue(new Envelope(VERSION, message, Optional.of(origin)), expectedBytes);
+    byte[] bytes = ENVELOPES.encodeValue(new Envelope(VERSION, message, origin), expectedBytes);
     Transport.Channel channel =
         switch (message) {
           case Message.Response _ ->

@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -99,12 +98,12 @@ public final class OrderedClient implements Agent {
     return !cursors.isEmpty();
   }
 
-  private void handleMessage(String address, Message message, Optional<MessageLink.Origin> origin) {
+  private void handleMessage(String address, Message message, MessageLink.Origin origin) {
     if (binding.admitResponse(address, message, origin)) {
       handleResponse(address, message);
     } else if (message instanceof Message.Status status) {
       binding.checkVoters(view.listVoters());
-      if (origin.filter(sender -> sender.clusterId() == 0).isPresent()) {
+      if (origin.clusterId() == 0) {
         view.recordLiveBrokers(status);
       }
     }

@@ -149,12 +149,7 @@ public final class OrderedServer implements Agent {
     }
     return raft.findLeaderAddress()
         .map(peerReports::get)
-        .filter(
-            report ->
-                report
-                    .process()
-                    .map(leader -> leader.acceptedIds().contains(processId))
-                    .orElse(true))
+        .filter(report -> report.process().acceptedIds().contains(processId))
         .isPresent();
   }
 
@@ -210,8 +205,8 @@ public final class OrderedServer implements Agent {
 
   private void handleMessage(String address, Message message) {
     switch (message) {
-      case Message.Submit submit -> handleRequest(submit, address);
-      case Message.Forward forward -> handleRequest(forward.submit(), null);
+      case Message.Submit submit -> router.handleRequest(submit, address);
+      case Message.Forward forward -> router.handleRequest(forward.submit(), null);
       case Message.Fetch fetch -> fetches.handleFetch(address, fetch);
       case Message.StatusRequest request ->
           statuses.handleRequest(address, request.metadataVersion());
@@ -226,24 +221,6 @@ public final class OrderedServer implements Agent {
                   position.index() <= raft.getCommitIndex()
                       && state.getHistory().getPosition(position.index()).equals(position)));
       case Message.Response _ -> {}
-    }
-  }
-
-  /** A broker that has yet to be upgraded would halt at a {@link Command.DrainBroker}. */
-  private void handleRequest(Message.Submit submit, @Nullable String clientAddress) {
-    List<String> oldBrokerIds =
-        submit.request().command() instanceof Command.DrainBroker
-            ? BrokerReport.listOldBrokerIds(collectLiveReports().values())
-            : List.of();
-    if (oldBrokerIds.isEmpty()) {
-      router.handleRequest(submit, clientAddress);
-    } else {
-      router.sendReply(
-          clientAddress,
-          submit.request(),
-          Outcome.fromError(
-              "the brokers %s run the previous release; upgrade them before a drain",
-              oldBrokerIds));
     }
   }
 
@@ -263,14 +240,13 @@ public final class OrderedServer implements Agent {
         repair.getCompleteIndex(),
         state.getUnreleasedChunks().keySet().stream().filter(blobs::isSynced).toList(),
         raft.getPeers().listLiveAddresses(),
-        Optional.of(
-            new BrokerReport.ProcessState(
-                processId,
-                raft.hasNewDisk() && !wasAccepted,
-                raft.isJournalHealthy(),
-                duties.listAcceptedProcessIds(),
-                duties.listSilences(),
-                appendClock.findAgreedEpochMillis())));
+        new BrokerReport.ProcessState(
+            processId,
+            raft.hasNewDisk() && !wasAccepted,
+            raft.isJournalHealthy(),
+            duties.listAcceptedProcessIds(),
+            duties.listSilences(),
+            appendClock.findAgreedEpochMillis()));
   }
 
   private Map<String, BrokerReport> collectLiveReports() {

@@ -27,7 +27,7 @@ final class RequestRouter {
   private static final class PendingRequest {
     final Request request;
     final long expiryMillis;
-    Optional<Long> firstEpoch = Optional.empty();
+    long firstEpoch;
     @Nullable String clientAddress;
 
     PendingRequest(Request request, long expiryMillis) {
@@ -94,7 +94,7 @@ final class RequestRouter {
     return pending;
   }
 
-  void sendReply(@Nullable String clientAddress, Request request, Outcome outcome) {
+  private void sendReply(@Nullable String clientAddress, Request request, Outcome outcome) {
     if (clientAddress != null) {
       Optional<Message.Status> status =
           request.command() instanceof Command.MetadataCommand
@@ -168,7 +168,7 @@ final class RequestRouter {
     Iterator<Request> requests = unsentRequests.values().iterator();
     for (int byteCount = 0; byteCount < ENTRY_BYTES && requests.hasNext(); ) {
       Request request = requests.next();
-      if (getPendingRequest(request).firstEpoch.orElse(epoch) < epoch - 1) {
+      if (getPendingRequest(request).firstEpoch < epoch - 1) {
         // Its session may have expired, so it could be applied a second time.
         requests.remove();
         removeRequest(request.id());

@@ -4,7 +4,6 @@ import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Clock;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -68,8 +67,7 @@ final class RequestSender {
 
   /** A call is shorter than an epoch, which also bounds it if the client's epoch was stale. */
   private Message.Submit createSubmit(Call call) {
-    return new Message.Submit(
-        call.request, Optional.of(Math.max(call.firstEpoch, view.getEpoch() - 1)));
+    return new Message.Submit(call.request, Math.max(call.firstEpoch, view.getEpoch() - 1));
   }
 
   void handleReply(String address, Message.Reply reply) {

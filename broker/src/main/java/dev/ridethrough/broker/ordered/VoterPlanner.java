@@ -20,7 +20,6 @@ import java.util.Set;
  * @param writableAddresses those that can write their journal
  * @param currentAddresses the live ones whose log has reached the present configuration
  * @param completeAddresses those that also hold every blob
- * @param allowsFourVoters is false during an upgrade, since an old leader would commit on two
  */
 record VoterPlanner(
     Members members,
@@ -29,8 +28,7 @@ record VoterPlanner(
     Set<String> liveAddresses,
     Set<String> writableAddresses,
     Set<String> currentAddresses,
-    Set<String> completeAddresses,
-    boolean allowsFourVoters) {
+    Set<String> completeAddresses) {
   record Step(String address, MembershipChangeMode mode) {}
 
   Optional<Step> planStep() {
@@ -68,9 +66,6 @@ record VoterPlanner(
         hasVacancy
             ? currentAddresses.contains(candidate)
             : canReplace && completeAddresses.contains(candidate);
-    if (isPromotable && leaving != null && !hasVacancy && !allowsFourVoters) {
-      return Optional.of(new Step(leaving, MembershipChangeMode.REMOVE_MEMBER));
-    }
     return isPromotable
         ? Optional.of(new Step(candidate, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER))
         : Optional.empty();

@@ -18,8 +18,8 @@ import java.util.Optional;
  * sealed interface or an enum is the index of its case. So the declarations of a stored type are
  * its format, and a stored sealed interface needs a {@code permits} clause.
  *
- * <p>A decoder ignores trailing bytes, and reads an Optional beyond the end as empty. So an
- * Optional can be added at the end of a message without breaking a rolling upgrade.
+ * <p>A decoder reads an Optional beyond the end as empty. So a stored type that gains a trailing
+ * Optional still reads its earlier version.
  */
 public final class RecordCodec<T> {
   private interface Encoder {

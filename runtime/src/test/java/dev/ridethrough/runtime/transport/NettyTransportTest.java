@@ -12,6 +12,7 @@ import dev.ridethrough.runtime.config.Endpoint;
 import dev.ridethrough.runtime.node.EventLoop;
 import dev.ridethrough.runtime.security.Credentials;
 import dev.ridethrough.runtime.security.CredentialsGenerator;
+import java.io.DataOutputStream;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -111,6 +112,17 @@ class NettyTransportTest {
       assertThat(receiver.messages.take()).isEqualTo(message);
     }
     assertThat(receiver.lastSenderAddress).isEqualTo(sender.transport.getAddress());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0x52_54_54_01, WireFormat.MAGIC + 1})
+  void closesAConnectionOfAnotherProtocolVersion(int magic) throws Exception {
+    int port = Endpoint.parseEndpoint(new Peer().transport.getAddress()).port();
+    try (Socket socket = new Socket(HOST, port)) {
+      socket.setSoTimeout(10_000);
+      new DataOutputStream(socket.getOutputStream()).writeInt(magic);
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
   }
 
   @Test

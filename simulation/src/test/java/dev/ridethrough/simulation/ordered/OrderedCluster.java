@@ -27,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Ordered servers and clients on simulated machines. A name's last digit selects its rack. */
@@ -62,9 +61,6 @@ final class OrderedCluster {
   private List<String> bootstrapAddresses;
   private final Map<Connection, Long> stallEndMicros = new HashMap<>();
   long rackDelayMillis;
-
-  /** Rewrites the messages that a broker, by its ID, sends on the channel RAFT. */
-  final Map<String, UnaryOperator<byte[]>> raftMessageEditors = new HashMap<>();
 
   /** The rack that loses 20% of its packets, each of which stalls its connection as in TCP. */
   String lossyRack = "";
@@ -173,10 +169,8 @@ final class OrderedCluster {
       public void sendMessage(String address, Channel channel, byte[] message) {
         long delayMicros =
             drawDelayMicros(new Connection(environment.identity().address(), address, channel));
-        UnaryOperator<byte[]> editor = raftMessageEditors.get(environment.identity().id());
-        byte[] sent = editor != null && channel == Channel.RAFT ? editor.apply(message) : message;
         scheduler.scheduleMicros(
-            delayMicros, () -> environment.transport().sendMessage(address, channel, sent));
+            delayMicros, () -> environment.transport().sendMessage(address, channel, message));
       }
     };
   }
