@@ -47,6 +47,19 @@ class LimitedReplayTest {
   }
 
   @Test
+  void doesNotLimitFirstReadOfBackfillAfterQueryIsAdded() {
+    RevisionFixture fixture = new RevisionFixture(1, 1, 1, "'10' SECOND", REPLAY_LIMIT);
+    fixture.worker.killProcess();
+    fixture.postRows(LongStream.range(0, 3_000).map(row -> row / 10));
+    fixture.closeWindows(300);
+    fixture.addQuery("'10' SECOND");
+
+    fixture.startWorker();
+
+    assertThat(measureSecondsUntilRowCount(fixture, 0, 250, 100)).isLessThan(10);
+  }
+
+  @Test
   void restoresLateRowsOfHoppingWindowFromBackups() {
     String jobFile =
         RevisionFixture.formatJob(1, 1, 1, "'10' SECOND, INTERVAL '60' SECOND")

@@ -113,7 +113,11 @@ final class RevisionFixture {
   }
 
   void addQuery(String windowSize) {
-    String jobFile = job.getSourceText() + formatQuery(job.getPlan().queries().size(), windowSize);
+    String jobFile =
+        job.getSourceText()
+            .replace(
+                "queries:\n",
+                "queries:\n" + formatQuery(job.getPlan().queries().size(), windowSize));
     gateway.updateJob(
         job.getId(),
         UpdatePlanner.planUpdate(job.getSourceText(), job.getPlan(), jobFile, Set.of()),

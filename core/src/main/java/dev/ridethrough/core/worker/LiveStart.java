@@ -1,7 +1,6 @@
 package dev.ridethrough.core.worker;
 
 import dev.ridethrough.core.control.JobState;
-import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.merge.FinishedWindows;
@@ -25,8 +24,7 @@ final class LiveStart {
     long paneMillis = job.getPlan().estimatePaneMillis(job.getClosedTimeMillis());
     long closedMillis = job.getClosedTimeMillis();
     long startMillis =
-        backedTimeMillis.orElse(
-            job.isLive() ? closedMillis : findBackfillStartMillis(job, finished));
+        backedTimeMillis.orElse(job.isLive() ? closedMillis : findBackfillStartMillis(job));
     if (job.isLive() && startMillis < closedMillis - paneMillis - RECOVERY_DEADLINE_MILLIS) {
       startMillis = closedMillis;
     }
@@ -45,13 +43,16 @@ final class LiveStart {
    * With a replay limit, returns the end of the last finished window, because earlier panes have
    * been read before. Without one, a single live scan of all panes is fastest.
    */
-  private static long findBackfillStartMillis(JobState job, FinishedWindows finished) {
+  private static long findBackfillStartMillis(JobState job) {
     long startMillis = 0;
     if (job.getPlan().recovery().maxReplayRowsPerSecond() != null) {
-      for (OperatorPlan operator : finished.listRunningOperators()) {
-        long endMillis =
-            WindowEnds.findFirstAbsentEnd(operator.window(), finished.getEnds(operator.index()));
-        startMillis = Math.max(startMillis, operator.window().getPreviousEnd(endMillis));
+      for (int index = 0; index < job.getPlan().queries().size(); index++) {
+        // The windows before an added query's start count as finished, but nobody has read them.
+        TimeRanges ends =
+            job.getFinishedEnds(index).intersectRanges(job.getPlan().getActiveEnds(index));
+        if (ends.hasAny()) {
+          startMillis = Math.max(startMillis, ends.ranges().getFirst().endMillis() - 1);
+        }
       }
     }
     return Math.min(startMillis, job.getClosedTimeMillis());
