@@ -182,6 +182,28 @@ class SourceWatermarkTest {
     }
   }
 
+  /** Meters 50 to 53 of 100 are 50, 40, 30 and 20 s fast. The pause starts after each meter. */
+  @Test
+  void keepsTheBacklogOfAPauseOnTimeInSpiteOfUnequallyFastClocks() {
+    for (int pauseIndex = 300; pauseIndex < 400; pauseIndex++) {
+      topic = new SourceTopicModel(readerCount, 1, "");
+      long startMillis = topic.getClockMillis();
+      for (int index = 0; index < 1_400; index++) {
+        int meterId = index % 100;
+        long skewMillis = meterId >= 50 && meterId < 54 ? (55 - meterId) * 10_000L : 0;
+        long timeMillis = startMillis + index * 50L;
+        topic.writeMessages(0, timeMillis + skewMillis, timeMillis + skewMillis + 1, 1);
+        if (timeMillis >= topic.getClockMillis() || index % 8 == 5) {
+          topic.readTopic();
+        }
+        if (index == pauseIndex) {
+          topic.runProducers(40_000);
+        }
+      }
+      assertThat(topic.getLateCount()).as("pauseIndex=%d", pauseIndex).isZero();
+    }
+  }
+
   @Test
   void remembersFastClocksThroughRestartsDuringAPause() {
     topic = new SourceTopicModel(readerCount, 1, "");

@@ -30,9 +30,14 @@ final class FastClockFilter {
   /** Bit {@code i} is set if the {@code i}th latest sample was behind an earlier message. */
   private int behindBits;
 
+  /**
+   * Bit {@code i} is set if the {@code i}th latest sample was behind the clock when it was read.
+   */
+  private int delayedBits;
+
   private long sampleCount;
 
-  // The time of the last sample that was behind, and the lower time of the last two.
+  // The time of the last sample that was behind and not fast, and the lower time of the last two.
   private long lastBehindMillis;
   private long agreedMillis;
 
@@ -82,12 +87,13 @@ final class FastClockFilter {
       sampleRows(
           rows,
           read,
-          observation.closingMillis(),
+          observation,
           Math.max(previousMillis, fastMillis),
           Math.max(reachedMillis, fastMillis));
     } else {
       sampleCount = 0;
       behindBits = 0;
+      delayedBits = 0;
     }
   }
 
@@ -100,7 +106,8 @@ final class FastClockFilter {
       Arrays.sort(sortedMillis);
       timeMillis = sortedMillis[count / 2];
       // The median trails by half of the sample, which at a low rate is many seconds.
-      if (agreedMillis >= observation.clockMillis() - REAL_TIME_LAG_MILLIS) {
+      // In a backlog, a sample that agrees with the clock may come from a fast clock.
+      if (delayedBits == 0 && agreedMillis >= observation.clockMillis() - REAL_TIME_LAG_MILLIS) {
         timeMillis = Math.max(timeMillis, agreedMillis);
       }
     }
@@ -115,7 +122,11 @@ final class FastClockFilter {
    * Takes one row at random from each of equal parts, since the order of senders may be periodic.
    */
   private void sampleRows(
-      RowBatch rows, SourceRead read, long closingMillis, long previousMillis, long reachedMillis) {
+      RowBatch rows,
+      SourceRead read,
+      SourceWatermark.Observation observation,
+      long previousMillis,
+      long reachedMillis) {
     int stride = Math.ceilDiv(read.toRow() - read.fromRow(), MAX_SAMPLES_PER_READ);
     long maxMillis = previousMillis;
     int row = read.fromRow();
@@ -125,10 +136,12 @@ final class FastClockFilter {
         maxMillis =
             rows.isRejected(row) ? maxMillis : Math.max(maxMillis, rows.getEventTimeMillis(row));
       }
-      if (!rows.isRejected(row) && rows.getEventTimeMillis(row) >= closingMillis) {
+      if (!rows.isRejected(row) && rows.getEventTimeMillis(row) >= observation.closingMillis()) {
         long timeMillis = rows.getEventTimeMillis(row);
         boolean isBehind = timeMillis < Math.min(maxMillis, reachedMillis) - disorderMillis;
-        if (isBehind) {
+        long lagMillis = observation.clockMillis() - timeMillis;
+        delayedBits = delayedBits << 1 | (lagMillis > disorderMillis ? 1 : 0);
+        if (isBehind && lagMillis >= -disorderMillis) {
           agreedMillis = Math.min(lastBehindMillis, timeMillis);
           lastBehindMillis = timeMillis;
         }
