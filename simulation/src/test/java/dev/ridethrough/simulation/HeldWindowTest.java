@@ -19,6 +19,7 @@ import dev.ridethrough.simulation.environment.SimulatedProcess;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Live 10-second windows that a named producer keeps open beyond their deadline. */
 class HeldWindowTest {
@@ -91,6 +92,19 @@ class HeldWindowTest {
     runUntilSecond(100);
 
     assertThat(findResult(40)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A silent producer's window gets no version before its first record",
+      withExceptions = AssertionError.class)
+  void publishesWindowOfSilentProducerByItsDeadline() {
+    startJob(0);
+    runUntilSecond(40 + 15);
+    Optional<ServedResult> resultAtDeadline = findResult(40);
+
+    assertThat(postRow(35).acceptedCount()).isOne();
+    assertThat(resultAtDeadline).isPresent();
   }
 
   @Test

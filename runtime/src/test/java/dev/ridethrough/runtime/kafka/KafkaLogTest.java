@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The contract of the log, on an unmodified Kafka broker in this process. */
 @Timeout(120)
@@ -121,6 +122,23 @@ class KafkaLogTest {
     KafkaLogTest.<Long>awaitCall(done -> log.trimBefore(partition, 8, done));
     assertThat(KafkaLogTest.<Long>awaitCall(done -> log.getTopicBytes(partition.topic(), done)))
         .isBetween(20_000L, 21_000L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Records that were trimmed before the first measurement count until Kafka deletes them",
+      withExceptions = AssertionError.class)
+  void omitsTrimmedRecordsFromTheFirstMeasuredSize() {
+    LogPartition partition = createTopic();
+    appendRecord(partition, 0, new byte[80_000]).join();
+    appendRecord(partition, 0, new byte[20_000]).join();
+    KafkaLogTest.<Long>awaitCall(done -> log.trimBefore(partition, 1, done));
+
+    long topicBytes =
+        KafkaLogTest.<Long>awaitCall(done -> log.getTopicBytes(partition.topic(), done));
+
+    assertThat(topicBytes).isBetween(20_000L, 21_000L);
   }
 
   @Test

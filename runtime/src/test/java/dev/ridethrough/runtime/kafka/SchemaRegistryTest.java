@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Against a mock registry on loopback. */
@@ -205,6 +206,51 @@ class SchemaRegistryTest {
       assertThatThrownBy(() -> registry.findSchema(2)).hasMessageContaining("rejected after 600 s");
     }
     assertThat(registry.findSchema(2)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A registry that lags by 10 minutes rejects messages",
+      withExceptions = AssertionError.class)
+  void rejectsNoMessageWhileTheRegistryLagsByTenMinutes() {
+    assertWaitsForSchema(2, 120);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A registry that lags by over 8 schemas for 10 s rejects messages",
+      withExceptions = AssertionError.class)
+  void rejectsNoMessageWhileTheRegistryLagsByNineSchemas() {
+    assertWaitsForSchema(10, 2);
+  }
+
+  /** The registry lacks {@code schemaId} for five retry intervals. */
+  private void assertWaitsForSchema(int schemaId, int retryIntervalSeconds) {
+    SchemaRegistry registry = createRegistry(url, Map.of());
+    for (int attempt = 0; attempt < 6; attempt++) {
+      assertThatThrownBy(() -> registry.findSchema(schemaId), "attempt=%d", attempt)
+          .isInstanceOf(SchemaUnavailableException.class);
+      nowNanos += Duration.ofSeconds(retryIntervalSeconds).toNanos();
+    }
+    bodiesByTarget.put("/schemas/ids/" + schemaId, bodiesByTarget.get("/schemas/ids/1"));
+
+    assertThat(registry.findSchema(schemaId)).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cached schema is used after a recreated registry has reassigned its ID",
+      withExceptions = AssertionError.class)
+  void fetchesAReusedSchemaIdAgainFromARecreatedRegistry() {
+    SchemaRegistry registry = createRegistry(url, Map.of());
+    registry.findSchema(1);
+    bodiesByTarget.put(
+        "/schemas/ids/1",
+        Map.of("schema", "{\"type\": \"record\", \"name\": \"Row\", \"fields\": []}"));
+    nowNanos += Duration.ofHours(1).toNanos();
+
+    assertThat(createRegistry(url, Map.of()).findSchema(1)).isInstanceOf(WriterSchema.Avro.class);
+    assertThat(registry.findSchema(1)).as("cached schema").isInstanceOf(WriterSchema.Avro.class);
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.ridethrough.simulation.ingest.IngestFixture.Gateway;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConfirmedClockIngestTest {
   private static final long LOG_CLOCK_LAG_MILLIS = 600_000;
@@ -48,6 +49,24 @@ class ConfirmedClockIngestTest {
     assertThat(fixture.awaitResult(reply).rejections())
         .extracting(rejection -> rejection.index())
         .containsExactly(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "On Kafka, a ledger leader whose clock is behind delays closes",
+      withExceptions = AssertionError.class)
+  void closesLiveWindowWhileTheClockOfTheLogIsBehind() {
+    IngestFixture fixture = new IngestFixture();
+    long startMillis = fixture.scheduler.getEpochMillis();
+    fixture.postRows(null, startMillis, startMillis, startMillis, startMillis);
+    assertThat(fixture.runAndGetSealed(30_000)).isGreaterThan(startMillis);
+
+    fixture.getGateway(0).getClock().setSkewMillis(LOG_CLOCK_LAG_MILLIS);
+    fixture.getGateway(1).getClock().setSkewMillis(LOG_CLOCK_LAG_MILLIS);
+    fixture.cluster.startProcess(
+        "confirmed", NodeIdentity.Role.GATEWAY, "rack-2", ConfirmedClockIngestTest::createGateway);
+
+    assertThat(fixture.runAndGetSealed(30_000)).isGreaterThan(startMillis + LOG_CLOCK_LAG_MILLIS);
   }
 
   private static Gateway createGateway(NodeEnvironment simulated) {

@@ -1,0 +1,73 @@
+package dev.ridethrough.simulation.stored;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.expression.DerivedColumnEvaluator;
+import dev.ridethrough.core.gateway.ingest.BatchRequest;
+import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Repeats batches of a sample with ledger format 2, all with sequence 0. Producer {@code restarted}
+ * sent one invalid row, and then two valid rows. Producer {@code large} sent 102 rows, of which the
+ * first 100 were invalid.
+ */
+class KnownUpgradeBugsTest {
+  @Test
+  @ExpectedToFail(
+      value = "The repeat is refused if another body with its sequence had an invalid row",
+      withExceptions = AssertionError.class)
+  void repeatsAnswerOfRestartedProducer() throws IOException {
+    SampleCluster sample = loadSample();
+
+    assertThatCode(
+            () ->
+                assertThat(postBatch(sample, "restarted", 2, _ -> false).acceptedCount())
+                    .isEqualTo(2))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After 100 listed rejections, the new parse decides the answer",
+      withExceptions = AssertionError.class)
+  void repeatsAnswerForRowAfterOneHundredRejections() throws IOException {
+    IngestReply reply = postBatch(loadSample(), "large", 102, index -> index != 100);
+
+    assertThat(reply.acceptedCount()).isEqualTo(2);
+  }
+
+  private static SampleCluster loadSample() throws IOException {
+    Path file = Path.of("src/test/resources/stored-answers/v2/records.txt");
+    SampleCluster sample = new SampleCluster(LogSample.loadCluster(file));
+    sample.cluster.getScheduler().runFor(2_000);
+    return sample;
+  }
+
+  /** {@code rowCount} also serves as the hash that identifies the body. */
+  private static IngestReply postBatch(
+      SampleCluster sample, String producerId, int rowCount, IntPredicate isInvalid) {
+    JobState job = sample.findJob();
+    List<Object> row = List.of(1L, "Oslo", SampleCluster.START_MILLIS, (long) rowCount);
+    RowBatch rows = RowBatch.fromRows(job.getPlan(), Collections.nCopies(rowCount, row));
+    IntStream.range(0, rowCount)
+        .filter(isInvalid)
+        .forEach(index -> rows.rejectRow(index, "invalid"));
+    new DerivedColumnEvaluator(job.getPlan()).addDerivedColumns(rows);
+    var request = new BatchRequest(new ProducerHeaders(producerId, 0L, null), rowCount);
+    return sample.callGateway(
+        (node, callback) ->
+            node.getIngestService().ingestBatch(job.getId(), request, rows, callback));
+  }
+}

@@ -1,0 +1,138 @@
+package dev.ridethrough.simulation.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.block.InputRecordCodec;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.NodeState;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.simulation.environment.RecordDefect;
+import dev.ridethrough.simulation.environment.SimulatedBroker;
+import dev.ridethrough.simulation.environment.StoredPartition;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Open bugs in a job's status, its workers' membership and the retention of its results. */
+class KnownJobBugsTest extends WorkerFixture {
+  private static final String JOB_FILE =
+      formatJob("job", 2, "", formatQuery(", id", "COUNT(*) AS n", "'1' SECOND"));
+
+  @Test
+  @ExpectedToFail(
+      value = "A suspended job has no suspension reason during each retry",
+      withExceptions = AssertionError.class)
+  void reportsSuspensionDuringRetries() {
+    addWorkers(1, 8 << 20);
+    JobState job = submitJob(JOB_FILE);
+    for (long batchIndex = 0; batchIndex < 30; batchIndex++) {
+      long firstId = batchIndex * 10_000;
+      ingestRows(job, 10_000, id -> List.of(firstId + id, 1L, 5_000L));
+    }
+    scheduler.runFor(3_000);
+    assertThat(fetchStatus(job).suspensionReason()).as("first suspension").isNotNull();
+
+    // Simulated reads are too fast for a retry to span a status report.
+    cluster.getBroker().addOutage(SimulatedBroker::isInputPartition);
+    for (int second = 0; second < 120; second++) {
+      scheduler.runFor(1_000);
+      assertThat(fetchStatus(job).suspensionReason()).as("second=%d", second).isNotNull();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An idle backfill keeps its last input rate",
+      withExceptions = AssertionError.class)
+  void reportsNoInputRateForIdleBackfill() {
+    JobState job = startJob();
+    for (long endMillis = 1_000; endMillis <= 10_000; endMillis += 1_000) {
+      fillAndCloseWindow(job, endMillis);
+      scheduler.runFor(1_000);
+    }
+    assertThat(fetchStatus(job).inputRowsPerSecond()).isGreaterThan(10);
+
+    scheduler.runFor(120_000);
+
+    assertThat(fetchStatus(job).inputRowsPerSecond()).isLessThan(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The status does not report that results wait for disk space",
+      withExceptions = AssertionError.class)
+  void reportsThatResultsWaitForDiskSpace() {
+    JobState job = startJob();
+    ingestRows(job, 100, id -> List.of(id, 1L, 0L));
+    cluster.getBroker().setUsableBytes(100L << 20);
+    cluster.getBroker().addOutage(Topics.getResults(job.getId())::equals);
+    closeWindows(job, 1_000);
+    scheduler.runFor(60_000);
+
+    assertThat(
+            Arrays.asList(
+                fetchStatus(job).suspensionReason(), job.getOversizedWindows().findReason()))
+        .as("sources of suspension_reason")
+        .anyMatch(reason -> reason != null && reason.contains("disk"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A worker that waits for a missing manifest is evicted",
+      withExceptions = AssertionError.class)
+  void keepsWorkersThatWaitForAMissingManifest() {
+    JobState job = startJob();
+    fillAndCloseWindow(job, 1_000);
+    SimulatedBroker broker = cluster.getBroker();
+    broker.addAppendListener(
+        (partition, record) -> {
+          if (SimulatedBroker.isInputPartition(partition)
+              && InputRecordCodec.isManifest(record.value())) {
+            for (int index = 0; index < StoredPartition.REPLICA_COUNT; index++) {
+              broker
+                  .findPartition(partition)
+                  .setDefect(index, record.offset(), RecordDefect.SKIPPED);
+            }
+          }
+        });
+    fillAndCloseWindow(job, 2_000);
+
+    var control = gateway.getMember().getControlClient();
+    boolean hasEvictedNode =
+        scheduler.runUntil(
+            () -> !control.getState().listNodes().stream().allMatch(NodeState::hasMembership),
+            60_000);
+
+    assertThat(hasEvictedNode).as("a node was evicted").isFalse();
+  }
+
+  /** As on Kafka, the simulated log's append time is one broker's clock. */
+  @Test
+  @ExpectedToFail(
+      value = "On Kafka, a results leader whose clock is behind expires a new job's unread results",
+      withExceptions = AssertionError.class)
+  void retainsFirstResultThatWasAppendedWithAnEarlyTimestamp() {
+    cluster.getBroker().getClock().setSkewMillis(-Duration.ofDays(2).toMillis());
+    JobState job = startJob();
+    fillAndCloseWindow(job, 1_000);
+    scheduler.runFor(5_000);
+    assertThat(job.getFinishedEnds(0).containsTime(1_000)).isTrue();
+
+    cluster.getBroker().getClock().setSkewMillis(0);
+    scheduler.runFor(120_000);
+
+    assertThat(listResults(job, 0)).hasSize(1);
+  }
+
+  private JobState startJob() {
+    addWorkers(2, 1 << 30);
+    return submitJob(JOB_FILE);
+  }
+
+  private void fillAndCloseWindow(JobState job, long endMillis) {
+    ingestRows(job, 100, id -> List.of(id, 1L, endMillis - 1));
+    closeWindows(job, endMillis);
+  }
+}
