@@ -51,7 +51,7 @@ public final class Migration implements SenderFilter {
   /**
    * {@code isLogOffered} tells that the copier was sent this log's inventory. Version 2 lacks it.
    */
-  private record Marker(@Nullable Boolean isLogOffered) {}
+  record Marker(@Nullable Boolean isLogOffered) {}
 
   private interface Task {
     void runTask() throws IOException, InterruptedException;
@@ -124,7 +124,7 @@ public final class Migration implements SenderFilter {
 
   /** Refuses a Kafka log that was restored beside the new log, which would hide its records. */
   private void loadMarker(Path dataDirectory) throws IOException {
-    Optional<Marker> marker = readMarker();
+    Optional<Marker> marker = readMarker(markerFile);
     boolean wasOffered = marker.map(Marker::isLogOffered).orElse(false);
     if (kafkaDirectory.isFenced() || kafkaDirectory.listPartitions().isEmpty()) {
       isLogOffered = wasOffered;
@@ -137,7 +137,7 @@ public final class Migration implements SenderFilter {
     }
   }
 
-  private Optional<Marker> readMarker() {
+  static Optional<Marker> readMarker(Path markerFile) {
     try {
       return JsonFiles.readFile(markerFile, MARKER_FORMAT_VERSION, Marker.class);
     } catch (ConfigurationException _) {

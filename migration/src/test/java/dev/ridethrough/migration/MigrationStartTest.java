@@ -63,6 +63,15 @@ final class MigrationStartTest {
     assertThat(log.isFenced()).isTrue();
   }
 
+  @Test
+  void readsEachVersionOfTheMarker() {
+    Path samples = Path.of("src/test/resources/stored-formats");
+    assertThat(Migration.readMarker(samples.resolve("v2/migrating.json")))
+        .hasValue(new Migration.Marker(null));
+    assertThat(Migration.readMarker(samples.resolve("v3/migrating.json")))
+        .hasValue(new Migration.Marker(true));
+  }
+
   private static KafkaDirectory createLog(Path directory, String metaContent) throws IOException {
     Files.writeString(
         Files.createDirectory(directory.resolve("log")).resolve("meta.properties"), metaContent);

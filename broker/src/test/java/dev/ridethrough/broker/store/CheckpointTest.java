@@ -6,6 +6,7 @@ import dev.ridethrough.broker.disk.Disk;
 import dev.ridethrough.broker.disk.FileDisk;
 import dev.ridethrough.broker.ordered.HistoryPosition;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,5 +29,26 @@ final class CheckpointTest {
     file.writeEntries(new FileDisk(directory), 0, List.of(CHECKPOINT.toEntry()));
     assertThat(directory.resolve(file.getName()))
         .hasSameBinaryContentAs(SAMPLE.resolve(file.getName()));
+  }
+
+  @Test
+  void readsRecordsAndCheckpointThroughIndex(@TempDir Path directory) throws IOException {
+    Path sample = SAMPLE.resolveSibling("blocks-v2-indexed");
+    for (String name : new FileDisk(sample).listFiles()) {
+      Files.copy(sample.resolve(name), directory.resolve(name));
+    }
+    Disk disk = new FileDisk(directory);
+    SegmentFile file = SegmentFile.listSegments(disk).getFirst();
+    SegmentFile.Content content = file.loadContent(disk);
+    assertThat(content).isEqualTo(file.scanContent(disk, (int) disk.getFileSize(file.getName())));
+    assertThat(disk.listFiles())
+        .hasSize(2)
+        .allSatisfy(
+            name ->
+                assertThat(directory.resolve(name)).hasSameBinaryContentAs(sample.resolve(name)));
+    assertThat(content.rows()).hasSize(4);
+    assertThat(content.rows().get(2).header())
+        .isEqualTo(new EntryHeader(new PartitionKey(7, 1), 42, 2, 1_002, 9_999, 69));
+    assertThat(Checkpoint.parseHeader(content.rows().getLast().header())).contains(CHECKPOINT);
   }
 }

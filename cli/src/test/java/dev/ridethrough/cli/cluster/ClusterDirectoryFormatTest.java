@@ -40,4 +40,25 @@ class ClusterDirectoryFormatTest {
             new ClusterDescriptor(
                 "127.0.0.1:8100", nodes, List.of("rack-0", "rack-1"), "", 8100, settings));
   }
+
+  @Test
+  void opensVersion3(@TempDir Path directory) throws IOException {
+    Files.copy(
+        Path.of("src/test/resources/stored-formats/v3/cluster.json"),
+        directory.resolve("cluster.json"));
+    ClusterDescriptor descriptor = ClusterDirectory.openDirectory(directory).readDescriptor();
+    assertThat(descriptor.bootstrapServers())
+        .isEqualTo("127.0.0.1:25100,127.0.0.1:25101,127.0.0.1:25102");
+    assertThat(descriptor.racks()).containsExactly("rack-0", "rack-1", "rack-2");
+    assertThat(descriptor.nodes())
+        .hasSize(5)
+        .endsWith(
+            new NodeEntry(
+                "worker-0",
+                NodeRole.WORKER,
+                "rack-0",
+                13829L,
+                "http://127.0.0.1:25111",
+                directory.toRealPath().resolve("worker-0").toString()));
+  }
 }

@@ -31,4 +31,26 @@ class LoadProgressFormatTest {
                 null,
                 null));
   }
+
+  @Test
+  void readsVersion2() {
+    Path file = Path.of("src/test/resources/stored-formats/v2/load-progress.json");
+    LoadProgress expected =
+        new LoadProgress(
+            List.of("/data/bids.csv"),
+            1,
+            true,
+            300,
+            new TimeRange(1_735_732_800_094L, 1_735_732_829_915L),
+            new RejectionSummary(
+                Map.of("late", 1L),
+                List.of(new RejectionSummary.Example(0, 2, "late", "its window has closed"))),
+            new TimeRange(1_735_732_829_915L, 1_735_732_860_000L),
+            4_000_000_000L,
+            new InputFingerprint(
+                List.of("fe9d4fcdba11dc4034094739e1c53a5aafac1c25041261ae2fde8788db8684d1"),
+                List.of(-2306272789929147167L, -9171421931504085413L)));
+    assertThat(JsonFiles.readFile(file, LoadProgress.FORMAT_VERSION, LoadProgress.class))
+        .hasValue(expected);
+  }
 }

@@ -68,7 +68,7 @@ record WitnessDirectory(@Nullable String directory) {
   }
 
   /** A corrupt file costs only the proof. */
-  private static WitnessDirectory readFile(Path file) {
+  static WitnessDirectory readFile(Path file) {
     WitnessDirectory absent = new WitnessDirectory(null);
     try {
       return JsonFiles.readFile(file, FORMAT_VERSION, WitnessDirectory.class).orElse(absent);

@@ -17,6 +17,13 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledOnOs(OS.LINUX)
 class WitnessDirectoryTest {
   @Test
+  void readsVersion2() {
+    Path file = Path.of("src/test/resources/stored-formats/v2/witness.json");
+    assertThat(WitnessDirectory.readFile(file).directory())
+        .startsWith("/dev/shm/ridethrough-witness-eb9f1326-");
+  }
+
+  @Test
   void keepsADirectoryOnlyUntilAnotherDiskRunsAtItsAddress(@TempDir Path directory)
       throws IOException {
     try (ServerSocket reservation = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {

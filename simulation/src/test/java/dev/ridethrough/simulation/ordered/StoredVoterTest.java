@@ -12,19 +12,21 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts a voter on the files of an earlier version. Never edit a sample; add one. */
 class StoredVoterTest {
   /** The sample has a snapshot, later entries, a chunk and a payload. Values are all zeros. */
-  @Test
-  void opensVersion1() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"v1", "v1-final", "v2"})
+  void opensSample(String version) throws IOException {
     OrderedCluster cluster = new OrderedCluster(1, 1);
     OrderedCluster.Machine machine = cluster.getLeader();
     cluster.cutPower(machine);
     machine.disk = new SimulatedDisk(cluster.scheduler);
     try (ZipInputStream zip =
-        new ZipInputStream(getClass().getResourceAsStream("/voter-disk-v1.zip"))) {
+        new ZipInputStream(getClass().getResourceAsStream("/voter-disk-" + version + ".zip"))) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         machine.disk.writeBytes(entry.getName(), 0, ByteBuffer.wrap(zip.readAllBytes()));
       }

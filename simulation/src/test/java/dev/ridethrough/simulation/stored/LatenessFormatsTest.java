@@ -12,9 +12,11 @@ import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The stored records of a job with allowed lateness. Never change an existing sample. */
@@ -24,10 +26,14 @@ class LatenessFormatsTest {
       SampleCluster.JOB_FILE.replace(
           "  partitions: 2", "  partitions: 2\n  allowed_lateness: 1m\n  revision_interval: 1s");
 
+  static List<Path> listSamples() throws IOException {
+    return LogSample.listSamples(DIRECTORY);
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"v2/records.txt", "v2/snapshots.txt"})
-  void finishesPendingRevisionOfSample(String name) throws IOException {
-    SampleCluster sample = new SampleCluster(LogSample.loadCluster(DIRECTORY.resolve(name)));
+  @MethodSource("listSamples")
+  void finishesPendingRevisionOfSample(Path file) throws IOException {
+    SampleCluster sample = new SampleCluster(LogSample.loadCluster(file));
     sample.cluster.getScheduler().runFor(1_000);
     assertRevision(sample, 1, false);
 

@@ -14,12 +14,19 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** A file with a line for each retained record: topic, partition, offset, timestamp and Base64. */
 final class LogSample {
   static final Path DIRECTORY = Path.of("src/test/resources/stored-formats");
 
   private LogSample() {}
+
+  static List<Path> listSamples(Path directory) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files.filter(Files::isRegularFile).sorted().toList();
+    }
+  }
 
   static void writeSample(SimulatedBroker broker, Path file) throws IOException {
     List<String> lines = new ArrayList<>();

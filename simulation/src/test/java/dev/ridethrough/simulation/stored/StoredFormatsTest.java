@@ -12,12 +12,10 @@ import dev.ridethrough.core.gateway.ingest.RejectedPage;
 import dev.ridethrough.core.gateway.ingest.RejectedRecord;
 import dev.ridethrough.core.gateway.serving.StreamPosition;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -25,9 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Starts new nodes on the log that an earlier release wrote. Never change an existing sample. */
 class StoredFormatsTest {
   static List<Path> listSamples() throws IOException {
-    try (Stream<Path> files = Files.walk(LogSample.DIRECTORY)) {
-      return files.filter(Files::isRegularFile).sorted().toList();
-    }
+    return LogSample.listSamples(LogSample.DIRECTORY);
   }
 
   @ParameterizedTest
