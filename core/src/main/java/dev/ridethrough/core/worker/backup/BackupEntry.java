@@ -31,7 +31,11 @@ sealed interface BackupEntry {
       int lossCount,
       byte[] segment,
       List<LateBackup> lateSegments)
-      implements BackupEntry {}
+      implements BackupEntry {
+    int countBytes() {
+      return segment.length + lateSegments.stream().mapToInt(late -> late.segment().length).sum();
+    }
+  }
 
   /**
    * The open panes, which hold exactly {@code blocks}. The others start near {@code resumeOffset}.
@@ -102,7 +106,7 @@ sealed interface BackupEntry {
     return 1024
         + switch (this) {
           case Keys keys -> keys.keys().length;
-          case Window window -> window.segment().length;
+          case Window window -> window.countBytes();
           case Checkpoint checkpoint ->
               checkpoint.panes().stream()
                   .mapToInt(

@@ -102,7 +102,7 @@ public final class StandbyCopy {
   long getRetainedBytes() {
     return checkpoint.getRetainedBytes()
         + dictionary.getRetainedBytes()
-        + windows.stream().mapToLong(entry -> entry.segment().length).sum();
+        + windows.stream().mapToLong(BackupEntry.Window::countBytes).sum();
   }
 
   private Stream<byte[]> streamBackups() {
