@@ -127,11 +127,9 @@ final class BatchCommitter {
       return false;
     }
     // Until the earlier positions are sealed, another attempt may commit the rows of the late
-    // blocks.
-    if (admission.request().batchId() != null
-        && admission.late() != null
+    // blocks, and a window whose revision 0 omits these rows may still be open.
+    if (admission.late() != null
         && admission.late().position() > reader.getState().getSealedPosition()) {
-
       return false;
     }
     return limiter.isBelowLimit()
