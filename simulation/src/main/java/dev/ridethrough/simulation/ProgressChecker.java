@@ -28,7 +28,10 @@ record ProgressChecker(
   /** The time that P3 allows from a recovery to the exact results. */
   private static final long TIMEOUT_MILLIS = 300_000;
 
-  /** What a job gets beyond one pass over its input, if its replay limit rules out the timeout. */
+  /**
+   * What a job gets beyond one pass over its untrimmed input, if its replay limit rules out the
+   * timeout.
+   */
   private static final long THROTTLE_MARGIN_MILLIS = 60_000;
 
   private static final long CHECK_INTERVAL_MILLIS = 200;

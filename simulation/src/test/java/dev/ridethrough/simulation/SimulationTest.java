@@ -9,6 +9,8 @@ import java.io.StringWriter;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -26,6 +28,13 @@ class SimulationTest {
     for (Counter counter : Counter.values()) {
       assertThat(outcomes).as("%s", counter).anyMatch(each -> each.counts().containsKey(counter));
     }
+  }
+
+  /** The journal describes how each of these seeds failed. */
+  @ParameterizedTest
+  @ValueSource(longs = {132_085, 19_005_935, 81_204_657, 91_100_560})
+  void keepsPromisesInRegressionSeed(long seed) {
+    assertPassed(Simulation.runSeed(seed, null, null));
   }
 
   @Test

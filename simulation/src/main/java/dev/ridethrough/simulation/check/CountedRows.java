@@ -59,7 +59,6 @@ public final class CountedRows {
   /** By row ID: the position of each counted row that is in a late block. */
   private final Map<Integer, Long> countedPositions = new HashMap<>();
 
-  private long storedRowCount;
   private long lastTimeMillis;
 
   public CountedRows(SimulatedBroker broker, UUID jobId, JobPlan plan) {
@@ -132,10 +131,18 @@ public final class CountedRows {
     return countedPositions.getOrDefault((int) row.rowId(), 0L);
   }
 
-  /** Returns the rows of all blocks ever appended, duplicates included. */
-  public long getStoredRowCount() {
-    readLog();
-    return storedRowCount;
+  /** Returns the rows of all blocks that are not trimmed, duplicates included. */
+  public long countRetainedRows() {
+    long rowCount = 0;
+    for (StoredPartition partition : partitions) {
+      var range = partition.getOffsetRange();
+      for (long offset = range.startOffset(); offset < range.endOffset(); offset++) {
+        if (codec.decodeRecord(partition.getRecord(offset).value()) instanceof Block block) {
+          rowCount += block.getRowCount();
+        }
+      }
+    }
+    return rowCount;
   }
 
   /**
@@ -176,7 +183,6 @@ public final class CountedRows {
   }
 
   private void addBlock(int index, Block block) {
-    storedRowCount += block.getRowCount();
     for (int rowId : streamRowIds(block).toArray()) {
       storedIds.set(rowId);
       if (block.getSeries().isLate()) {

@@ -41,9 +41,15 @@ public final class QueryScope {
     return discarded;
   }
 
-  /** Returns the end of the last window that is required for rows up to a time, or 0. */
-  public long findLastEnd(long timeMillis) {
+  /**
+   * Returns the last window end up to {@code maxEndMillis} that is required for rows up to {@code
+   * timeMillis}, or 0.
+   */
+  public long findLastEnd(long timeMillis, long maxEndMillis) {
     long endMillis = Math.min(lastEndMillis, query.window().getLastEnd(timeMillis));
+    if (endMillis > maxEndMillis) {
+      endMillis = query.window().getFloorEnd(maxEndMillis);
+    }
     return !discarded && containsWindow(endMillis) ? endMillis : 0;
   }
 

@@ -72,12 +72,14 @@ public final class JobDriver {
     return session.continueShutdown();
   }
 
-  /** Returns the time that the job's own replay limit imposes on one pass over its input. */
+  /**
+   * Returns the time that the job's own replay limit imposes on one pass over its untrimmed input.
+   */
   public long getThrottledReplayMillis() {
     Long rowsPerSecond = plan.recovery().maxReplayRowsPerSecond();
     return session == null || rowsPerSecond == null
         ? 0
-        : session.getStoredRowCount() * 1_000 / rowsPerSecond;
+        : session.countRetainedRows() * 1_000 / rowsPerSecond;
   }
 
   private ClientContext createContext() {

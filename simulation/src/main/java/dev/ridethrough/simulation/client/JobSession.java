@@ -33,6 +33,13 @@ final class JobSession {
   private final Map<String, QueryScope> scopesByName = new HashMap<>();
   private final SimulatedUpdater updater;
   private final DelayLimit delayLimit;
+
+  /**
+   * Later windows need no final version: a window of hours that holds a current row ends after the
+   * simulation, and no window closes before its end.
+   */
+  private final long maxEndMillis;
+
   private long requestedCloseMillis;
   private boolean hasCheckedRevisions;
 
@@ -50,6 +57,10 @@ final class JobSession {
     }
     closesByClock = generator.isLive() && context.scheduler.drawBoolean(0.3);
     delayLimit = generator.isLive() ? setup.delayLimit() : DelayLimit.NONE;
+    maxEndMillis =
+        spec.calendarZone() == null
+            ? Long.MAX_VALUE
+            : Scheduler.START_EPOCH_MILLIS - spec.latenessMillis();
     JobVersion submitted = JobVersion.fromSubmission(spec);
     submitted.queries().keySet().forEach(name -> addQuery(submitted, plan, name, 0));
     updater = new SimulatedUpdater(context, setup, jobId, this::applyUpdate);
@@ -85,6 +96,7 @@ final class JobSession {
       requestClose(findLastEnd() + spec.latenessMillis());
     }
     for (int index = 0; index < subscribers.size(); index++) {
+      missingEnds.get(index).removeIf(endMillis -> endMillis > maxEndMillis);
       missingEnds.get(index).removeIf(subscribers.get(index)::hasFinalVersion);
       if (subscribers.get(index).getHistory().getScope().isDiscarded()) {
         missingEnds.get(index).clear();
@@ -100,8 +112,8 @@ final class JobSession {
         : "these window ends of each query are not final: " + missingEnds;
   }
 
-  long getStoredRowCount() {
-    return countedRows.getStoredRowCount();
+  long countRetainedRows() {
+    return countedRows.countRetainedRows();
   }
 
   private void addQuery(JobVersion version, JobPlan plan, String name, long firstStartMillis) {
@@ -145,7 +157,7 @@ final class JobSession {
   private long findLastEnd() {
     long lastTimeMillis = countedRows.getLastTimeMillis();
     return subscribers.stream()
-        .mapToLong(each -> each.getHistory().getScope().findLastEnd(lastTimeMillis))
+        .mapToLong(each -> each.getHistory().getScope().findLastEnd(lastTimeMillis, maxEndMillis))
         .max()
         .orElseThrow();
   }

@@ -58,10 +58,9 @@ public final class RowGenerator {
     negativeProbability = Draws.drawElement(random, 0.0, 0.0, 0.1, 0.5);
     nullProbability = Draws.drawElement(random, 0.0, 0.0, 0.02, 0.3);
     strayProbability = Draws.drawElement(random, 0.0, 0.01, 0.05);
-    // A window of hours that holds a current row would close after the simulation.
     lateProbability =
         job.latenessMillis() == 0 ? 0 : Draws.drawElement(random, 0.003, 0.03, 0.03, 0.4);
-    hasFutureRows = !job.bulk() && job.calendarZone() == null && random.nextInt(30) == 0;
+    hasFutureRows = !job.bulk() && random.nextInt(30) == 0;
     maxJitterMillis = unsorted ? 30_000_000 : Draws.drawElement(random, 1, 200, 2_000);
     // Live, a backfill that turns live, a backfill, and a backfill from the epoch.
     long ageMillis =

@@ -57,6 +57,11 @@ public record WindowShape(long sizeMillis, long slideMillis, long offsetMillis, 
     return getBoundary(findSliceIndex(timeMillis - 1) + 1 + sizeMillis / slideMillis);
   }
 
+  /** Returns the last window end at or before {@code timeMillis}. */
+  public long getFloorEnd(long timeMillis) {
+    return getBoundary(findSliceIndex(timeMillis));
+  }
+
   public long getPreviousEnd(long endMillis) {
     return getBoundary(findSliceIndex(endMillis) - 1);
   }

@@ -1,5 +1,6 @@
 package dev.ridethrough.verification.history;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -7,7 +8,8 @@ import java.util.stream.Stream;
 /**
  * Checks and summarizes the delays of a live job's windows, given the faults that were injected.
  */
-public record DelayChecker(List<WindowTiming> timings, List<FaultPeriod> faults) {
+public record DelayChecker(
+    List<WindowTiming> timings, List<FaultPeriod> faults, long allowedLatenessMillis) {
   public static final long NORMAL_LIMIT_MILLIS = 2_000;
   public static final long RECOVERY_LIMIT_MILLIS = 15_000;
   public static final long EXACT_LIMIT_MILLIS = 300_000;
@@ -46,6 +48,14 @@ public record DelayChecker(List<WindowTiming> timings, List<FaultPeriod> faults)
             timing,
             timing.exactAtMillis(),
             findRecoveryStart(timing) + EXACT_LIMIT_MILLIS);
+      }
+      if (allowedLatenessMillis > 0 && timing.finalAtMillis().isPresent()) {
+        checkLimit(
+            violations,
+            Promise.FINAL_RESULT_FOLLOWS,
+            timing,
+            timing.finalAtMillis(),
+            computeFinalDeadlineMillis(timing));
       }
     }
   }
@@ -87,6 +97,18 @@ public record DelayChecker(List<WindowTiming> timings, List<FaultPeriod> faults)
         .filter(
             repairedAtMillis -> repairedAtMillis <= timing.exactAtMillis().orElse(Long.MAX_VALUE))
         .reduce(timing.endMillis(), Math::max);
+  }
+
+  /** A fault postpones the deadline only if it starts before that deadline has passed. */
+  private long computeFinalDeadlineMillis(WindowTiming timing) {
+    long deadlineMillis = timing.endMillis() + allowedLatenessMillis + EXACT_LIMIT_MILLIS;
+    for (FaultPeriod fault :
+        faults.stream().sorted(Comparator.comparingLong(FaultPeriod::startMillis)).toList()) {
+      if (fault.startMillis() <= deadlineMillis) {
+        deadlineMillis = Math.max(deadlineMillis, fault.repairedAtMillis() + EXACT_LIMIT_MILLIS);
+      }
+    }
+    return deadlineMillis;
   }
 
   private void checkLimit(

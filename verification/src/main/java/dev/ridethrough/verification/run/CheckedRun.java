@@ -215,7 +215,8 @@ public final class CheckedRun implements AutoCloseable {
         resultHistory.listTimings().stream()
             .filter(timing -> timing.endMillis() > caughtUpAtMillis)
             .toList();
-    DelayChecker delays = new DelayChecker(timings, List.copyOf(faults));
+    DelayChecker delays =
+        new DelayChecker(timings, List.copyOf(faults), shape.allowedLatenessMillis());
     if (checksDelays) {
       delays.checkDelays(violations);
     }

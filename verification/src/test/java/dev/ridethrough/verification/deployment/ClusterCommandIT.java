@@ -61,7 +61,8 @@ class ClusterCommandIT {
       assertThat(worker.sendGet("/metrics").body())
           .containsPattern("fetched_bytes_total\\{read_class=\"live\"} [1-9]")
           .contains("live_rows_total 0.0");
-      assertThat(gateway.sendGet("/metrics").body()).contains("accepted_records_total 0.0");
+      assertThat(gateway.sendGet("/metrics").body())
+          .contains("accepted_records_total 0.0", "kind=\"ingest\"");
       assertThat(gateway.sendGet("/v1/jobs").parseJson().get("jobs")).isEmpty();
       Waits.waitUntil(
           "the deletion of the topics",

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class DelayCheckerTest {
   private static final long END_MILLIS = 100_000;
+  private static final long LATENESS_MILLIS = 20_000;
   private static final FaultPeriod LOSS = new FaultPeriod("loss", 99_000, 99_000, 120_000, false);
 
   @Test
@@ -43,8 +44,36 @@ class DelayCheckerTest {
     assertThat(checkWindow(1_000, 300_001, LOSS)).containsExactly(Promise.EXACT_RESULT_FOLLOWS);
   }
 
+  @Test
+  void limitsTimeToFinalToFiveMinutesAfterLateness() {
+    assertThat(checkFinalDelay(LATENESS_MILLIS + 300_000)).isEmpty();
+    assertThat(checkFinalDelay(LATENESS_MILLIS + 300_001, LOSS))
+        .containsExactly(Promise.FINAL_RESULT_FOLLOWS);
+  }
+
+  @Test
+  void countsTimeToFinalFromRepairOfFaultThatPrecedesDeadline() {
+    FaultPeriod outage = new FaultPeriod("outage", 200_000, 300_000, 310_000, false);
+    FaultPeriod later = new FaultPeriod("later", 600_001, 600_001, 610_000, false);
+    assertThat(checkFinalDelay(500_000, outage)).isEmpty();
+    assertThat(checkFinalDelay(500_001, later, outage))
+        .containsExactly(Promise.FINAL_RESULT_FOLLOWS);
+  }
+
+  private static Set<Promise> checkFinalDelay(long finalDelayMillis, FaultPeriod... faults) {
+    return checkWindow(1_000, 1_000, OptionalLong.of(END_MILLIS + finalDelayMillis), faults);
+  }
+
   private static Set<Promise> checkWindow(
       long firstDelayMillis, long exactDelayMillis, FaultPeriod... faults) {
+    return checkWindow(firstDelayMillis, exactDelayMillis, OptionalLong.empty(), faults);
+  }
+
+  private static Set<Promise> checkWindow(
+      long firstDelayMillis,
+      long exactDelayMillis,
+      OptionalLong finalAtMillis,
+      FaultPeriod... faults) {
     OptionalLong firstAtMillis = OptionalLong.of(END_MILLIS + firstDelayMillis);
     WindowTiming timing =
         new WindowTiming(
@@ -53,13 +82,13 @@ class DelayCheckerTest {
             firstAtMillis,
             firstAtMillis,
             OptionalLong.of(END_MILLIS + exactDelayMillis),
-            OptionalLong.empty(),
+            finalAtMillis,
             0,
             false,
             0,
             0);
     Violations violations = new Violations(_ -> {});
-    new DelayChecker(List.of(timing), List.of(faults)).checkDelays(violations);
+    new DelayChecker(List.of(timing), List.of(faults), LATENESS_MILLIS).checkDelays(violations);
     return violations.getCounts().keySet();
   }
 }

@@ -14,13 +14,23 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KafkaSinkIT {
   private static final String JOB_FILE =
@@ -90,6 +100,53 @@ class KafkaSinkIT {
       assertThat(Waits.pollCondition(Duration.ofMinutes(3), () -> hasPosition(admin, groupId)))
           .isTrue();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a result expires even if the sink has not written it",
+      withExceptions = AssertionError.class)
+  void writesFinalVersionAfterAnOutageLongerThanTheRetention() throws Exception {
+    LocalCluster cluster = SharedCluster.getCluster();
+    Map<String, Object> properties = Map.of("bootstrap.servers", cluster.getKafkaServers());
+    try (Admin admin = Admin.create(properties);
+        var consumer =
+            new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
+        CountingJob job =
+            new CountingJob(cluster.getGateway(0), SharedCluster.createJobName("expired"))) {
+      // The limit admits a transaction marker of 78 bytes, but no result.
+      var topic = new NewTopic(job.name(), 1, (short) 1).configs(Map.of("max.message.bytes", "99"));
+      admin.createTopics(List.of(topic)).all().get();
+      String jobFile = JOB_FILE.formatted(job.name(), cluster.getKafkaServers());
+      job.gateway()
+          .submitJob(jobFile.replace("{kafka", "{retention: 3s, kafka"))
+          .requireStatus(201);
+      closeWindowWithOneRow(job, HISTORY_MILLIS);
+      job.gateway().waitForExactResult(job.name(), "counts", HISTORY_MILLIS);
+      Waits.waitUntil(
+          "the expiry",
+          Duration.ofMinutes(1),
+          () -> job.gateway().listResults(job.name(), "counts").isEmpty());
+
+      var reset =
+          new AlterConfigOp(new ConfigEntry("max.message.bytes", ""), AlterConfigOp.OpType.DELETE);
+      var resource = new ConfigResource(ConfigResource.Type.TOPIC, job.name());
+      admin.incrementalAlterConfigs(Map.of(resource, List.of(reset))).all().get();
+
+      consumer.assign(List.of(new TopicPartition(job.name(), 0)));
+      consumer.seekToBeginning(consumer.assignment());
+      List<String> keys = new ArrayList<>();
+      for (int windowIndex = 1; keys.isEmpty() && windowIndex <= 60; windowIndex++) {
+        closeWindowWithOneRow(job, HISTORY_MILLIS + windowIndex * 1_000L);
+        consumer.poll(Duration.ofSeconds(1)).forEach(message -> keys.add(message.key()));
+      }
+      assertThat(keys).contains("counts/" + Instant.ofEpochMilli(HISTORY_MILLIS));
+    }
+  }
+
+  private static void closeWindowWithOneRow(CountingJob job, long startMillis) {
+    job.postCsv("id,ts\n1," + startMillis).requireStatus(200);
+    job.closeWindows(startMillis + 1_000);
   }
 
   /** Submits a job, closes one window, and returns the consumer group of its position. */
