@@ -1,0 +1,65 @@
+package dev.ridethrough.simulation.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.block.InputRecordCodec;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.simulation.environment.RecordDefect;
+import dev.ridethrough.simulation.environment.SimulatedBroker;
+import dev.ridethrough.simulation.environment.StoredPartition;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Stores that restart together drop their newest manifests, but keep every block. */
+class MissingInputReportTest extends WorkerFixture {
+  @Test
+  @ExpectedToFail(
+      value = "A dropped manifest is reported as missing input until it is appended again",
+      withExceptions = AssertionError.class)
+  void reportsNoMissingInputForDroppedManifest() {
+    addWorkers(1, 1 << 30);
+    JobState job =
+        submitJob(
+            formatJob(
+                "job",
+                1,
+                "",
+                formatQuery("", "COUNT(*) AS n", "'1' SECOND"),
+                formatQuery("", "COUNT(*) AS n", "'1' HOUR")));
+    List<Long> manifestOffsets = new ArrayList<>();
+    SimulatedBroker broker = cluster.getBroker();
+    broker.addAppendListener(
+        (partition, record) -> {
+          if (SimulatedBroker.isInputPartition(partition)
+              && InputRecordCodec.isManifest(record.value())) {
+            manifestOffsets.add(record.offset());
+          }
+        });
+    ingestAndDetectLoss(job, 3_000);
+    workers.getFirst().killProcess();
+    ingestAndDetectLoss(job, 2_000);
+
+    StoredPartition input = broker.findPartition(Topics.getInput(job.getId(), 0));
+    for (int index = 0; index < StoredPartition.REPLICA_COUNT; index++) {
+      input.setDefect(index, manifestOffsets.getLast(), RecordDefect.SKIPPED);
+    }
+    addWorkers(1, 1 << 30);
+
+    assertThat(ingestAndDetectLoss(job, 30_000)).as("the job reported missing input").isFalse();
+  }
+
+  /** Returns whether the job had lost panes at any time within {@code durationMillis}. */
+  private boolean ingestAndDetectLoss(JobState job, long durationMillis) {
+    long endMillis = scheduler.getEpochMillis() + durationMillis;
+    boolean hasLostPanes = false;
+    while (scheduler.getEpochMillis() < endMillis) {
+      ingestRows(job, 20, id -> List.of(id, 1L, scheduler.getEpochMillis()));
+      scheduler.runFor(100);
+      hasLostPanes |= job.findLostPanes().hasAny();
+    }
+    return hasLostPanes;
+  }
+}

@@ -1,0 +1,36 @@
+package dev.ridethrough.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.ridethrough.core.plan.JobChange;
+import dev.ridethrough.core.plan.JobPlan;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class WrappedLiteralUpdateTest {
+  private static final String QUERY =
+      "SELECT COUNT(*) AS n FROM $WINDOW WHERE tag = '%s' GROUP BY window_start, window_end";
+
+  @Test
+  @ExpectedToFail(
+      value = "An update is compared with the stored file as folded now, not with the stored plan",
+      withExceptions = AssertionError.class)
+  void replacesQueryWhoseStoredPlanHasAnUnfoldedLiteral() {
+    String storedFile = JobFiles.formatJobFile(QUERY.formatted("North\nYard"));
+    String correctedFile = JobFiles.formatJobFile(QUERY.formatted("North Yard"));
+    // Commit 37541fa kept the literal's line break, as the literal block style does.
+    JobPlan storedPlan = JobFiles.planFile(storedFile.replace("sql: >", "sql: |"));
+
+    assertThatCode(
+            () ->
+                assertThat(
+                        UpdatePlanner.planUpdate(
+                                storedFile, storedPlan, correctedFile, Set.of("q0"))
+                            .changes())
+                    .map(JobChange::kind)
+                    .containsExactly(JobChange.Kind.QUERY_DISCARDED, JobChange.Kind.QUERY_ADDED))
+        .doesNotThrowAnyException();
+  }
+}
