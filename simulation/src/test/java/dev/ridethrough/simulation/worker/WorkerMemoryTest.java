@@ -77,7 +77,9 @@ class WorkerMemoryTest extends WorkerFixture {
 
   @Test
   void movesPartitionsOfSuspendedJobWhoseBacklogPausesSuccessors() {
-    addWorkers(2, 6 << 20);
+    addWorkers(1, 6 << 20);
+    // This one becomes the root, whose merger and one partition only just fit in 6 MiB.
+    addWorkers(1, 32 << 20);
     JobState job =
         submitJob(
             formatJob(
@@ -92,6 +94,9 @@ class WorkerMemoryTest extends WorkerFixture {
       long firstId = batch * 10_000;
       ingestRows(job, 10_000, id -> List.of((firstId + id) * 1_000_003, 1L, 0L));
     }
+    // Otherwise the first window may close before a worker has measured the job.
+    scheduler.runFor(2_000);
+    assertThat(fetchStatus(job).suspensionReason()).isNotNull();
     for (long window = 1; window <= 200; window++) {
       long timeMillis = window * 60_000;
       ingestRows(job, 5_000, id -> List.of(id, id * ID_MULTIPLIER, timeMillis));
