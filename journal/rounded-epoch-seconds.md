@@ -22,4 +22,4 @@ A number with a signed exponent is checked in milliseconds.
 
 Checking every exponent would have rejected each tenth second of a Java producer, which prints `1.76761234E9`.
 
-An independent tester of the fix showed that Go prints exact seconds as `1.76761081e+09`. The check now covers only numbers of up to six digits.
+An independent tester of the fix showed that Go prints exact seconds as `1.76761081e+09`. The check now covers only numbers of up to seven digits, which `%e` prints.

@@ -17,3 +17,5 @@ Any quoted name of UTC counts, if the text has it.
 ## Test
 
 `MisreadInputTest.readsAUtcLiteralAnywhereInAPattern`.
+
+An independent tester of the fix showed that a search inside the literal took `'GMT +1'` and `'GMT/BST'` for UTC, and missed `'.000Z'`. The whole literal must now name UTC.

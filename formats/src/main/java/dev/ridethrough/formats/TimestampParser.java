@@ -42,13 +42,13 @@ final class TimestampParser {
   private static final ValueRange USUAL_MILLIS =
       new ValueRange(1_000_000_000_000L, 9_999_999_999_999L);
 
-  private static final int MAX_ROUNDED_DIGITS = 6;
+  private static final int MAX_ROUNDED_DIGITS = 7;
 
-  private static final Pattern QUOTED_LITERAL = Pattern.compile("'([^']*)'");
+  private static final Pattern QUOTED_LITERAL = Pattern.compile("'([^']*)'( ?[+-]\\d[\\d:]*|)");
 
-  /** Finds a name of UTC in a pattern's literal, unless an offset follows, as in GMT+1. */
+  /** Matches a pattern's literal that names only UTC, unlike GMT+1 or GMT/BST. */
   private static final Pattern UTC_LITERAL =
-      Pattern.compile("(?i)(\\b(Z|UTC|GMT)|\\+00(:?00)?)(?![\\w:]|[+-]\\d)");
+      Pattern.compile("[ 0.:,_(\\[]*(Z|UTC|GMT|(UTC|GMT)?\\+00(:?00)?)[ ,_)\\]]*");
 
   private static final DateTimeFormatter ISO_FORMATTER =
       new DateTimeFormatterBuilder()
@@ -87,8 +87,8 @@ final class TimestampParser {
         QUOTED_LITERAL
             .matcher(declaredFormat == null ? "" : declaredFormat)
             .results()
-            .map(literal -> literal.group(1).toUpperCase(Locale.ROOT))
-            .filter(UTC_LITERAL.asPredicate())
+            .map(literal -> (literal.group(1) + literal.group(2)).toUpperCase(Locale.ROOT))
+            .filter(UTC_LITERAL.asMatchPredicate())
             .toList();
   }
 
@@ -120,7 +120,8 @@ final class TimestampParser {
     if (patternFormatter == null && NumberConverter.isNumber(text)) {
       BigDecimal number = new BigDecimal(text);
       long millis = convertEpochNumber(number);
-      // Spreadsheets and %g round to six digits. Java writes every digit, and no plus sign.
+      // Spreadsheets and printf round to six or seven digits. Java writes every digit, and no plus
+      // sign.
       if (text.indexOf('+') > 0 && number.precision() <= MAX_ROUNDED_DIGITS) {
         NumberConverter.checkFloatingInteger(number.multiply(BigDecimal.valueOf(millisPerUnit)));
       }

@@ -29,6 +29,11 @@ class MisreadInputTest {
         "EEE MMM dd HH:mm:ss 'UTC' yyyy, Wed Jul 01 12:00:00 UTC 2026",
         "dd/MM/yyyy HH:mm' (UTC)', 01/07/2026 12:00 (UTC)",
         "dd/MM/yyyy HH:mm'+00:00', 01/07/2026 12:00+00:00",
+        "dd/MM/yyyy HH:mm:ss'.000Z', 01/07/2026 12:00:00.000Z",
+        "dd/MM/yyyy HH:mm'_UTC', 01/07/2026 12:00_UTC",
+        "dd/MM/yyyy HH:mm 'GMT +2', 01/07/2026 14:00 GMT +2",
+        "dd/MM/yyyy HH:mm 'GMT'+02:00, 01/07/2026 14:00 GMT+02:00",
+        "dd/MM/yyyy HH:mm 'GMT/BST', 01/07/2026 14:00 GMT/BST",
         "dd/MM/yyyy HH:mm 'GMT+2', 01/07/2026 14:00 GMT+2"
       })
   void readsAUtcLiteralAnywhereInAPattern(String pattern, String text) throws Exception {
@@ -42,6 +47,8 @@ class MisreadInputTest {
 
     assertThat(parser.parseTimestamp("1.76761234E9")).isEqualTo(1_767_612_340_000L);
     assertThat(parser.parseTimestamp("1.76761081e+09")).isEqualTo(1_767_610_810_000L);
+    assertThatThrownBy(() -> parser.parseTimestamp("1.767611e+09"))
+        .hasMessageContaining("lost digits");
     assertThatThrownBy(() -> parser.parseTimestamp("1.76761E+09"))
         .hasMessageContaining("lost digits");
   }
