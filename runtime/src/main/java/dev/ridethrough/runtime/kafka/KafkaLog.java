@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -162,9 +163,11 @@ public final class KafkaLog implements Log, AutoCloseable {
   /** Every node creates the control topic first, so a misconfigured cluster stops it at start. */
   @Override
   public void createTopics(List<TopicSpec> topics, Callback<Integer> callback) {
+    // An attempt may create a topic and then fail, because a broker does not know it yet.
+    AtomicInteger createdCount = new AtomicInteger();
     List<String> names = topics.stream().map(TopicSpec::name).toList();
     callAdmin(
-        admin -> new TopicOperations(admin).createTopics(topics),
+        admin -> new TopicOperations(admin).createTopics(topics, createdCount),
         Callback.of(
             callback::handleSuccess,
             failure -> {

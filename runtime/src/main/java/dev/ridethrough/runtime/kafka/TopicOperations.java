@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
@@ -57,20 +58,21 @@ final class TopicOperations {
     }
   }
 
-  int createTopics(List<TopicSpec> topics) throws ExecutionException, InterruptedException {
+  int createTopics(List<TopicSpec> topics, AtomicInteger createdCount)
+      throws ExecutionException, InterruptedException {
     Set<String> existingNames = admin.listTopics().names().get();
     List<TopicSpec> missingTopics =
         topics.stream().filter(topic -> !existingNames.contains(topic.name())).toList();
-    int createdCount = 0;
+
     if (!missingTopics.isEmpty()) {
       int replicationFactor = chooseReplicationFactor(existingNames);
       List<NewTopic> newTopics =
           missingTopics.stream()
               .map(topic -> TopicSettings.createNewTopic(topic, replicationFactor))
               .toList();
-      createdCount =
+      createdCount.addAndGet(
           countSuccesses(
-              admin.createTopics(newTopics).values().values(), TopicExistsException.class);
+              admin.createTopics(newTopics).values().values(), TopicExistsException.class));
     }
     Map<TopicPartition, OffsetSpec> partitions = new HashMap<>();
     for (TopicSpec topic : topics) {
@@ -81,7 +83,7 @@ final class TopicOperations {
     }
     // A leader answers this only once it has opened its log.
     admin.listOffsets(partitions).all().get();
-    return createdCount;
+    return createdCount.get();
   }
 
   int deleteTopics(List<String> names) throws ExecutionException, InterruptedException {

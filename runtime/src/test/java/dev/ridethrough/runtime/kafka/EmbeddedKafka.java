@@ -3,6 +3,7 @@ package dev.ridethrough.runtime.kafka;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
@@ -32,11 +34,8 @@ public final class EmbeddedKafka implements AutoCloseable {
 
   public EmbeddedKafka(Path directory) throws IOException {
     this.directory = directory;
-    try (ServerSocket first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        ServerSocket second = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      bootstrapServers = "127.0.0.1:" + first.getLocalPort();
-      controllerAddress = "127.0.0.1:" + second.getLocalPort();
-    }
+    bootstrapServers = "127.0.0.1:" + findFreePort(30_000);
+    controllerAddress = "127.0.0.1:" + findFreePort(31_000);
     startServer(
         0,
         "broker,controller",
@@ -71,6 +70,23 @@ public final class EmbeddedKafka implements AutoCloseable {
   @Override
   public void close() {
     servers.reversed().values().forEach(KafkaRaftServer::shutdown);
+  }
+
+  /** Stays below the ephemeral ports, which any connection may take before Kafka binds. */
+  private static int findFreePort(int firstPort) throws IOException {
+    for (int attempt = 0; ; attempt++) {
+      try (ServerSocket socket =
+          new ServerSocket(
+              firstPort + ThreadLocalRandom.current().nextInt(1_000),
+              1,
+              InetAddress.getLoopbackAddress())) {
+        return socket.getLocalPort();
+      } catch (BindException e) {
+        if (attempt == 100) {
+          throw e;
+        }
+      }
+    }
   }
 
   private void startServer(int nodeId, String roles, String listeners) throws IOException {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
@@ -86,7 +87,8 @@ class TopicReplicasTest {
     return admin
         .submitCall(
             client ->
-                new TopicOperations(client).createTopics(List.of(new TopicSpec(TOPIC, 1, true))))
+                new TopicOperations(client)
+                    .createTopics(List.of(new TopicSpec(TOPIC, 1, true)), new AtomicInteger()))
         .join();
   }
 
