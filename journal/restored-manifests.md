@@ -24,3 +24,5 @@ closed pane of a waiting round (`LatenessTest.revisesWindowAfterTheLogHasLostIts
 such panes too. So every gateway also appends each retained manifest once more after 4 to 8 s, and the latest ones when it starts (`DroppedManifestTest`).
 
 **Test.** `StoreRestoreTest`, which fails when the checkpoints are ignored.
+
+An independent tester of all fixes together got a final count of 3,693 for 2,400 rows after a restore. `isDerived` knew only version 2, so continued revision manifests survived. `RecordFragmentTest.marksContinuationsAndFragmentsAsDerivedFromTheLedger` covers that.

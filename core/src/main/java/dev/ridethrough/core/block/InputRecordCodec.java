@@ -123,7 +123,7 @@ public final class InputRecordCodec {
    */
   public static boolean isDerived(byte[] bytes, int startIndex, int byteCount) {
     return byteCount > PREFIX_BYTES
-        && bytes[startIndex] == VERSION
+        && bytes[startIndex] >= VERSION
         && bytes[startIndex + 1] != BLOCK_TAG
         && wrapBytes(bytes).getInt(startIndex + CHECKSUM_INDEX)
             == computeChecksum(bytes, startIndex, byteCount);

@@ -54,4 +54,16 @@ class RecordFragmentTest {
     assertThat(next.extendManifest(createManifest(0, 4))).isEqualTo(createManifest(0, 4));
     assertThat(next.extendManifest(null)).isNull();
   }
+
+  @Test
+  void marksContinuationsAndFragmentsAsDerivedFromTheLedger() {
+    assertThat(
+            InputRecordCodec.isManifest(
+                InputRecordCodec.encodeRevisionManifest(createManifest(5, 9))))
+        .isTrue();
+    assertThat(
+            InputRecordCodec.splitRecord(
+                InputRecordCodec.encodeRevisionManifest(createManifest(0, 100_000))))
+        .allMatch(InputRecordCodec::isManifest);
+  }
 }
