@@ -24,3 +24,5 @@ Both have tests in `KnownIngestBugsTest`.
 - **A lone last record far ahead closes nothing.** It is the same input as one wrong clock before a pause. Closing would lose the rest of that backfill, while an open window loses nothing, and `POST /watermark` closes it.
 
 An independent tester of the fix found two more regressions. One old record every 5 s kept a job from turning live, so after the first second only a batch of several records that are over an hour old contradicts the jump. A producer whose every batch ended with current timestamps never advanced, so its watermark now follows the bulk of such a batch. Both cases are in `BackfillClosingTest`.
+
+**The fix is undone.** A third tester showed that two old readings every 5 s still kept a live job in backfill, and that an upload of the last six hours closed no window. A straggler and a resuming backfill send the same requests. A job without live results is worse than a backfill whose sender gets 422, so the original bug stays, as expected failures.

@@ -4,7 +4,6 @@ import static dev.ridethrough.core.gateway.ingest.EventTimeSummary.CLOCK_TOLERAN
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
-import dev.ridethrough.core.time.TimeRanges;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,15 +18,7 @@ final class EventTimeProgress {
   /** Short enough that a live job's first window is still served within 2 s of its end. */
   static final long CONFIRMATION_DELAY_MILLIS = 1_000;
 
-  /**
-   * A backfill that is further behind the clock does not reach it without a longer confirmation.
-   */
-  private static final long MAX_CATCH_UP_MILLIS = 3_600_000;
-
-  private static final long CLOCK_JUMP_DELAY_MILLIS = 10_000;
-
   private final LedgerTime time;
-  private boolean doubtsClockJumps;
   private EventTimeTracker tracker = new EventTimeTracker();
   private long confirmedMillis;
 
@@ -57,14 +48,6 @@ final class EventTimeProgress {
     writer.writeOptional(advancingProducer, producer -> producer.writeTo(writer));
   }
 
-  /**
-   * Makes an advance from far behind the clock to the present a jump, however many records support
-   * it. Records that were stamped on arrival look like that, and would end the backfill for good.
-   */
-  void setDoubtsClockJumps(boolean doubtsClockJumps) {
-    this.doubtsClockJumps = doubtsClockJumps;
-  }
-
   EventTimeTracker getTracker() {
     return tracker;
   }
@@ -78,17 +61,7 @@ final class EventTimeProgress {
     return jumpMillis > 0;
   }
 
-  void addSummary(
-      EventTimeSummary summary, TimeRanges storedPanes, @Nullable ProducerHeaders producer) {
-    long recentMillis = time.getAppendTimeMillis() - MAX_CATCH_UP_MILLIS;
-    if (doubtsClockJumps
-        && confirmedMillis == 0
-        && summary.corroboratedMillis() >= recentMillis
-        && storedPanes.hasAny()
-        && storedPanes.ranges().getFirst().endMillis() < recentMillis) {
-      // The job's first batch contains the jump. This time makes it one, and closes no window.
-      confirmedMillis = 1;
-    }
+  void addSummary(EventTimeSummary summary, @Nullable ProducerHeaders producer) {
     if (hasUnconfirmedJump() && contradictsJump(summary) && followsAdvancingBatch(producer)) {
       tracker.resetReachedTime(confirmedMillis);
       jumpMillis = 0;
@@ -98,16 +71,12 @@ final class EventTimeProgress {
     if (tracker.getReachedMillis() > previousReachedMillis) {
       advancingProducer = producer;
     }
-    if (!isClockJump(summary.bulkMillis())) {
-      confirmedMillis = Math.max(confirmedMillis, summary.bulkMillis());
-    }
+    confirmedMillis = Math.max(confirmedMillis, summary.bulkMillis());
     updateConfirmedTime();
   }
 
   void updateConfirmedTime() {
-    long delayMillis =
-        isClockJump(jumpMillis) ? CLOCK_JUMP_DELAY_MILLIS : CONFIRMATION_DELAY_MILLIS;
-    if (time.getActiveMillis() - jumpActiveMillis >= delayMillis) {
+    if (time.getActiveMillis() - jumpActiveMillis >= CONFIRMATION_DELAY_MILLIS) {
       confirmedMillis = Math.max(confirmedMillis, jumpMillis);
     }
     long reachedMillis = tracker.getReachedMillis();
@@ -124,21 +93,8 @@ final class EventTimeProgress {
     }
   }
 
-  boolean isClockJump(long timeMillis) {
-    return doubtsClockJumps
-        && confirmedMillis > 0
-        && timeMillis - confirmedMillis > MAX_CATCH_UP_MILLIS
-        && timeMillis >= time.getAppendTimeMillis() - MAX_CATCH_UP_MILLIS;
-  }
-
   private boolean contradictsJump(EventTimeSummary summary) {
     long timeMillis = summary.bulkMillis() > 0 ? summary.bulkMillis() : summary.leadingMillis();
-    // In the longer wait, a straggler among current input must not pass for the backfill.
-    if (isClockJump(jumpMillis)
-        && time.getActiveMillis() - jumpActiveMillis >= CONFIRMATION_DELAY_MILLIS
-        && (summary.corroboratedMillis() == 0 || isClockJump(timeMillis))) {
-      return false;
-    }
     return timeMillis < tracker.getReachedMillis() - CLOCK_TOLERANCE_MILLIS;
   }
 

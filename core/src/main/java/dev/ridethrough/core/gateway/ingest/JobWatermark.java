@@ -4,7 +4,6 @@ import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
-import dev.ridethrough.core.time.TimeRanges;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -54,32 +53,9 @@ final class JobWatermark {
     return source;
   }
 
-  /** Returns whether a batch shows a backfill to be at the present, which is not confirmed yet. */
-  boolean isClockJump(@Nullable EventTimeSummary summary) {
-    return !isLive && summary != null && progress.isClockJump(summary.leadingMillis());
-  }
-
-  /** Returns the summary of the batch's bulk, or null if that is part of the jump. */
-  @Nullable EventTimeSummary removeClockJump(@Nullable EventTimeSummary summary) {
-    if (summary == null
-        || summary.bulkMillis() == 0
-        || progress.isClockJump(summary.bulkMillis())) {
-      return null;
-    }
-    long bulkMillis = summary.bulkMillis();
-    return new EventTimeSummary(bulkMillis, bulkMillis, bulkMillis, summary.fingerprint());
-  }
-
-  void addSummary(
-      EventTimeSummary summary, TimeRanges storedPanes, @Nullable ProducerHeaders producer) {
-    progress.addSummary(summary, storedPanes, producer);
+  void addSummary(EventTimeSummary summary, @Nullable ProducerHeaders producer) {
+    progress.addSummary(summary, producer);
     recordActiveMillis = time.getActiveMillis();
-  }
-
-  /** A Kafka source holds windows by its own partitions, so it needs no longer confirmation. */
-  void selectRules(int formatVersion) {
-    progress.setDoubtsClockJumps(
-        formatVersion >= 3 && planState.getPlan().source().kafka() == null);
   }
 
   void forceWatermark(long timeMillis) {

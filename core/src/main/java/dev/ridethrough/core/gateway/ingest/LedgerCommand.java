@@ -49,21 +49,6 @@ sealed interface LedgerCommand {
           : range;
     }
 
-    Commit withSummary(@Nullable EventTimeSummary otherSummary) {
-      return new Commit(
-          batchId,
-          range,
-          storedPanes,
-          otherSummary,
-          producer,
-          reusesSequence,
-          blocks,
-          planVersion,
-          rowsEndMillis,
-          lateArrival,
-          claim);
-    }
-
     boolean storedBefore(long timeMillis) {
       return storedPanes.hasAny() && storedPanes.ranges().getFirst().startMillis() < timeMillis;
     }

@@ -125,7 +125,7 @@ final class LedgerState {
     formatVersion = entry.version();
     watermark.getSource().setEntryVersion(formatVersion);
     needsInputUpgrade |= formatVersion == 1;
-    watermark.selectRules(formatVersion);
+
     if (time.advanceTime(appendTimeMillis) > OUTAGE_MILLIS) {
       producers.restartTimeouts();
     }
@@ -384,7 +384,7 @@ final class LedgerState {
     }
     closedInput = closedInput.addPanes(commit);
     if (commit.summary() != null) {
-      watermark.addSummary(commit.summary(), commit.storedPanes(), commit.producer());
+      watermark.addSummary(commit.summary(), commit.producer());
     }
     applyProducerHeaders(commit);
     firstCommits.addCommit(commit);

@@ -111,9 +111,6 @@ final class ProducerState {
       LedgerTime time,
       JobWatermark jobWatermark,
       int formatVersion) {
-    // Until the job confirms the jump, the producer holds its earlier watermark.
-    boolean isClockJump =
-        headers.watermarkMillis() == null && jobWatermark.isClockJump(commit.summary());
     boolean hadGap = run.hasGap();
     boolean isResuming = isTimedOut && commit.storedPanes().hasAny();
     boolean isBackfill =
@@ -124,7 +121,7 @@ final class ProducerState {
                 < time.getAppendTimeMillis() - EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
     addToRun(
         headers,
-        isClockJump ? commit.withSummary(jobWatermark.removeClockJump(commit.summary())) : commit,
+        commit,
         source,
         time,
         isBackfill ? BACKFILL_RUN_START_DELAY_MILLIS : RUN_START_DELAY_MILLIS);
@@ -137,7 +134,7 @@ final class ProducerState {
     }
     // A missing sequence gets a whole timeout, however long the producer was idle before.
     boolean opensGap = !hadGap && run.hasGap() && !isRenewedByGap;
-    if (formatVersion >= 3 && (isResuming || opensGap || isClockJump)) {
+    if (formatVersion >= 3 && (isResuming || opensGap)) {
       restartTimeout(time.getActiveMillis());
       isRenewedByGap = opensGap;
     }
