@@ -10,3 +10,11 @@
 | acknowledgement p99, ms | 35, 32, 30 | 35, 32, 36 |
 
 The median rate is 3% lower, which is inside the range of 37541fa. The backfill of a Kafka source and `ingest` each gained a pass over their input, and were not measured.
+
+`benchmarks/run rack-loss-all-roles --long-window 20s --warm-up 20s --losses 2`, at 8M readings/s, had no violation either.
+
+| | 37541fa | ca1776e |
+| --- | --- | --- |
+| worst delay after a loss, ms | 851, 1000, 947 | 886, 791, 878 |
+| slowest acknowledgement, ms | 322, 282, 275 | 277, 326, 248 |
+| workers' time on backups, % | 13.5, 12.5, 13.0 | 16.9, 17.6, 12.7 |
