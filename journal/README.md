@@ -1,6 +1,6 @@
 # Journal
 
-One file for each design decision: the problem, every option with its numbers, and what failed. An entry describes the code and the
+One file for each [bug](#bugs), and for each design decision: the problem, every option with its numbers, and what failed. An entry describes the code and the
 figures of its time, and a later one on the same subject may replace it. [The results page](../docs/results.md) has the current figures.
 Older entries say *fold* both for aggregating rows and for applying a log.
 
@@ -133,3 +133,168 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Copies of a reading](copies-of-a-reading.md)
 - [Grouped appends](grouped-appends.md)
 - [A third pass over the aggregation, the close and JSON](kernel-third-pass.md)
+
+## Bugs
+
+- [Each election restarted the 2-minute absence timer](absence-timer.md)
+- [An absolute budget made every average unavailable](absolute-budget-makes-average-unavailable.md)
+- [An added query paused revisions and replay](added-query-pauses-revisions.md)
+- [The root kept the input of served approximations](approximate-input-at-root.md)
+- [A recovery ended while the open pane was approximate](approximate-open-pane.md)
+- [Small Arrow requests with a dictionary ended a gateway](arrow-dictionary-exhausts-gateway.md)
+- [A resumed Arrow load counted its batch in flight twice](arrow-resume-counts-twice.md)
+- [Adding a renamed Avro field's new name emptied the old column](avro-alias.md)
+- [A backfill's recomputation ignored the replay limit](backfill-ignores-replay-limit.md)
+- [Input that was misread with a warning or none](binary-time-without-zone.md)
+- [A malformed Avro decimal was read as text](bytes-read-as-digits.md)
+- [After a network outage, the Java client stayed silent until its backlog was late](client-silent-outage.md)
+- [`results` timed out on a steady slow link](client-slow-link.md)
+- [Concurrent attempts at one batch got different answers](concurrent-attempts-future-limit.md)
+- [Two concurrent drains took the last brokers of a rack](concurrent-drains.md)
+- [A backup that was restored at other addresses joined the original](copy-joins-original.md)
+- [A corrupt Kafka leader stalls ingest once its followers are out of sync (open)](corrupt-leader-without-followers.md)
+- [One flipped bit in a ledger on Kafka kept the gateways unready](corrupt-ledger-blocks-gateways.md)
+- [A flipped header bit on a source's leader silently skipped messages](corrupt-source-header.md)
+- [What the fixes cost](cost-of-the-fixes.md)
+- [A counted record stayed in the rejected list as future](counted-record-listed-as-future.md)
+- [CSV output was ambiguous, and passed formulas and control characters on](csv-output.md)
+- [An unclosed CSV quote took in later records](csv-quote-encloses-records.md)
+- [The dashboard misordered and cut off values, and had misleading texts](dashboard-misleading-values.md)
+- [An old selected window left wrong values on the dashboard](dashboard-old-window.md)
+- [After a power loss, three voters waited for a broker without a vote](dead-learner.md)
+- [An abandoned attempt brings back a deleted producer (open)](deleted-producer-returns.md)
+- [One request's expressions ended each gateway](derived-columns-exhaust-gateway.md)
+- [`ingest --dry-run` passed records that the load rejects](dry-run-expressions.md)
+- [Two tests on an embedded Kafka failed now and then](embedded-kafka-test-failures.md)
+- [A window without records was published as `unavailable`](empty-window-unavailable.md)
+- [Two nodes that restarted with each other's IP address never rejoined](exchanged-ip-addresses.md)
+- [Keys of finished windows stayed until the job's longest window ended](expired-keys.md)
+- [`EXTRACT` of an approximate timestamp ended every worker](extract-of-approximate-timestamp.md)
+- [The messages of a failing expression exhausted a gateway's heap](failing-expression-exhausts-gateway.md)
+- [A few fast meter clocks made a Kafka source reject the backlog of an outage](fast-clocks-in-a-source.md)
+- [The later of two fields that differ in letter case filled the column](fields-that-differ-in-case.md)
+- [`final_until` passed windows that were not final](final-until-ahead.md)
+- [Finished backfills starved a live job](finished-backfills-starve-live-job.md)
+- [A producer's first batch was late if its second came 1 s earlier](first-batch-overtaken.md)
+- [The first broker of a grown cluster led alone on an old disk](first-broker-leads-alone.md)
+- [Revision 0 omitted a row that was acknowledged before the close](first-revision-omits-acknowledged-row.md)
+- [A Kafka upgrade that assigned topic IDs counted open windows twice](first-topic-id-counts-twice.md)
+- [A binary float lost digits that its column holds](float-digits.md)
+- [Readers mixed the results of a redefined query](follow-redefined-query.md)
+- [`results --follow` left a window unavailable](follow-stays-unavailable.md)
+- [One broker on another cluster's directory deleted all input](foreign-directory.md)
+- [One full disk stopped ingest and results for good](full-disk-holds-windows.md)
+- [A former leader with a full disk blocked every election](full-leader-blocks-election.md)
+- [`ingest` dropped the rest of a gzip file](gzip-members.md)
+- [A held window had no version](held-window-has-no-version.md)
+- [Late rows left a hopping window without backups](hopping-late-rows-have-no-backup.md)
+- [`idle_timeout` never closed the last windows of a backfill](idle-timeout-in-backfill.md)
+- [After an added column, `ingest` counted input twice or could not resume](ingest-after-added-column.md)
+- [`ingest` can report counted records as late](ingest-counted-as-late.md)
+- [The order of `ingest`'s files changed the input's identity](ingest-file-order.md)
+- [Records that `ingest` reported as invalid were counted](ingest-invalid-counted.md)
+- [A grown file counted twice after an interrupted load](ingest-overlap.md)
+- [A broker that was cut off from the others stopped ingest](isolated-store-usage.md)
+- [A JAAS syntax error published the Kafka password](jaas-password-in-status.md)
+- [One job's exception ended every worker](job-exception-ends-workers.md)
+- [A restart during fsync errors deleted the only durable Raft journal](journal-after-failed-sync.md)
+- [A step of the wall clock could stall Kafka's clients again](kafka-clients-and-clock-steps.md)
+- [Topics that were created while Kafka brokers were missing kept too few replicas](kafka-topics-with-few-replicas.md)
+- [A schema registry that lagged for 10 s made the source reject valid messages](lagging-registry.md)
+- [An idle producer's reordered batch was late](late-after-idle.md)
+- [A late backlog was rejected more slowly than new records arose](late-backlog-never-drains.md)
+- [`start: latest` skipped a topic that was created during a restart](latest-skips-new-topic.md)
+- [One partition filled the log while another was blocked, and the source never read again](leading-partition-fills-log.md)
+- [One request's commit exceeded a log record](ledger-commit-overflow.md)
+- [A lost block stops trimming (open)](lost-block-stops-trimming.md)
+- [A commit that Kafka loses goes undetected if all gateways restart (open)](lost-commit-on-kafka.md)
+- [A 400 discarded a declared watermark](malformed-request-drops-watermark.md)
+- [A full store could refuse the manifests that would free it](manifests-on-full-disk.md)
+- [A request with millions of panes exhausted the workers' heaps](many-panes-in-one-request.md)
+- [A broker whose directory had disappeared stopped all ingest](missing-data-directory.md)
+- [A broker at a new address was ready without a vote](moved-brokers.md)
+- [No node could start while Kafka moved a replica of the control topic](node-exits-during-reassignment.md)
+- [Late records in non-adjacent windows stalled every job](non-adjacent-late-records.md)
+- [Producer IDs that differed only outside ASCII were one producer](non-ascii-producer-ids.md)
+- [A NULL guard did not protect an expression](null-guard.md)
+- [With Kafka as the log, one machine's clock deleted results or rejected current records](one-kafka-clock.md)
+- [After Kafka restarted its offsets, a paused gateway's old trim could delete new blocks](outdated-trim-on-kafka.md)
+- [A round's progress exceeded one log record](oversized-progress-record.md)
+- [A window too large for the root blocked later ones, and a revision was dropped silently](oversized-window-blocks-job.md)
+- [A suspended job stayed suspended after its rack returned](paused-successors.md)
+- [A non-ASCII `--key` selected nothing in the POSIX locale](posix-locale-arguments.md)
+- [A second Java producer's batch was taken for a retry of the first one's](producer-name-reused.md)
+- [An unset proto2 `optional` field had its default](proto2-optional-default.md)
+- [Fields of built-in Protobuf types were NULL](protobuf-built-in-types.md)
+- [The probe of bootstrap servers broke sinks and sources under TLS](protocol-probe-under-tls.md)
+- [Requests that waited in an overloaded gateway were late](queued-requests-lose-hold.md)
+- [A rare partition's delayed messages are late (open)](rare-partition-delayed-messages.md)
+- [A broker whose refill failed was ready](ready-after-failed-refill.md)
+- [A broker that had lost its vote during a pause was ready](ready-after-pause.md)
+- [A replacement broker was ready before it had copied its input](ready-before-assignment.md)
+- [A broker was ready before it had checked its disk](ready-on-corrupt-disk.md)
+- [A broker on an old disk was ready with no input](ready-on-old-metadata.md)
+- [A few records with the current time ended a backfill](records-stamped-on-arrival.md)
+- [A topic that was created again held no window](recreated-topic-closes-windows.md)
+- [A registry outage counted towards the timeout of an unknown schema ID](registry-outage-rejects-messages.md)
+- [A rejected record moved an update's boundary](rejected-record-moves-boundary.md)
+- [`cluster remove-node` let the operator delete a needed broker](remove-node-of-member.md)
+- [A repeat with a corrected Content-Type was acknowledged and not stored](repeat-with-corrected-content-type.md)
+- [A paused voter repeated a drain that had been undone](repeated-drain.md)
+- [After an update replaced the summed column, every new message was rejected](replaced-column-rejected.md)
+- [Removing a slow Kafka broker's replicas lost the log](replica-removal-loses-log.md)
+- [A gateway that ran through a restore deleted the restored input](restore-beside-running-nodes.md)
+- [After a restore, an old manifest sealed a reopened window](restored-manifests.md)
+- [Text keys and shared aggregations exhausted the root's heap](result-build-estimate.md)
+- [`results` omitted windows that start before 1970](results-before-1970.md)
+- [Results filled the brokers' disks and stopped Raft](results-fill-disk.md)
+- [A repeated `--key` selected only the last value](results-repeated-key.md)
+- [`results` exited with 0 after a write error](results-write-error.md)
+- [A loss to retention was not reported for a partition that had not been read yet](retention-gap-not-reported.md)
+- [A retry after an added column acknowledged records that were not stored](retry-after-added-column.md)
+- [A retry across an upgrade got another answer](retry-after-upgrade.md)
+- [A source never read again once its topic returned after a substitute](returning-topic-never-read.md)
+- [A broker with a removed broker's ID was ready and never used](reused-broker-id.md)
+- [A recreated topic's messages were decoded with the old registry's schema](reused-schema-id.md)
+- [A backlog of revision rounds saturated the workers](revision-backlog-stalls-workers.md)
+- [The revision interval doubles while the watermark does not advance](revision-interval-doubles.md)
+- [Steady late records halted every gateway](revision-manifest-overflow.md)
+- [`cluster restart` would have mixed incompatible builds](rolling-upgrade-refused.md)
+- [Epoch seconds that a spreadsheet had rounded were accepted](rounded-epoch-seconds.md)
+- [Scale hints exhausted the root's heap](scale-hint-memory.md)
+- [Founders with new disks founded a second cluster](second-founding.md)
+- [A store acknowledged entries that a failed sync had left in the page cache](segment-after-failed-sync.md)
+- [The sink repeated its results after Kafka had expired its position](sink-position-expiry.md)
+- [A result that took over 30 s never reached the sink](sink-slow-result.md)
+- [A sink on a TLS or HTTP port ended every gateway](sink-wrong-protocol.md)
+- [Slow recoveries under a replay limit](slow-recovery-under-replay-limit.md)
+- [A producer lost its hold during an upload](slow-upload-loses-hold.md)
+- [Small slices and empty partitions were uncounted, and slow to count](small-state-accounting.md)
+- [A test of the Kafka source failed now and then](source-test-kills-before-commit.md)
+- [With Kafka as the log, a backlog stopped for good if the partitions' rates differed](sparse-partition-pins-log.md)
+- [A delayed batch was counted in the next job of that name](stale-batch.md)
+- [A delayed cancel deleted the next job of that name](stale-cancel.md)
+- [An open transaction moved a source's start back](start-before-open-transaction.md)
+- [A restarted gateway answered the status with old state](status-after-restart.md)
+- [`cluster stop` stopped nothing after its directory was renamed](stop-after-rename.md)
+- [Four unread records in a test of the store](store-unread-records.md)
+- [An interrupted `takeResult` skipped results](subscriber-interrupt.md)
+- [A subscriber dropped the results of a resubmitted job](subscriber-resubmitted-job.md)
+- [On Kafka, trimmed input counted towards `max_log_size` for up to 5 minutes](trimmed-input-counts-towards-limit.md)
+- [Two unclean leader elections made a source count messages twice](truncation-counts-twice.md)
+- [With one broker down, one wrong clock closed windows and deleted results](two-clocks.md)
+- [What two voters cannot know](two-voter-limits.md)
+- [Unlisted SQL was accepted with another meaning](unlisted-sql.md)
+- [One record of a later window kept its whole batch in the log](untrimmed-entries.md)
+- [A second upgrade deleted the log of 0.1.0 without copying it](upgrade-after-rollback.md)
+- [The upgrade never finished behind a port mapping](upgrade-behind-port-mapping.md)
+- [After an upgrade from 0.1.0, a busy topic held no window](upgrade-drops-source-hold.md)
+- [The last source batch of 0.1.0 counted twice if Kafka started under the upgraded gateways](upgrade-repeats-last-source-batch.md)
+- [The upgrade took a trimmed prefix for lost input](upgrade-stale-offset-range.md)
+- [One bad disk overrode two intact ones in the upgrade](upgrade-trusts-one-disk.md)
+- [One corrupt `meta.properties` stopped the upgrade](upgrade-with-corrupt-meta-file.md)
+- [The upgrade silently dropped a corrupt tail](upgrade-with-corrupt-tail.md)
+- [A UTC literal inside a pattern was ignored](utc-literal.md)
+- [One failure during a drain stopped the log](voter-loss-during-drain.md)
+- [Tests that were weakened after they failed](weakened-tests.md)
+- [A SQL literal that YAML wraps kept the line break](wrapped-sql-literal.md)
