@@ -7,7 +7,7 @@
 **Fix.** With a limit, the live scan starts after the last finished window, and replay reads the earlier panes. Later panes stay live work, since nothing shows that any worker has read them before.
 
 The first version also took the windows before an added query's start for finished, and so limited input that no worker had read.
-The independent reviewer of the workers found that; `doesNotLimitFirstReadOfBackfillAfterQueryIsAdded` covers it.
+The independent tester of the workers found that; `doesNotLimitFirstReadOfBackfillAfterQueryIsAdded` covers it.
 
 **Cost.** Such a job's long windows wait for the limited replay, also after a planned move.
 

@@ -9,5 +9,5 @@ entries.
 
 **Test.** `VoterChangeTest.refusesOneOfTwoConcurrentDrainsOfARack`.
 
-**What failed.** A reviewer drained a broker midway through a rolling upgrade, and both old voters halted at the unknown command. A guard that refused such a drain worked.
+**What failed.** A tester drained a broker midway through a rolling upgrade, and both old voters halted at the unknown command. A guard that refused such a drain worked.
 It was removed once [the upgrade needed a full stop](rolling-upgrade-refused.md).

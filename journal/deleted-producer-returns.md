@@ -6,7 +6,7 @@
 
 **Cause:** any commit or renewal registers its producer.
 
-**Failed attempt:** the ledger remembered a deletion for 10 minutes, during which a repeated batch did not register the ID. The independent reviewer showed that a producer that restarts with a repeated batch
+**Failed attempt:** the ledger remembered a deletion for 10 minutes, during which a repeated batch did not register the ID. The independent tester showed that a producer that restarts with a repeated batch
 then held nothing, and its next batch was late. The two requests are identical, and a delay is better than a loss, so the change was undone.
 
 **Test:** `ProducerHoldTest` has both cases. The first is expected to fail.

@@ -1,6 +1,6 @@
 # The messages of a failing expression exhausted a gateway's heap
 
-**Found by:** the independent reviewer of the ingest fixes.
+**Found by:** the independent tester of the ingest fixes.
 
 **How it showed:** a 66 MB request, on all of whose 3.3 million rows a long expression divided by zero, ended an 800 MB gateway with `OutOfMemoryError`.
 

@@ -17,13 +17,13 @@ after an outage of Kafka, because the reader is then at the end.
 **Cost.** While a backlog is read, windows close 60 s of event time later, and the reader makes one more pass over the event times. With fast clocks, a partition that is over 5 s behind the clock
 trails by about 16 further messages, or two fetches.
 
-**Found afterwards.** A reviewer measured results 7.8 s late at 2 messages a second, because the median always trailed like that. Two messages that agree with each other and with the clock now
+**Found afterwards.** A tester measured results 7.8 s late at 2 messages a second, because the median always trailed like that. Two messages that agree with each other and with the clock now
 count at once (`closesOnTimeAtALowRateInSpiteOfFastClocks`).
 
-The reviewer also lost a paused producer's backlog with a restart or an update during the pause, because only the reader's memory knew of the fast clocks. Its reports now carry the latest
+The tester also lost a paused producer's backlog with a restart or an update during the pause, because only the reader's memory knew of the fast clocks. Its reports now carry the latest
 fast time to the next reader (`remembersFastClocksThroughRestartsDuringAPause`).
 
-Counting two messages at once caused a loss, which the reviewer found too. With meters 20 to 50 s fast, two of them in a producer's backlog agreed with the clock, and about 590 of 800
+Counting two messages at once caused a loss, which the tester found too. With meters 20 to 50 s fast, two of them in a producer's backlog agreed with the clock, and about 590 of 800
 messages were `late`. Two messages now count only if neither is ahead of the clock, and none of the last 32 samples was behind it
 (`keepsTheBacklogOfAPauseOnTimeInSpiteOfUnequallyFastClocks`). So a partition with both fast and slow clocks trails by the median. By reading, the loss remains possible if the first read
 after a pause has only messages whose clocks are fast by the length of that pause.

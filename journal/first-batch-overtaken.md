@@ -12,7 +12,7 @@
 
 **A bug of the first version:** the default timeout is 10 s too, so it could expire before the run had started, and skip a sequence in flight. The run now starts first (`RunStartTest`).
 
-The independent reviewer of this fix found another: in a live job, new producers with stale first batches each held all windows for 10 s. The longer wait now applies only while the job is a backfill (`ProducerHoldTest`).
+The independent tester of this fix found another: in a live job, new producers with stale first batches each held all windows for 10 s. The longer wait now applies only while the job is a backfill (`ProducerHoldTest`).
 
 **Cost:** the first windows of a backfill that starts above sequence 0 without `Producer-Watermark` close 9 s later.
 

@@ -12,7 +12,7 @@ fit two disks, the refusal says that the disks must grow or a job be cancelled.
 
 `AcknowledgementTest` expected the holder to be refused at 100 MiB, which was the deadlock. It now expects that at 50 MiB.
 
-A reviewer showed the same deadlock at the limit of a store's index, where it reported no room at once. It now first reports room for
+A tester showed the same deadlock at the limit of a store's index, where it reported no room at once. It now first reports room for
 the holders alone (`StoreCapacityTest.fillingIndexLeavesRoomForHoldersBeforeItReportsNone`).
 
 **Test.** `DiskReserveTest`, and `StoreCapacityTest.quorumHasRoomWithoutOneFullStoreUnlessAnotherIsDead`.

@@ -10,5 +10,5 @@ resumes would then be late.
 **Test.** `SourceIngestTest.closesTheLastWindowsOfABackfillOnceItsTopicIsIdle`. `KafkaSourceIT` had asserted that the last of 100 windows stays open, and now expects all.
 `LatenessIT` had relied on the same, and now looks only at the window that it revises.
 
-**Cost.** A reviewer showed that with a 10-second and a daily query, a pause beyond `idle_timeout` closes the whole day, so the rest of that day is `late`. Stopping at the shortest
+**Cost.** A tester showed that with a 10-second and a daily query, a pause beyond `idle_timeout` closes the whole day, so the rest of that day is `late`. Stopping at the shortest
 window would avoid that, but the daily window would then never close, although `idle_timeout` promises it.

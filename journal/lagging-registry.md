@@ -10,7 +10,7 @@
 
 **Cost.** A stray message with such an ID holds results for 10 minutes. An unknown ID takes up to 18 requests to each URL instead of one.
 
-**Found afterwards.** A reviewer showed that status 403 for an adjacent ID counted as an outage, and paused the partition for good. Such an ID now counts as existing, and no failure for an
+**Found afterwards.** A tester showed that status 403 for an adjacent ID counted as an outage, and paused the partition for good. Such an ID now counts as existing, and no failure for an
 adjacent ID restarts the timeout (`takesAForbiddenAdjacentIdToExist`).
 
 **Limit.** A lag above 10 minutes, or of more than 8 schemas for 10 s, still rejects messages. Without any timeout, one stray message would stop a job for good.

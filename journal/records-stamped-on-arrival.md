@@ -10,7 +10,7 @@
 
 **Test:** `BackfillClosingTest.ignoresRecordsWithCurrentTimeIfBackfillContinuesSecondsLater`.
 
-The independent reviewer of this fix found two gaps: such records in a job's first batch, and the producer's own watermark, which jumped at once and let another producer close its windows.
+The independent tester of this fix found two gaps: such records in a job's first batch, and the producer's own watermark, which jumped at once and let another producer close its windows.
 A first batch that also has rows over an hour old now counts as such an advance, and the producer's watermark ignores one until it is confirmed (`ProducerHoldTest`).
 
 **Cost:** a job that goes from old records straight to current ones, without a watermark, turns live 10 s later. So does one whose first batch has a single stale record.

@@ -19,7 +19,7 @@ The cost: segment version 2, and a Raft commit and a small write each second on 
 together, the manifests of the last second wait for the gateways' next repetition. Segments of version 1 have no checkpoints, so a backup
 from an earlier release must be simultaneous.
 
-A reviewer found that this stalled revisions: no gateway repeated the dropped last manifest of a finished window. `Sealer` now repeats the last
+A tester found that this stalled revisions: no gateway repeated the dropped last manifest of a finished window. `Sealer` now repeats the last
 closed pane of a waiting round (`LatenessTest.revisesWindowAfterTheLogHasLostItsLastManifest`). That missed open longer windows, which read
 such panes too. So every gateway also appends each retained manifest once more after 4 to 8 s, and the latest ones when it starts (`DroppedManifestTest`).
 

@@ -11,7 +11,7 @@ bit of the blob's number tells them apart, which leaves the messages unchanged. 
 since a voter cannot refuse what Raft has ordered. That costs them one more sync. The job's results wait until older ones expire, or it is
 cancelled.
 
-The first version also applied the 128 MB to the chunks of small records. A reviewer noticed that unwritten chunks of the control topic would then
+The first version also applied the 128 MB to the chunks of small records. A tester noticed that unwritten chunks of the control topic would then
 stop all appends, so chunks now have no reserve.
 
 **Test.** `FullDiskTest`.

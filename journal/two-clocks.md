@@ -5,7 +5,7 @@ final results expired, and current records were `late` for two days.
 
 **Cause.** `MedianClock` used the leader's own clock unless it knew two others.
 
-**Fix.** Of two clocks within 20 s, their median with the last agreed time counts; a reviewer showed that the lower one closed windows 15 s late.
+**Fix.** Of two clocks within 20 s, their median with the last agreed time counts; a tester showed that the lower one closed windows 15 s late.
 Beyond that, the one counts that still matches the last agreed time on the monotonic clock. If
 there is none, appends wait.
 
@@ -13,6 +13,6 @@ there is none, appends wait.
 
 **Rejected.** Always the lower clock, as first proposed: one that is over a minute behind makes every current record `future`.
 
-**What failed.** A reviewer showed that restarting one of the two brokers made it forget the agreed time, and stopped the log while both were ready. Brokers now report that time to each other.
+**What failed.** A tester showed that restarting one of the two brokers made it forget the agreed time, and stopped the log while both were ready. Brokers now report that time to each other.
 
 **Cost.** If one voter is down, one clock is wrong and both other voters restart together, ingest and reads answer 503 until the clock is corrected or the voter returns. The brokers log that, and are not ready.

@@ -15,6 +15,6 @@ log had been copied.
 - A log that 0.1.0 may have written beside the files of an upgrade is refused at the start.
 - The deletion is synced before the marker is removed.
 
-A reviewer found that a truncated `history.json` was taken for a rollback. It no longer is (`MigrationStartTest.corruptFenceIsNoRollback`).
+A tester found that a truncated `history.json` was taken for a rollback. It no longer is (`MigrationStartTest.corruptFenceIsNoRollback`).
 
 **Test.** `MigrationIT.secondUpgradeKeepsKafkaLogThatItHasNotCopied`.

@@ -11,6 +11,6 @@ the addresses alone.
 **Fix.** A replica that extends the latest leader's log without a conflict is preferred to it, which at worst keeps records that were never
 acknowledged. Replicas with different topic IDs stop the upgrade before it deletes anything.
 
-A reviewer found that one corrupt byte in an ID stopped the upgrade too, so only IDs that differ in most characters do.
+A tester found that one corrupt byte in an ID stopped the upgrade too, so only IDs that differ in most characters do.
 
 **Test.** `CopyPlanTest.keepsBatchesThatOnlyACorruptCheckpointContradicts` and `refusesAReplicaOfAnEarlierCluster`.
