@@ -19,3 +19,4 @@ Any quoted name of UTC counts, if the text has it.
 `MisreadInputTest.readsAUtcLiteralAnywhereInAPattern`.
 
 An independent tester of the fix showed that a search inside the literal took `'GMT +1'` and `'GMT/BST'` for UTC, and missed `'.000Z'`. The whole literal must now name UTC.
+Another tester found compound names such as `'Z[UTC]'` and `'+0000 UTC'`, which now count too.

@@ -48,7 +48,7 @@ final class TimestampParser {
 
   /** Matches a pattern's literal that names only UTC, unlike GMT+1 or GMT/BST. */
   private static final Pattern UTC_LITERAL =
-      Pattern.compile("[ 0.:,_(\\[]*(Z|UTC|GMT|(UTC|GMT)?\\+00(:?00)?)[ ,_)\\]]*");
+      Pattern.compile("([ 0.:,_(\\[]*(Z|(ETC/)?(UTC|GMT)|\\+0))+[ 0:,_)\\]]*");
 
   private static final DateTimeFormatter ISO_FORMATTER =
       new DateTimeFormatterBuilder()

@@ -34,6 +34,11 @@ class MisreadInputTest {
         "dd/MM/yyyy HH:mm 'GMT +2', 01/07/2026 14:00 GMT +2",
         "dd/MM/yyyy HH:mm 'GMT'+02:00, 01/07/2026 14:00 GMT+02:00",
         "dd/MM/yyyy HH:mm 'GMT/BST', 01/07/2026 14:00 GMT/BST",
+        "dd/MM/yyyy HH:mm '+0000 UTC', 01/07/2026 12:00 +0000 UTC",
+        "dd/MM/yyyy HH:mm 'Z[UTC]', 01/07/2026 12:00 Z[UTC]",
+        "dd/MM/yyyy HH:mm 'GMT+0000 (UTC)', 01/07/2026 12:00 GMT+0000 (UTC)",
+        "dd/MM/yyyy HH:mm 'UTC+0', 01/07/2026 12:00 UTC+0",
+        "dd/MM/yyyy HH:mm 'Etc/UTC', 01/07/2026 12:00 Etc/UTC",
         "dd/MM/yyyy HH:mm 'GMT+2', 01/07/2026 14:00 GMT+2"
       })
   void readsAUtcLiteralAnywhereInAPattern(String pattern, String text) throws Exception {

@@ -170,9 +170,20 @@ class SourceWatermarkTest {
 
   @Test
   void closesOnTimeAtALowRateInSpiteOfFastClocks() {
+    assertOnTimeAtALowRate(0);
+  }
+
+  @Test
+  @ExpectedToFail("with fast and slow clocks, a partition's time trails by 16 messages")
+  void closesOnTimeAtALowRateInSpiteOfFastAndSlowClocks() {
+    assertOnTimeAtALowRate(2_000);
+  }
+
+  private void assertOnTimeAtALowRate(long slowClockLagMillis) {
     topic = new SourceTopicModel(readerCount, 1, "");
     for (int index = 0; index < 200; index++) {
       long timeMillis = topic.getClockMillis() + (index % 20 < 18 ? 0 : 45_000);
+      timeMillis -= index % 20 == 5 ? slowClockLagMillis : 0;
       topic.writeMessages(0, timeMillis, timeMillis + 1, 1);
       topic.readTopic();
       if (index % 20 == 10) {

@@ -36,11 +36,15 @@ import java.util.stream.LongStream;
 
 /** A gateway and workers on a simulated cluster, with jobs over (id, amount, ts). */
 abstract class WorkerFixture {
-  final SimulatedCluster cluster = new SimulatedCluster(1);
+  final SimulatedCluster cluster = new SimulatedCluster(getSeed());
   final Scheduler scheduler = cluster.getScheduler();
   final GatewayNode gateway =
       cluster.startProcess("gateway", Role.GATEWAY, "rack-g", GatewayNode::new).getAgent();
   final List<SimulatedProcess<WorkerNode>> workers = new ArrayList<>();
+
+  long getSeed() {
+    return 1;
+  }
 
   /** {@code settings} continue the source section if they are indented. */
   static String formatJob(String name, int partitionCount, String settings, String... queries) {

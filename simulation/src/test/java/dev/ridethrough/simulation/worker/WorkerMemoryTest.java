@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkerMemoryTest extends WorkerFixture {
   private static final long ID_MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -77,9 +79,27 @@ class WorkerMemoryTest extends WorkerFixture {
 
   @Test
   void movesPartitionsOfSuspendedJobWhoseBacklogPausesSuccessors() {
+    assertBacklogFinishes(32 << 20, 120_000);
+  }
+
+  @Test
+  @ExpectedToFail("a root that only just fits is suspended again and again during a backlog")
+  void finishesBacklogWithinFiveMinutesOnRootThatOnlyJustFits() {
+    LongStream.rangeClosed(1, 6)
+        .forEach(
+            seed ->
+                new WorkerMemoryTest() {
+                  @Override
+                  long getSeed() {
+                    return seed;
+                  }
+                }.assertBacklogFinishes(6 << 20, 300_000));
+  }
+
+  void assertBacklogFinishes(int rootHeapBytes, long timeoutMillis) {
     addWorkers(1, 6 << 20);
     // This one becomes the root, whose merger and one partition only just fit in 6 MiB.
-    addWorkers(1, 32 << 20);
+    addWorkers(1, rootHeapBytes);
     JobState job =
         submitJob(
             formatJob(
@@ -107,7 +127,9 @@ class WorkerMemoryTest extends WorkerFixture {
 
     addWorkers(6, 6 << 20);
 
-    assertThat(scheduler.runUntil(() -> job.findUnfinishedStartMillis() >= 201 * 60_000, 120_000))
+    assertThat(
+            scheduler.runUntil(
+                () -> job.findUnfinishedStartMillis() >= 201 * 60_000, timeoutMillis))
         .isTrue();
     scheduler.runFor(1_000);
     assertThat(listResults(job, 0).stream().mapToLong(WorkerFixture::getFirstValue).sum())
