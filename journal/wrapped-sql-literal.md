@@ -20,4 +20,9 @@ With `sql: >`, `'New` and `York'` on two lines matched no record, and the exact 
 
 ## Rejected options and cost
 
-Using the YAML value alone would have changed the documented meaning of `--` under `sql: >` without an error. A running job keeps its stored plan, so it must be submitted again.
+Using the YAML value alone would have changed the documented meaning of `--` under `sql: >` without an error. A running job keeps its stored plan, because its blocks hold values that were computed with it.
+
+## Updates
+
+An update compared the new file with the stored file, both folded, and so saw no change and refused `--discard`. It now also looks for literals with a line break in the stored plan,
+and treats such a query as redefined (`WrappedLiteralUpdateTest`). Comparing whole plans was rejected: any other change of the planner would make every update of an older job fail.

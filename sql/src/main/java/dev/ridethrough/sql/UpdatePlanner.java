@@ -1,6 +1,7 @@
 package dev.ridethrough.sql;
 
 import dev.ridethrough.core.plan.Column;
+import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.JobChange;
 import dev.ridethrough.core.plan.JobChange.Kind;
 import dev.ridethrough.core.plan.JobPlan;
@@ -100,7 +101,8 @@ public final class UpdatePlanner {
     int index = current.findQueryIndex(name);
     boolean isRunning = removedIndexes.contains(index);
     LogicalQuery bound = bindQuery(file, name);
-    if (isRunning && bound.equals(bindQuery(currentFile, name))) {
+    boolean hasSameText = isRunning && bound.equals(bindQuery(currentFile, name));
+    if (hasSameText && !hasUnfoldedLiteral(queries.get(index), query)) {
       removedIndexes.remove((Integer) index);
       compareSetting(
           Kind.ERROR_BUDGET,
@@ -114,16 +116,45 @@ public final class UpdatePlanner {
       throw file.getChild("queries")
           .getChild(name)
           .createError(
-              ("the query differs from the running one, whose results are kept under this name;"
+              ("the query differs from the running one%2$s, whose results are kept under this name;"
                       + " give it a new name, or delete those results with --discard %1$s"
                       + " (?discard=%1$s)")
-                  .formatted(name));
+                  .formatted(
+                      name,
+                      hasSameText ? " (an earlier release kept a line break in a literal)" : ""));
     }
     if (index >= 0) {
       discardQuery(index);
     }
     queries.add(catalog.planQuery(bound, name, query.errorBudget()));
     addChange(Kind.QUERY_ADDED, name, null, null);
+  }
+
+  /** Earlier releases planned a literal with the line break and indentation of the job file. */
+  private boolean hasUnfoldedLiteral(QueryPlan runningQuery, QueryPlan targetQuery) {
+    return !listMultilineLiterals(target, targetQuery)
+        .containsAll(listMultilineLiterals(current, runningQuery));
+  }
+
+  private static List<String> listMultilineLiterals(JobPlan plan, QueryPlan query) {
+    Stream<Expression> derivedExpressions =
+        query.listColumnIndexes(plan.aggregations()).stream()
+            .map(column -> column - plan.getSubmittedColumnCount())
+            .filter(index -> index >= 0)
+            .map(index -> plan.derivedColumns().get(index).expression());
+    return Stream.concat(derivedExpressions, query.output().streamExpressions())
+        .flatMap(UpdatePlanner::streamLiteralTexts)
+        .filter(text -> text.contains("\n"))
+        .toList();
+  }
+
+  private static Stream<String> streamLiteralTexts(Expression expression) {
+    return switch (expression) {
+      case Expression.Literal literal -> Stream.ofNullable(literal.text());
+      case Expression.Call call ->
+          call.operands().stream().flatMap(UpdatePlanner::streamLiteralTexts);
+      case Expression.ColumnReference _ -> Stream.empty();
+    };
   }
 
   /** A name that was discarded before is no error, so that a request can be repeated. */

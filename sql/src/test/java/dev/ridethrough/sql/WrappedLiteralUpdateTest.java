@@ -2,21 +2,18 @@ package dev.ridethrough.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.core.plan.JobChange;
 import dev.ridethrough.core.plan.JobPlan;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WrappedLiteralUpdateTest {
   private static final String QUERY =
       "SELECT COUNT(*) AS n FROM $WINDOW WHERE tag = '%s' GROUP BY window_start, window_end";
 
   @Test
-  @ExpectedToFail(
-      value = "An update is compared with the stored file as folded now, not with the stored plan",
-      withExceptions = AssertionError.class)
   void replacesQueryWhoseStoredPlanHasAnUnfoldedLiteral() {
     String storedFile = JobFiles.formatJobFile(QUERY.formatted("North\nYard"));
     String correctedFile = JobFiles.formatJobFile(QUERY.formatted("North Yard"));
@@ -32,5 +29,23 @@ class WrappedLiteralUpdateTest {
                     .map(JobChange::kind)
                     .containsExactly(JobChange.Kind.QUERY_DISCARDED, JobChange.Kind.QUERY_ADDED))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void refusesUnchangedFileWhoseStoredPlanHasAnUnfoldedLiteral() {
+    String file = JobFiles.formatJobFile(QUERY.formatted("North\nYard"));
+    JobPlan storedPlan = JobFiles.planFile(file.replace("sql: >", "sql: |"));
+
+    assertThatThrownBy(() -> UpdatePlanner.planUpdate(file, storedPlan, file, Set.of()))
+        .hasMessageContainingAll("line break", "--discard q0");
+  }
+
+  @Test
+  void keepsQueryWhoseFileAsksForTheLineBreak() {
+    String file =
+        JobFiles.formatJobFile(QUERY.formatted("North\nYard")).replace("sql: >", "sql: |");
+
+    assertThat(UpdatePlanner.planUpdate(file, JobFiles.planFile(file), file, Set.of()).changes())
+        .isEmpty();
   }
 }

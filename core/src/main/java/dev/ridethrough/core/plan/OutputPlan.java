@@ -61,15 +61,20 @@ public record OutputPlan(
 
   /** Returns whether aggregates are only served or ranked as they are, and so in their own unit. */
   public boolean usesAggregatesUnchanged() {
+    return streamExpressions()
+        .noneMatch(
+            expression -> expression instanceof Expression.Call && dependsOnAggregate(expression));
+  }
+
+  public Stream<Expression> streamExpressions() {
     return Stream.of(
+            keyExpressions.stream(),
             rowExpressions.stream(),
             Stream.ofNullable(having),
             Stream.ofNullable(ranking)
                 .flatMap(each -> each.sortKeys().stream())
                 .map(SortKey::expression))
-        .flatMap(Function.identity())
-        .noneMatch(
-            expression -> expression instanceof Expression.Call && dependsOnAggregate(expression));
+        .flatMap(Function.identity());
   }
 
   public boolean dependsOnAggregate(Expression expression) {
