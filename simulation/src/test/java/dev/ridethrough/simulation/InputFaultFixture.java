@@ -18,6 +18,7 @@ import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.worker.WorkerNode;
 import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.environment.SimulatedBroker;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
 import dev.ridethrough.simulation.environment.StoredPartition;
@@ -44,8 +45,8 @@ final class InputFaultFixture {
 
   private final SimulatedCluster cluster = new SimulatedCluster(1);
   private final Scheduler scheduler = cluster.getScheduler();
-  private final GatewayNode gateway =
-      cluster.startProcess("gateway", Role.GATEWAY, "rack-0", GatewayNode::new).getAgent();
+  private SimulatedProcess<GatewayNode> gatewayProcess = startGateway();
+  private GatewayNode gateway = gatewayProcess.getAgent();
   private final Mode mode;
   private final JobState job;
   private final LogPartition inputPartition;
@@ -54,6 +55,11 @@ final class InputFaultFixture {
 
   /** Starts the job, and finishes its first windows without a fault. */
   InputFaultFixture(Mode mode) {
+    this(mode, _ -> {});
+  }
+
+  InputFaultFixture(Mode mode, Consumer<SimulatedBroker> brokerSetup) {
+    brokerSetup.accept(cluster.getBroker());
     this.mode = mode;
     job = CountingJob.submitJob(scheduler, gateway, 1);
     assertThat(job.getPlan().layout().logPartitionCount()).isEqualTo(1);
@@ -89,6 +95,20 @@ final class InputFaultFixture {
   void restartWorker() {
     worker.killProcess();
     worker = startWorker();
+  }
+
+  StoredPartition getLedger() {
+    return cluster.getBroker().findPartition(Topics.getLedger(job.getId()));
+  }
+
+  /** Replaces the only gateway, and runs {@code fault} while none runs. */
+  void restartGateway(Runnable fault) {
+    gatewayProcess.killProcess();
+    scheduler.runFor(100);
+    fault.run();
+    gatewayProcess = startGateway();
+    gateway = gatewayProcess.getAgent();
+    scheduler.runFor(2_000);
   }
 
   void runFor(long durationMillis) {
@@ -195,5 +215,9 @@ final class InputFaultFixture {
 
   private SimulatedProcess<WorkerNode> startWorker() {
     return cluster.startProcess("worker", Role.WORKER, "rack-1", WorkerNode::new);
+  }
+
+  private SimulatedProcess<GatewayNode> startGateway() {
+    return cluster.startProcess("gateway", Role.GATEWAY, "rack-0", GatewayNode::new);
   }
 }

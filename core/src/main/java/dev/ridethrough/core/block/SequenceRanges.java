@@ -73,6 +73,11 @@ public final class SequenceRanges {
     return bounds.getLong(0);
   }
 
+  /** Returns the highest sequence of a non-empty set. */
+  public long getLastSequence() {
+    return bounds.getLong(bounds.size() - 1) - 1;
+  }
+
   public long countSequences() {
     long count = 0;
     for (int index = 0; index < bounds.size(); index += 2) {

@@ -24,6 +24,7 @@ public final class SimulatedBroker {
   private double staleReadProbability;
   private double partialAppendProbability;
   private boolean replayBlocked;
+  private boolean mayTruncateSilently;
   private long usableBytes = Long.MAX_VALUE;
 
   SimulatedBroker(Scheduler scheduler) {
@@ -58,6 +59,15 @@ public final class SimulatedBroker {
   /** Stalls the replay of every worker, so that restored state stays in use. */
   public void setReplayBlocked(boolean blocked) {
     replayBlocked = blocked;
+  }
+
+  /** Makes the clients report {@code Log.mayTruncateSilently}, as those of Kafka do. */
+  public void declareSilentTruncation() {
+    mayTruncateSilently = true;
+  }
+
+  boolean mayTruncateSilently() {
+    return mayTruncateSilently;
   }
 
   /** Sets the free disk space that is reported. Appends succeed regardless. */

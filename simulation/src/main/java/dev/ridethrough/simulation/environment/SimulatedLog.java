@@ -182,6 +182,11 @@ public final class SimulatedLog implements Log {
   }
 
   @Override
+  public boolean mayTruncateSilently() {
+    return broker.mayTruncateSilently();
+  }
+
+  @Override
   public void getBrokerCount(Callback<Integer> callback) {
     callCluster(() -> StoredPartition.REPLICA_COUNT, callback);
   }

@@ -189,7 +189,11 @@ final class BatchCommitter {
 
                 } else if (!submission.isTrimmed()) {
                   notices.addCommit(blocks);
-                  answerer.answerCommit(batch, commit, submission.getClosedMillis(), callback);
+                  answerer.answerCommit(
+                      batch,
+                      commit,
+                      submission.getClosedMillis(),
+                      requireEvidence(admission, blocks, callback));
                 } else if (storeCount < MAX_STORE_COUNT) {
                   restartDetector.apply(blocks).forEach(writer::submitCommand);
                   storeBatch(batch.copyBlocks(), storeCount + 1, callback);
@@ -212,6 +216,25 @@ final class BatchCommitter {
     } else {
       appendGroup.addAppend(byteCount, append);
     }
+  }
+
+  /**
+   * Returns a callback that delays the answer until a second partition proves the commit, if the
+   * log needs that. A source's offsets are lost with its commit, so it reads the messages again.
+   */
+  private Callback<AcceptedRange> requireEvidence(
+      Admission admission, BlockRanges blocks, Callback<AcceptedRange> callback) {
+    if (!environment.log().mayTruncateSilently() || admission.request().sourceAdvance() != null) {
+      return callback;
+    }
+    return Callback.of(
+        range ->
+            notices.appendEvidence(
+                reader.getState().getManifests(),
+                admission,
+                blocks,
+                Callback.of(_ -> callback.handleSuccess(range), callback::handleFailure)),
+        callback::handleFailure);
   }
 
   private void appendBatch(

@@ -73,6 +73,11 @@ public record ClosedInput(
         recentCloses);
   }
 
+  ClosedInput addPopulatedTimes(TimeRanges panes) {
+    return new ClosedInput(
+        closedTimeMillis, addNewest(populatedTimes, panes), onTimePanes, recentCloses);
+  }
+
   private static TimeRanges addNewest(TimeRanges times, TimeRanges addedTimes) {
     return times.containsAll(addedTimes)
         ? times

@@ -42,6 +42,7 @@ final class JobIngest implements LedgerReader.Listener {
   private final AdmissionTable admissions;
   private final AppendGroup appendGroup;
   private final EntrySchedule schedule;
+  private final LedgerAudit audit;
   private final Sealer sealer;
   private final UpdatePublisher updatePublisher;
   private final RevisionSealer revisionSealer;
@@ -76,6 +77,7 @@ final class JobIngest implements LedgerReader.Listener {
     appendGroup = new AppendGroup(environment.clock());
     schedule = new EntrySchedule(environment, writer, admissions);
     updatePublisher = new UpdatePublisher(environment.clock(), controlClient, job, conditions);
+    audit = new LedgerAudit(environment, job, reader, writer);
     sealer = new Sealer(environment, controlClient, job, writer);
     revisionSealer = new RevisionSealer(environment, controlClient, job);
     silentGateways = new SilentGateways(environment.clock(), peers, job);
@@ -127,7 +129,9 @@ final class JobIngest implements LedgerReader.Listener {
       workCount += maintenance.maintainInput(getState());
     }
     writer.retryIfDue();
-    if (schedule.isEntryDue(getState(), silentGateways.hasAny(), isReachable)) {
+    workCount += audit.readEvidence();
+    if (audit.isComplete()
+        && schedule.isEntryDue(getState(), silentGateways.hasAny(), isReachable)) {
       writer.sendEntry(admissions.isAdmitting(), admissions.computeDrainedMillis());
       workCount++;
     }
@@ -315,6 +319,7 @@ final class JobIngest implements LedgerReader.Listener {
   void handleDeletion(Exception cause) {
     maintenance.setEnabled(false);
     reader.closeCursor();
+    audit.closeCursors();
     conditions.failPermanently(cause);
   }
 

@@ -42,6 +42,7 @@ final class LedgerCodec {
   private static final int ADOPT_BLOCKS_TAG = 17;
   private static final int REPORT_OFFSETS_TAG = 18;
   private static final int RESET_OFFSETS_TAG = 19;
+  private static final int VERIFY_HISTORY_TAG = 23;
   private static final int OPEN_SOURCE_TAG = 24;
   private static final int COMMIT_SOURCE_TAG = 25;
   private static final int REPORT_SOURCE_TAG = 26;
@@ -121,25 +122,7 @@ final class LedgerCodec {
     switch (command) {
       case LedgerCommand.UpdatePlan(UUID jobId, JobUpdate update) ->
           writer.writeByte(UPDATE_PLAN_TAG).writeUuid(jobId).writeBytes(update.encodeUpdate());
-      case Commit commit -> {
-        LateArrival lateArrival = commit.lateArrival();
-        if (lateArrival == null && commit.planVersion() == 0 && commit.rowsEndMillis() == 0) {
-          writer.writeByte(COMMIT_TAG);
-        } else {
-          writer.writeByte(lateArrival == null ? VERSIONED_COMMIT_TAG : LATE_COMMIT_TAG);
-          writer.writeVarLong(commit.planVersion()).writeVarLong(commit.rowsEndMillis());
-        }
-        writer.writeOptional(commit.batchId(), writer::writeLong);
-        commit.range().writeTo(writer);
-        commit.storedPanes().writeTo(writer);
-        writer.writeOptional(commit.summary(), summary -> summary.writeTo(writer));
-        writer.writeOptional(commit.producer(), producer -> producer.writeTo(writer));
-        commit.blocks().writeTo(writer.writeBoolean(commit.reusesSequence()));
-        if (lateArrival != null) {
-          lateArrival.writeTo(writer);
-        }
-        writer.writeOptional(commit.claim(), claim -> claim.writeTo(writer));
-      }
+      case Commit commit -> writeCommit(writer, commit);
       case LedgerCommand.ReportOffsets report ->
           writer
               .writeByte(REPORT_OFFSETS_TAG)
@@ -152,6 +135,8 @@ final class LedgerCodec {
           writer.writeByte(RELEASE_PANES_TAG).writeVarLong(timeMillis);
       case LedgerCommand.AdoptBlocks(BlockRanges blocks) ->
           blocks.writeTo(writer.writeByte(ADOPT_BLOCKS_TAG));
+      case LedgerCommand.VerifyHistory(long closedMillis, BlockRanges blocks) ->
+          blocks.writeTo(writer.writeByte(VERIFY_HISTORY_TAG).writeVarLong(closedMillis));
       case LedgerCommand.RenewAllProducers() -> writer.writeByte(RENEW_ALL_PRODUCERS_TAG);
       case RenewProducer(String id) -> writer.writeByte(RENEW_PRODUCER_TAG).writeString(id);
       case AnnounceSequence(String id, long sequence) ->
@@ -193,6 +178,26 @@ final class LedgerCodec {
     }
   }
 
+  private static void writeCommit(ByteWriter writer, Commit commit) {
+    LateArrival lateArrival = commit.lateArrival();
+    if (lateArrival == null && commit.planVersion() == 0 && commit.rowsEndMillis() == 0) {
+      writer.writeByte(COMMIT_TAG);
+    } else {
+      writer.writeByte(lateArrival == null ? VERSIONED_COMMIT_TAG : LATE_COMMIT_TAG);
+      writer.writeVarLong(commit.planVersion()).writeVarLong(commit.rowsEndMillis());
+    }
+    writer.writeOptional(commit.batchId(), writer::writeLong);
+    commit.range().writeTo(writer);
+    commit.storedPanes().writeTo(writer);
+    writer.writeOptional(commit.summary(), summary -> summary.writeTo(writer));
+    writer.writeOptional(commit.producer(), producer -> producer.writeTo(writer));
+    commit.blocks().writeTo(writer.writeBoolean(commit.reusesSequence()));
+    if (lateArrival != null) {
+      lateArrival.writeTo(writer);
+    }
+    writer.writeOptional(commit.claim(), claim -> claim.writeTo(writer));
+  }
+
   private static LedgerCommand readCommand(ByteReader reader, int version) {
     int tag = reader.readByte();
     return switch (tag) {
@@ -211,6 +216,8 @@ final class LedgerCodec {
           new LedgerCommand.ResetOffsets(reader.readVarInt(), reader.readVarLong());
       case RELEASE_PANES_TAG -> new LedgerCommand.ReleasePanes(reader.readVarLong());
       case ADOPT_BLOCKS_TAG -> new LedgerCommand.AdoptBlocks(BlockRanges.readFrom(reader));
+      case VERIFY_HISTORY_TAG ->
+          new LedgerCommand.VerifyHistory(reader.readVarLong(), BlockRanges.readFrom(reader));
       case RENEW_ALL_PRODUCERS_TAG -> new LedgerCommand.RenewAllProducers();
       case RENEW_PRODUCER_TAG -> new RenewProducer(reader.readString());
       case ANNOUNCE_SEQUENCE_TAG -> new AnnounceSequence(reader.readString(), reader.readVarLong());

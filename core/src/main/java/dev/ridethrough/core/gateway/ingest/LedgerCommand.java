@@ -79,6 +79,12 @@ sealed interface LedgerCommand {
   /** Commits the copies that an {@link InputUpgrade} made. Only the first such command applies. */
   record AdoptBlocks(BlockRanges blocks) implements LedgerCommand {}
 
+  /**
+   * Names a close and committed blocks that a {@link LedgerAudit} has found outside the ledger. It
+   * has no effect unless the ledger has lost them.
+   */
+  record VerifyHistory(long closedMillis, BlockRanges blocks) implements LedgerCommand {}
+
   /** Restarts the timeout of a producer whose request ingest refused, failed or delayed. */
   record RenewProducer(String producerId) implements LedgerCommand {}
 

@@ -67,6 +67,10 @@ final class LedgerReader implements StateMachine<LedgerState> {
     return state;
   }
 
+  long getNextOffset() {
+    return follower.getNextOffset();
+  }
+
   void setDelayTolerant(boolean isTolerant) {
     follower.setDelayTolerant(isTolerant);
   }

@@ -1,8 +1,10 @@
 package dev.ridethrough.core.gateway.ingest;
 
 import dev.ridethrough.core.block.Seal;
+import dev.ridethrough.core.block.Series;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.control.LateArrival;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.AnnounceSequence;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.Commit;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.CountRejections;
@@ -299,6 +301,7 @@ final class LedgerState {
           manifests.addBlocks(blocks);
         }
       }
+      case LedgerCommand.VerifyHistory history -> verifyHistory(history);
       case RenewProducer(String id) -> {
         ProducerState producer = producers.registerProducer(id, closingMillis);
         if (producer != null) {
@@ -398,5 +401,45 @@ final class LedgerState {
         producer.applyCommit(headers, commit, getPlan().source(), time, watermark, formatVersion);
       }
     }
+  }
+
+  /** Repeats a lost close, and keeps the panes of lost commits from ever being complete. */
+  private void verifyHistory(LedgerCommand.VerifyHistory history) {
+    history
+        .blocks()
+        .rangesBySeries()
+        .forEach(
+            (series, ranges) -> {
+              if (!manifests.containsBlocks(series, ranges)) {
+                markCommitLost(series, ranges.firstKey());
+              }
+            });
+    if (history.closedMillis() > closingMillis) {
+      watermark.forceWatermark(history.closedMillis());
+      closingMillis = Math.max(closingMillis, getPlan().getLastWindowEnd(history.closedMillis()));
+    }
+  }
+
+  /**
+   * Lists a block that no writer has. The commit's own blocks must not count, as the ledger would
+   * not recognize a repeat of their batch.
+   */
+  private void markCommitLost(Series series, int logPartition) {
+    Series missing = series.withWriterId(0);
+    if (lateInput != null && series.isLate()) {
+      // Its rows may belong to any window that is not final.
+      missing = Series.createLate(getPosition(), 0);
+      lateInput.addArrival(
+          new LateArrival(getPosition(), TimeRanges.of(getFinalMillis(), closingMillis)),
+          time.getAppendTimeMillis());
+    }
+    BlockRanges blocks = new BlockRanges();
+    blocks.addBlock(missing, logPartition, 0, manifests.getReachedOffset(logPartition));
+    manifests.addBlocks(blocks);
+    closedInput =
+        closedInput.addPopulatedTimes(
+            getPlan()
+                .createPaneLayout()
+                .alignRanges(TimeRanges.of(missing.startMillis(), missing.endMillis())));
   }
 }

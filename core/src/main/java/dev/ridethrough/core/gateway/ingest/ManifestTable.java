@@ -11,6 +11,7 @@ import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.OffsetHints;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -253,6 +254,52 @@ final class ManifestTable {
                 target.addSequences(sibling, entry.sequences);
               }
             });
+  }
+
+  /**
+   * Adds to {@code targets}, by log partition, the committed blocks that may hold rows of {@code
+   * extent}.
+   */
+  void collectBlocks(BatchExtent extent, Map<Integer, BlockSet> targets) {
+    entries
+        .tailMap(Series.createBoundary(extent.minTimeMillis()))
+        .forEach(
+            (series, byLogPartition) -> {
+              if (series.isLate() || series.startMillis() <= extent.maxTimeMillis()) {
+                byLogPartition.forEach(
+                    (index, entry) ->
+                        targets
+                            .computeIfAbsent(index, _ -> new BlockSet())
+                            .addSequences(series, entry.sequences));
+              }
+            });
+  }
+
+  /** Returns whether the blocks of {@code series} in {@code ranges} are committed or released. */
+  boolean containsBlocks(Series series, Map<Integer, BlockRanges.Range> ranges) {
+    return ranges.entrySet().stream()
+        .allMatch(
+            range -> {
+              SequenceRanges sequences = new SequenceRanges();
+              sequences.addRange(range.getValue().firstSequence(), range.getValue().endSequence());
+              removeKnownSequences(series, range.getKey(), sequences);
+              return sequences.isEmpty();
+            });
+  }
+
+  /** Removes from {@code sequences} the blocks that are committed or released. */
+  void removeKnownSequences(Series series, int logPartition, SequenceRanges sequences) {
+    Entry entry = entries.getOrDefault(series, Collections.emptySortedMap()).get(logPartition);
+    if (series.endMillis() <= releasedMillis) {
+      sequences.removeRange(0, Long.MAX_VALUE);
+    } else if (entry != null) {
+      sequences.removeAll(entry.sequences);
+    }
+  }
+
+  /** Returns an offset that the log partition had reached before the ledger's latest entry. */
+  long getReachedOffset(int logPartition) {
+    return endOffsets[logPartition];
   }
 
   long getReleasedMillis() {

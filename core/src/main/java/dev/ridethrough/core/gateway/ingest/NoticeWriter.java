@@ -15,7 +15,8 @@ import java.util.TreeSet;
 import java.util.UUID;
 
 /**
- * Appends {@link CommitNotice}s for this gateway's commits. A lost one only postpones aggregation.
+ * Appends {@link CommitNotice}s for this gateway's commits. A lost periodic one only postpones
+ * aggregation.
  */
 final class NoticeWriter {
   /** The interval of notices that share their disk sync with a batch. */
@@ -65,6 +66,73 @@ final class NoticeWriter {
     }
   }
 
+  /**
+   * Completes {@code callback} once durable notices list a committed block of each series of a
+   * batch, from which a {@link LedgerAudit} detects the loss of the commit. {@code blocks} are
+   * those of this attempt.
+   */
+  void appendEvidence(
+      ManifestTable manifests, Admission admission, BlockRanges blocks, Callback<Long> callback) {
+    Map<Series, Integer> logPartitions = new TreeMap<>();
+    blocks
+        .rangesBySeries()
+        .forEach(
+            (series, ranges) -> {
+              if (manifests.containsBlocks(series, ranges)) {
+                logPartitions.put(series, ranges.firstKey());
+              }
+            });
+    Map<Integer, BlockSet> notices = new TreeMap<>();
+    if (admission.isRepeat() || logPartitions.isEmpty()) {
+      // Another attempt has committed rows, and its gateway may have failed before its notices.
+      manifests.collectBlocks(admission.extent(), notices);
+    } else {
+      logPartitions.forEach(
+          (series, index) ->
+              manifests.collectBlocks(
+                  series, index, notices.computeIfAbsent(index, _ -> new BlockSet())));
+    }
+    notices.values().removeIf(notice -> notice.sequencesBySeries().isEmpty());
+    AppendJoin join = new AppendJoin(callback);
+    notices.forEach(
+        (index, notice) ->
+            join.addAppends(appendBlockSet(index, notice, Log.AppendMode.IMMEDIATE, join)));
+    join.handleSuccess(0L);
+  }
+
+  /**
+   * Completes a callback once: at the first failure, or when its creator and all appends have
+   * succeeded.
+   */
+  private static final class AppendJoin implements Callback<Long> {
+    private final Callback<Long> callback;
+    private int pendingCount = 1;
+    private boolean hasFailed;
+
+    AppendJoin(Callback<Long> callback) {
+      this.callback = callback;
+    }
+
+    void addAppends(int appendCount) {
+      pendingCount += appendCount;
+    }
+
+    @Override
+    public void handleSuccess(Long offset) {
+      if (--pendingCount == 0) {
+        callback.handleSuccess(offset);
+      }
+    }
+
+    @Override
+    public void handleFailure(Exception cause) {
+      if (!hasFailed) {
+        hasFailed = true;
+        callback.handleFailure(cause);
+      }
+    }
+  }
+
   private void addChange(int logPartition, Series series) {
     if (changedSeries.isEmpty()) {
       firstChangeMillis = environment.clock().getMonotonicMillis();
@@ -81,13 +149,23 @@ final class NoticeWriter {
       }
     }
     if (!blocks.sequencesBySeries().isEmpty()) {
-      FragmentAppender.appendRecord(
-          environment.log(),
-          Topics.getInput(jobId, logPartition),
-          blocks.sequencesBySeries().lastKey().endMillis() - 1,
-          InputRecordCodec.encodeNotice(new CommitNotice(blocks)),
+      appendBlockSet(
+          logPartition,
+          blocks,
           Log.AppendMode.BATCHED,
           Callback.of(_ -> {}, _ -> changed.forEach(series -> addChange(logPartition, series))));
     }
+  }
+
+  /** Returns the number of appends, each of which completes {@code callback}. */
+  private int appendBlockSet(
+      int logPartition, BlockSet blocks, Log.AppendMode mode, Callback<Long> callback) {
+    return FragmentAppender.appendRecord(
+        environment.log(),
+        Topics.getInput(jobId, logPartition),
+        blocks.sequencesBySeries().lastKey().endMillis() - 1,
+        InputRecordCodec.encodeNotice(new CommitNotice(blocks)),
+        mode,
+        callback);
   }
 }
