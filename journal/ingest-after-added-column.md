@@ -9,7 +9,13 @@ standard input or another machine counted every record again.
 from that column's boundary on, and only if it is not NULL. Unsent rows can still gain a value, so the progress file also has a digest of each file's bytes,
 and a load of the same bytes keeps its producer ID. A resumed load checks that the batches that it skips have as many records as were answered.
 
-**Limit.** Without the progress directory, input has a new ID if the update makes one of its records after the boundary valid, or gives an Arrow record after the
-boundary a value. An ID from the raw bytes would avoid that, but would differ from the IDs of all earlier loads.
+**Without the progress directory**, input still had a new ID if the update made a record after the boundary valid, or gave an Arrow record there a value. An ID from the raw bytes
+would differ from the IDs of all earlier loads. Instead, input with a record before a column's boundary is read again without that column, and takes that reading's producer ID,
+order of files and last batch (`LoadIdentity`). Everything that an earlier load stored precedes the boundary, so its batches are repeated byte for byte.
+The first test of this put the boundary before the stored records, which no ledger does, and was replaced.
 
-**Cost.** SHA-256 over the input. Progress format 2. **Test.** `RepeatedLoadTest`.
+**Limit.** A stored batch can end with rejected records, which do not move the boundary, so the column can still change it. If they are still in the future, the load is refused.
+Otherwise it cannot be told from a first load across the boundary: the old body would leave the added column NULL, and a refusal would stop correct loads.
+
+**Cost.** SHA-256 over the input. Progress format 2. One more reading for each added column whose boundary follows the first record, and for such a job a copy of standard input on disk.
+**Tests.** `RepeatedLoadTest`, `LoadIdentityTest`.

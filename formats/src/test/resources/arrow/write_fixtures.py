@@ -89,6 +89,16 @@ write_stream(
         price=pa.array([Decimal("1"), Decimal("1.255"), Decimal("2")], pa.decimal128(10, 3)),
     ),
 )
+write_stream(
+    "many-panes",
+    pa.table(
+        {
+            "id": pa.array([1] * 258, pa.int8()),
+            "ts": pa.array(range(0, 2_580_000, 10_000), pa.timestamp("ms", "UTC")),
+            "price": pa.array([2] * 258, pa.int8()),
+        }
+    ),
+)
 write_stream("ascii", build_table(name=pa.array(["ab", "", "cde"])), 2)
 write_stream("compressed", build_table(), compression="zstd")
 write_stream("missing-column", build_table(price=None))

@@ -68,7 +68,7 @@ record ArrowRecordReader(
         columnCount = epoch.sourceColumnCount();
       }
     }
-    return columnCount;
+    return Math.min(columnCount, validator.plan().source().columns().size());
   }
 
   /** A timestamp becomes ISO 8601, which is accepted whatever format the job declares. */

@@ -3,6 +3,7 @@ package dev.ridethrough.cli.load;
 import dev.ridethrough.client.BatchReply;
 import dev.ridethrough.client.EncodedBatch;
 import dev.ridethrough.client.RidethroughClient;
+import dev.ridethrough.core.gateway.ingest.EventTimeSummary;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -67,7 +68,9 @@ public final class FileLoader {
     this.directory = directory;
     earlierLoads = directory.readAllProgress();
     contentId = chooseContentId(input, earlierLoads);
-    producerId = "file-" + contentId;
+    LoadProgress stored = earlierLoads.get(contentId);
+    boolean beganWithFormat1 = stored != null && stored.fingerprint() == null;
+    producerId = "file-" + (beganWithFormat1 ? contentId : input.getIdentity().contentId());
     progress =
         LoadProgress.createInitial(
             files.stream()
@@ -82,6 +85,7 @@ public final class FileLoader {
       return;
     }
     checkDuplicateFiles();
+    checkFutureRecords();
     InputFingerprint fingerprint = input.getFingerprint();
     for (LoadProgress other : earlierLoads.values()) {
       boolean isRelated =
@@ -136,6 +140,20 @@ public final class FileLoader {
       }
     }
     return input.getContentId();
+  }
+
+  /** A stored batch can reach beyond a later update's boundary with records that were rejected. */
+  private void checkFutureRecords() {
+    LoadIdentity identity = input.getIdentity();
+    if (!identity.contentId().equals(contentId)
+        && identity.lastTimesMillis().getFirst()
+            > clock.millis() + EventTimeSummary.CLOCK_TOLERANCE_MILLIS) {
+      throw new ConfigurationException(
+          ("the input has future event times, and a column that was added to job=%s changes its"
+                  + " records, so a load from before that update could be counted twice; if there"
+                  + " was none, set --allow-overlap")
+              .formatted(job));
+    }
   }
 
   private void checkDuplicateFiles() {

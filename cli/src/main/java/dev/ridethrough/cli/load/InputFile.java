@@ -7,6 +7,7 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
@@ -58,6 +59,11 @@ public record InputFile(Path path, InputFormat format) {
     byte[] prefix = input.readNBytes(GZIP_MAGIC.length);
     input.unread(prefix);
     return Arrays.equals(prefix, GZIP_MAGIC) ? new GzipMemberStream(input) : input;
+  }
+
+  /** Returns false for standard input and pipes. */
+  boolean isRereadable() {
+    return !isStandardInput() && Files.isRegularFile(path);
   }
 
   private boolean isStandardInput() {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,13 +20,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class InputOrder implements Closeable {
   private final List<FileContent> contents;
-  private final RecordSorter sorter;
+  private final Consumer<FileRecord> sorter;
   private final HashStream128 contentHash = Hashing.xxh3_128().hashStream();
 
   /** Null for a single file. */
   private final @Nullable RecordSpool spool;
 
-  InputOrder(int fileCount, RecordSorter sorter, Path temporaryDirectory) throws IOException {
+  InputOrder(int fileCount, Consumer<FileRecord> sorter, Path temporaryDirectory)
+      throws IOException {
     contents = Stream.generate(FileContent::new).limit(fileCount).toList();
     this.sorter = sorter;
     spool = fileCount > 1 ? new RecordSpool(temporaryDirectory) : null;
@@ -35,7 +37,7 @@ final class InputOrder implements Closeable {
     contents.get(record.fileIndex()).addRecord(record);
     hashRecord(record);
     if (spool == null) {
-      sorter.addRecord(record);
+      sorter.accept(record);
     } else {
       spool.addRecord(record);
     }
@@ -47,24 +49,33 @@ final class InputOrder implements Closeable {
   }
 
   /**
-   * Returns the content ID.
+   * Returns the indexes of the files in their canonical order.
    *
    * @param hasProgress tells whether a load with an ID has begun. One that began with progress
    *     format 1 has the order of the command line, and keeps it.
+   * @param earlier decides the order if it is not null
    */
-  String finishInput(byte[] header, Predicate<String> hasProgress) throws IOException {
+  List<Integer> chooseFileOrder(
+      byte[] header, Predicate<String> hasProgress, @Nullable LoadIdentity earlier) {
+    Stream<Integer> indexes = IntStream.range(0, contents.size()).boxed();
+    if (hasProgress.test(formatId(header))) {
+      return indexes.toList();
+    }
+    return earlier != null
+        ? earlier.fileOrder()
+        : indexes.sorted(Comparator.comparing(contents::get, FileContent.CANONICAL_ORDER)).toList();
+  }
+
+  /** Returns the content ID. */
+  String finishInput(byte[] header, List<Integer> fileOrder) throws IOException {
     if (spool != null) {
-      Comparator<Integer> order =
-          hasProgress.test(formatId(header))
-              ? Comparator.naturalOrder()
-              : Comparator.comparing(contents::get, FileContent.CANONICAL_ORDER);
       contentHash.reset();
-      for (int fileIndex : IntStream.range(0, contents.size()).boxed().sorted(order).toList()) {
+      for (int fileIndex : fileOrder) {
         spool.forEachRecord(
             fileIndex,
             record -> {
               hashRecord(record);
-              sorter.addRecord(record);
+              sorter.accept(record);
             });
       }
     }

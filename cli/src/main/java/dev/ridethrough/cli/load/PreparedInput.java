@@ -1,6 +1,7 @@
 package dev.ridethrough.cli.load;
 
 import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.plan.InputEpoch;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.formats.InputFormat;
@@ -16,9 +17,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -43,6 +44,7 @@ public final class PreparedInput implements Closeable {
   /** A request body, and the origin of each of its records. */
   record Batch(byte[] body, RecordList records) {}
 
+  private final JobPlan submittedPlan;
   private final JobPlan plan;
   private final PaneLayout submittedPanes;
   private final RecordValidator validator;
@@ -55,7 +57,9 @@ public final class PreparedInput implements Closeable {
   private final LongSummaryStatistics eventTimes = new LongSummaryStatistics();
   private InputFormat format = InputFormat.NDJSON;
   private byte[] header = new byte[0];
+  private Consumer<FileRecord> recordConsumer;
   private String contentId = "";
+  private LoadIdentity identity = new LoadIdentity("", List.of(), List.of());
   private List<FileContent> contents = List.of();
 
   public PreparedInput(JobPlan submittedPlan, JobPlan plan, Path temporaryDirectory) {
@@ -67,10 +71,12 @@ public final class PreparedInput implements Closeable {
       JobPlan submittedPlan, JobPlan plan, Path temporaryDirectory, boolean isDryRun) {
     this.temporaryDirectory = temporaryDirectory;
     submittedPanes = submittedPlan.createPaneLayout();
+    this.submittedPlan = submittedPlan;
     this.plan = plan;
     validator = new RecordValidator(plan, isDryRun);
     nullColumns = new NullColumns(plan.source());
     sorter = new RecordSorter(temporaryDirectory, SORT_MEMORY_BYTES);
+    recordConsumer = sorter::addRecord;
   }
 
   /** Reads every file. They must have one format and, for CSV, one header. */
@@ -80,14 +86,24 @@ public final class PreparedInput implements Closeable {
 
   /** {@code hasProgress} tells whether a load with a content ID has begun. */
   public void readFiles(List<InputFile> files, Predicate<String> hasProgress) {
+    try (InputStreams streams =
+        new InputStreams(temporaryDirectory, findLastColumnEpochIndex() > 0)) {
+      readFiles(files, hasProgress, streams);
+    } catch (IOException cause) {
+      throw RecordSorter.createDiskException(temporaryDirectory, cause);
+    }
+  }
+
+  private void readFiles(List<InputFile> files, Predicate<String> hasProgress, InputStreams streams)
+      throws IOException {
     long totalBytes = files.stream().mapToLong(InputFile::getByteCount).sum();
     try (ProgressBar progress = new ProgressBar("Reading", totalBytes, "bytes");
-        InputOrder order = new InputOrder(files.size(), sorter, temporaryDirectory)) {
+        InputOrder order = new InputOrder(files.size(), recordConsumer, temporaryDirectory)) {
       for (int index = 0; index < files.size(); index++) {
         InputFile file = files.get(index);
         MessageDigest digest = DigestUtils.getSha256Digest();
         try (InputStream input =
-            new DigestInputStream(file.openStream(progress::addProgress), digest)) {
+            new DigestInputStream(streams.openStream(file, progress::addProgress), digest)) {
           if (file.format() != files.getFirst().format()) {
             throw new MalformedBatchException("only files of one format can be loaded together");
           }
@@ -99,9 +115,40 @@ public final class PreparedInput implements Closeable {
         fileDigests.add(HexFormat.of().formatHex(digest.digest()));
       }
       contents = order.listContents();
-      contentId = order.finishInput(header, hasProgress);
-    } catch (IOException cause) {
-      throw RecordSorter.createDiskException(temporaryDirectory, cause);
+      LoadIdentity earlier = findEarlierIdentity(files, hasProgress, streams);
+      List<Integer> fileOrder = order.chooseFileOrder(header, hasProgress, earlier);
+      contentId = order.finishInput(header, fileOrder);
+      identity =
+          Objects.requireNonNullElse(earlier, new LoadIdentity(contentId, fileOrder, List.of()))
+              .addLastTime(eventTimes.getMax());
+    }
+  }
+
+  /** Returns the index of the first epoch with all columns; 0 if earlier ones do not matter. */
+  private int findLastColumnEpochIndex() {
+    return validator.isDryRun()
+        ? 0
+        : plan.history().epochs().stream()
+            .map(InputEpoch::sourceColumnCount)
+            .toList()
+            .indexOf(plan.source().columns().size());
+  }
+
+  /** Returns null if no load from before the last added column can have stored any record. */
+  private @Nullable LoadIdentity findEarlierIdentity(
+      List<InputFile> files, Predicate<String> hasProgress, InputStreams streams)
+      throws IOException {
+    List<InputEpoch> epochs = plan.history().epochs();
+    int epochIndex = findLastColumnEpochIndex();
+    if (epochIndex == 0 || eventTimes.getMin() >= epochs.get(epochIndex).fromMillis()) {
+      return null;
+    }
+    JobPlan earlierPlan = plan.selectSourceColumns(epochs.get(epochIndex - 1).sourceColumnCount());
+    try (PreparedInput earlier =
+        new PreparedInput(submittedPlan, earlierPlan, temporaryDirectory)) {
+      earlier.recordConsumer = _ -> {};
+      earlier.readFiles(files, hasProgress, streams);
+      return earlier.identity;
     }
   }
 
@@ -137,6 +184,10 @@ public final class PreparedInput implements Closeable {
     return contentId;
   }
 
+  LoadIdentity getIdentity() {
+    return identity;
+  }
+
   List<FileContent> listContents() {
     return contents;
   }
@@ -163,7 +214,7 @@ public final class PreparedInput implements Closeable {
   void forEachGroup(Consumer<List<Batch>> consumer) throws IOException {
     List<Batch> group = new ArrayList<>();
     long groupBytes = 0;
-    for (Iterator<FileRecord> sorted = sorter.iterateSorted(); sorted.hasNext(); ) {
+    for (RecordSorter.SortedRecords sorted = sorter.iterateSorted(); sorted.hasNext(); ) {
       Batch batch = readBatch(sorted);
       if (!group.isEmpty()
           && (groupBytes + batch.records().getByteCount() > MAX_GROUP_BYTES
@@ -234,11 +285,13 @@ public final class PreparedInput implements Closeable {
             .toList();
   }
 
-  private Batch readBatch(Iterator<FileRecord> sorted) {
+  private Batch readBatch(RecordSorter.SortedRecords sorted) {
+    long limitMillis = identity.findBatchLimit(sorted.peekTimeMillis());
     RecordList records = new RecordList();
     int paneCount = 0;
     long paneEndMillis = Long.MIN_VALUE;
     while (sorted.hasNext()
+        && sorted.peekTimeMillis() <= limitMillis
         && records.getTextByteCount() < BATCH_BYTES
         && paneCount < MAX_BATCH_PANES) {
       FileRecord record = sorted.next();

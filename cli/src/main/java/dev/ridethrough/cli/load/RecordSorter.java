@@ -16,6 +16,12 @@ import java.util.PriorityQueue;
 final class RecordSorter implements Closeable {
   private static final int MAX_MERGED_RUNS = 64;
 
+  /** Records in order of event time. */
+  interface SortedRecords extends Iterator<FileRecord> {
+    /** Returns the event time of the next record, which must exist. */
+    long peekTimeMillis();
+  }
+
   private final Path temporaryDirectory;
   private final long bufferBytes;
   private final BackgroundTask spill = new BackgroundTask();
@@ -42,7 +48,7 @@ final class RecordSorter implements Closeable {
   }
 
   /** Returns all records in order. The iterator throws UncheckedIOException. */
-  Iterator<FileRecord> iterateSorted() throws IOException {
+  SortedRecords iterateSorted() throws IOException {
     spill.awaitCompletion();
     spilledBuffer = new RecordList();
     List<Iterator<FileRecord>> sources = readRuns(runs);
@@ -100,14 +106,19 @@ final class RecordSorter implements Closeable {
     runs.clear();
   }
 
-  private static Iterator<FileRecord> mergeSources(List<Iterator<FileRecord>> sources) {
+  private static SortedRecords mergeSources(List<Iterator<FileRecord>> sources) {
     PriorityQueue<Cursor> cursors = new PriorityQueue<>();
     for (int index = 0; index < sources.size(); index++) {
       if (sources.get(index).hasNext()) {
         cursors.add(new Cursor(sources.get(index), index));
       }
     }
-    return new Iterator<>() {
+    return new SortedRecords() {
+      @Override
+      public long peekTimeMillis() {
+        return cursors.element().record.timeMillis();
+      }
+
       @Override
       public boolean hasNext() {
         return !cursors.isEmpty();

@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loads input repeatedly into a server that deduplicates batches as a gateway does. */
 class RepeatedLoadTest {
@@ -110,16 +109,22 @@ class RepeatedLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the progress file identifies Arrow records that have gained a column",
-      withExceptions = AssertionError.class)
   void recognizesArrowFileWhoseLaterRecordsGainColumnWithoutProgress() throws IOException {
-    loadFiles(ARROW_FILE);
-    addPriceColumn(10_000);
+    Path file = ARROW_FILE.resolveSibling("many-panes.arrows");
+    answeredBatchLimit = 0;
+    assertThatThrownBy(() -> loadFiles(file)).isInstanceOf(ClientException.class);
+    answeredBatchLimit = Integer.MAX_VALUE;
+    // The boundary follows the stored batch, which has 256 of the file's 258 panes.
+    addPriceColumn(2_560_000);
     stateName = "other-state";
-    loadFiles(ARROW_FILE);
+
+    loadFiles(file);
 
     assertThat(batches.stream().map(StoredBatch::producerId).distinct()).hasSize(1);
+    assertThat(batches.stream().flatMap(batch -> batch.body.lines()))
+        .hasSize(258)
+        .filteredOn(line -> line.contains("price"))
+        .hasSize(2);
   }
 
   @ParameterizedTest

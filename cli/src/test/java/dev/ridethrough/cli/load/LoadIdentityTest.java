@@ -1,0 +1,119 @@
+package dev.ridethrough.cli.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ridethrough.client.ClientOptions;
+import dev.ridethrough.client.RidethroughClient;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.sql.ClusterSize;
+import dev.ridethrough.sql.JobPlanner;
+import dev.ridethrough.sql.UpdatePlanner;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A record with an undeclared key that resembles "note" is invalid until that key is a column. */
+class LoadIdentityTest {
+  private static final JobPlan SUBMITTED_PLAN =
+      JobPlanner.planJob(PreparedInputTest.JOB_FILE, new ClusterSize(1, 1));
+
+  private final List<InputFile> files = new ArrayList<>();
+  private String jobFile = PreparedInputTest.JOB_FILE;
+  private JobPlan plan = SUBMITTED_PLAN;
+
+  @TempDir Path directory;
+
+  @Test
+  void repeatsBatchesOfLoadsFromBeforeEachAddedColumn() throws IOException {
+    addFile(formatRecord(1, 15_000, "note_a") + formatRecord(3, 5, "note"));
+    addFile(formatRecord(2, 5, "note") + formatRecord(4, 25_000, "note_b"));
+    List<String> firstBatches = listBatches();
+    addColumn("note_a", 10_000);
+    List<String> secondBatches = listBatches();
+    addColumn("note_b", 20_000);
+
+    assertThat(secondBatches).containsAll(firstBatches).hasSize(2);
+    assertThat(listBatches()).containsAll(secondBatches).hasSize(3);
+  }
+
+  @Test
+  void refusesChangedInputWhoseEarlierBatchMayHaveHadFutureRecord() throws IOException {
+    addFile(
+        formatRecord(1, 5, "note")
+            + formatRecord(2, 15_000, "note_a")
+            + formatRecord(3, 9_000_000_000_000L, "note"));
+    addColumn("note_a", 10_000);
+    var client =
+        new RidethroughClient(new ClientOptions(List.of(URI.create("http://127.0.0.1:1"))));
+
+    try (PreparedInput input = readInput()) {
+      var loader = new FileLoader(client, "job", input, files, new ProgressDirectory(directory));
+      assertThatThrownBy(loader::checkOverlap).hasMessageContaining("counted twice");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an added column changes a stored batch whose last records were rejected",
+      withExceptions = AssertionError.class)
+  void repeatsBatchWhoseLastRecordWasRejected() throws IOException {
+    addFile(
+        formatRecord(1, 5, "note")
+            + formatRecord(2, 15_000, "note_a")
+            + formatRecord(3, 900_000, "note"));
+    List<String> firstBatches = listBatches();
+    addColumn("note_a", 10_000);
+
+    assertThat(listBatches()).containsAll(firstBatches);
+  }
+
+  private static String formatRecord(int id, long timeMillis, String key) {
+    return "{\"id\":%d,\"ts\":%d,\"%s\":\"x\"}\n".formatted(id, timeMillis, key);
+  }
+
+  private void addFile(String text) throws IOException {
+    files.add(
+        InputFile.fromPath(
+            Files.writeString(directory.resolve(files.size() + ".ndjson"), text), null));
+  }
+
+  private void addColumn(String name, long boundaryMillis) {
+    String updatedFile = jobFile.replace("VARCHAR}", "VARCHAR, " + name + ": VARCHAR}");
+    plan =
+        UpdatePlanner.planUpdate(jobFile, plan, updatedFile, Set.of())
+            .createPlan(plan, new JobUpdate.Position(boundaryMillis, 0, 0, 0));
+    jobFile = updatedFile;
+  }
+
+  private PreparedInput readInput() {
+    PreparedInput input = new PreparedInput(SUBMITTED_PLAN, plan, directory);
+    input.readFiles(files);
+    return input;
+  }
+
+  /** Returns what identifies each batch to a gateway. */
+  private List<String> listBatches() throws IOException {
+    List<String> batches = new ArrayList<>();
+    try (PreparedInput input = readInput()) {
+      input.forEachGroup(
+          group -> {
+            for (PreparedInput.Batch batch : group) {
+              String body = new String(batch.body(), StandardCharsets.UTF_8);
+              batches.add(
+                  "%s %d %s".formatted(input.getIdentity().contentId(), batches.size(), body));
+            }
+          });
+    }
+    return batches;
+  }
+}
