@@ -237,7 +237,7 @@ public final class GatewayNode implements Agent {
             .allMatch(partition -> job.getAssignment(partition).primary() != null);
   }
 
-  /** Publishes overdue and final windows, and pauses backfills that have too many results. */
+  /** Publishes overdue and final windows, and pauses jobs that have too many results. */
   private void checkResults() {
     long nowMillis = environment.clock().getMonotonicMillis();
     if (nowMillis < nextOverdueCheckMillis) {
@@ -246,7 +246,7 @@ public final class GatewayNode implements Agent {
     nextOverdueCheckMillis = nowMillis + OVERDUE_CHECK_INTERVAL_MILLIS;
     for (JobState job : controlClient.getState().listJobs()) {
       ingestService.setResultRefusal(
-          job.getId(), resultService.findBackfillRefusal(job.getId()).orElse(null));
+          job.getId(), resultService.findInputRefusal(job.getId(), job.isLive()).orElse(null));
       if (job.getPlan().source().allowsLateness()) {
         resultService.publishFinalWindows(
             job.getId(),

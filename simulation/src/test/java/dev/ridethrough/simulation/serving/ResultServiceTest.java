@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultServiceTest {
   private static final long DAY_MILLIS = 86_400_000;
@@ -51,19 +50,6 @@ class ResultServiceTest {
 
     gateway.getLog().setBlockedReads(Set.of());
     assertThat(fixture.listAllResults(gateway).getFirst().version().status()).isEqualTo(EXACT);
-  }
-
-  @Test
-  @ExpectedToFail("the index of a live job's results grows beyond the memory pool")
-  void keepsTheIndexWithinTheMemoryPool() {
-    SimulatedProcess<ResultService> gateway = fixture.startGateway("a");
-    gateway.getMemoryPool().setCapacityBytes(100_000);
-    for (int index = 1; index <= 1_000; index++) {
-      fixture.publishResult(index * WINDOW_MILLIS, EXACT, "");
-    }
-    fixture.scheduler.runFor(5_000);
-
-    assertThat(gateway.getMemoryPool().getReservedBytes()).isLessThanOrEqualTo(100_000);
   }
 
   @Test

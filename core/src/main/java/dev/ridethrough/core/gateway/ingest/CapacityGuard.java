@@ -99,7 +99,7 @@ final class CapacityGuard {
               + " lateness; send larger batches")
           .formatted(BatchTable.MAX_BATCH_COUNT);
     }
-    return state.getWatermark().isLive() ? null : resultRefusal;
+    return resultRefusal;
   }
 
   /**

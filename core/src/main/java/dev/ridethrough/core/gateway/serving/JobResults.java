@@ -78,6 +78,10 @@ final class JobResults {
     return reader.getIndex().countWindows();
   }
 
+  long getIndexBytes() {
+    return indexMemory.getSizeBytes();
+  }
+
   boolean exceedsMemoryLimit() {
     return indexMemory.getSizeBytes() > indexMemory.getLimitBytes();
   }

@@ -6,8 +6,6 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.QueryLifetime;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -19,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * alone, so every gateway gives one version one content, and equal prefixes give equal snapshots.
  */
 final class ResultIndex {
-  /** Bounds the memory of a job's index. Beyond it the oldest results expire early. */
-  static final int MAX_WINDOW_COUNT = 1_000_000;
-
   /** Bounds the time for which one barrier occupies the event loop. */
   private static final int MAX_EXPIRED_COUNT_PER_BARRIER = 100_000;
 
@@ -105,14 +100,8 @@ final class ResultIndex {
     long offset = nextOffset++;
     maxAppendTimeMillis = Math.max(maxAppendTimeMillis, appendTimeMillis);
     switch (record) {
-      case ResultRecord.Candidate candidate -> {
-        openQuery(candidate.queryIndex()).applyCandidate(offset, maxAppendTimeMillis, candidate);
-        int excessCount = countWindows() - MAX_WINDOW_COUNT;
-        if (excessCount > 0) {
-          Collections.max(queries, Comparator.comparingInt(QueryIndex::getWindowCount))
-              .expireVersions(Long.MAX_VALUE, excessCount);
-        }
-      }
+      case ResultRecord.Candidate candidate ->
+          openQuery(candidate.queryIndex()).applyCandidate(offset, maxAppendTimeMillis, candidate);
       case ResultRecord.Progress(var finishedEnds) -> {
         for (int queryIndex = 0; queryIndex < finishedEnds.size(); queryIndex++) {
           openQuery(queryIndex)

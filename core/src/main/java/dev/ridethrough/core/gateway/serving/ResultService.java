@@ -27,7 +27,10 @@ public final class ResultService implements Agent {
   /** Of one version: at most 4 MiB. */
   static final int MAX_FRAGMENTS_PER_READ = 8;
 
-  private static final int MAX_BACKFILL_WINDOW_COUNT = ResultIndex.MAX_WINDOW_COUNT / 2;
+  private static final int MAX_BACKFILL_WINDOW_COUNT = 500_000;
+
+  /** Below it, a short peak of other owners in the memory pool does not pause a live job. */
+  private static final double MIN_LIVE_INDEX_POOL_SHARE = 0.5;
 
   private static final int MAX_LISTED_INEXACT_WINDOW_COUNT = 5;
 
@@ -149,10 +152,14 @@ public final class ResultService implements Agent {
     return records == null ? null : offsets.stream().map(records::get).toList();
   }
 
-  /** Publishes as unavailable the windows of a live job that have rows and no result in time. */
+  /**
+   * Publishes as unavailable the windows of a live job that have rows and no result in time. A full
+   * index gets none, since the windows that its refusal holds would take the room that expiry
+   * frees.
+   */
   public void publishOverdueWindows(UUID jobId, ClosedWindows closedWindows) {
     UnavailablePublisher publisher = publishers.get(jobId);
-    if (publisher != null) {
+    if (publisher != null && !isLiveIndexFull(Objects.requireNonNull(jobs.get(jobId)))) {
       publisher.publishOverdueWindows(closedWindows);
     }
   }
@@ -165,18 +172,30 @@ public final class ResultService implements Agent {
     }
   }
 
-  /** Returns why a backfill must pause: its results would expire early, or fill the heap. */
-  public Optional<String> findBackfillRefusal(UUID jobId) {
-    return Optional.ofNullable(jobs.get(jobId))
-        .filter(job -> job.countWindows() >= MAX_BACKFILL_WINDOW_COUNT || job.exceedsMemoryLimit())
-        .map(
-            job ->
-                ("the job retains %d or more result windows, which is the limit of %s; it"
-                        + " continues as they expire, so use a shorter results.retention or longer"
-                        + " windows")
-                    .formatted(
-                        Math.min(job.countWindows(), MAX_BACKFILL_WINDOW_COUNT),
-                        job.exceedsMemoryLimit() ? "the gateway's heap" : "a backfill"));
+  /** Returns why the job's input must pause: its retained results would fill the heap. */
+  public Optional<String> findInputRefusal(UUID jobId, boolean isLive) {
+    JobResults job = jobs.get(jobId);
+    if (job == null) {
+      return Optional.empty();
+    }
+    if (isLive ? isLiveIndexFull(job) : job.exceedsMemoryLimit()) {
+      return Optional.of(
+          "the job's retained result windows fill the gateway's heap; it continues as they expire,"
+              + " so shorten results.retention, repair a failing sink, or raise the heap");
+    }
+    if (!isLive && job.countWindows() >= MAX_BACKFILL_WINDOW_COUNT) {
+      return Optional.of(
+          ("the job retains %d or more result windows, which is the limit of a backfill; it"
+               + " continues as they expire, so use a shorter results.retention or longer windows")
+              .formatted(MAX_BACKFILL_WINDOW_COUNT));
+    }
+    return Optional.empty();
+  }
+
+  private boolean isLiveIndexFull(JobResults job) {
+    return job.exceedsMemoryLimit()
+        && jobs.values().stream().mapToLong(JobResults::getIndexBytes).sum()
+            > environment.memory().getCapacityBytes() * MIN_LIVE_INDEX_POOL_SHARE;
   }
 
   /** Returns the window ends whose results this gateway serves as final, with allowed lateness. */

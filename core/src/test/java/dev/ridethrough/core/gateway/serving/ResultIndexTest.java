@@ -32,7 +32,6 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultIndexTest {
   private static final long RETENTION_MILLIS = 60_000;
@@ -183,29 +182,16 @@ class ResultIndexTest {
   }
 
   @Test
-  @ExpectedToFail("results beyond MAX_WINDOW_COUNT expire before their retention")
-  void retainsAResultBeyondTheWindowLimit() {
-    exceedWindowLimit();
-
-    assertThat(getVersion()).isNotNull();
-  }
-
-  private void exceedWindowLimit() {
+  void retainsEveryResultOfOverAMillionWindows() {
     var payload = new ResultRecord.Fragment(0, 1, new byte[1]);
-    for (int index = 0; index <= ResultIndex.MAX_WINDOW_COUNT; index++) {
+    for (int index = 0; index <= 1_000_000; index++) {
       resultIndex.applyRecord(
           appendTimeMillis,
           new ResultRecord.Candidate(
               0, true, 0, END_MILLIS * (index + 1), 1, 0, EXACT, new byte[0], payload));
     }
-  }
 
-  @Test
-  void expiresTheOldestResultForGoodBeyondTheWindowLimit() {
-    exceedWindowLimit();
-    appendCandidate(createResult(APPROXIMATE, APPROXIMATE));
-    assertThat(resultIndex.countWindows()).isEqualTo(ResultIndex.MAX_WINDOW_COUNT);
-    assertThat(getVersion()).isNull();
+    assertThat(getVersion()).isNotNull();
   }
 
   @Test
