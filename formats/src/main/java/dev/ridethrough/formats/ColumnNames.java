@@ -22,6 +22,10 @@ final class ColumnNames {
   static final int UNDECLARED = -1;
 
   private static final int SIMILAR_PREFIX_LENGTH = 4;
+
+  /** Shorter words that differ by a letter are often different units, such as kw and kwh. */
+  private static final Pattern LONG_WORD = Pattern.compile("\\p{L}\\p{Ll}{4}|\\p{Lu}{5}");
+
   private static final int MAX_LISTED_FIELDS = 20;
   private static final int MAX_CACHED_NAMES = 1024;
   private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}]+");
@@ -123,7 +127,36 @@ final class ColumnNames {
     while (!name.regionMatches(true, 0, fieldName, 0, start)) {
       start = name.lastIndexOf('.', start - 2) + 1;
     }
-    return extractPrefix(fieldName.substring(start)).equals(extractPrefix(name.substring(start)));
+    String fieldLetters = extractLetters(fieldName.substring(start));
+    String columnLetters = extractLetters(name.substring(start));
+    return extractPrefix(fieldLetters).equals(extractPrefix(columnLetters))
+        || (differsByOneTypo(fieldLetters, columnLetters)
+            && LONG_WORD.matcher(name.substring(start)).lookingAt());
+  }
+
+  /**
+   * Returns whether one letter is omitted, added or exchanged with the next. A replaced letter does
+   * not count, nor does an added or omitted first one, since those separate names such as rx_bytes
+   * and tx_bytes, or voltage and a_voltage.
+   */
+  private static boolean differsByOneTypo(String field, String column) {
+    int index = Arrays.mismatch(field.toCharArray(), column.toCharArray());
+    if (index < 0
+        || index >= Math.min(field.length(), column.length())
+        || !Character.isLetter(field.charAt(index))
+        || !Character.isLetter(column.charAt(index))) {
+      return false;
+    }
+    String fieldSuffix = field.substring(index);
+    String columnSuffix = column.substring(index);
+    if (field.length() == column.length()) {
+      return columnSuffix.length() >= 2
+          && fieldSuffix.equals(
+              columnSuffix.substring(1, 2) + columnSuffix.charAt(0) + columnSuffix.substring(2));
+    }
+    return index > 0
+        && (fieldSuffix.equals(columnSuffix.substring(1))
+            || columnSuffix.equals(fieldSuffix.substring(1)));
   }
 
   /**
@@ -164,11 +197,15 @@ final class ColumnNames {
     return WORD.matcher(normalizeName(name)).results().map(MatchResult::group);
   }
 
-  private static String extractPrefix(String name) {
+  private static String extractPrefix(String letters) {
+    int length = Math.min(SIMILAR_PREFIX_LENGTH, letters.codePointCount(0, letters.length()));
+    return letters.substring(0, letters.offsetByCodePoints(0, length));
+  }
+
+  private static String extractLetters(String name) {
     return normalizeName(name)
         .codePoints()
         .filter(Character::isLetterOrDigit)
-        .limit(SIMILAR_PREFIX_LENGTH)
         .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
         .toString();
   }

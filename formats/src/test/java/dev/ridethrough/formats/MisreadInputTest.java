@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A value is read as its sender meant it, or is rejected. */
@@ -98,13 +99,28 @@ class MisreadInputTest {
     assertThat(listValidRows(batch)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"enrgy_wh", "enegry_wh", "neergy_wh", "ennergyWh"})
+  void rejectsAKeyWithATypoInItsFirstLetters(String key) {
+    assertThat(listValidRows(parseRecordWithKey(key))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"aenergy_wh", "e2nergy_wh", "en", "", "voltage"})
+  void acceptsAnUndeclaredKeyBesideAnAbsentColumn(String key) {
+    assertThat(listValidRows(parseRecordWithKey(key))).hasSize(1);
+  }
+
   @Test
-  @ExpectedToFail("a misspelled key cannot be told from an undeclared one")
-  void rejectsAKeyWithATypoInItsFirstLetters() {
+  @ExpectedToFail("a replaced letter also separates different names, such as weight and height")
+  void rejectsAKeyWithAReplacedFirstLetter() {
+    assertThat(listValidRows(parseRecordWithKey("anergy_wh"))).isEmpty();
+  }
+
+  private static RowBatch parseRecordWithKey(String key) {
     InputSchema schema =
         TestMessages.createSchema(List.of(2), "id BIGINT", "ts TIMESTAMP", "energy_wh BIGINT");
-    byte[] body = "{\"id\": 1, \"ts\": 5, \"enrgy_wh\": 7}".getBytes(UTF_8);
-
-    assertThat(listValidRows(BatchParser.parseBatch(InputFormat.NDJSON, body, schema))).isEmpty();
+    byte[] body = "{\"id\": 1, \"ts\": 5, \"%s\": 7}".formatted(key).getBytes(UTF_8);
+    return BatchParser.parseBatch(InputFormat.NDJSON, body, schema);
   }
 }
