@@ -54,6 +54,7 @@ final class SinkSession {
       List<Subscription.Batch> batches = takeBatches(polls);
       topic.writeBatches(
           batches, result -> new RecordLoader(new AgentCaller(runtime), results, result));
+      batches.forEach(batch -> recordPosition(batch.next()));
       progressHandler.run();
     }
   }
@@ -108,10 +109,17 @@ final class SinkSession {
   private Subscription openSubscription(QueryHandle query)
       throws ExecutionException, InterruptedException {
     StreamPosition position = topic.readPosition(query);
-    return runtime
-        .<Subscription>callAsync(
-            callback -> results.openSubscription(query, null, position, callback))
-        .get();
+    Subscription subscription =
+        runtime
+            .<Subscription>callAsync(
+                callback -> results.openSubscription(query, null, position, callback))
+            .get();
+    recordPosition(subscription);
+    return subscription;
+  }
+
+  private void recordPosition(Subscription subscription) {
+    var _ = runtime.callAsync(_ -> results.recordSinkPosition(subscription));
   }
 
   private CompletableFuture<Subscription.Batch> pollSubscription(Subscription subscription) {

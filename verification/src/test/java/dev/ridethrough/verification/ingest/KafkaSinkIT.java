@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -30,7 +31,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KafkaSinkIT {
   private static final String JOB_FILE =
@@ -103,9 +103,6 @@ class KafkaSinkIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a result expires even if the sink has not written it",
-      withExceptions = AssertionError.class)
   void writesFinalVersionAfterAnOutageLongerThanTheRetention() throws Exception {
     LocalCluster cluster = SharedCluster.getCluster();
     Map<String, Object> properties = Map.of("bootstrap.servers", cluster.getKafkaServers());
@@ -123,10 +120,8 @@ class KafkaSinkIT {
           .requireStatus(201);
       closeWindowWithOneRow(job, HISTORY_MILLIS);
       job.gateway().waitForExactResult(job.name(), "counts", HISTORY_MILLIS);
-      Waits.waitUntil(
-          "the expiry",
-          Duration.ofMinutes(1),
-          () -> job.gateway().listResults(job.name(), "counts").isEmpty());
+      BooleanSupplier hasExpired = () -> job.gateway().listResults(job.name(), "counts").isEmpty();
+      assertThat(Waits.pollCondition(Duration.ofSeconds(10), hasExpired)).isFalse();
 
       var reset =
           new AlterConfigOp(new ConfigEntry("max.message.bytes", ""), AlterConfigOp.OpType.DELETE);
@@ -141,6 +136,7 @@ class KafkaSinkIT {
         consumer.poll(Duration.ofSeconds(1)).forEach(message -> keys.add(message.key()));
       }
       assertThat(keys).contains("counts/" + Instant.ofEpochMilli(HISTORY_MILLIS));
+      Waits.waitUntil("the expiry", Duration.ofMinutes(1), hasExpired);
     }
   }
 

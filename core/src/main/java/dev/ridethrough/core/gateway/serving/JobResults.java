@@ -9,7 +9,9 @@ import dev.ridethrough.core.plan.JobPlan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.UUID;
@@ -48,6 +50,7 @@ final class JobResults {
   private final ResultReader reader;
   private final ReadBarrier barrier;
   private final MemoryPool.Reservation indexMemory;
+  private final Map<Integer, StreamPosition> sinkPositionsByQueryIndex = new HashMap<>();
   private final Queue<Poll> newPolls = new ArrayDeque<>();
 
   /** Polls for which the index had nothing at {@code polledNextOffset}, by deadline. */
@@ -63,7 +66,12 @@ final class JobResults {
     this.partition = Topics.getResults(jobId);
     this.fragmentStore = fragmentStore;
     this.reader = new ResultReader(environment, partition, plan, fragmentStore);
-    this.barrier = new ReadBarrier(environment, partition, plan);
+    this.barrier =
+        new ReadBarrier(
+            environment,
+            partition,
+            plan,
+            () -> reader.getIndex().findDeliveredTimeMillis(sinkPositionsByQueryIndex));
     this.indexMemory =
         environment
             .memory()
@@ -94,6 +102,10 @@ final class JobResults {
     plan = updatedPlan;
     barrier.applyPlan(plan);
     reader.setRetentionMillis(plan.resultRetentionMillis());
+  }
+
+  void recordSinkPosition(Subscription subscription) {
+    sinkPositionsByQueryIndex.put(subscription.query().queryIndex(), subscription.position());
   }
 
   ReadBarrier getBarrier() {

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /**
  * Proves that a index holds every record that was durable when a request arrived: it reads the last
@@ -34,6 +35,7 @@ final class ReadBarrier {
 
   private final NodeEnvironment environment;
   private final LogPartition partition;
+  private final LongSupplier sinkTimeSupplier;
 
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private final SortedMap<Long, DurableAttempt> attemptsByOffset = new TreeMap<>();
@@ -46,7 +48,12 @@ final class ReadBarrier {
   private long provenAtMillis;
 
   /** Only a barrier record expires results, so one attempt in each interval appends one. */
-  ReadBarrier(NodeEnvironment environment, LogPartition partition, JobPlan plan) {
+  ReadBarrier(
+      NodeEnvironment environment,
+      LogPartition partition,
+      JobPlan plan,
+      LongSupplier sinkTimeSupplier) {
+    this.sinkTimeSupplier = sinkTimeSupplier;
     this.environment = environment;
     this.partition = partition;
     this.plan = plan;
@@ -126,7 +133,11 @@ final class ReadBarrier {
             },
             _ ->
                 nextSendMillis = Math.min(nextSendMillis, lastSendMillis + FAILURE_BACKOFF_MILLIS));
-    byte[] marker = new ResultRecordCodec(plan).encodeBarrier(epochMillis);
+    ResultRecordCodec codec = new ResultRecordCodec(plan);
+    byte[] marker =
+        plan.resultSink() == null
+            ? codec.encodeBarrier(epochMillis)
+            : codec.encodeSinkBarrier(sinkTimeSupplier.getAsLong(), epochMillis);
     if (isMarkerDue) {
       environment
           .log()

@@ -6,7 +6,9 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.QueryLifetime;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -95,6 +97,27 @@ final class ResultIndex {
         .orElse(nextOffset);
   }
 
+  /**
+   * Returns a time before which no version was published, or will be, that follows its query's
+   * position. Every version of a query without a position does.
+   */
+  long findDeliveredTimeMillis(Map<Integer, StreamPosition> positionsByQueryIndex) {
+    long timeMillis = maxAppendTimeMillis;
+    for (int queryIndex = 0; queryIndex < queries.size(); queryIndex++) {
+      StreamPosition position = positionsByQueryIndex.get(queryIndex);
+      QueryIndex query = queries.get(queryIndex);
+      Iterator<ResultVersion> versions =
+          (position == null
+                  ? query.selectChangesAfter(0, 0)
+                  : query.selectChangesAfter(position.version(), position.windowEndMillis()))
+              .iterator();
+      if (versions.hasNext()) {
+        timeMillis = Math.min(timeMillis, versions.next().publishedAtMillis());
+      }
+    }
+    return timeMillis;
+  }
+
   /** Applies the record at {@link #getNextOffset}. */
   void applyRecord(long appendTimeMillis, ResultRecord record) {
     long offset = nextOffset++;
@@ -114,9 +137,14 @@ final class ResultIndex {
               .applyFinalization(offset, maxAppendTimeMillis, finalEnds.get(queryIndex));
         }
       }
-      case ResultRecord.Barrier(long writerTimeMillis, var writerRetention) -> {
+      case ResultRecord.Barrier(
+              long sinkTimeMillis,
+              long writerTimeMillis,
+              var writerRetention) -> {
         applyRetention(writerRetention);
-        long cutoffMillis = Math.min(appendTimeMillis, writerTimeMillis) - retention.millis();
+        long cutoffMillis =
+            Math.min(
+                sinkTimeMillis, Math.min(appendTimeMillis, writerTimeMillis) - retention.millis());
 
         queries.forEach(query -> query.expireVersions(cutoffMillis, MAX_EXPIRED_COUNT_PER_BARRIER));
       }

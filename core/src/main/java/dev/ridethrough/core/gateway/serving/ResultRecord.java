@@ -46,8 +46,12 @@ sealed interface ResultRecord {
   /**
    * Its offset tells the writer how far it must read to be current. It also expires the results
    * that are past their retention by both the writer's clock and the broker's.
+   *
+   * @param sinkTimeMillis only versions that were published earlier expire, since the job's sink
+   *     has written those; {@code Long.MAX_VALUE} without a sink
    */
-  record Barrier(long writerTimeMillis, @Nullable Retention retention) implements ResultRecord {}
+  record Barrier(long sinkTimeMillis, long writerTimeMillis, @Nullable Retention retention)
+      implements ResultRecord {}
 
   /** What an updated job retains. That of the highest version in the topic applies. */
   record Retention(int planVersion, long millis, List<Integer> discardedQueryIndexes) {

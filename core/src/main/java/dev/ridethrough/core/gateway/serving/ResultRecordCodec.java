@@ -16,7 +16,7 @@ import java.util.List;
 
 /** Encodes and decodes the records of a job's results topic. */
 public final class ResultRecordCodec {
-  /** Version 1 has the same layout, but no candidate of an open window. */
+  /** Version 1 has the same layout, but no candidate of an open window and no sink barrier. */
   private static final int FORMAT_VERSION = 2;
 
   private static final int CANDIDATE = 0;
@@ -25,6 +25,7 @@ public final class ResultRecordCodec {
   private static final int BARRIER = 3;
   private static final int REVISABLE_CANDIDATE = 8;
   private static final int FINALIZATION = 9;
+  private static final int SINK_BARRIER = 10;
   private static final int MAX_FRAGMENT_BYTES = Log.MAX_RECORD_BYTES / 2;
 
   /** More than the size limit of a plan allows. A reader may not know an added query yet. */
@@ -108,9 +109,20 @@ public final class ResultRecordCodec {
   }
 
   byte[] encodeBarrier(long writerTimeMillis) {
-    return retention
-        .writeTo(startRecord(BARRIER).writeSignedVarLong(writerTimeMillis))
-        .toByteArray();
+    return finishBarrier(startRecord(BARRIER), writerTimeMillis);
+  }
+
+  byte[] encodeSinkBarrier(long sinkTimeMillis, long writerTimeMillis) {
+    return finishBarrier(startRecord(SINK_BARRIER).writeVarLong(sinkTimeMillis), writerTimeMillis);
+  }
+
+  private byte[] finishBarrier(ByteWriter writer, long writerTimeMillis) {
+    return retention.writeTo(writer.writeSignedVarLong(writerTimeMillis)).toByteArray();
+  }
+
+  private static ResultRecord readBarrier(ByteReader reader, long sinkTimeMillis) {
+    return new ResultRecord.Barrier(
+        sinkTimeMillis, reader.readSignedVarLong(), ResultRecord.Retention.readFrom(reader));
   }
 
   ResultRecord decodeRecord(byte[] bytes) {
@@ -124,9 +136,8 @@ public final class ResultRecordCodec {
           new ResultRecord.Finalization(reader.readList(() -> TimeRanges.readFrom(reader)));
       case PROGRESS -> readProgress(reader);
       case SNAPSHOT -> new ResultRecord.Snapshot(reader.readVarLong(), readFragment(reader));
-      case BARRIER ->
-          new ResultRecord.Barrier(
-              reader.readSignedVarLong(), ResultRecord.Retention.readFrom(reader));
+      case BARRIER -> readBarrier(reader, Long.MAX_VALUE);
+      case SINK_BARRIER -> readBarrier(reader, reader.readVarLong());
       default -> throw new FormatException("result record has unknown kind=" + kind);
     };
   }

@@ -126,6 +126,14 @@ public final class ResultService implements Agent {
         job -> job.pollSubscription(subscription, callback));
   }
 
+  /** Lets the versions up to the subscription's position expire: the sink has committed them. */
+  public void recordSinkPosition(Subscription subscription) {
+    JobResults job = jobs.get(subscription.query().jobId());
+    if (job != null) {
+      job.recordSinkPosition(subscription);
+    }
+  }
+
   /** Reports the records of one or more consecutive fragments of a version, and caches them. */
   public void readRecords(ServedResult result, int fromIndex, Callback<List<byte[]>> callback) {
     UUID jobId = result.query().jobId();

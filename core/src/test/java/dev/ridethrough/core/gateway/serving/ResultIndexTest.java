@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -149,6 +150,28 @@ class ResultIndexTest {
 
     assertThat(resultIndex.getQuery(0).getWindowCount()).isZero();
     assertThat(resultIndex.findFirstRequiredOffset()).isEqualTo(3);
+  }
+
+  @Test
+  void expiresAResultOnlyOnceTheSinkHasItsFinalVersion() {
+    appendCandidate(createResult(APPROXIMATE, APPROXIMATE));
+    StreamPosition position = StreamPosition.ofFirstVersion(new UUID(0, 0)).advanceTo(getVersion());
+    long earlierSinkTimeMillis = resultIndex.findDeliveredTimeMillis(Map.of(0, position));
+    appendCandidate(createResult(EXACT, EXACT));
+    appendTimeMillis += 2 * RETENTION_MILLIS;
+
+    appendRecord(codec.encodeSinkBarrier(earlierSinkTimeMillis, appendTimeMillis));
+    appendSinkBarrier(Map.of());
+    appendSinkBarrier(Map.of(0, position));
+    assertThat(getVersion().status()).isEqualTo(EXACT);
+
+    appendSinkBarrier(Map.of(0, position.advanceTo(getVersion())));
+    assertThat(getVersion()).isNull();
+  }
+
+  private void appendSinkBarrier(Map<Integer, StreamPosition> positions) {
+    appendRecord(
+        codec.encodeSinkBarrier(resultIndex.findDeliveredTimeMillis(positions), appendTimeMillis));
   }
 
   @Test
