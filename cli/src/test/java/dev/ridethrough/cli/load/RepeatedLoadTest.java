@@ -52,7 +52,7 @@ class RepeatedLoadTest {
   private final HttpServer server;
   private volatile int answeredBatchLimit = Integer.MAX_VALUE;
   private final Queue<Reply> scriptedReplies = new ConcurrentLinkedQueue<>();
-  private volatile Instant currentTime = Instant.EPOCH;
+  private volatile Instant currentTime = Instant.parse("2030-01-01T00:00:00Z");
   private Duration retryTimeout = Duration.ZERO;
   private JobPlan plan = PLAN;
   private String stateName = "state";
