@@ -11,3 +11,12 @@ Fragments count as the job's memory until they are durable. The heap that a wind
 **Test.** `BuildEstimatorTest` compares the estimate with the live heap of six builds. The old estimate was too low for all, by up to 3.8 times.
 
 **Cost.** Text counts five times, which is its worst case, so some windows of ASCII keys that happened to fit are now `unavailable`.
+
+## Rows that `HAVING` drops
+
+**Found by** an independent tester of the fixes: a window with 18,000 long keys and one result row was refused.
+
+**Fix.** If the worst case does not fit, the root builds the tables alone, and counts the rows and text that `HAVING` or the ranking keeps before it encodes them. That attempt takes only free memory.
+A first version requested the memory, which suspended the whole job where one window had been `unavailable`.
+
+**Test.** `OversizedWindowTest.buildsWindowWhoseTextKeysAreDroppedByHaving`, which failed before. `BuildEstimatorTest` measures the tables.

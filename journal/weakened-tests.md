@@ -4,7 +4,7 @@ An independent review of the history listed these changes. Someone who had writt
 
 | change | finding | now |
 | --- | --- | --- |
-| The simulation's deadline grew with a job's replay limit (f261ec8, d129f95). | Some extension is unavoidable: 40,000 rows at 100 a second take over 5 minutes. But it counted every row ever stored. | It counts only untrimmed rows. `ConflictingSettingsTest` asserts the 5 minutes, as an expected failure. |
+| The simulation's deadline grew with a job's replay limit (f261ec8, d129f95). | Some extension is unavoidable: 40,000 rows at 100 a second take over 5 minutes. But it counted every row ever stored. | [The limit now yields to the 5 minutes](slow-recovery-under-replay-limit.md). |
 | `DelayChecker` had no deadline for final versions. | A window could become final at any time before the run's last timeout. | 5 minutes from the end of the lateness or the last repair; only `DelayCheckerTest` has exercised it. Earlier revisions have a deadline only in the simulation. |
 | Five seeds that had failed were in no test. | All pass, but a seed's faults change with the code, so that proves no fix. The cause of 6210734 remains untraced. | Four are in `SimulationTest`. 6210734 has 1,000 workers and took 94 s, so it is run by hand. |
 | Jobs with calendar windows got no future rows (a363565). | The check was wrong, since it waited for a daily window to close before its end. Removing the rows was needless. | The rows are back, and only windows that cannot close are exempt. 4,000 ordinary seeds passed, and 400 in which every job had calendar windows and future rows enabled. |
@@ -20,4 +20,4 @@ An independent review of the history listed these changes. Someone who had writt
 Two of them are faults of the system, and have expected-failure tests:
 
 - A result expires even if its Kafka sink has not written it (`KafkaSinkIT`). No fix was tried.
-- A `watermark_delay` near or above 2 s rules out a result within 2 s of the window's end (`ConflictingSettingsTest`). The window is still accepting records then.
+- A `watermark_delay` near or above 2 s rules out a result within 2 s of the window's end (`ConflictingSettingsTest`). The window is still accepting records then, so no fix exists. The requirement counts the 2 s from the close, and the test now does too.

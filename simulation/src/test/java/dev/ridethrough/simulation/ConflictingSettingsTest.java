@@ -4,14 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Settings that a job may have although they rule out a timing promise. */
+/** The timing promises under settings that delay results. */
 class ConflictingSettingsTest {
   @Test
-  @ExpectedToFail(
-      value = "replay keeps to max_records_per_second even if that takes over 5 minutes",
-      withExceptions = AssertionError.class)
   void becomesExactWithinFiveMinutesUnderLowReplayLimit() {
     RevisionFixture fixture =
         new RevisionFixture(1, 1, 1, "'5' MINUTE", "replay: {max_records_per_second: 100}\n");
@@ -29,10 +25,7 @@ class ConflictingSettingsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a window closes only watermark_delay after its end",
-      withExceptions = AssertionError.class)
-  void publishesWithinTwoSecondsOfWindowEndUnderLongWatermarkDelay() {
+  void publishesWithinTwoSecondsOfCloseUnderLongWatermarkDelay() {
     RevisionFixture fixture =
         new RevisionFixture(
             RevisionFixture.formatJob(1, 1, 1, "'1' SECOND")
@@ -40,8 +33,11 @@ class ConflictingSettingsTest {
     long startSeconds = fixture.scheduler.getEpochMillis() / 1_000 + 20;
     fixture.postRows(LongStream.generate(() -> startSeconds).limit(8));
 
-    fixture.scheduler.runFor((startSeconds + 3) * 1_000 - fixture.scheduler.getEpochMillis());
+    // The window still accepts a row 9 s after its end, so no earlier result could be exact.
+    fixture.scheduler.runFor((startSeconds + 10) * 1_000 - fixture.scheduler.getEpochMillis());
+    fixture.postRows(LongStream.of(startSeconds));
+    fixture.scheduler.runFor((startSeconds + 13) * 1_000 - fixture.scheduler.getEpochMillis());
 
-    assertThat(fixture.readExactRowCount(0, startSeconds + 1)).isEqualTo(8);
+    assertThat(fixture.readExactRowCount(0, startSeconds + 1)).isEqualTo(9);
   }
 }

@@ -86,6 +86,25 @@ class HeldWindowTest {
   }
 
   @Test
+  void replacesOpenVersionOfEmptyWindowWithExactOneWithoutGroups() {
+    startJob(0);
+    runUntilSecond(60);
+    postRow(26);
+    runUntilSecond(75);
+    ServedResult held = findResult(50).orElseThrow();
+
+    postRow(74);
+    postRow(75);
+    runUntilSecond(78);
+
+    ServedResult closed = findResult(50).orElseThrow();
+    assertThat(held.version().isOpen()).isTrue();
+    assertThat(closed.version().version()).isGreaterThan(held.version().version());
+    assertThat(closed.version().revision().isFinal()).isTrue();
+    assertThat(closed.decodeResult().groups()).isEmpty();
+  }
+
+  @Test
   void publishesNoEmptyWindowOfIdleProducer() {
     startJob(0);
 

@@ -40,6 +40,11 @@ public final class OversizedWindows {
     return listReports().stream().mapToLong(Report::rootEpoch).findFirst();
   }
 
+  /** Returns whether the root has changed since {@link #findRootEpoch} returned an epoch. */
+  public boolean hasRootChanged(OptionalLong rootEpoch) {
+    return rootEpoch.isPresent() && rootEpoch.getAsLong() != getRootEpoch();
+  }
+
   /** Returns {@code round} without its oversized windows. */
   public RevisionRound selectBuildableWindows(RevisionRound round) {
     RevisionRound selected = round;
@@ -88,8 +93,12 @@ public final class OversizedWindows {
     return reports.stream().filter(report -> findPendingEnds(report).hasAny()).toList();
   }
 
+  private long getRootEpoch() {
+    return job.getMergerAssignment(job.getMergeTree().getRoot()).epoch();
+  }
+
   private TimeRanges findPendingEnds(Report report) {
-    if (report.rootEpoch != job.getMergerAssignment(job.getMergeTree().getRoot()).epoch()) {
+    if (report.rootEpoch != getRootEpoch()) {
       return TimeRanges.EMPTY;
     }
     if (report.round == 0) {

@@ -77,6 +77,16 @@ public final class ResultBuilder {
    */
   public WindowResult buildResult(
       long windowEndMillis, long closedAtMillis, boolean exact, List<ReducedTable> tables) {
+    return buildResult(windowEndMillis, closedAtMillis, exact, tables, Long.MAX_VALUE);
+  }
+
+  /** Returns an unavailable result instead of building more than {@code maxGroupCount} groups. */
+  public WindowResult buildResult(
+      long windowEndMillis,
+      long closedAtMillis,
+      boolean exact,
+      List<ReducedTable> tables,
+      long maxGroupCount) {
     Function<String, WindowResult> createUnavailableResult =
         reason ->
             new WindowResult(
@@ -95,6 +105,9 @@ public final class ResultBuilder {
         ranking == null ? filterRows(rows) : rankRows(rows, ranking, tables.getFirst());
     if (pendingGroups == null) {
       return createUnavailableResult.apply(UNCERTAIN_GROUPS_REASON);
+    }
+    if (pendingGroups.size() > maxGroupCount) {
+      return createUnavailableResult.apply("the result exceeds maxGroupCount=" + maxGroupCount);
     }
     List<Group> groups =
         pendingGroups.stream()

@@ -35,6 +35,15 @@ final class JobHost {
   private @Nullable JobSuspension lastSuspension;
   private long nextStatusMillis = Long.MIN_VALUE;
 
+  /** The reason of the last suspension, until a retry has passed {@link #suspendedTimeMillis}. */
+  private @Nullable String retryReason;
+
+  /** The job's closed time at the last suspension. */
+  private long suspendedTimeMillis;
+
+  /** The start of the oldest unfinished window at the last suspension. */
+  private long unfinishedStartMillis;
+
   JobHost(
       NodeEnvironment environment,
       StatusRelay statusRelay,
@@ -99,24 +108,22 @@ final class JobHost {
   void runTimers() {
     callRunner(JobRunner::runTimers);
     suspendIfFailed();
-    if (runner != null && runner.needsRestart()) {
-      close();
-      resumeJob();
-    }
     long nowMillis = environment.clock().getMonotonicMillis();
     if (nowMillis < nextStatusMillis || (runner != null && runner.isSealing())) {
       return;
     }
     nextStatusMillis = nowMillis + STATUS_INTERVAL_MILLIS;
     if (runner != null) {
-      callRunner(current -> statusRelay.reportStatuses(job, current.describePartitions(), null));
+      callRunner(
+          current ->
+              statusRelay.reportStatuses(
+                  job, current.describePartitions(), findDelayReason(current)));
       return;
     }
     JobSuspension suspension = Objects.requireNonNull(lastSuspension);
+    statusRelay.reportStatuses(job, List.of(), describeReason(suspension));
     if (suspension.canResume(getAvailableBytes(), countAssignments(), nowMillis)) {
       resumeJob();
-    } else {
-      statusRelay.reportStatuses(job, List.of(), describeReason(suspension));
     }
   }
 
@@ -125,6 +132,14 @@ final class JobHost {
       runner.close();
       runner = null;
     }
+  }
+
+  private @Nullable String findDelayReason(JobRunner current) {
+    if (retryReason != null && current.hasProcessedUntil(suspendedTimeMillis)) {
+      retryReason = null;
+    }
+    String stallReason = current.findAppendStallReason();
+    return stallReason == null ? retryReason : stallReason;
   }
 
   private void resumeJob() {
@@ -155,7 +170,12 @@ final class JobHost {
             failure,
             countAssignments(),
             environment.clock().getMonotonicMillis(),
-            lastSuspension);
+            lastSuspension,
+            job.findUnfinishedStartMillis() > unfinishedStartMillis);
+    unfinishedStartMillis = job.findUnfinishedStartMillis();
+    retryReason =
+        describeReason(lastSuspension) + ". A retry is running, and has not caught up yet";
+    suspendedTimeMillis = job.getClosedTimeMillis();
     nextStatusMillis = Long.MIN_VALUE;
     LOGGER
         .atLevel(failure == null ? Level.WARN : Level.ERROR)

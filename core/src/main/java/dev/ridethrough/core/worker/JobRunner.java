@@ -26,10 +26,10 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A running job on one worker, as three tasks: live input with merges and backups, replay, and the
@@ -94,9 +94,6 @@ final class JobRunner {
   private long closedTimeMillis;
   private long closePriorityEndMillis = Long.MIN_VALUE;
 
-  private OptionalLong oversizedRootEpoch = OptionalLong.empty();
-  private boolean needsRestart;
-
   private boolean inputStalled;
 
   JobRunner(
@@ -153,9 +150,6 @@ final class JobRunner {
       host.applyPlan(plan, operators);
     }
     finished = FinishedWindows.fromJob(job, operators);
-    long rootEpoch = job.getMergerAssignment(job.getMergeTree().getRoot()).epoch();
-    needsRestart |= oversizedRootEpoch.orElse(rootEpoch) != rootEpoch;
-    oversizedRootEpoch = job.getOversizedWindows().findRootEpoch();
     if (isUpdated || finished.listRunningOperators().size() != runningOperators.size()) {
       runningOperators = finished.listRunningOperators();
       replayPolicy.applyPlan(plan, runningOperators);
@@ -210,7 +204,7 @@ final class JobRunner {
 
     readinessReporter.reportPartitions(
         job, findBacklogPauseTimeMillis(), findLivePauseTimeMillis());
-    lossReporter.reportChanges(job, host.listPartitions());
+    lossReporter.reportChanges(job, host.getSkippedWindows().appendStates(host.listPartitions()));
     inputStalled = host.isAnyAwaitingSeal(job, live.takeIdleAssemblers());
     if (revisions.admitRounds(job)) {
       revisions.handleJobChange(job, operators);
@@ -226,12 +220,16 @@ final class JobRunner {
     tasks.forEach(WorkScheduler.Task::close);
     live.closeScans();
     replay.closeScans();
-    memory.recordUsage(0, 0);
+    memory.recordUsage(0, 0, 0);
   }
 
-  /** Returns whether a new root needs oversized windows that the partitions have skipped. */
-  boolean needsRestart() {
-    return needsRestart;
+  /** Returns whether the windows up to {@code timeMillis} are finished, and the next pane read. */
+  boolean hasProcessedUntil(long timeMillis) {
+    return firstUnfinishedEndMillis > timeMillis && host.hasReadPanes(timeMillis);
+  }
+
+  @Nullable String findAppendStallReason() {
+    return mergeService.findAppendStallReason();
   }
 
   JobMemory getMemory() {
@@ -355,8 +353,8 @@ final class JobRunner {
     long startNanos = environment.clock().getNanos();
     LongSummaryStatistics partitionBytes = host.measurePartitions();
     memory.recordUsage(
+        Math.max(0, partitionBytes.getMax()),
         partitionBytes.getSum()
-            + memory.estimateStepBytes(Math.max(0, partitionBytes.getMax()))
             + getStandbyBytes()
             + mergeService.getReceivedHintBytes()
             + live.getPendingBytes()

@@ -43,13 +43,22 @@ record JobSuspension(
     }
   }
 
-  /** Doubles the retry delay of {@code previous}, unless the job has run well since. */
+  /**
+   * Doubles the retry delay of {@code previous}, unless the job has run well since.
+   *
+   * @param hasProgressed whether the job's oldest window has finished since {@code previous}
+   */
   static JobSuspension startSuspension(
       long requiredBytes,
       @Nullable Throwable failure,
       Load load,
       long nowMillis,
-      @Nullable JobSuspension previous) {
+      @Nullable JobSuspension previous,
+      boolean hasProgressed) {
+    // A backlog that only just fits advances with every retry.
+    if (previous != null && hasProgressed) {
+      return new JobSuspension(requiredBytes, load, nowMillis, MIN_DURATION_MILLIS, failure);
+    }
     // A failure may depend on the order of events, so its first retry is early.
     long minDelayMillis = failure == null ? FIRST_RETRY_DELAY_MILLIS : MIN_DURATION_MILLIS;
     return new JobSuspension(

@@ -95,6 +95,10 @@ final class LiveReader {
                 scan.hasCaughtUp() && scan.listAssemblers().contains(partition.getLiveAssembler()));
   }
 
+  boolean hasLogAnswered() {
+    return scans.isEmpty() || scans.stream().anyMatch(LogScan::hasLogAnswered);
+  }
+
   boolean isCatchingUp() {
     return !scans.stream().allMatch(LogScan::hasCaughtUp);
   }

@@ -61,6 +61,7 @@ final class LogScan {
   private boolean isSealCheckDue;
   private boolean isIncomplete;
   private boolean caughtUp;
+  private boolean isEndUnknown;
   private boolean hasFoundNoRecord;
   private boolean hasFoundRecord;
 
@@ -99,7 +100,10 @@ final class LogScan {
         Callback.of(
             range ->
                 initialEndOffset = range.startOffset() == range.endOffset() ? 0 : range.endOffset(),
-            _ -> initialEndOffset = 0));
+            _ -> {
+              initialEndOffset = 0;
+              isEndUnknown = true;
+            }));
   }
 
   List<PaneAssembler> listAssemblers() {
@@ -133,6 +137,13 @@ final class LogScan {
    */
   boolean hasCaughtUp() {
     return caughtUp;
+  }
+
+  /** Returns whether the log has delivered a record, or confirmed that it has none. */
+  boolean hasLogAnswered() {
+    return cursor.hasReturnedRecord()
+        || cursor.hasReachedEnd()
+        || (!isEndUnknown && nextOffset >= initialEndOffset);
   }
 
   /**

@@ -33,18 +33,21 @@ final class LossReporter {
   void reportChanges(JobState job, Collection<PartitionState> partitions) {
     Map<Integer, TimeRanges> changes = new TreeMap<>();
     int rangeCount = 0;
+    Map<Integer, TimeRanges> lostByPartition = new TreeMap<>();
     for (PartitionState state : partitions) {
-      TimeRanges reported =
-          job.getLostPanesByPartition().getOrDefault(state.getPartition(), TimeRanges.EMPTY);
+      TimeRanges reported = getReportedPanes(job, state.getPartition());
       TimeRanges lost =
           reported.hasAny()
               ? reported.intersectRanges(state.findNeededPanes()).addRanges(state.findLostPanes())
               : state.findLostPanes();
-      lost = lost.selectFirstRanges(MAX_RANGE_COUNT);
+      lostByPartition.merge(state.getPartition(), lost, TimeRanges::addRanges);
+    }
+    for (Map.Entry<Integer, TimeRanges> entry : lostByPartition.entrySet()) {
+      TimeRanges lost = entry.getValue().selectFirstRanges(MAX_RANGE_COUNT);
       if (rangeCount <= MAX_RANGE_COUNT
-          && !lost.equals(reported)
-          && identity.equals(job.getAssignment(state.getPartition()).primary())) {
-        changes.put(state.getPartition(), lost);
+          && !lost.equals(getReportedPanes(job, entry.getKey()))
+          && identity.equals(job.getAssignment(entry.getKey()).primary())) {
+        changes.put(entry.getKey(), lost);
         rangeCount += lost.ranges().size();
       }
     }
@@ -54,5 +57,9 @@ final class LossReporter {
           new ControlRecord.PanesLost(job.getId(), changes),
           Callback.of(_ -> isReportInFlight = false, _ -> isReportInFlight = false));
     }
+  }
+
+  private static TimeRanges getReportedPanes(JobState job, int partition) {
+    return job.getLostPanesByPartition().getOrDefault(partition, TimeRanges.EMPTY);
   }
 }

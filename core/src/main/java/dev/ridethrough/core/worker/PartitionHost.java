@@ -53,6 +53,7 @@ final class PartitionHost {
   private final BackupScheduler backups;
   private final LiveReader live;
   private final ReplayScheduler replay;
+  private final SkippedWindowReplay skippedWindows;
   private final SortedMap<Integer, PartitionState> partitions = new TreeMap<>();
   private final Set<Integer> successorPartitions = new TreeSet<>();
   private final Set<Integer> lostPartitions = new TreeSet<>();
@@ -77,6 +78,11 @@ final class PartitionHost {
     this.backups = backups;
     this.live = live;
     this.replay = replay;
+    skippedWindows = new SkippedWindowReplay(replay, mergeService::sendBatch);
+  }
+
+  SkippedWindowReplay getSkippedWindows() {
+    return skippedWindows;
   }
 
   Collection<PartitionState> listPartitions() {
@@ -85,8 +91,7 @@ final class PartitionHost {
 
   /** Returns the statistics of the partitions' retained bytes, with those being restored. */
   LongSummaryStatistics measurePartitions() {
-    return Stream.concat(
-            partitions.values().stream(), restores.values().stream().map(PartitionRestore::state))
+    return Stream.concat(streamStartedPartitions(), skippedWindows.streamStates())
         .mapToLong(PartitionState::getRetainedBytes)
         .summaryStatistics();
   }
@@ -149,6 +154,7 @@ final class PartitionHost {
     }
     List.copyOf(lostPartitions).forEach(partition -> releasePartition(job, partition));
     partitions.values().forEach(state -> state.dropFinishedWindows(finished.endsByOperator()));
+    skippedWindows.handleJobChange(job, finished, streamStartedPartitions());
   }
 
   List<PartitionStatus> describePartitions(JobState job) {
@@ -232,7 +238,8 @@ final class PartitionHost {
   /** Runs one step of emission, in round-robin order, because a window needs every partition. */
   boolean emitPendingWindows(boolean isLive, long maxEndMillis) {
     return emitPendingWindows(partitions.tailMap(nextEmittingPartition), isLive, maxEndMillis)
-        || emitPendingWindows(partitions.headMap(nextEmittingPartition), isLive, maxEndMillis);
+        || emitPendingWindows(partitions.headMap(nextEmittingPartition), isLive, maxEndMillis)
+        || (!isLive && skippedWindows.emitPendingWindows(maxEndMillis));
   }
 
   private boolean emitPendingWindows(
@@ -302,6 +309,18 @@ final class PartitionHost {
         .toList();
   }
 
+  /** Returns whether all assigned partitions have read the panes up to {@code paneStartMillis}. */
+  boolean hasReadPanes(long paneStartMillis) {
+    TimeRanges panes = TimeRanges.of(0, paneStartMillis + 1);
+    for (PartitionState state : listAssignedPartitions()) {
+      boolean isSealed = state.getLiveAssembler().getSealedTimeMillis() > paneStartMillis;
+      if (state.findUnreadPanes().containsAny(panes) || !(isSealed || live.hasCaughtUp(state))) {
+        return false;
+      }
+    }
+    return !isStartingPartitions() && live.hasLogAnswered();
+  }
+
   boolean isAnyPrimaryUnsealed(JobState job) {
     for (PartitionState state : partitions.values()) {
       if (state.getLiveAssembler().getSealedTimeMillis() < job.getClosedTimeMillis()
@@ -325,6 +344,11 @@ final class PartitionHost {
     List.copyOf(restores.keySet()).forEach(this::stopPartition);
     List.copyOf(partitionsToRestore).forEach(this::stopPartition);
     List.copyOf(partitions.keySet()).forEach(this::stopPartition);
+  }
+
+  private Stream<PartitionState> streamStartedPartitions() {
+    return Stream.concat(
+        partitions.values().stream(), restores.values().stream().map(PartitionRestore::state));
   }
 
   private boolean isHedged(PartitionState state) {
@@ -432,6 +456,7 @@ final class PartitionHost {
       partitionsToStart.remove(state);
       live.stopPartition(state);
       replay.stopPartition(state);
+      skippedWindows.stopPartition(partition);
       backups.removePartition(partition);
       standbyStore.reclaimKeys(state);
     }

@@ -105,7 +105,9 @@ final class ReplayPolicy {
     boolean includesHedges =
         clock.getMonotonicMillis() - hedgeFreeAtMillis >= HEDGE_REPLAY_DELAY_MILLIS
             || isLongWindowDue();
-    return includesHedges ? host.listReplayingPartitions() : host.listAssignedPartitions();
+    return host.getSkippedWindows()
+        .appendStates(
+            includesHedges ? host.listReplayingPartitions() : host.listAssignedPartitions());
   }
 
   private static ReplayPause createPause(JobPlan plan, List<OperatorPlan> operators) {

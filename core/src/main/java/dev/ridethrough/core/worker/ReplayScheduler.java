@@ -48,6 +48,9 @@ final class ReplayScheduler {
   /** A live pane that ends within this time of now is replayed only after its seal. */
   private static final long NEAR_SEAL_MILLIS = 12_000;
 
+  /** The replay limit ends for a backlog of this age, which must be exact within five minutes. */
+  private static final long MAX_LIMITED_MILLIS = 210_000;
+
   private record Task(
       int logPartition, boolean urgent, TimeRange range, Map<PartitionState, TimeRanges> panes) {}
 
@@ -84,6 +87,7 @@ final class ReplayScheduler {
   private long limitedRowCount;
   private long lostPaneDelayMillis = MIN_LOST_PANE_DELAY_MILLIS;
   private long lastRunMillis;
+  private long idleAtMillis;
   private long nextPlanningMillis = Long.MIN_VALUE;
   private long pauseTimeMillis = Long.MAX_VALUE;
   private boolean allowsUrgentScans = true;
@@ -95,6 +99,7 @@ final class ReplayScheduler {
     this.codec = codec;
     this.speed = speed;
     lastRunMillis = environment.clock().getMonotonicMillis();
+    idleAtMillis = lastRunMillis;
     this.job = job;
     layout = job.getPlan().layout();
     Long maxRowsPerSecond = job.getPlan().recovery().maxReplayRowsPerSecond();
@@ -175,6 +180,7 @@ final class ReplayScheduler {
     } else {
       stopRuns(run -> run.revises);
     }
+    idleAtMillis = tasks.isEmpty() && countRuns(true) == 0 ? nowMillis : idleAtMillis;
     if (tasks.isEmpty() && runs.isEmpty() && nowMillis - lastRunMillis >= lostPaneDelayMillis) {
       tasks = listTasks(partitions.get(), PartitionState::findLostPanes, false);
       lostPaneDelayMillis =
@@ -269,10 +275,12 @@ final class ReplayScheduler {
     if (rowLimit == null) {
       return true;
     }
-    rowLimit.takeTokens(counters.getRowCount() - limitedRowCount);
+    boolean isOverdue =
+        environment.clock().getMonotonicMillis() - idleAtMillis >= MAX_LIMITED_MILLIS;
+    rowLimit.takeTokens(isOverdue ? 0 : counters.getRowCount() - limitedRowCount);
     limitedRowCount = counters.getRowCount();
     // A seal waits too, because its manifest can release any number of held blocks.
-    return rowLimit.exceedsFraction(0);
+    return isOverdue || rowLimit.exceedsFraction(0);
   }
 
   private boolean isPaused(Run run) {

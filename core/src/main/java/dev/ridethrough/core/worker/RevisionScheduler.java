@@ -10,6 +10,7 @@ import dev.ridethrough.core.worker.merge.MergeService;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
 import dev.ridethrough.core.worker.merge.OperatorRevisions;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Runs one job's revisions on a worker, as part of its replay task, and bounds their memory. */
 final class RevisionScheduler {
@@ -24,6 +25,7 @@ final class RevisionScheduler {
   private final Clock clock;
   private final RoundAdmission admission = new RoundAdmission();
   private List<OperatorRevisions> revisions = List.of();
+  private OptionalLong oversizedRootEpoch = OptionalLong.empty();
   private int partitionIndex;
 
   RevisionScheduler(Clock clock, PartitionHost host, MergeService mergeService, JobMemory memory) {
@@ -35,6 +37,10 @@ final class RevisionScheduler {
 
   void handleJobChange(JobState job, List<OperatorPlan> operators) {
     if (job.getPlan().source().allowsLateness()) {
+      if (job.getOversizedWindows().hasRootChanged(oversizedRootEpoch)) {
+        host.listPartitions().forEach(state -> state.getRevisions().restartTasks());
+      }
+      oversizedRootEpoch = job.getOversizedWindows().findRootEpoch();
       admitRounds(job);
       List<OperatorRevisions> changedRevisions =
           operators.stream()

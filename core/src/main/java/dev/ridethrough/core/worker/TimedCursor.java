@@ -14,6 +14,7 @@ final class TimedCursor {
   private final Clock clock;
   private long pollTimeMillis;
   private long idleMillis;
+  private boolean hasReturnedRecord;
 
   TimedCursor(LogCursor cursor, Clock clock) {
     this.cursor = cursor;
@@ -29,11 +30,16 @@ final class TimedCursor {
             ? 0
             : idleMillis + Math.min(MAX_POLL_INTERVAL_MILLIS, nowMillis - pollTimeMillis);
     pollTimeMillis = nowMillis;
+    hasReturnedRecord |= record != null;
     return record;
   }
 
   long getIdleMillis() {
     return idleMillis;
+  }
+
+  boolean hasReturnedRecord() {
+    return hasReturnedRecord;
   }
 
   boolean hasReachedEnd() {

@@ -21,9 +21,6 @@ class KnownJobBugsTest extends WorkerFixture {
       formatJob("job", 2, "", formatQuery(", id", "COUNT(*) AS n", "'1' SECOND"));
 
   @Test
-  @ExpectedToFail(
-      value = "A suspended job has no suspension reason during each retry",
-      withExceptions = AssertionError.class)
   void reportsSuspensionDuringRetries() {
     addWorkers(1, 8 << 20);
     JobState job = submitJob(JOB_FILE);
@@ -43,9 +40,20 @@ class KnownJobBugsTest extends WorkerFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An idle backfill keeps its last input rate",
-      withExceptions = AssertionError.class)
+  void reportsNoSuspensionOnceRetryHasCaughtUp() {
+    addWorkers(1, 8 << 20);
+    JobState job = submitJob(JOB_FILE);
+    ingestRows(job, 300_000, id -> List.of(id, 1L, 5_000L));
+    scheduler.runFor(3_000);
+    assertThat(fetchStatus(job).suspensionReason()).isNotNull();
+
+    workers.getFirst().setHeapBytes(1 << 30);
+    scheduler.runFor(8_000);
+
+    assertThat(fetchStatus(job).suspensionReason()).isNull();
+  }
+
+  @Test
   void reportsNoInputRateForIdleBackfill() {
     JobState job = startJob();
     for (long endMillis = 1_000; endMillis <= 10_000; endMillis += 1_000) {
@@ -60,9 +68,6 @@ class KnownJobBugsTest extends WorkerFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The status does not report that results wait for disk space",
-      withExceptions = AssertionError.class)
   void reportsThatResultsWaitForDiskSpace() {
     JobState job = startJob();
     ingestRows(job, 100, id -> List.of(id, 1L, 0L));

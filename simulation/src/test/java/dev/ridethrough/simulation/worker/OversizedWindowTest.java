@@ -11,14 +11,12 @@ import dev.ridethrough.core.result.WindowResult;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Open bugs in the handling of windows whose estimated build exceeds the root's heap. */
+/** Windows whose estimated build exceeds the root's heap. */
 class OversizedWindowTest extends WorkerFixture {
   @Test
-  @ExpectedToFail(
-      value = "With an oversized window, a new root makes every worker discard the job's state",
-      withExceptions = AssertionError.class)
   void servesSmallQueryWithin15SecondsAfterRootLoss() {
     addWorkers(3, 8 << 20);
     JobState job =
@@ -44,13 +42,52 @@ class OversizedWindowTest extends WorkerFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The build estimate includes the output text of rows that HAVING drops",
-      withExceptions = AssertionError.class)
   void buildsWindowWhoseTextKeysAreDroppedByHaving() {
+    WindowResult result = computeResultWithHaving(1);
+
+    assertThat(result.status()).as("reason=%s", result.reason()).isEqualTo(ResultStatus.EXACT);
+    assertThat(result.groups()).hasSize(1);
+  }
+
+  @Test
+  void refusesWindowWhoseTextKeysPassHaving() {
+    assertThat(computeResultWithHaving(0).reason()).contains("18000 rows", "has 32 MiB");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "  allowed_lateness: 1h"})
+  void buildsSkippedWindowOnNewRootWithoutRestartOfOtherWorkers(String settings) {
+    addWorkers(4, 8 << 20);
+    JobState job =
+        submitJob(
+            formatJob(
+                "job",
+                8,
+                settings + "\nmerge: {fan_in: 2}",
+                formatQuery(", id", "COUNT(*) AS n", "'1' MINUTE")));
+    ingestRows(job, 10_000, id -> List.of(id, 1L, 0L));
+    ingestRows(job, 10, id -> List.of(id, 1L, 60_000L));
+    closeWindows(job, 60_000);
+    for (long heapBytes : List.of(8L << 20, 1L << 30)) {
+      scheduler.runFor(30_000);
+      assertThat(job.getOversizedWindows().findReason()).isNotNull();
+      workers.forEach(worker -> worker.setHeapBytes(heapBytes));
+      getWorker(job.getMergerAssignment(job.getMergeTree().getRoot()).primary()).killProcess();
+    }
+    closeWindows(job, 120_000);
+    scheduler.runFor(30_000);
+
+    assertThat(getResult(job, 0).groups()).hasSize(10_000);
+    assertThat(getResult(job, 60_000).groups()).hasSize(10);
+  }
+
+  private WindowResult computeResultWithHaving(int maxDroppedCount) {
     int keyCount = 18_000;
     addWorkers(1, 32 << 20);
-    String query = formatQuery(", id", "COUNT(*) AS n", "'1' MINUTE") + " HAVING COUNT(*) > 1";
+    String query =
+        formatQuery(", id", "COUNT(*) AS n", "'1' MINUTE")
+            + " HAVING COUNT(*) > "
+            + maxDroppedCount;
     JobState job = submitJob(formatJob("job", 4, "", query).replace("id: BIGINT", "id: VARCHAR"));
     RowBatch rows =
         RowBatch.fromRows(
@@ -67,9 +104,7 @@ class OversizedWindowTest extends WorkerFixture {
     closeWindows(job, 60_000);
     scheduler.runFor(15_000);
 
-    WindowResult result = getResult(job, 0);
-    assertThat(result.status()).as("reason=%s", result.reason()).isEqualTo(ResultStatus.EXACT);
-    assertThat(result.groups()).hasSize(1);
+    return getResult(job, 0);
   }
 
   private void ingestUntil(JobState job, long endMillis) {

@@ -14,7 +14,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkerMemoryTest extends WorkerFixture {
   private static final long ID_MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -83,9 +82,8 @@ class WorkerMemoryTest extends WorkerFixture {
   }
 
   @Test
-  @ExpectedToFail("a root that only just fits is suspended again and again during a backlog")
   void finishesBacklogWithinFiveMinutesOnRootThatOnlyJustFits() {
-    LongStream.rangeClosed(1, 6)
+    LongStream.of(1, 2, 3, 4, 5, 6, 20)
         .forEach(
             seed ->
                 new WorkerMemoryTest() {

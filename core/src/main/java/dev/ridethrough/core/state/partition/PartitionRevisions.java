@@ -67,6 +67,12 @@ public final class PartitionRevisions {
         .clear();
   }
 
+  /** Emits the unfinished revisions again, because the partials of skipped ones were dropped. */
+  public void restartTasks() {
+    operators.forEach(RevisionOperator::restartTasks);
+    revisions = List.of();
+  }
+
   /** Runs one short step of emission, or returns false if no revision is complete. */
   public boolean emitRevisions() {
     mayEmit =

@@ -94,6 +94,10 @@ final class RevisionOperator {
         Math.min(revisions.minPosition(), pendingEndMillis));
   }
 
+  void restartTasks() {
+    tasksByRound.clear();
+  }
+
   void addLateRows(TimeRanges positions, List<LateSegment> segments) {
     lateSlices.addRows(positions, segments);
   }

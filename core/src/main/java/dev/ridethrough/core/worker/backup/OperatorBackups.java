@@ -161,7 +161,8 @@ final class OperatorBackups {
     backupCount++;
   }
 
-  OperatorStatus describeStatus(JobPlan plan, @Nullable BackupStream stream, long eventTimeMillis) {
+  OperatorStatus describeStatus(
+      JobPlan plan, @Nullable BackupStream stream, long eventTimeMillis, boolean isIdle) {
     long endMillis = getNextEnd();
     long windowMillis = endMillis - getPlan().window().getStart(endMillis);
     long sealedMillis = windowMillis - (endMillis - getSealedTimeMillis());
@@ -181,7 +182,7 @@ final class OperatorBackups {
         queryNames,
         policy,
         new OperatorStatus.Inputs(
-            load.rowsPerMilli() * 1e3 * load.conditions().eventSpeed(),
+            isIdle ? 0 : load.rowsPerMilli() * 1e3 * load.conditions().eventSpeed(),
             controller.getRateRatio(load),
             load.keyCount(),
             load.conditions().mergeLevels(),

@@ -41,6 +41,9 @@ final class PartitionBackups {
   /** How long the checkpoint of a sealed pane is kept while that pane's results are pending. */
   private static final long CHECKPOINT_GRACE_MILLIS = 1_000;
 
+  /** After this long without a row, and in a live job a pane more, the reported input rate is 0. */
+  private static final long INPUT_TIMEOUT_MILLIS = 10_000;
+
   private final NodeEnvironment environment;
 
   private final BackupMode mode;
@@ -56,11 +59,14 @@ final class PartitionBackups {
   private long sealedAtMillis;
   private long backedTimeMillis;
   private long eventTimeMillis;
+  private long liveRowCount;
+  private long inputAtMillis;
   private long nextPositionMillis = Long.MIN_VALUE;
   private long nextFixedBackupMillis;
   private long rowCountAtFixedBackup;
   private double divergenceLimitRows;
   private double standbyUtilization;
+  private boolean isLive;
 
   PartitionBackups(
       NodeEnvironment environment,
@@ -81,6 +87,7 @@ final class PartitionBackups {
     loadPlan(plan, runningOperators, conditions);
     backedTimeMillis = state.getLiveAssembler().getSealedTimeMillis();
     sealedAtMillis = environment.clock().getMonotonicMillis();
+    inputAtMillis = sealedAtMillis;
     nextFixedBackupMillis =
         sealedAtMillis + environment.random().nextLong(plan.recovery().backupIntervalMillis() + 1);
   }
@@ -158,8 +165,10 @@ final class PartitionBackups {
   }
 
   List<OperatorStatus> describeOperators() {
+    long timeoutMillis = INPUT_TIMEOUT_MILLIS + (isLive ? plan.paneMillis() : 0);
+    boolean isIdle = environment.clock().getMonotonicMillis() - inputAtMillis > timeoutMillis;
     return operators.stream()
-        .map(operator -> operator.describeStatus(plan, stream, eventTimeMillis))
+        .map(operator -> operator.describeStatus(plan, stream, eventTimeMillis, isIdle))
         .toList();
   }
 
@@ -191,6 +200,11 @@ final class PartitionBackups {
     if (sealedTimeMillis != live.getSealedTimeMillis()) {
       sealedTimeMillis = live.getSealedTimeMillis();
       sealedAtMillis = nowMillis;
+    }
+    isLive = job.isLive();
+    if (liveRowCount != state.countLiveRows()) {
+      liveRowCount = state.countLiveRows();
+      inputAtMillis = nowMillis;
     }
     eventTimeMillis =
         job.isLive()

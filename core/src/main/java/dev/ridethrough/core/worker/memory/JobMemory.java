@@ -12,6 +12,7 @@ public final class JobMemory {
   private final MemoryPool pool;
   private final MemoryPool.Reservation reservation;
   private long stateBytes;
+  private long stepBytes;
   private long deniedBytes;
 
   public JobMemory(MemoryPool pool, String jobName) {
@@ -24,6 +25,10 @@ public final class JobMemory {
     return pool.getReservedBytesByOwner().containsKey(RESULT_BUILD_OWNER);
   }
 
+  public boolean isBuildingResult() {
+    return isBuildingResult(pool);
+  }
+
   public long getReservedBytes() {
     return reservation.getSizeBytes();
   }
@@ -32,12 +37,19 @@ public final class JobMemory {
    * Resizes the reservation, even beyond the pool's capacity. The worker then frees memory before
    * it runs another step.
    *
-   * @param newStateBytes the partitions, what their next step may allocate, and standby copies
+   * @param maxPartitionBytes the largest partition, for whose next step it reserves room
+   * @param newStateBytes the partitions and standby copies
    * @param bufferBytes the partials that senders and mergers hold
    */
-  public void recordUsage(long newStateBytes, long bufferBytes) {
-    stateBytes = newStateBytes;
-    reservation.forceResize(newStateBytes + bufferBytes);
+  public void recordUsage(long maxPartitionBytes, long newStateBytes, long bufferBytes) {
+    stepBytes = estimateStepBytes(maxPartitionBytes);
+    stateBytes = newStateBytes + stepBytes;
+    reservation.forceResize(stateBytes + bufferBytes);
+  }
+
+  /** Returns the room reserved for a partition's step, which any other step may use as well. */
+  public long getStepBytes() {
+    return stepBytes;
   }
 
   /**
@@ -45,7 +57,7 @@ public final class JobMemory {
    * grows by a quarter is copied. The arrays of a very large partition count twice, as they need
    * contiguous space in the old generation.
    */
-  public long estimateStepBytes(long partitionBytes) {
+  private long estimateStepBytes(long partitionBytes) {
     long copyBytes = partitionBytes + partitionBytes / 4;
     return partitionBytes > LARGE_PARTITION_SHARE * pool.getCapacityBytes()
         ? 2 * copyBytes
@@ -56,8 +68,12 @@ public final class JobMemory {
     return (long) (Math.max(0, reservation.getLimitBytes() - stateBytes) * limit.share);
   }
 
+  public long getFreeBytes() {
+    return pool.getCapacityBytes() - pool.getReservedBytes();
+  }
+
   public boolean hasRoom(long byteCount) {
-    return byteCount <= pool.getCapacityBytes() - pool.getReservedBytes();
+    return byteCount <= getFreeBytes();
   }
 
   /**

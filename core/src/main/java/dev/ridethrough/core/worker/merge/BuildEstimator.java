@@ -4,16 +4,21 @@ import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.OutputPlan;
 import dev.ridethrough.core.plan.OutputPlan.InputKind;
+import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.core.state.operator.PartialMerger;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates the peak memory of building and encoding one window's result. */
 final class BuildEstimator {
   /** The objects that hold one row, with its first reduction. */
   private static final long ROW_BYTES = 400;
+
+  /** The part of {@link #ROW_BYTES} that only a row of the result takes. */
+  private static final long OUTPUT_ROW_BYTES = 200;
 
   /** One output value, with one key or measure that it is computed from. */
   private static final long VALUE_BYTES = 200;
@@ -55,6 +60,48 @@ final class BuildEstimator {
         + estimator.estimateTextBytes(mergers.size());
   }
 
+  /** Returns the part of {@link #estimateBytes} that is saved if the query drops all rows. */
+  static long estimateDroppableBytes(OutputPlan output, List<PartialMerger> mergers) {
+    if (mergers.isEmpty() || (output.having() == null && output.ranking() == null)) {
+      return 0;
+    }
+    BuildEstimator estimator = new BuildEstimator(output, mergers.getFirst());
+    return estimator.estimateMaxPayloadBytes() + estimator.rowCount * getDroppableRowBytes(output);
+  }
+
+  /** Returns the part of {@link #estimateDroppableBytes} that the rows of {@code result} take. */
+  static long estimateKeptBytes(OutputPlan output, WindowResult result) {
+    long textBytes = 0;
+    for (WindowResult.Group group : result.groups()) {
+      textBytes += countValueBytes(group.key());
+      for (WindowResult.Row row : group.rows()) {
+        textBytes += countValueBytes(row.values());
+      }
+    }
+    return PAYLOAD_FACTOR * textBytes + result.groups().size() * getDroppableRowBytes(output);
+  }
+
+  /** A ranking has objects for each of its groups before it drops any row. */
+  static long getDroppableRowBytes(OutputPlan output) {
+    return output.ranking() == null ? OUTPUT_ROW_BYTES : 0;
+  }
+
+  private static long countValueBytes(List<@Nullable Object> values) {
+    return values.stream()
+        .mapToLong(
+            value ->
+                value instanceof String text ? text.getBytes(StandardCharsets.UTF_8).length : 0)
+        .sum();
+  }
+
+  private long estimateMaxPayloadBytes() {
+    return PAYLOAD_FACTOR * streamColumns().mapToLong(this::countTextBytes).sum();
+  }
+
+  private Stream<Expression> streamColumns() {
+    return Stream.concat(output.keyExpressions().stream(), output.rowExpressions().stream());
+  }
+
   private long estimateRowBytes(List<PartialMerger> mergers, boolean isExact) {
     int columnCount = output.keyColumns().size() + output.rowColumns().size();
     long measureCount =
@@ -71,19 +118,17 @@ final class BuildEstimator {
   }
 
   private long estimateTextBytes(int reductionCount) {
-    List<Expression> columns =
-        Stream.concat(output.keyExpressions().stream(), output.rowExpressions().stream()).toList();
     Stream<Expression> sortKeys =
         Stream.ofNullable(output.ranking())
             .flatMap(ranking -> ranking.sortKeys().stream())
             .map(OutputPlan.SortKey::expression);
     long computedBytes =
-        Stream.concat(columns.stream(), sortKeys)
+        Stream.concat(streamColumns(), sortKeys)
             .filter(Expression.Call.class::isInstance)
             .mapToLong(this::countTextBytes)
             .sum();
     return STRING_FACTOR * (reductionCount * Arrays.stream(textBytesByKey).sum() + computedBytes)
-        + PAYLOAD_FACTOR * columns.stream().mapToLong(this::countTextBytes).sum();
+        + estimateMaxPayloadBytes();
   }
 
   /** Returns the UTF-8 length over all rows. A call counts as the concatenation of its operands. */

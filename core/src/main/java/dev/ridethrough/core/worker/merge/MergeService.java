@@ -5,6 +5,7 @@ import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.MergeTree;
 import dev.ridethrough.core.control.MergerId;
+import dev.ridethrough.core.control.OversizedWindows;
 import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.control.RevisionRound;
 import dev.ridethrough.core.node.NodeEnvironment;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,9 @@ public final class MergeService {
     final List<OperatorMerger> operatorMergers = new ArrayList<>();
     final @Nullable ResultPublisher publisher;
     long highestEpoch = Long.MIN_VALUE;
+
+    /** The epoch of the first root for which this merger has skipped oversized windows. */
+    OptionalLong oversizedRootEpoch = OptionalLong.empty();
 
     final MergerId id;
 
@@ -71,6 +76,9 @@ public final class MergeService {
     }
 
     void dropFinishedWindows() {
+      if (oversizedRootEpoch.isEmpty()) {
+        oversizedRootEpoch = job.getOversizedWindows().findRootEpoch();
+      }
       RevisionRound revision = job.getRevisions().findRound(round);
       IntFunction<TimeRanges> finishedEnds =
           revision == null ? job::getFinishedEnds : revision::computeFinishedEnds;
@@ -94,7 +102,6 @@ public final class MergeService {
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
   private final JobMemory memory;
-  private final long incarnation;
   private final MergeTree tree;
 
   private final PartialOutbox outbox;
@@ -102,6 +109,7 @@ public final class MergeService {
 
   private final Map<MergerKey, Merger> mergers = new LinkedHashMap<>();
   private final Deque<QueuedDelivery> deliveries = new ArrayDeque<>();
+  private long incarnation;
   private long queuedBytes;
   private JobState job;
   private JobPlan plan;
@@ -153,6 +161,17 @@ public final class MergeService {
     return queuedBytes;
   }
 
+  /** Returns why this worker's results wait for the log, or null if they do not. */
+  public @Nullable String findAppendStallReason() {
+    for (Merger merger : mergers.values()) {
+      String reason = merger.publisher == null ? null : merger.publisher.findAppendStallReason();
+      if (reason != null) {
+        return reason;
+      }
+    }
+    return null;
+  }
+
   public @Nullable ScaleHints findHints(OperatorPlan operator) {
     return hintChannel.findHints(operator);
   }
@@ -190,6 +209,11 @@ public final class MergeService {
               return assignment.epoch() > entry.getValue().highestEpoch && !isLocal(assignment);
             });
     mergers.keySet().removeIf(key -> !isUnfinished(key.round));
+    // A new root needs the skipped windows. Senders repeat their batches for a new incarnation.
+    OversizedWindows oversized = job.getOversizedWindows();
+    if (mergers.values().removeIf(merger -> oversized.hasRootChanged(merger.oversizedRootEpoch))) {
+      incarnation++;
+    }
     mergers.values().forEach(Merger::dropFinishedWindows);
   }
 
@@ -311,7 +335,7 @@ public final class MergeService {
     BatchPriority priority =
         isHedge ? BatchPriority.CURRENT : BatchPriority.classifyBatch(batch, job, finished);
     return switch (priority) {
-      case OLDEST -> memory.requestRoom(requiredBytes);
+      case OLDEST -> memory.requestRoom(Math.max(0, requiredBytes - memory.getStepBytes()));
       case CURRENT -> hasRoom(BufferLimit.CURRENT_WINDOWS, requiredBytes);
       case BACKLOG ->
           hasRoom(

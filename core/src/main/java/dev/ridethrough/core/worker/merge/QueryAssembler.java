@@ -32,6 +32,11 @@ import org.jspecify.annotations.Nullable;
 final class QueryAssembler {
   private static final ReducedTable EMPTY_TABLE = new ReducedTable(List.of(), Map.of());
 
+  /** A larger result is built off the event loop, where it would delay heartbeats. */
+  private static final int MAX_INLINE_ROW_COUNT = 20_000;
+
+  private static final long MAX_INLINE_BUILD_BYTES = 64 << 20;
+
   /** What one of the query's operators has delivered and the query has not yet used up. */
   private static final class Input {
     final OperatorPlan operator;
@@ -74,26 +79,36 @@ final class QueryAssembler {
   /**
    * A window's result before it is built.
    *
+   * @param isInline whether it is built in one step of the event loop
    * @param buildBytes the memory that building and encoding it takes
-   * @param resultBuilder may run on any thread, and returns null if there is nothing to publish
+   * @param resultBuilder may run on any thread. It returns null if there is nothing to publish, and
+   *     an unavailable result that names the required heap if the window is oversized.
    * @param finishedEnds the windows that are finished once the result is durable
-   * @param isOversized whether the result only names the heap that the window needs
    */
   record Candidate(
-      int rowCount,
+      boolean isInline,
       long buildBytes,
       Supplier<@Nullable WindowResult> resultBuilder,
-      TimeRanges finishedEnds,
-      boolean isOversized) {}
+      TimeRanges finishedEnds) {}
 
-  /** The mergers of a window's reductions; null stands for one without rows. */
+  /**
+   * The mergers of a window's reductions; null stands for one without rows.
+   *
+   * @param uncertainBytes needed beyond {@code buildBytes} if HAVING and the ranking drop no row
+   */
   private record WindowInput(
       QueryPlan query,
       ResultBuilder builder,
       long endMillis,
       long closedAtMillis,
       List<@Nullable PartialMerger> mergers,
-      long buildBytes) {
+      long buildBytes,
+      long uncertainBytes) {
+    boolean isInline() {
+      return countRows() <= MAX_INLINE_ROW_COUNT
+          && buildBytes + uncertainBytes <= MAX_INLINE_BUILD_BYTES;
+    }
+
     int countRows() {
       return mergers.stream()
           .mapToInt(merger -> merger == null ? 0 : merger.countTableRows())
@@ -211,30 +226,36 @@ final class QueryAssembler {
       }
     }
     WindowInput window = hasRows ? collectWindow(endMillis, true) : null;
-    if (window != null && fitsHeap(window) && !memory.requestRoom(window.buildBytes)) {
+    if (window != null && fitsHeap(window) && !memory.requestRoom(computeUnreservedBytes(window))) {
       return null;
     }
     TimeRanges finishedEnds = TimeRanges.of(range.startMillis(), endMillis + 1);
     dropWindows(finishedEnds);
     if (window == null) {
-      return new Candidate(0, 0, () -> null, finishedEnds, false);
+      return new Candidate(true, 0, () -> null, finishedEnds);
     }
     if (!fitsHeap(window)) {
-      // The window stays unfinished, so its input is kept for a root with a larger heap.
       WindowResult result = createOversizedResult(window);
-      return new Candidate(
-          0,
-          0,
-          () -> result,
-          finishedEnds.subtractRanges(TimeRanges.of(endMillis, endMillis + 1)),
-          true);
+      return new Candidate(true, 0, () -> result, finishedEnds);
     }
+    return createCandidate(window, ResultStatus.EXACT, finishedEnds);
+  }
+
+  /** The pool has room for the window's buildBytes. Its uncertainBytes get half of the rest. */
+  private Candidate createCandidate(
+      WindowInput window, ResultStatus status, TimeRanges finishedEnds) {
+    long outputBytes =
+        Math.min(
+            window.uncertainBytes, (memory.getFreeBytes() - computeUnreservedBytes(window)) / 2);
     return new Candidate(
-        window.countRows(),
-        window.buildBytes,
-        () -> buildResult(window, ResultStatus.EXACT),
-        finishedEnds,
-        false);
+        window.isInline(),
+        window.buildBytes + outputBytes,
+        () -> buildResult(window, status, outputBytes),
+        finishedEnds);
+  }
+
+  private long computeUnreservedBytes(WindowInput window) {
+    return Math.max(0, window.buildBytes - (window.isInline() ? memory.getStepBytes() : 0));
   }
 
   private @Nullable Candidate createApproximateCandidate(long endMillis) {
@@ -249,12 +270,7 @@ final class QueryAssembler {
     }
     WindowInput window = collectWindow(endMillis, false);
     return fitsHeap(window) && memory.hasRoom(window.buildBytes)
-        ? new Candidate(
-            window.countRows(),
-            window.buildBytes,
-            () -> buildResult(window, ResultStatus.APPROXIMATE),
-            TimeRanges.EMPTY,
-            false)
+        ? createCandidate(window, ResultStatus.APPROXIMATE, TimeRanges.EMPTY)
         : null;
   }
 
@@ -275,22 +291,49 @@ final class QueryAssembler {
     if (!budget.equals(builder.getErrorBudget())) {
       builder = new ResultBuilder(query.withErrorBudget(budget), queryIndex);
     }
-    long buildBytes =
-        BuildEstimator.estimateBytes(
-            query.output(),
-            mergers.stream().filter(Objects::nonNull).map(Objects::requireNonNull).toList(),
-            isExact);
-    return new WindowInput(query, builder, endMillis, closedAtMillis, mergers, buildBytes);
+    List<PartialMerger> tables =
+        mergers.stream().filter(Objects::nonNull).map(Objects::requireNonNull).toList();
+    long buildBytes = BuildEstimator.estimateBytes(query.output(), tables, isExact);
+    WindowInput window =
+        new WindowInput(query, builder, endMillis, closedAtMillis, mergers, buildBytes, 0);
+    long uncertainBytes =
+        fitsHeap(window) ? 0 : BuildEstimator.estimateDroppableBytes(query.output(), tables);
+    WindowInput reduced =
+        new WindowInput(
+            query,
+            builder,
+            endMillis,
+            closedAtMillis,
+            mergers,
+            buildBytes - uncertainBytes,
+            uncertainBytes);
+    // An attempt that may fail must not suspend any job, so it takes only memory that is free.
+    return memory.hasRoom(computeUnreservedBytes(reduced)) || memory.isBuildingResult()
+        ? reduced
+        : window;
   }
 
   /**
    * Returns null if an approximation serves no group, or a result that replaces none has no groups.
    */
-  private @Nullable WindowResult buildResult(WindowInput window, ResultStatus expectedStatus) {
+  private @Nullable WindowResult buildResult(
+      WindowInput window, ResultStatus expectedStatus, long outputBytes) {
     List<ReducedTable> tables = buildTables(window.query, window.mergers);
     boolean exact = expectedStatus == ResultStatus.EXACT;
+    boolean isLimited = outputBytes < window.uncertainBytes;
+    long rowBytes = isLimited ? BuildEstimator.getDroppableRowBytes(window.query.output()) : 0;
     WindowResult result =
-        window.builder.buildResult(window.endMillis, window.closedAtMillis, exact, tables);
+        window.builder.buildResult(
+            window.endMillis,
+            window.closedAtMillis,
+            exact,
+            tables,
+            rowBytes == 0 ? Long.MAX_VALUE : outputBytes / rowBytes);
+    if (isLimited
+        && (result.status() == ResultStatus.UNAVAILABLE
+            || BuildEstimator.estimateKeptBytes(window.query.output(), result) > outputBytes)) {
+      return exact ? createOversizedResult(window) : null;
+    }
     return (result.groups().isEmpty() && !isRevision)
             || (!exact && result.status() != expectedStatus)
         ? null
@@ -312,16 +355,16 @@ final class QueryAssembler {
 
   /** A root that ran out of memory would move to the next worker, and end that one too. */
   private boolean fitsHeap(WindowInput window) {
-    return computeRequiredHeapBytes(window) <= tasks.getHeapBytes();
+    return computeRequiredHeapBytes(window, 0) <= tasks.getHeapBytes();
   }
 
   /** The build and its merged input must both fit the memory pool. */
-  private long computeRequiredHeapBytes(WindowInput window) {
+  private long computeRequiredHeapBytes(WindowInput window, long addedBytes) {
     long inputBytes =
         window.mergers.stream()
             .mapToLong(merger -> merger == null ? 0 : merger.getRetainedBytes())
             .sum();
-    return MemoryPool.computeHeapBytes(window.buildBytes + inputBytes);
+    return MemoryPool.computeHeapBytes(window.buildBytes + addedBytes + inputBytes);
   }
 
   private WindowResult createOversizedResult(WindowInput window) {
@@ -330,7 +373,7 @@ final class QueryAssembler {
                 + " the exact result follows once the workers have restarted with a larger -Xmx")
             .formatted(
                 window.countRows(),
-                Math.ceilDiv(computeRequiredHeapBytes(window), 1 << 20),
+                Math.ceilDiv(computeRequiredHeapBytes(window, window.uncertainBytes), 1 << 20),
                 tasks.getHeapBytes() >> 20);
     return new WindowResult(
         queryIndex,

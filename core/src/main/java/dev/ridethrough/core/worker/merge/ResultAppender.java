@@ -31,6 +31,9 @@ final class ResultAppender {
 
   private static final int MAX_RELAYED_APPENDS = 8;
 
+  /** The status reports a wait of this length, which exceeds the election of a leader. */
+  private static final long REPORTED_STALL_MILLIS = 10_000;
+
   @SuppressWarnings("ArrayRecordComponent")
   private record PendingAppend(byte[] record, Runnable successHandler) {}
 
@@ -46,6 +49,8 @@ final class ResultAppender {
   private long retryAtMillis = Long.MIN_VALUE;
   private long directDeadlineMillis = Long.MAX_VALUE;
   private long relayDeadlineMillis;
+  private long progressAtMillis;
+  private long usableBytes = Long.MAX_VALUE;
 
   /** The node that has confirmed an append during this stall, and has not timed out since. */
   private @Nullable String confirmedRelayAddress;
@@ -77,7 +82,29 @@ final class ResultAppender {
     return pendingBytes;
   }
 
+  /**
+   * Returns null unless appends have stalled. It then requests the free space for the next call.
+   */
+  @Nullable String findStallReason() {
+    long stallMillis = environment.clock().getMonotonicMillis() - progressAtMillis;
+    if (pendingBySequence.isEmpty() || stallMillis < REPORTED_STALL_MILLIS || !isAssignedRoot()) {
+      usableBytes = Long.MAX_VALUE;
+      return null;
+    }
+    environment.log().getUsableBytes(Callback.of(byteCount -> usableBytes = byteCount, _ -> {}));
+    String reason =
+        "the log has accepted no result from %s for %d s"
+            .formatted(environment.identity().id(), stallMillis / 1_000);
+    return usableBytes == Long.MAX_VALUE
+        ? reason
+        : "%s, and the fullest broker has %d MiB of free disk space"
+            .formatted(reason, usableBytes >> 20);
+  }
+
   void appendUntilDurable(byte[] record, Runnable successHandler) {
+    if (pendingBySequence.isEmpty()) {
+      progressAtMillis = environment.clock().getMonotonicMillis();
+    }
     pendingBytes += record.length;
     long sequence = nextSequence++;
     pendingBySequence.put(sequence, new PendingAppend(record, successHandler));
@@ -158,6 +185,10 @@ final class ResultAppender {
 
   private void completeAppend(long sequence) {
     relayedSequences.remove(sequence);
+    // A full disk still takes small records, so only the oldest append counts as progress.
+    if (!pendingBySequence.isEmpty() && pendingBySequence.keySet().iterator().next() == sequence) {
+      progressAtMillis = environment.clock().getMonotonicMillis();
+    }
     PendingAppend pending = pendingBySequence.remove(sequence);
     if (pending != null) {
       pendingBytes -= pending.record.length;

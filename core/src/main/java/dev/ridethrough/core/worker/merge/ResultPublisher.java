@@ -18,10 +18,10 @@ import dev.ridethrough.core.worker.memory.JobMemory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The root's output. It appends candidates to the results topic, then progress to that topic, then
@@ -36,14 +36,13 @@ final class ResultPublisher {
   /** Lets the queries of one close share a progress record. */
   private static final long PROGRESS_LINGER_MILLIS = 60;
 
-  /** A larger result is built off the event loop, where it would delay heartbeats. */
-  private static final int MAX_INLINE_ROW_COUNT = 20_000;
-
-  private static final long MAX_INLINE_BUILD_BYTES = 64 << 20;
-
   /** {@code usableEndMillis} names the window if every group is served. */
-  private record EncodedCandidate(List<byte[]> fragments, OptionalLong usableEndMillis) {
-    static final EncodedCandidate EMPTY = new EncodedCandidate(List.of(), OptionalLong.empty());
+  private record EncodedCandidate(
+      List<byte[]> fragments,
+      OptionalLong usableEndMillis,
+      @Nullable WindowResult oversizedResult) {
+    static final EncodedCandidate EMPTY =
+        new EncodedCandidate(List.of(), OptionalLong.empty(), null);
   }
 
   /** Carries an exception of a background build or a callback to the job's next step. */
@@ -111,6 +110,10 @@ final class ResultPublisher {
     appender.handleResponse(relayAddress, response);
   }
 
+  @Nullable String findAppendStallReason() {
+    return appender.findStallReason();
+  }
+
   long getRetainedBytes() {
     return assemblers.stream().mapToLong(QueryAssembler::getRetainedBytes).sum()
         + appender.getPendingBytes();
@@ -147,17 +150,13 @@ final class ResultPublisher {
   }
 
   private void publishCandidate(int queryIndex, QueryAssembler.Candidate candidate) {
-    if (candidate.isOversized()) {
-      oversizeReporter.addResult(Objects.requireNonNull(candidate.resultBuilder().get()));
-    }
     long candidateId = environment.random().nextLong();
     TimeRanges finishedEnds = candidate.finishedEnds();
     boolean isFinal =
         finishedEnds.hasAny()
             && revisions.isLastRevision(
                 queryIndex, finishedEnds.ranges().getLast().endMillis() - 1);
-    if (candidate.rowCount() <= MAX_INLINE_ROW_COUNT
-        && candidate.buildBytes() <= MAX_INLINE_BUILD_BYTES) {
+    if (candidate.isInline()) {
       appendCandidate(queryIndex, encodeCandidate(candidate, candidateId, isFinal), finishedEnds);
       return;
     }
@@ -186,10 +185,20 @@ final class ResultPublisher {
         result.groups().stream().noneMatch(group -> group.status() == ResultStatus.UNAVAILABLE);
     return new EncodedCandidate(
         codec.encodeCandidate(result, candidateId, round, isFinal),
-        isUsable ? OptionalLong.of(result.windowEndMillis()) : OptionalLong.empty());
+        isUsable ? OptionalLong.of(result.windowEndMillis()) : OptionalLong.empty(),
+        result.status() == ResultStatus.UNAVAILABLE ? result : null);
   }
 
-  private void appendCandidate(int queryIndex, EncodedCandidate encoded, TimeRanges finishedEnds) {
+  private void appendCandidate(int queryIndex, EncodedCandidate encoded, TimeRanges ends) {
+    WindowResult oversized = encoded.oversizedResult;
+    // An oversized window stays unfinished, so its input is kept for a root with a larger heap.
+    TimeRanges finishedEnds =
+        oversized == null
+            ? ends
+            : ends.intersectRanges(TimeRanges.of(0, oversized.windowEndMillis()));
+    if (oversized != null) {
+      oversizeReporter.addResult(oversized);
+    }
     encoded.usableEndMillis.ifPresent(assemblers.get(queryIndex)::markUsable);
     List<byte[]> fragments = encoded.fragments;
     if (fragments.isEmpty()) {

@@ -91,6 +91,26 @@ class BuildEstimatorTest {
         .isBetween(build.byteCount(), 3 * build.byteCount());
   }
 
+  @ParameterizedTest
+  @CsvSource({"id, 1", "url, 100"})
+  void coversLiveHeapOfRowsThatHavingDrops(String key, int textLength) {
+    JobPlan plan =
+        JobPlanner.planJob(
+            JOB_FILE.formatted(key + " HAVING SUM(a) < 0", key + ", SUM(a)"),
+            new ClusterSize(1, 1));
+    QueryPlan query = plan.queries().getFirst();
+    List<PartialMerger> mergers = mergeRows(plan, "€" + "x".repeat(textLength));
+    // An InputRow with its list, and a PendingGroup with its key.
+    long temporaryBytes = 160L * ROW_COUNT;
+
+    var tables = HeapMeter.measureValue(() -> QueryAssembler.buildTables(query, mergers));
+
+    assertThat(
+            BuildEstimator.estimateBytes(query.output(), mergers, true)
+                - BuildEstimator.estimateDroppableBytes(query.output(), mergers))
+        .isGreaterThan(tables.byteCount() + temporaryBytes);
+  }
+
   private static List<PartialMerger> mergeRows(JobPlan plan, String textPrefix) {
     RowBatch rows =
         RowBatch.fromRows(
