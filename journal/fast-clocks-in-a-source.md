@@ -25,5 +25,16 @@ fast time to the next reader (`remembersFastClocksThroughRestartsDuringAPause`).
 
 Counting two messages at once caused a loss, which the tester found too. With meters 20 to 50 s fast, two of them in a producer's backlog agreed with the clock, and about 590 of 800
 messages were `late`. Two messages now count only if neither is ahead of the clock, and none of the last 32 samples was behind it
-(`keepsTheBacklogOfAPauseOnTimeInSpiteOfUnequallyFastClocks`). So a partition with both fast and slow clocks trails by the median. By reading, the loss remains possible if the first read
-after a pause has only messages whose clocks are fast by the length of that pause.
+(`keepsTheBacklogOfAPauseOnTimeInSpiteOfUnequallyFastClocks`).
+
+## Three more cases
+
+| case | found by | before | fix | test in `SourceWatermarkTest` |
+| --- | --- | --- | --- | --- |
+| The first read after a pause has only messages that are fast by that pause. | reading the code | 1,951 messages late | After an interval of twice the longest of the last 32, plus 1 s, the median counts for 16 samples. A new reader starts with a sample at the checkpoint's time. | `keepsABacklogOnTimeThatStartsWithClocksThatAreFastByThePause` |
+| One fast meter went unnoticed, since no second message agreed with it, until a backlog put two in one read. | reproducing the first case | 257 of 1,000 late | In a live job, one fast message suffices. For the next 15 minutes of event time, every backlog follows the median. | `keepsABacklogOnTimeInSpiteOfOneFastClock` |
+| Each slow clock counted as a backlog. | the tester | results 7.5 s late | A message that is behind the last current one is no backlog. | `closesOnTimeAtALowRateInSpiteOfFastAndSlowClocks` |
+
+**Cost.** With a fast clock, the first 16 messages after a pause close no window.
+
+**Limit.** A fast clock whose first message ever follows a pause of the same length looks like a producer that resumes without a backlog. So does a majority of such clocks.

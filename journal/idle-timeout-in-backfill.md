@@ -8,7 +8,12 @@
 resumes would then be late.
 
 **Test.** `SourceIngestTest.closesTheLastWindowsOfABackfillOnceItsTopicIsIdle`. `KafkaSourceIT` had asserted that the last of 100 windows stays open, and now expects all.
-`LatenessIT` had relied on the same, and now looks only at the window that it revises.
+`LatenessIT` had relied on the same, and now expects the last window's result too.
 
-**Cost.** A tester showed that with a 10-second and a daily query, a pause beyond `idle_timeout` closes the whole day, so the rest of that day is `late`. Stopping at the shortest
-window would avoid that, but the daily window would then never close, although `idle_timeout` promises it.
+**Found afterwards.** A tester showed that with a 10-second and a daily query, a pause beyond `idle_timeout` closed the whole day, so the rest of that day was `late`. Commit 37541fa had counted it.
+
+A paused load and a finished one look the same, so any timeout loses some load's messages. Stopping at the shortest window would still lose the rest of that window. The rule therefore applies only to a job
+that sets `idle_timeout`. By default the last windows stay open, as in a backfill over HTTP, and the status shows `topic_silent`
+(`SourceIngestTest.keepsTheLastWindowsOfAPausedBackfillOpenByDefault`).
+
+**Cost.** With the default, a finished backfill's last windows need `POST /watermark`.

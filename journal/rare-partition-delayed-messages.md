@@ -2,7 +2,20 @@
 
 **Found by** a review of the limits in [an earlier entry](source-idleness.md).
 
-**Why it stays.** Until the delayed message arrives, the reader sees exactly what it would see if the partition had no message. If it waits, every topic with a rare or empty partition misses
-the 2 s for a result, by as long as the wait. If it does not, the message is late. Only the user knows the longest delay, and `watermark_delay` or `allowed_lateness` states it.
+**Cause.** A partition that was not busy stopped holding windows after 1 s of silence, whatever else the reader knew.
 
-**Test.** `SourceWatermarkTest.countsADelayedMessageOfARarePartition`, expected to fail.
+**Fixed where there is evidence of a delay.**
+
+- A partition whose intervals repeat, with up to 16 phases, holds from the time of its next message until that arrives, for up to `idle_timeout` (`MessageSchedule`). A punctual message delays nothing.
+- A partition that was not read for over 2 s holds as long again, up to `producer_timeout`. Before, the reader could find it empty after a leader's failure, ahead of the producer's retry.
+
+**Tests.** `SourceWatermarkTest.holdsForAnOverdueMessageOfARarePartition` and `holdsForAProducersRetryAfterAnOutageOfARarePartition`.
+
+**Cost.** A periodic sender that omits a message holds results until the partition's next one. A new reader needs two cycles, and at least four messages, to learn the schedule.
+
+**Failed attempt.** Letting every partition that ever had a message hold like a busy one made the remaining test pass. But without any fault, windows then closed 2.6, 21.6 and 121.6 s after their
+end for intervals of 3, 10 and 60 s (`passesRareAndEmptyPartitions`).
+
+**What stays.** Until an irregular message arrives, the reader sees exactly what it would see if the partition had none. If it waits, every such topic misses
+the 2 s for a result. If it does not, the message is late. Only the user knows the longest delay, and `watermark_delay` or `allowed_lateness` states it.
+`SourceWatermarkTest.countsADelayedMessageOfARarePartition` is expected to fail.

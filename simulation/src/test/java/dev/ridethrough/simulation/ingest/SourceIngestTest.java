@@ -15,25 +15,34 @@ import dev.ridethrough.core.log.LogRecord;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The effect of a reader's reports on a job. */
 class SourceIngestTest {
-  private final IngestFixture fixture =
-      new IngestFixture(
-          1,
-          IngestFixture.planJob(
-              "kafka: {topic: input}\n  max_log_size: 64MiB\n  log_partitions: 1", 10, 30));
+  private IngestFixture fixture;
 
-  @BeforeEach
-  void openTopic() {
+  private void openTopic(String sourceSettings) {
+    fixture = new IngestFixture(1, IngestFixture.planJob(sourceSettings, 10, 30));
     getSource().openTopic("input", List.of(0L, 0L), Callback.ignoreOutcome());
     fixture.scheduler.runFor(200);
   }
 
   @Test
+  void keepsTheLastWindowsOfAPausedBackfillOpenByDefault() {
+    openTopic("kafka: {topic: input}");
+    fixture.postHistory(null, 1, 12, 12);
+    IdleTime clock = new IdleTime(getSource().startCycle(null).clockMillis(), true);
+    submitReport(0, 12, clock);
+    submitReport(1, 12, clock);
+
+    assertThat(fixture.runAndGetSealed(2_000)).isEqualTo(HISTORY_MILLIS + 10_000);
+    assertThat(fixture.getStatus(0).kafkaSource().holdReason()).isEqualTo(HoldReason.TOPIC_SILENT);
+    assertThat(fixture.postHistory(null, 13, 25)).isEmpty();
+  }
+
+  @Test
   void closesTheLastWindowsOfABackfillOnceItsTopicIsIdle() {
+    openTopic("kafka: {topic: input, idle_timeout: 5s}");
     fixture.postHistory(null, 1, 12, 12);
     submitReport(0, 12, null);
     submitReport(1, 12, null);
@@ -48,6 +57,7 @@ class SourceIngestTest {
 
   @Test
   void readsTheSlowestPartitionBeyondTheLimitOfTheLogUntilThatHasDoubled() {
+    openTopic("kafka: {topic: input}\n  max_log_size: 64MiB\n  log_partitions: 1");
     fixture.postHistory(null, 1, 500, 500);
     submitReport(0, 0, null);
     submitReport(1, 500, null);

@@ -31,6 +31,7 @@ final class SourceTopicModel {
     final List<Long> eventTimes = new ArrayList<>();
     int nextOffset;
     boolean isTransactionOpen;
+    boolean isReadable = true;
   }
 
   private final JobPlan plan;
@@ -42,6 +43,7 @@ final class SourceTopicModel {
   private long clockMillis = START_EPOCH_MILLIS;
   private long watermarkMillis;
   private long maxWatermarkMillis;
+  private long closingMillis;
   private long lateCount;
   private long reportClockMillis;
   private boolean isLive = true;
@@ -52,11 +54,14 @@ final class SourceTopicModel {
   record Hold(int partitionIndex, SourceStatus.HoldReason reason, long sinceMillis) {}
 
   SourceTopicModel(int readerCount, int partitionCount, String kafkaSetting) {
+    this(readerCount, partitionCount, kafkaSetting, "");
+  }
+
+  SourceTopicModel(
+      int readerCount, int partitionCount, String kafkaSetting, String sourceSettings) {
     plan =
         IngestFixture.planJob(
-            "kafka: {topic: input, %s}\n  max_log_size: 64MiB\n  log_partitions: 1"
-                .formatted(kafkaSetting),
-            10);
+            "kafka: {topic: input, %s}\n  %s".formatted(kafkaSetting, sourceSettings), 10);
     partitions = Stream.generate(Partition::new).limit(partitionCount).toList();
     state = new SourceState(plan.source().watermarkDelayMillis());
     state.openTopic(topicId, Collections.nCopies(partitionCount, 0L));
@@ -67,6 +72,10 @@ final class SourceTopicModel {
 
   void startBackfill() {
     isLive = false;
+  }
+
+  void setClosingMillis(long timeMillis) {
+    closingMillis = timeMillis;
   }
 
   void setMaxReadCount(int messageCount) {
@@ -85,6 +94,10 @@ final class SourceTopicModel {
 
   void setTransactionOpen(int partitionIndex, boolean isOpen) {
     partitions.get(partitionIndex).isTransactionOpen = isOpen;
+  }
+
+  void setReadable(int partitionIndex, boolean isReadable) {
+    partitions.get(partitionIndex).isReadable = isReadable;
   }
 
   void writeMessages(int partitionIndex, long fromMillis, long toMillis, long intervalMillis) {
@@ -118,7 +131,7 @@ final class SourceTopicModel {
   private void readPartition(int index) {
     Partition partition = partitions.get(index);
     SourceWatermark reader = readers[index % readers.length];
-    if (reader.listPartitionsBeyondLeadLimit().contains(index)) {
+    if (!partition.isReadable || reader.listPartitionsBeyondLeadLimit().contains(index)) {
       return;
     }
     List<List<Long>> rows = new ArrayList<>();
@@ -150,7 +163,12 @@ final class SourceTopicModel {
 
   private void sendReports(SourceWatermark reader) {
     reportClockMillis += 1_000;
-    state.applyReports(topicId, reader.takeReports(_ -> true, reportClockMillis).orElseThrow(), 0);
+    state.applyReports(
+        topicId,
+        reader
+            .takeReports(index -> partitions.get(index).isReadable, reportClockMillis)
+            .orElseThrow(),
+        clockMillis - START_EPOCH_MILLIS);
     watermarkMillis = state.getWatermarkMillis();
     maxWatermarkMillis = Math.max(maxWatermarkMillis, watermarkMillis);
   }
@@ -165,7 +183,7 @@ final class SourceTopicModel {
         isLive,
         false,
         false,
-        0,
+        closingMillis,
         0,
         clockMillis);
   }

@@ -174,19 +174,24 @@ class SourceWatermarkTest {
   }
 
   @Test
-  @ExpectedToFail("with fast and slow clocks, a partition's time trails by 16 messages")
   void closesOnTimeAtALowRateInSpiteOfFastAndSlowClocks() {
     assertOnTimeAtALowRate(2_000);
   }
 
   private void assertOnTimeAtALowRate(long slowClockLagMillis) {
     topic = new SourceTopicModel(readerCount, 1, "");
+    assertOnTimeFromMessage(0, slowClockLagMillis);
+    topic.runProducers(20_000);
+    assertOnTimeFromMessage(20, slowClockLagMillis);
+  }
+
+  private void assertOnTimeFromMessage(int firstIndex, long slowClockLagMillis) {
     for (int index = 0; index < 200; index++) {
       long timeMillis = topic.getClockMillis() + (index % 20 < 18 ? 0 : 45_000);
       timeMillis -= index % 20 == 5 ? slowClockLagMillis : 0;
       topic.writeMessages(0, timeMillis, timeMillis + 1, 1);
       topic.readTopic();
-      if (index % 20 == 10) {
+      if (index >= firstIndex && index % 20 == 10) {
         assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS + 500);
       }
       topic.runProducers(400);
@@ -215,6 +220,45 @@ class SourceWatermarkTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsABacklogOnTimeThatStartsWithClocksThatAreFastByThePause(boolean restartsReader) {
+    topic = new SourceTopicModel(readerCount, 1, "");
+    runMeters(5_000, 50_000);
+    long pauseMillis = topic.getClockMillis();
+    topic.runProducers(20_000);
+    if (restartsReader) {
+      topic.restartReader(0);
+    }
+    topic.writeMessages(0, pauseMillis + 20_000, pauseMillis + 20_004, 1);
+    topic.readTopic();
+    topic.writeMessages(0, pauseMillis, topic.getClockMillis(), 10);
+    runMeters(2_000, 50_000);
+    assertThat(topic.getLateCount()).isZero();
+    assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
+  }
+
+  /** No two messages of the fast meter are adjacent until the backlog puts them in one read. */
+  @ParameterizedTest
+  @CsvSource({"10, 45000", "100, 5000"})
+  void keepsABacklogOnTimeInSpiteOfOneFastClock(int meterCount, long errorMillis) {
+    topic = new SourceTopicModel(readerCount, 1, "");
+    long startMillis = topic.getClockMillis();
+    for (int index = 0; index < 1_000; index++) {
+      long timeMillis = startMillis + index * 100L;
+      long eventTimeMillis = timeMillis + (index % meterCount == 0 ? errorMillis : 0);
+      topic.writeMessages(0, eventTimeMillis, eventTimeMillis + 1, 1);
+      if (timeMillis >= topic.getClockMillis() || index % 25 == 5) {
+        topic.readTopic();
+      }
+      if (index == 295) {
+        topic.runProducers(30_000);
+      }
+    }
+    assertThat(topic.getLateCount()).isZero();
+    assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
+  }
+
   @Test
   void remembersFastClocksThroughRestartsDuringAPause() {
     topic = new SourceTopicModel(readerCount, 1, "");
@@ -234,7 +278,7 @@ class SourceWatermarkTest {
 
   @Test
   void keepsASparsePartitionCloseToALargeBacklog() {
-    topic = new SourceTopicModel(readerCount, 2, "");
+    topic = new SourceTopicModel(readerCount, 2, "", "max_log_size: 64MiB\n  log_partitions: 1");
     topic.startBackfill();
     topic.setMaxReadCount(10_000);
     topic.writeMessages(0, HISTORY_MILLIS, HISTORY_MILLIS + 5_000_000, 10);
@@ -284,6 +328,64 @@ class SourceWatermarkTest {
     topic.writeMessages(1, eventTimeMillis, eventTimeMillis + 1, 1);
     topic.readTopic();
     assertThat(topic.getLateCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void holdsForAnOverdueMessageOfARarePartition(int meterCount) {
+    topic.readTopic();
+    long startMillis = topic.getClockMillis();
+    for (int second = 0; second < 150; second++) {
+      if (second % 30 < 4 * meterCount && second % 30 % 4 == 0) {
+        topic.writeMessages(1, topic.getClockMillis(), topic.getClockMillis() + 1, 1);
+      }
+      topic.runProducers(1_000, 100);
+      if (second > 0) {
+        assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS + 1_000);
+      }
+    }
+    topic.runProducers(100_000, 100);
+    Hold hold = topic.findHold();
+    topic.writeMessages(1, startMillis + 150_000, topic.getClockMillis(), 30_000);
+    topic.readTopic();
+    assertThat(topic.getLateCount()).isZero();
+    assertThat(hold).returns(1, Hold::partitionIndex).returns(HoldReason.SILENT, Hold::reason);
+  }
+
+  @Test
+  void awaitsNoMessageOfAMeterWhoseClockIsInClosedWindows() {
+    topic.setClosingMillis(START_EPOCH_MILLIS);
+    for (int minute = 0; minute < 8; minute++) {
+      long timeMillis = topic.getClockMillis() - 3_600_000;
+      topic.writeMessages(1, timeMillis, timeMillis + 1, 1);
+      topic.runProducers(60_000, 100);
+    }
+    assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
+  }
+
+  @Test
+  void stopsHoldingForAnOverdueMessageAtTheIdleTimeout() {
+    topic.runProducers(60_000, 100, 10_000);
+    topic.runProducers(601_000, 100);
+    assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdsForAProducersRetryAfterAnOutageOfARarePartition(boolean restartsReader) {
+    topic.runProducers(25_000, 100, 10_000);
+    long outageMillis = topic.getClockMillis();
+    topic.setReadable(1, false);
+    topic.runProducers(8_000, 100);
+    topic.setReadable(1, true);
+    if (restartsReader) {
+      topic.restartReader(0);
+    }
+    topic.runProducers(5_000, 100);
+    topic.writeMessages(1, outageMillis, outageMillis + 1, 1);
+    topic.runProducers(11_000, 100);
+    assertThat(topic.getLateCount()).isZero();
+    assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
   }
 
   @Test

@@ -94,6 +94,7 @@ class LatenessIT {
     try (Subscriber subscriber = createSubscriber()) {
       produceMessage(15_000, 100);
       assertThat(takeVersion(subscriber)).isEqualTo("amount=1 revision=0 final=false");
+      assertThat(takeVersion(subscriber)).isEqualTo("amount=100 revision=0 final=false");
 
       produceMessage(1_000, 10);
       assertThat(takeVersion(subscriber)).isEqualTo("amount=11 revision=1 final=false");
@@ -140,7 +141,6 @@ class LatenessIT {
     QueryResult result =
         Stream.generate(() -> subscriber.takeResult().orElseThrow())
             .filter(each -> each.status() == QueryResult.Status.EXACT)
-            .filter(each -> each.windowStart().toEpochMilli() == START_MILLIS)
             .findFirst()
             .orElseThrow();
     return "amount=%d revision=%d final=%s"

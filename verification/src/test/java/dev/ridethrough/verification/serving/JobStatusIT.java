@@ -3,17 +3,21 @@ package dev.ridethrough.verification.serving;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.verification.SharedCluster;
+import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.cluster.ClusterOptions;
 import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.cluster.Role;
 import dev.ridethrough.verification.http.ApiClient;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** The status agrees with the results. The loops do not sleep, since a stale answer is brief. */
@@ -48,17 +52,25 @@ class JobStatusIT {
     }
   }
 
-  @Test
-  void answersWithCurrentStateRightAfterARestart() {
+  @ParameterizedTest
+  @CsvSource({"30000, false", "1, true"})
+  void answersWithCurrentStateRightAfterARestart(int windowCount, boolean killsWorkers) {
     try (LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(1, 1, 1, 1))) {
       SalesJob job = SalesJob.submitJob(cluster.getGateway(0), "restarted", "");
-      int windowCount = 30_000;
       job.postLines(
           IntStream.range(0, windowCount)
               .mapToObj(index -> SalesJob.formatItems(SalesJob.getStartMillis(index), 1))
               .collect(Collectors.joining()));
       job.finishWindow(windowCount - 1);
       JsonNode expected = job.gateway().getJobStatus(job.name());
+      if (killsWorkers) {
+        // Without a worker to ask, the status has nothing else to wait for.
+        cluster.killNodes(cluster.listNodes(Role.WORKER));
+        Waits.waitUntil(
+            "the eviction",
+            Duration.ofMinutes(1),
+            () -> job.gateway().getJobStatus(job.name()).get("state").asString().equals("waiting"));
+      }
       cluster.killNodes(cluster.listNodes(Role.GATEWAY));
 
       var restart =

@@ -16,6 +16,11 @@ final class FastClockFilter {
   private static final int MAX_UNREAD_END_COUNT = 1_024;
   private static final int SAMPLE_SIZE = Integer.SIZE;
 
+  /** Fast clocks are expected until the event time is this far past the last fast message. */
+  private static final long FAST_CLOCK_EXPIRY_MILLIS = 900_000;
+
+  private static final long INITIAL_READ_INTERVAL_MILLIS = 2_000;
+
   /** One read, which may be one producer's batch, cannot make up the majority of the sample. */
   private static final int MAX_SAMPLES_PER_READ = SAMPLE_SIZE / 4;
 
@@ -27,13 +32,17 @@ final class FastClockFilter {
   private final SplittableRandom random = new SplittableRandom(0);
   private final long[] sampleTimesMillis = new long[SAMPLE_SIZE];
 
+  /** The clock intervals between the last reads that had messages. */
+  private final long[] readIntervalsMillis = new long[SAMPLE_SIZE];
+
+  private long readCount;
+  private long readClockMillis;
+
   /** Bit {@code i} is set if the {@code i}th latest sample was behind an earlier message. */
   private int behindBits;
 
-  /**
-   * Bit {@code i} is set if the {@code i}th latest sample was behind the clock when it was read.
-   */
-  private int delayedBits;
+  /** The number of further current samples that show the end of a backlog. 0 without a backlog. */
+  private int backlogSampleCount;
 
   private long sampleCount;
 
@@ -41,13 +50,22 @@ final class FastClockFilter {
   private long lastBehindMillis;
   private long agreedMillis;
 
+  /** The time of the last sample that agreed with the clock, outside a backlog. */
+  private long currentMillis;
+
+  /** The last result of {@link #limitTime}. */
+  private long limitedMillis;
+
   /** Every message that was written before this clock time has been read. */
   private long completeMillis;
 
   /** The latest event time that was ahead of the clock when it was reached, or 0. */
   private long fastMillis;
 
-  FastClockFilter(long delayMillis) {
+  FastClockFilter(long delayMillis, long reachedMillis) {
+    limitedMillis = reachedMillis;
+    readClockMillis = reachedMillis;
+    Arrays.fill(readIntervalsMillis, INITIAL_READ_INTERVAL_MILLIS);
     disorderMillis = Math.max(delayMillis, MIN_DISORDER_MILLIS);
   }
 
@@ -83,6 +101,13 @@ final class FastClockFilter {
       completeMillis = unreadEnds.removeFirst().clockMillis;
     }
     compareClocks(reachedMillis, observation.clockMillis());
+    if (fastMillis > 0 && sampleCount == 0 && limitedMillis > 0) {
+      Arrays.fill(sampleTimesMillis, limitedMillis);
+      sampleCount = SAMPLE_SIZE;
+    }
+    if (read.toRow() > read.fromRow()) {
+      detectPause(observation.clockMillis());
+    }
     if (fastMillis > 0 || read.countUnreadOffsets() > 0) {
       sampleRows(
           rows,
@@ -93,7 +118,7 @@ final class FastClockFilter {
     } else {
       sampleCount = 0;
       behindBits = 0;
-      delayedBits = 0;
+      backlogSampleCount = 0;
     }
   }
 
@@ -101,21 +126,40 @@ final class FastClockFilter {
   long limitTime(long reachedMillis, SourceWatermark.Observation observation) {
     int count = (int) Math.min(sampleCount, SAMPLE_SIZE);
     long timeMillis = reachedMillis;
-    if (2 * Integer.bitCount(behindBits) > count) {
+    boolean hasFastClocks = fastMillis > 0 && reachedMillis - fastMillis < FAST_CLOCK_EXPIRY_MILLIS;
+    if (2 * Integer.bitCount(behindBits) > count
+        || (hasFastClocks && count > 0 && backlogSampleCount > 0)) {
       long[] sortedMillis = Arrays.copyOf(sampleTimesMillis, count);
       Arrays.sort(sortedMillis);
       timeMillis = sortedMillis[count / 2];
       // The median trails by half of the sample, which at a low rate is many seconds.
       // In a backlog, a sample that agrees with the clock may come from a fast clock.
-      if (delayedBits == 0 && agreedMillis >= observation.clockMillis() - REAL_TIME_LAG_MILLIS) {
+      if (backlogSampleCount == 0
+          && agreedMillis >= observation.clockMillis() - REAL_TIME_LAG_MILLIS) {
         timeMillis = Math.max(timeMillis, agreedMillis);
       }
     }
     // A full log may have no room for another minute of the backlog, so the sample must suffice.
-    return Math.clamp(
-        observation.isLogNearLimit() && count > 0 ? observation.clockMillis() : completeMillis,
-        timeMillis - EventTimeSummary.CLOCK_TOLERANCE_MILLIS,
-        timeMillis);
+    limitedMillis =
+        Math.clamp(
+            observation.isLogNearLimit() && count > 0 ? observation.clockMillis() : completeMillis,
+            timeMillis - EventTimeSummary.CLOCK_TOLERANCE_MILLIS,
+            timeMillis);
+    return limitedMillis;
+  }
+
+  /**
+   * After a pause, a clock that is fast by its length agrees with the true time. So the next
+   * messages count as a backlog until they are half of the sample.
+   */
+  private void detectPause(long clockMillis) {
+    long intervalMillis = readClockMillis == 0 ? 0 : clockMillis - readClockMillis;
+    if (intervalMillis
+        > disorderMillis + 2 * Arrays.stream(readIntervalsMillis).max().orElseThrow()) {
+      backlogSampleCount = SAMPLE_SIZE / 2;
+    }
+    readIntervalsMillis[(int) (readCount++ % SAMPLE_SIZE)] = intervalMillis;
+    readClockMillis = clockMillis;
   }
 
   /**
@@ -140,7 +184,18 @@ final class FastClockFilter {
         long timeMillis = rows.getEventTimeMillis(row);
         boolean isBehind = timeMillis < Math.min(maxMillis, reachedMillis) - disorderMillis;
         long lagMillis = observation.clockMillis() - timeMillis;
-        delayedBits = delayedBits << 1 | (lagMillis > disorderMillis ? 1 : 0);
+        // A backlog continues the current messages, whereas a slow clock is behind them.
+        if (lagMillis <= disorderMillis) {
+          backlogSampleCount = Math.max(0, backlogSampleCount - 1);
+        } else if (timeMillis >= currentMillis) {
+          backlogSampleCount =
+              backlogSampleCount == 0
+                  ? SAMPLE_SIZE / 2
+                  : Math.min(SAMPLE_SIZE / 2, backlogSampleCount + 2);
+        }
+        if (backlogSampleCount == 0 && Math.abs(lagMillis) <= disorderMillis) {
+          currentMillis = timeMillis;
+        }
         if (isBehind && lagMillis >= -disorderMillis) {
           agreedMillis = Math.min(lastBehindMillis, timeMillis);
           lastBehindMillis = timeMillis;

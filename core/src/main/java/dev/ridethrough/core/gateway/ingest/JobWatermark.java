@@ -125,6 +125,10 @@ final class JobWatermark {
   /** Returns null for a job without a Kafka source. */
   @Nullable SourceStatus findSourceStatus(long closingMillis, long clockMillis) {
     KafkaEndpoint endpoint = planState.getPlan().source().kafka();
+    if (!isLive && !hasExplicitIdleTimeout() && source.getFinalEventTimeMillis() > 0) {
+      return source.createIdleBackfillStatus(
+          findLastSourceWindowEnd() > closingMillis, clockMillis);
+    }
     return endpoint == null
         ? null
         : source.createStatus(
@@ -152,9 +156,14 @@ final class JobWatermark {
 
   /**
    * Returns the end of the last window with a message of an idle topic, or 0. Later windows stay
-   * open, so that the backfill can resume.
+   * open, so that the backfill can resume. A paused load looks like a finished one, so only an
+   * explicit {@code idle_timeout} closes a window that the messages have not passed.
    */
   private long findIdleSourceEndMillis() {
+    return hasExplicitIdleTimeout() ? findLastSourceWindowEnd() : 0;
+  }
+
+  private long findLastSourceWindowEnd() {
     long timeMillis = source.getFinalEventTimeMillis();
     JobPlan plan = planState.getPlan();
     return timeMillis == 0
@@ -163,6 +172,11 @@ final class JobWatermark {
             .mapToLong(index -> plan.queries().get(index).window().getLastEnd(timeMillis))
             .max()
             .orElse(0);
+  }
+
+  private boolean hasExplicitIdleTimeout() {
+    KafkaEndpoint endpoint = planState.getPlan().source().kafka();
+    return endpoint != null && endpoint.idleTimeoutMillis() != null;
   }
 
   /**

@@ -20,6 +20,9 @@ final class SourcePartition {
   /** After a longer interval between two reads, the arrival times of its messages are unknown. */
   private static final long OUTAGE_MILLIS = 10_000;
 
+  /** After a longer interval between two reads, producers may have messages to retry. */
+  private static final long MIN_INTERRUPTION_MILLIS = 2_000;
+
   private final int index;
   private final SourcePlan source;
   private final long busyTimeoutMillis;
@@ -33,6 +36,8 @@ final class SourcePartition {
   /** Recognizes a fast replay of sparse event times. */
   private final MessageRate arrivalRate = new MessageRate();
 
+  private final MessageSchedule schedule = new MessageSchedule();
+
   /** The previous reader's report, which applies until the first read. */
   private final @Nullable SourceReport inheritedReport;
 
@@ -41,6 +46,9 @@ final class SourcePartition {
 
   /** The tracker's time, as far as {@link #fastClocks} has let it pass. */
   private long reachedMillis;
+
+  /** The time for which the partition still awaits its producers' retries. */
+  private long retryWaitMillis;
 
   private @Nullable SourceRead lastRead;
   private long readClockMillis;
@@ -64,7 +72,7 @@ final class SourcePartition {
     SourceProgress.Partition stored = progress.partitions().get(index);
     reachedMillis = stored.checkpoint().reachedMillis();
     tracker.resetReachedTime(reachedMillis);
-    fastClocks = new FastClockFilter(source.watermarkDelayMillis());
+    fastClocks = new FastClockFilter(source.watermarkDelayMillis(), reachedMillis);
     inheritedReport = stored.report();
     if (inheritedReport != null) {
       if (progress.isLive()) {
@@ -76,6 +84,9 @@ final class SourcePartition {
       silentMillis = inheritedReport.silentMillis();
       holdReason = inheritedReport.holdReason();
       holdSinceMillis = inheritedReport.holdSinceMillis();
+      for (SourceProgress.Partition other : progress.partitions()) {
+        awaitRetries(other.reportActiveMillis() - stored.reportActiveMillis());
+      }
     } else if (progress.format1Checkpoint() instanceof Format1Checkpoint old
         && index < old.ranges().size()
         && old.ranges().get(index).endOffset() > 0) {
@@ -113,6 +124,8 @@ final class SourcePartition {
     long intervalMillis = clockMillis - readClockMillis;
     readClockMillis = clockMillis;
     lastRead = read;
+    retryWaitMillis -= SourceTopicTime.limitObservedInterval(intervalMillis);
+    awaitRetries(intervalMillis);
     firstObservedOffset =
         Math.min(
             intervalMillis > OUTAGE_MILLIS ? Long.MAX_VALUE : firstObservedOffset,
@@ -128,13 +141,19 @@ final class SourcePartition {
       scanRows(rows, read, observation, untilMillis);
       tracker.addSummary(summary, clockMillis);
       pattern = selectPattern();
+      if (observation.isLive()) {
+        fastClocks.compareClocks(summary.leadingMillis(), clockMillis);
+      }
     } else if (isCaughtUp) {
       silentMillis += SourceTopicTime.limitObservedInterval(intervalMillis);
     }
     fastClocks.addRead(rows, read, observation, previousMillis, tracker.getReachedMillis());
     reachedMillis =
         Math.max(reachedMillis, fastClocks.limitTime(tracker.getReachedMillis(), observation));
-    boolean isIdle = isCaughtUp && silentMillis >= getTimeoutMillis(observation.isLive());
+    boolean isIdle =
+        isCaughtUp
+            && silentMillis >= getTimeoutMillis(observation.isLive())
+            && !isMessageExpected(observation);
     idleTime = isIdle ? observation.idleTime() : null;
     HoldReason reason = selectHoldReason(read);
     if (reason != holdReason) {
@@ -163,6 +182,27 @@ final class SourcePartition {
     }
   }
 
+  /** A producer's exponential backoff can last about as long as the outage that it follows. */
+  private void awaitRetries(long unreadMillis) {
+    if (unreadMillis > MIN_INTERRUPTION_MILLIS) {
+      retryWaitMillis =
+          Math.max(retryWaitMillis, Math.min(unreadMillis, source.producerTimeoutMillis()));
+    }
+  }
+
+  /** Returns whether there is evidence that a message for an open window is delayed. */
+  private boolean isMessageExpected(Observation observation) {
+    if (!observation.isLive()
+        || pattern == WritePattern.NEVER
+        || silentMillis >= busyTimeoutMillis) {
+      return false;
+    }
+    long nextMillis = schedule.predictNextMillis();
+    return retryWaitMillis > 0
+        || (nextMillis >= observation.closingMillis()
+            && nextMillis <= observation.idleTime().timeMillis());
+  }
+
   private long getTimeoutMillis(boolean isLive) {
     if (pattern == WritePattern.BUSY) {
       return busyTimeoutMillis;
@@ -186,12 +226,16 @@ final class SourcePartition {
     long delayedEndMillis =
         observation.clockMillis()
             - Math.max(source.watermarkDelayMillis(), SourceTopicTime.PARTITION_SKEW_MILLIS);
+    boolean isObserved = observation.isLive() && read.nextOffset() > firstObservedOffset;
     int validRowCount = 0;
     for (int row = read.fromRow(); row < read.toRow(); row++) {
       long timeMillis = rows.getEventTimeMillis(row);
       if (!rows.isRejected(row) && timeMillis <= untilMillis) {
         eventTimeRate.addMessages(timeMillis, 1);
         validRowCount++;
+        if (isObserved) {
+          schedule.addMessage(timeMillis);
+        }
         if (timeMillis < pendingMillis && timeMillis >= closingMillis) {
           pendingMillis = timeMillis;
         }

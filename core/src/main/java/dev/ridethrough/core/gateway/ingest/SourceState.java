@@ -260,6 +260,15 @@ public final class SourceState {
     }
     long eventTimeMillis =
         Math.max(minEventTimeMillis, watermarkMillis == 0 ? 0 : watermarkMillis + delayMillis);
+    return createStatusAt(isHolding, eventTimeMillis, clockMillis);
+  }
+
+  /** Requires that the whole topic is idle. {@code isHolding} is whether a window awaits it. */
+  SourceStatus createIdleBackfillStatus(boolean isHolding, long clockMillis) {
+    return createStatusAt(isHolding, finalEventTimeMillis, clockMillis);
+  }
+
+  private SourceStatus createStatusAt(boolean isHolding, long eventTimeMillis, long clockMillis) {
     SourceReport holder =
         isHolding && clockMillis - eventTimeMillis > MIN_REPORTED_LAG_MILLIS ? findHolder() : null;
     return new SourceStatus(
