@@ -7,10 +7,10 @@ Found by a reading of the history, where its test had been deleted.
 **Cause.** `InputUpgrade` declared a record lost after eight reads, about a second, had skipped it. A deposed leader can report an offset
 before a trim for longer.
 
-**Fix.** Before a partition's first record, it now asks again for 15 minutes. The log offers no proof that a prefix was trimmed, and 0.1.0
-stored no trim offset, so this remains a timeout. A first record that every replica skips is reported that much later.
+**Fix.** It accepts only an offset range that includes the marker that it has just appended, which a deposed leader lacks, and waits for one without a timeout.
+A first fix only asked again for 15 minutes. That wait remains for a first record that the current leader claims and every read skips.
 
 The deleted test did not fail in 60 runs with other random draws, because its stale reads also stall the cursor. The new one makes only the
 range stale.
 
-**Test.** `InputUpgradeTest.doesNotTakeTrimmedPrefixForLossWhileOffsetRangeIsStale`.
+**Test.** `InputUpgradeTest.doesNotTakeTrimmedPrefixForLossWhileOffsetRangeIsStale` and `waitsWithoutATimeoutWhileADeposedLeaderReportsTheOffsetRange`.

@@ -35,6 +35,7 @@ public final class SimulatedLog implements Log {
   private Predicate<LogPartition> isUnreachable = _ -> false;
   private boolean requestsBlocked;
   private boolean hidesInputTrims;
+  private boolean hasDeposedInputLeader;
 
   SimulatedLog(Scheduler scheduler, SimulatedBroker broker, SimulatedProcess<?> process) {
     this.scheduler = scheduler;
@@ -144,11 +145,19 @@ public final class SimulatedLog implements Log {
     hidesInputTrims = hides;
   }
 
+  /** Makes the offset ranges of input omit all trims and all records but the first. */
+  public void setDeposedInputLeader(boolean isDeposed) {
+    hasDeposedInputLeader = isDeposed;
+  }
+
   @Override
   public void getOffsetRange(LogPartition partition, Callback<OffsetRange> callback) {
     callPartition(
         partition,
         stored -> {
+          if (hasDeposedInputLeader && SimulatedBroker.isInputPartition(partition)) {
+            return new OffsetRange(0, 1);
+          }
           OffsetRange range =
               broker.drawStaleRead() ? drawStaleRange(stored) : stored.getOffsetRange();
           return hidesInputTrims && BrokerMetadata.isInputTopic(partition.topic())

@@ -115,6 +115,16 @@ class InputUpgradeTest {
   }
 
   @Test
+  void waitsWithoutATimeoutWhileADeposedLeaderReportsTheOffsetRange() {
+    SampleCluster sample = new SampleCluster(cluster);
+    sample.gateway.getLog().setDeposedInputLeader(true);
+    scheduler.runFor(1_200_000);
+    sample.gateway.getLog().setDeposedInputLeader(false);
+
+    assertAllWindowsBecomeExact(sample);
+  }
+
+  @Test
   void doesNotTakeTrimmedPrefixForLossWhileOffsetRangeIsStale() {
     SampleCluster sample = new SampleCluster(cluster);
     sample.gateway.getLog().setHidesInputTrims(true);

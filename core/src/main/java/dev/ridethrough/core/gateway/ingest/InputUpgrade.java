@@ -47,8 +47,8 @@ final class InputUpgrade {
   private static final int MAX_SKIP_COUNT = 8;
 
   /**
-   * The same before the first record, where the start offset may be a deposed leader's, which lacks
-   * a trim. These reads take 15 minutes, far longer than a client keeps asking such a leader.
+   * The same before the first record, which followers may have trimmed while a restarted leader
+   * still has it. These reads take 15 minutes.
    */
   private static final int MAX_LEADING_SKIP_COUNT = 180;
 
@@ -145,6 +145,11 @@ final class InputUpgrade {
     Consumer<Exception> failureHandler = _ -> scheduleOpening(RETRY_DELAY_MILLIS);
     Consumer<Log.OffsetRange> rangeHandler =
         range -> {
+          if (range.endOffset() <= endOffset) {
+            // A deposed leader lacks the marker, and may lack a trim, which would then seem a loss.
+            scheduleOpening(RETRY_DELAY_MILLIS);
+            return;
+          }
           nextOffset = Math.max(nextOffset, range.startOffset());
           cursor =
               log.openInputCursor(
