@@ -10,4 +10,8 @@
 
 **Cost.** One more request for each trim.
 
-**Limit.** Kafka's request to delete records takes no condition. So the old effect remains if the request itself is held up, after the check, for as long as Kafka needs to lose the log and to regrow it.
+**A request that is delayed after the check.** Kafka's request to delete records takes no condition. But the ledger fixes a trim offset before any request names it, and voids commits below it. So
+gateways no longer reset that offset, and fill the partition with empty notices up to it (`OffsetPadder`). `LostInputTest.keepsInputThatADelayedTrimFindsAfterOffsetsRestart` fails without that.
+
+**Limit.** Ingest waits for the padding, so a partition that is over a million records short still resets its offset. Kafka refuses a trim beyond the end, so the request would have to stay in
+flight for a million appends to that partition.

@@ -30,6 +30,7 @@ final class BatchCommitter {
   private final CommandSubmitter submitter;
   private final AppendLimiter limiter;
   private final BlockLabeler labeler;
+  private final OffsetPadder padder;
   private final BatchAnswerer answerer;
   private final RejectionReporter rejectionReporter;
   private long batchingEndMillis = Long.MIN_VALUE;
@@ -58,6 +59,7 @@ final class BatchCommitter {
     limiter =
         new AppendLimiter(conditions, reader.getState().getPlan().layout().logPartitionCount());
     labeler = new BlockLabeler(writer.getWriterId());
+    padder = new OffsetPadder(environment.log(), writer);
     answerer = new BatchAnswerer(reader, conditions);
     rejectionReporter = new RejectionReporter(environment.clock(), reader, submitter);
   }
@@ -195,8 +197,7 @@ final class BatchCommitter {
                       submission.getClosedMillis(),
                       requireEvidence(admission, blocks, callback));
                 } else if (storeCount < MAX_STORE_COUNT) {
-                  restartDetector.apply(blocks).forEach(writer::submitCommand);
-                  storeBatch(batch.copyBlocks(), storeCount + 1, callback);
+                  repeatStore(batch, storeCount + 1, restartDetector.apply(blocks), callback);
                 } else {
                   callback.handleFailure(
                       new TimeoutException("the log was trimmed while the batch was being stored"));
@@ -234,6 +235,19 @@ final class BatchCommitter {
                 admission,
                 blocks,
                 Callback.of(_ -> callback.handleSuccess(range), callback::handleFailure)),
+        callback::handleFailure);
+  }
+
+  private void repeatStore(
+      PreparedBatch batch,
+      int storeCount,
+      List<LedgerCommand.ResetOffsets> restarts,
+      Callback<AcceptedRange> callback) {
+    restarts.forEach(restart -> padder.startPadding(batch.admission().jobId(), restart));
+    conditions.awaitCondition(
+        "the log to reach its trim offset again",
+        padder::isIdle,
+        () -> storeBatch(batch.copyBlocks(), storeCount, callback),
         callback::handleFailure);
   }
 
