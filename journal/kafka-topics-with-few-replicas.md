@@ -11,4 +11,6 @@ other is free, and raise `min.insync.replicas` to 2 once two are in sync. A star
 
 **Test.** `TopicReplicasTest.restoresThreeReplicasOfATopicThatWasCreatedOnOneBroker` and `ReplicaPlannerTest`. The case of Kafka 3.9 was checked only with the tester's script.
 
-**Limit.** Adding replicas needs `Alter` on the cluster. Without it, gateways log a warning every 10 minutes.
+**Without `Alter`.** Adding replicas needs that right on the cluster, which a review noted. Without it, a node now creates the control topic only once Kafka has as many brokers as
+`--bootstrap-servers` has addresses, up to three. One address, as of a load balancer, tells nothing, so a submission is also refused while the control topic has one replica on several brokers.
+`UnalterableClusterTest` shows both. Behind one address, a control topic with two replicas stays so: it survives a lost disk, but takes no appends while either broker is down.

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
@@ -117,6 +118,12 @@ public final class KafkaClientSettings {
     Map<String, Object> properties = new HashMap<>(connectionProperties);
     properties.put("bootstrap.servers", ProtocolProbe.findServer(createAdminProperties()));
     return new KafkaClientSettings(properties);
+  }
+
+  int countBootstrapServers() {
+    return Set.copyOf(
+            List.of(String.valueOf(connectionProperties.get("bootstrap.servers")).split(",")))
+        .size();
   }
 
   public Duration getRequestTimeout() {

@@ -172,7 +172,13 @@ public final class KafkaLog implements Log, AutoCloseable {
     AtomicInteger createdCount = new AtomicInteger();
     List<String> names = topics.stream().map(TopicSpec::name).toList();
     callAdmin(
-        admin -> new TopicOperations(admin).createTopics(topics, createdCount),
+        admin -> {
+          TopicOperations operations = new TopicOperations(admin);
+          if (names.contains(Topics.CONTROL.topic())) {
+            operations.requireBrokers(settings.countBootstrapServers());
+          }
+          return operations.createTopics(topics, createdCount);
+        },
         Callback.of(
             callback::handleSuccess,
             failure -> {

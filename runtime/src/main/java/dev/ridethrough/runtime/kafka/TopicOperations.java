@@ -26,7 +26,9 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -42,6 +44,23 @@ final class TopicOperations {
 
   TopicOperations(Admin admin) {
     this.admin = admin;
+  }
+
+  /**
+   * Fails, with a transient error, while the control topic is missing and would get fewer replicas
+   * than {@code expectedBrokerCount} allows, unless gateways may add replicas later.
+   */
+  void requireBrokers(int expectedBrokerCount) throws ExecutionException, InterruptedException {
+    int requiredCount = Math.min(ReplicaPlanner.REPLICA_COUNT, expectedBrokerCount);
+    int brokerCount = countBrokers();
+    if (brokerCount < requiredCount
+        && !admin.listTopics().names().get().contains(Topics.CONTROL.topic())
+        && !mayAddReplicas()) {
+      throw new ExecutionException(
+          new InvalidReplicationFactorException(
+              "waiting for %d of the bootstrap servers, as Kafka has brokerCount=%d, and replicas cannot be added without Alter on the cluster"
+                  .formatted(requiredCount, brokerCount)));
+    }
   }
 
   /** Counts the registered brokers, so that a failure does not shrink a new job or its topics. */
@@ -162,10 +181,14 @@ final class TopicOperations {
       throws ExecutionException, InterruptedException {
     int brokerCount = countBrokers();
     if (existingNames.contains(Topics.CONTROL.topic())) {
-      brokerCount =
-          Math.max(
-              brokerCount,
-              describeTopic(Topics.CONTROL.topic()).partitions().getFirst().replicas().size());
+      int replicaCount =
+          describeTopic(Topics.CONTROL.topic()).partitions().getFirst().replicas().size();
+      if (replicaCount == 1 && brokerCount > 1 && !mayAddReplicas()) {
+        throw new ConfigurationException(
+            "topic %s has 1 replica on %d brokers, so one lost disk would delete all jobs; grant Alter on the Kafka cluster, or add replicas with kafka-reassign-partitions.sh"
+                .formatted(Topics.CONTROL.topic(), brokerCount));
+      }
+      brokerCount = Math.max(brokerCount, replicaCount);
     }
     NewTopic probe = new NewTopic(PROBE_TOPIC, Optional.of(1), Optional.empty());
     int defaultFactor =
@@ -174,6 +197,15 @@ final class TopicOperations {
             .replicationFactor(PROBE_TOPIC)
             .get();
     return Math.max(defaultFactor, Math.min(ReplicaPlanner.REPLICA_COUNT, brokerCount));
+  }
+
+  private boolean mayAddReplicas() throws ExecutionException, InterruptedException {
+    Set<AclOperation> operations =
+        admin
+            .describeCluster(new DescribeClusterOptions().includeAuthorizedOperations(true))
+            .authorizedOperations()
+            .get();
+    return operations != null && operations.contains(AclOperation.ALTER);
   }
 
   private void checkTopic(TopicSpec topic) throws ExecutionException, InterruptedException {

@@ -27,12 +27,19 @@ import org.apache.kafka.common.utils.Utils;
 /** Unmodified Kafka brokers in this process. Broker 0 starts at once, and is the controller. */
 public final class EmbeddedKafka implements AutoCloseable {
   private final Path directory;
+  private final String extraProperties;
   private final Uuid clusterId = Uuid.randomUuid();
   private final NavigableMap<Integer, KafkaRaftServer> servers = new TreeMap<>();
   private final String bootstrapServers;
   private final String controllerAddress;
 
   public EmbeddedKafka(Path directory) throws IOException {
+    this(directory, "");
+  }
+
+  /** Adds the lines of {@code extraProperties} to each broker's configuration. */
+  EmbeddedKafka(Path directory, String extraProperties) throws IOException {
+    this.extraProperties = extraProperties;
     this.directory = directory;
     bootstrapServers = "127.0.0.1:" + findFreePort(30_000);
     controllerAddress = "127.0.0.1:" + findFreePort(31_000);
@@ -107,12 +114,13 @@ public final class EmbeddedKafka implements AutoCloseable {
             log.cleaner.dedupe.buffer.size=8388608
             log.dirs=%s
             """
-                .formatted(
-                    roles,
-                    nodeId,
-                    listeners,
-                    controllerAddress,
-                    directory.resolve("log-" + nodeId)));
+                    .formatted(
+                        roles,
+                        nodeId,
+                        listeners,
+                        controllerAddress,
+                        directory.resolve("log-" + nodeId))
+                + extraProperties);
     String[] format = {"format", "--cluster-id=" + clusterId, "--config=" + configFile};
     StorageTool.execute(format, new PrintStream(OutputStream.nullOutputStream()));
     KafkaRaftServer server =
