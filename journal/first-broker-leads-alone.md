@@ -10,6 +10,12 @@ the old disk now catches up instead of exiting.
 
 **Test.** `ClusterIdentityTest.firstBrokerOnAnOldDiskWaitsForItsBootstrapAddresses`.
 
-**Still open.** If its options also list only itself, its disk, options and messages are exactly those of a healthy cluster of one, which must start.
-`firstBrokerOnAnOldDiskDoesNotLeadWithItsOriginalOptions` is expected to fail. Gateways could refuse a single voter while other addresses of their
-list are silent; that was not built, since one live broker must suffice for a starting node.
+**With its original options.** If it lists only itself, its disk, options and messages are those of a healthy cluster of one, so it must lead. But the nodes may know better. A starting node with
+several addresses now ignores a broker that has never seen another, so nothing is acknowledged. One live broker of a larger cluster still suffices. On an empty disk, that broker also founded
+a cluster with a new ID, for whose report the returning voters waited for good. It now exits when another cluster names it as a voter, as it does on an old disk.
+`clientOfSeveralBrokersIgnoresAFirstBrokerThatKnowsNoOther` fails without the fix.
+
+**Cost.** A node that lists brokers which have yet to join a cluster of one waits for the first of them.
+
+**Still open.** If the starting gateways list only that broker too, no running process has a trace of the growth.
+`firstBrokerOnAnOldDiskDoesNotLeadWithItsOriginalOptions` is expected to fail.

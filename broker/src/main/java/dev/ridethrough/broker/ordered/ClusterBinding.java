@@ -22,16 +22,19 @@ final class ClusterBinding {
   private static final long AGREEMENT_TIMEOUT_MILLIS = 1_000;
 
   private final Clock clock;
+  private final int bootstrapCount;
   private final int quorumSize;
   private final @Nullable LongSupplier clusterIdSupplier;
   private final Map<String, Long> clusterIdsByAddress = new TreeMap<>();
   private long chosenClusterId;
+  private boolean hasLoggedWait;
   private long agreementDeadlineMillis = Long.MAX_VALUE;
   private HistoryPosition position = HistoryPosition.START;
 
   /** Without a {@code clusterIdSupplier}, the cluster is that of most bootstrap addresses. */
   ClusterBinding(int bootstrapCount, Clock clock, @Nullable LongSupplier clusterIdSupplier) {
     this.clock = clock;
+    this.bootstrapCount = bootstrapCount;
     this.clusterIdSupplier = clusterIdSupplier;
     quorumSize = Math.min(bootstrapCount, Members.MAX_VOTER_COUNT) / 2 + 1;
   }
@@ -64,7 +67,7 @@ final class ClusterBinding {
     if (origin.clusterId() == 0) {
       return false;
     }
-    if (message instanceof Message.Status) {
+    if (message instanceof Message.Status status && !mayPredateGrowth(address, status)) {
       recordClusterId(address, origin.clusterId());
     }
     if (origin.clusterId() != getClusterId()) {
@@ -80,6 +83,29 @@ final class ClusterBinding {
     }
     if (origin.position().index() > position.index()) {
       position = origin.position();
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether a broker knows no other, although this client was given several. The first
+   * broker of a grown cluster does so on an empty or old disk, and cannot detect that itself.
+   */
+  private boolean mayPredateGrowth(String address, Message.Status status) {
+    if (isBound()
+        || bootstrapCount == 1
+        || status.members().voters().size() != 1
+        || status.metadata().filter(metadata -> metadata.brokers().size() > 1).isPresent()) {
+      return false;
+    }
+    if (!hasLoggedWait && clusterIdSupplier == null) {
+      hasLoggedWait = true;
+      LOGGER.warn(
+          "The broker at {} knows no other, but --bootstrap-servers has {} addresses. Its disk may"
+              + " be empty or old, so this node waits for a second broker; for a cluster of one,"
+              + " list only that one",
+          address,
+          bootstrapCount);
     }
     return true;
   }

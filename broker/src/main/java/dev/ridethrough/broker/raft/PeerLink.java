@@ -29,6 +29,8 @@ final class PeerLink {
 
     void handleReport(String address, long clusterId, long incarnation, PeerReport report);
 
+    void handleForeignReport(PeerReport report);
+
     void handleRaftMessage(RaftMessage message);
   }
 
@@ -74,16 +76,22 @@ final class PeerLink {
     try {
       reader.checkVersion("Raft message", VERSION);
       long clusterId = reader.readLong();
+      long peerIncarnation = reader.readLong();
+      long targetIncarnation = reader.readLong();
+      boolean isReport = reader.readBoolean();
       if (isForeign(address, clusterId)) {
+        if (isReport) {
+          receiver.handleForeignReport(REPORTS.readValue(reader));
+        }
         return;
       }
-      long peerIncarnation = reader.readLong();
+
       if (!Objects.equals(peerIncarnations.put(address, peerIncarnation), peerIncarnation)) {
         receiver.handleNewPeer(address);
       }
-      if (reader.readLong() != incarnation) {
+      if (targetIncarnation != incarnation) {
         receiver.handleNewPeer(address);
-      } else if (reader.readBoolean()) {
+      } else if (isReport) {
         receiver.handleReport(address, clusterId, peerIncarnation, REPORTS.readValue(reader));
       } else {
         receiver.handleRaftMessage(RaftCodec.readMessage(reader, new MemberEndpoint(address)));

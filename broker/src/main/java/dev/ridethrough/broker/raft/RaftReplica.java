@@ -410,12 +410,31 @@ public final class RaftReplica {
       if (member.getState().role() == RaftRole.LEADER
           && member.getState().votingMemberCount() == 1
           && report.committedMembers().index() > getEffectiveMembers().index()) {
-        throw new IllegalStateException(
-            "the data directory is older than the voters %s; delete it, and list those in --bootstrap-servers"
-                .formatted(report.committedMembers().voters()));
+        throw createOutdatedDiskException(report);
       }
       fence.recordPosition(address, report.term(), report.position());
       member.handleReport(address, report);
+    }
+
+    /**
+     * A broker that knows no other, and that another cluster has as a voter, has founded its own on
+     * an empty disk.
+     */
+    @Override
+    public void handleForeignReport(PeerReport report) {
+      if (config.bootstrapAddresses().size() == 1
+          && peers.listReports().isEmpty()
+          && getEffectiveMembers().voters().equals(List.of(config.address()))
+          && !report.mayBeCopy()
+          && report.committedMembers().voters().contains(config.address())) {
+        throw createOutdatedDiskException(report);
+      }
+    }
+
+    private static IllegalStateException createOutdatedDiskException(PeerReport report) {
+      return new IllegalStateException(
+          "the data directory is older than the voters %s; delete it, and list those in --bootstrap-servers"
+              .formatted(report.committedMembers().voters()));
     }
 
     @Override

@@ -126,6 +126,25 @@ class ClusterIdentityTest extends OrderedScenario {
     assertThat(cluster.findLeader()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clientOfSeveralBrokersIgnoresAFirstBrokerThatKnowsNoOther(boolean isDiskEmpty) {
+    restartFirstBrokerOnDiskFromBeforeGrowth(1);
+    if (isDiskEmpty) {
+      restartOnDisk(getMachine(0), new SimulatedDisk(cluster.scheduler));
+    }
+    cluster.setBootstrapCount(3);
+    OrderedClient client =
+        cluster.startClient("started1", new TopicHistory("unread")).getAgent().client;
+    cluster.scheduler.runFor(30_000);
+
+    assertThat(client.getClusterId()).isZero();
+
+    cluster.machines.subList(1, 3).forEach(cluster::startBroker);
+    assertThatThrownBy(() -> cluster.scheduler.runFor(5_000))
+        .hasMessageContaining("is older than the voters");
+  }
+
   /** Appends to a topic of its own, so that the restore contradicts no {@link TopicHistory}. */
   private void appendUnchecked(OrderedClient client, int recordCount) {
     for (int index = 0; index < recordCount; index++) {
