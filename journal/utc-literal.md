@@ -20,3 +20,9 @@ Any quoted name of UTC counts, if the text has it.
 
 An independent tester of the fix showed that a search inside the literal took `'GMT +1'` and `'GMT/BST'` for UTC, and missed `'.000Z'`. The whole literal must now name UTC.
 Another tester found compound names such as `'Z[UTC]'` and `'+0000 UTC'`, which now count too.
+
+## Unquoted and optional literals
+
+An independent tester of the clients found that an unquoted `+00`, as PostgreSQL writes it, was read as local time, and that `14:00 MESZ` was read as UTC under
+`[' MESZ']['Z']`, because the text contains a Z. A literal is now any run of literal characters, and a text is in UTC if it no longer parses once the UTC literals are made unmatchable.
+The same tester found that `yyyy-dd-MM HH:mm:ssXXX` lost against the ISO 8601 scanner for days up to 12; such a pattern now comes first. `MisreadInputTest` has the cases.

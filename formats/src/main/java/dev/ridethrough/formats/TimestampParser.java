@@ -4,6 +4,8 @@ import dev.ridethrough.core.block.ValueRange;
 import dev.ridethrough.core.plan.TextFormat;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.nio.charset.StandardCharsets;
+import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -44,11 +46,15 @@ final class TimestampParser {
 
   private static final int MAX_ROUNDED_DIGITS = 7;
 
-  private static final Pattern QUOTED_LITERAL = Pattern.compile("'([^']*)'( ?[+-]\\d[\\d:]*|)");
+  /** Adjacent quoted text and characters that are not pattern letters or brackets. */
+  private static final Pattern LITERAL = Pattern.compile("(?:'[^']*+'|[^A-Za-z\\[\\]'])++");
+
+  /** Its texts can look like ISO 8601 with the month and the day exchanged. */
+  private static final Pattern YEAR_DAY_FORMAT = Pattern.compile("[yu]'?-'?d");
 
   /** Matches a pattern's literal that names only UTC, unlike GMT+1 or GMT/BST. */
   private static final Pattern UTC_LITERAL =
-      Pattern.compile("([ 0.:,_(\\[]*(Z|(ETC/)?(UTC|GMT)|\\+0))+[ 0:,_)\\]]*");
+      Pattern.compile("([ 0.:,_(\\[-]*(Z|(ETC/)?(UTC|GMT)|\\+0| -00:?00))+[ 0.:,_)\\]-]*");
 
   private static final DateTimeFormatter ISO_FORMATTER =
       new DateTimeFormatterBuilder()
@@ -65,7 +71,12 @@ final class TimestampParser {
   private final @Nullable DateTimeFormatter patternFormatter;
   private final @Nullable ZoneId zone;
   private final List<ZoneNames> zoneFields;
-  private final List<String> utcLiterals;
+
+  /** The pattern with its UTC literals made unmatchable, or null if it has none. */
+  private final @Nullable DateTimeFormatter localFormatter;
+
+  private final boolean isYearDayFormat;
+
   private final long millisPerUnit;
   private boolean hasUnusualNumber;
 
@@ -76,20 +87,40 @@ final class TimestampParser {
     patternFormatter =
         declaredFormat == null || List.of(EPOCH_SECONDS, EPOCH_MILLIS).contains(declaredFormat)
             ? null
-            : new DateTimeFormatterBuilder()
-                .parseCaseInsensitive()
-                .appendPattern(declaredFormat)
-                .parseDefaulting(ChronoField.ERA, 1)
-                .toFormatter(Locale.ENGLISH)
-                .withResolverStyle(ResolverStyle.STRICT);
+            : createFormatter(declaredFormat);
     zoneFields = declaredFormat == null ? List.of() : ZoneNames.listFields(declaredFormat);
-    utcLiterals =
-        QUOTED_LITERAL
-            .matcher(declaredFormat == null ? "" : declaredFormat)
-            .results()
-            .map(literal -> (literal.group(1) + literal.group(2)).toUpperCase(Locale.ROOT))
-            .filter(UTC_LITERAL.asMatchPredicate())
-            .toList();
+    String pattern = declaredFormat == null ? "" : declaredFormat;
+    String localPattern =
+        LITERAL.matcher(pattern).replaceAll(literal -> namesUtc(literal.group()) ? "\0" : "$0");
+    localFormatter = localPattern.equals(pattern) ? null : createFormatter(localPattern);
+    isYearDayFormat = YEAR_DAY_FORMAT.matcher(pattern).find();
+  }
+
+  private static DateTimeFormatter createFormatter(String pattern) {
+    return new DateTimeFormatterBuilder()
+        .parseCaseInsensitive()
+        .appendPattern(pattern)
+        .parseDefaulting(ChronoField.ERA, 1)
+        .toFormatter(Locale.ENGLISH)
+        .withResolverStyle(ResolverStyle.STRICT);
+  }
+
+  private static boolean namesUtc(String literal) {
+    return UTC_LITERAL.matcher(literal.replace("'", "").toUpperCase(Locale.ROOT)).matches();
+  }
+
+  /** Returns whether the pattern gives an ISO 8601 text another meaning. */
+  boolean overridesIsoText(byte[] bytes, int start, int end) {
+    return isYearDayFormat
+        && patternFormatter != null
+        && matchesText(
+            patternFormatter, new String(bytes, start, end - start, StandardCharsets.US_ASCII));
+  }
+
+  private static boolean matchesText(DateTimeFormatter formatter, String text) {
+    ParsePosition position = new ParsePosition(0);
+    return formatter.parseUnresolved(text, position) != null
+        && position.getIndex() == text.length();
   }
 
   /** Returns whether a number that may be a date was read as milliseconds by default. */
@@ -242,7 +273,7 @@ final class TimestampParser {
       return ZoneNames.resolveName(name.orElse(parsedZone.getId()), localTime, parsedZone, zone);
     }
     // A literal in an optional section may be absent from the text.
-    if (utcLiterals.stream().anyMatch(text.toUpperCase(Locale.ROOT)::contains)) {
+    if (localFormatter != null && !matchesText(localFormatter, text)) {
       return ZoneOffset.UTC;
     }
     if (zone == null) {

@@ -167,7 +167,9 @@ final class ValueParser {
   }
 
   private boolean tryAppendScanned(ColumnVector target, byte[] bytes, int start, int end) {
-    if (kind == Kind.TIMESTAMP && isoScanner.scanTimestamp(bytes, start, end)) {
+    if (kind == Kind.TIMESTAMP
+        && isoScanner.scanTimestamp(bytes, start, end)
+        && !timestamps.overridesIsoText(bytes, start, end)) {
       target.appendLong(isoScanner.getEpochMillis());
       return true;
     }

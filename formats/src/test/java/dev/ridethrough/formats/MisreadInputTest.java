@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.TextFormat;
 import java.time.Instant;
 import java.util.List;
@@ -27,6 +29,15 @@ class MisreadInputTest {
       value = {
         "yyyyMMdd'T'HHmmss['Z'], 20260701T120000Z",
         "yyyyMMdd'T'HHmmss['Z'], 20260701T140000",
+        "dd/MM/yyyy HH:mm:ss+00, 01/07/2026 12:00:00+00",
+        "dd/MM/yyyy HH:mm -0000, 01/07/2026 12:00 -0000",
+        "dd/MM/yyyy HH-00, 01/07/2026 14-00",
+        "dd/MM/yyyy-00:00 HH, 01/07/2026-00:00 14",
+        "EEE MMM dd HH:mm:ss +0000 yyyy, Wed Jul 01 12:00:00 +0000 2026",
+        "dd/MM/yyyy HH:mm[' MESZ']['Z'], 01/07/2026 14:00 MESZ",
+        "dd/MM/yyyy HH:mm[' UTC+2'][' UTC'], 01/07/2026 14:00 UTC+2",
+        "dd/MM/yyyy HH:mm 'UTC' '+02:00', 01/07/2026 14:00 UTC +02:00",
+        "dd/MM/yyyy HH:mm-'UTC', 01/07/2026 12:00-UTC",
         "EEE MMM dd HH:mm:ss 'UTC' yyyy, Wed Jul 01 12:00:00 UTC 2026",
         "dd/MM/yyyy HH:mm' (UTC)', 01/07/2026 12:00 (UTC)",
         "dd/MM/yyyy HH:mm'+00:00', 01/07/2026 12:00+00:00",
@@ -122,5 +133,18 @@ class MisreadInputTest {
         TestMessages.createSchema(List.of(2), "id BIGINT", "ts TIMESTAMP", "energy_wh BIGINT");
     byte[] body = "{\"id\": 1, \"ts\": 5, \"%s\": 7}".formatted(key).getBytes(UTF_8);
     return BatchParser.parseBatch(InputFormat.NDJSON, body, schema);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2026-01-07 12:00:00Z", "2026-07-01T12:00:00Z"})
+  void prefersTheDeclaredOrderOfDayAndMonth(String text) throws Exception {
+    Column column =
+        TestMessages.createSchema(List.of(), "id BIGINT", "ts TIMESTAMP").source().columns().get(1);
+    var format = new TextFormat(',', "yyyy-dd-MM HH:mm:ssXXX", null, '.', List.of(), List.of());
+    ColumnVector vector = new ColumnVector(column.type(), 1);
+
+    new ValueParser(column, format).appendText(vector, text.getBytes(UTF_8), 0, text.length());
+
+    assertThat(Instant.ofEpochMilli(vector.getLong(0))).isEqualTo("2026-07-01T12:00:00Z");
   }
 }

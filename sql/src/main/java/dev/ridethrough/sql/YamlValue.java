@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
 import org.snakeyaml.engine.v2.common.ScalarStyle;
@@ -23,13 +24,20 @@ import org.snakeyaml.engine.v2.nodes.SequenceNode;
  * @param lineNumber the line of the node's key
  */
 record YamlValue(String document, Node node, String path, int lineNumber) {
+  /** An anchor, a tag and comments may precede the line of a block scalar's indicator. */
+  private static final Pattern BLOCK_HEADER =
+      Pattern.compile("(?m)^(?:[ \\t]*+[&!]\\S*+){0,2}[ \\t]*+[>|][^\\n]*+\\n");
+
   /** Text whose first line is line {@code firstLineNumber} of the job file. */
   record LocatedText(String text, int firstLineNumber) {}
 
-  static YamlValue parseDocument(String document) {
+  static YamlValue parseDocument(String text) {
+    String document = text.replaceAll("\\r\\n?", "\n");
+    // The library fails on a surrogate pair that spans two buffers.
+    LoadSettings settings = LoadSettings.builder().setBufferSize(document.length() + 1).build();
     try {
       Node root =
-          new Compose(LoadSettings.builder().build())
+          new Compose(settings)
               .composeString(document)
               .orElseThrow(() -> new JobFileException(1, "the job file is empty"));
       return new YamlValue(document, root, "", getLineNumber(root));
@@ -124,9 +132,10 @@ record YamlValue(String document, Node node, String path, int lineNumber) {
             document.offsetByCodePoints(0, node.getEndMark().orElseThrow().getIndex()));
     ScalarStyle style = ((ScalarNode) node).getScalarStyle();
     if (style == ScalarStyle.FOLDED || style == ScalarStyle.LITERAL) {
+      int start = BLOCK_HEADER.matcher(text).results().findFirst().orElseThrow().end();
       return new LocatedText(
-          QueryText.foldQuotedTokens(text.substring(text.indexOf('\n') + 1), foldedText),
-          getLineNumber(node) + 1);
+          QueryText.foldQuotedTokens(text.substring(start), foldedText),
+          getLineNumber(node) + (int) text.substring(0, start).lines().count());
     }
     if (text.contains("\n") && foldedText.contains("--")) {
       throw createError("YAML joins these lines, so '--' would end the query; write 'sql: |'");

@@ -54,6 +54,10 @@ class QueryTextTest {
                 + "HAVING n > 5");
 
     assertThatThrownBy(() -> planFile(file)).hasMessageContaining("write 'sql: |'");
+    assertThatThrownBy(() -> planFile(file.replace('\n', '\r')))
+        .hasMessageContaining("write 'sql: |'");
+    assertThatThrownBy(() -> planFile(file.replace("sql: >", "sql: &query # a > b\n     >")))
+        .hasMessageContaining("write 'sql: |'");
     assertThat(planFile(formatFilter("id > 1 -- it's a comment")))
         .isEqualTo(planFile(formatFilter("id > 1")));
   }
@@ -100,5 +104,14 @@ class QueryTextTest {
             formatFilter(condition), List.of(Arrays.asList(1L, 1000L, null, 0L, null, null)));
 
     assertThat(job.listRejections()).hasSize(expectedRejectionCount);
+  }
+
+  @Test
+  void readsASupplementaryCharacterAtAnyOffset() {
+    String file = formatFilter("id > 1");
+    String comment = Character.toString(0x1F50C).repeat(2_000) + "\n";
+
+    assertThat(planFile("#" + comment + file).queries()).isEqualTo(planFile(file).queries());
+    assertThat(planFile("# " + comment + file).queries()).isEqualTo(planFile(file).queries());
   }
 }

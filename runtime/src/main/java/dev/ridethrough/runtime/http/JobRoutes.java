@@ -25,6 +25,8 @@ import io.helidon.webserver.http.HttpService;
 import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -90,7 +92,11 @@ final class JobRoutes implements HttpService {
           Status.REQUEST_ENTITY_TOO_LARGE_413,
           "the job file exceeds %d bytes".formatted(MAX_JOB_FILE_BYTES));
     }
-    return new String(body, UTF_8);
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(body)).toString();
+    } catch (CharacterCodingException _) {
+      throw new ProblemException(Status.BAD_REQUEST_400, "the job file is not UTF-8 text");
+    }
   }
 
   private void submitJob(ServerRequest request, ServerResponse response) throws IOException {

@@ -193,6 +193,12 @@ class ResultsContractIT {
     assertProblem(second.submitJob(SalesJob.formatYaml(job.name(), "")), 409, job.name());
     assertProblem(second.submitJob(SalesJob.formatYaml("other", "colour: red")), 400, "colour");
     assertProblem(second.submitJob(""), 400, "line");
+    byte[] latin1File =
+        SalesJob.formatYaml("other", "# München").getBytes(StandardCharsets.ISO_8859_1);
+    assertProblem(
+        second.sendRequest("POST", "/v1/jobs", latin1File, "Content-Type", "application/yaml"),
+        400,
+        "UTF-8");
     assertProblem(second.submitJob("#".repeat(300_000)), 413, "bytes");
     assertProblem(second.deleteJob("absent"), 404, "absent");
     assertProblem(second.sendGet(ApiClient.getResultsPath(job.name(), "absent")), 404, "totals");
