@@ -23,6 +23,7 @@ import dev.ridethrough.core.worker.WorkerNode;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
 import dev.ridethrough.sql.UpdatePlanner;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -241,5 +242,47 @@ class JobUpdateTest extends GatewayFixture {
             process,
             (gateway, callback) ->
                 gateway.getResultService().listLatestResults(query, 10, callback)));
+  }
+
+  @Test
+  void storesNothingOfRefusedBatchThatSharesItsEntryWithAnUpdate() {
+    cluster.startProcess("worker", Role.WORKER, "rack", WorkerNode::new);
+    UUID jobId = awaitOutcome(submitJob(first));
+    long futureMillis = cluster.getScheduler().getEpochMillis() + 3_600_000;
+    List<List<Long>> rows = List.of(List.of(1L, 5_000L), List.of(2L, futureMillis));
+    List<CompletableFuture<IngestReply>> replies = new ArrayList<>();
+    for (int index = 0; index < 400; index++) {
+      if (index == 200) {
+        var _ = updateJob(first, SOURCE_TEXT.replace("totals", "renamed"), Set.of());
+      }
+      replies.add(
+          startCall(
+              first,
+              (gateway, callback) ->
+                  gateway
+                      .getIngestService()
+                      .ingestBatch(
+                          jobId,
+                          new BatchRequest(null, 0),
+                          RowBatch.fromRows(PLAN, rows),
+                          callback)));
+      cluster.getScheduler().runFor(1);
+    }
+    cluster.getScheduler().runFor(1_000);
+    closeWindows(first, 6_000);
+    cluster.getScheduler().runFor(10_000);
+
+    long acceptedCount =
+        replies.stream().filter(reply -> !reply.isCompletedExceptionally()).count();
+    assertThat(
+            listResults(first, "totals")
+                .getFirst()
+                .decodeResult()
+                .groups()
+                .getFirst()
+                .rows()
+                .getFirst()
+                .values())
+        .containsExactly(BigDecimal.valueOf(acceptedCount));
   }
 }

@@ -249,11 +249,13 @@ final class LedgerWriter {
           || (byteCount > MAX_SUBMISSION_BYTES_PER_ENTRY && !submissions.isEmpty())) {
         break;
       }
-      // These come first, so that the trim offsets after the entry hold for all its commits.
-      boolean changesTrimOffsets =
+      // These come first, so that the trim offsets and plan after the entry hold for all its
+      // commits.
+      boolean invalidatesCommits =
           submission.command instanceof LedgerCommand.ReleasePanes
-              || submission.command instanceof LedgerCommand.ResetOffsets;
-      submissions.add(changesTrimOffsets ? 0 : submissions.size(), submission);
+              || submission.command instanceof LedgerCommand.ResetOffsets
+              || submission.command instanceof LedgerCommand.UpdatePlan;
+      submissions.add(invalidatesCommits ? 0 : submissions.size(), submission);
     }
     return submissions;
   }
