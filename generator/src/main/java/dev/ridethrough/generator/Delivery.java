@@ -13,6 +13,8 @@ import java.util.List;
  * @param anonymousCount how many of the last producers send no producer headers. They hold no
  *     window open, never repeat a request, and are delayed so that they race with the closing of
  *     windows.
+ * @param unhedgedCount how many of the first producers try another gateway only after a failure or
+ *     the request timeout
  */
 public record Delivery(
     List<URI> gatewayUrls,
@@ -22,7 +24,8 @@ public record Delivery(
     double speed,
     int shardIndex,
     int shardCount,
-    int anonymousCount) {
+    int anonymousCount,
+    int unhedgedCount) {
 
   public Delivery {
     if (!(speed > 0) || shardIndex < 0 || shardIndex > shardCount || shardCount < 1) {
@@ -32,7 +35,7 @@ public record Delivery(
     }
   }
 
-  /** Sends from named producers only. */
+  /** Sends from named producers that hedge. */
   public Delivery(
       List<URI> gatewayUrls,
       Credentials credentials,
@@ -41,7 +44,7 @@ public record Delivery(
       double speed,
       int shardIndex,
       int shardCount) {
-    this(gatewayUrls, credentials, job, formats, speed, shardIndex, shardCount, 0);
+    this(gatewayUrls, credentials, job, formats, speed, shardIndex, shardCount, 0, 0);
   }
 
   public int countNamedProducers(Workload workload) {

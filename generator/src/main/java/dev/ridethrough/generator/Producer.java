@@ -21,6 +21,9 @@ final class Producer {
 
   private static final Duration ANONYMOUS_REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
+  /** No attempt lasts this long, so none is hedged. */
+  private static final Duration DISABLED_HEDGE_DELAY = Duration.ofDays(1);
+
   private final Workload workload;
   private final int index;
   private final boolean anonymous;
@@ -47,6 +50,8 @@ final class Producer {
             .setMaxRetryAfter(Duration.ZERO);
     if (anonymous) {
       options.setRequestTimeout(ANONYMOUS_REQUEST_TIMEOUT);
+    } else if (index < delivery.unhedgedCount()) {
+      options.setHedgeDelay(DISABLED_HEDGE_DELAY);
     }
     client = new RidethroughClient(options).withPreferredGateway(index);
   }

@@ -2,11 +2,14 @@ package dev.ridethrough.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.generator.RateProfile;
 import dev.ridethrough.verification.cluster.LocalCluster;
+import dev.ridethrough.verification.history.Violations;
 import dev.ridethrough.verification.history.WindowTiming;
 import dev.ridethrough.verification.http.ApiClient;
 import dev.ridethrough.verification.job.QueryKind;
 import dev.ridethrough.verification.run.CheckedRun;
+import dev.ridethrough.verification.run.RecoveryChecker;
 import dev.ridethrough.verification.run.RunReport;
 import dev.ridethrough.verification.run.Testbed;
 import dev.ridethrough.verification.run.TestbedOptions;
@@ -95,5 +98,44 @@ class RecoveryIT {
     } finally {
       gateway.deleteJob("restart");
     }
+  }
+
+  @Test
+  void finalizesEveryWindowOfBackfillWithLatenessWhileBrokerIsDown() {
+    OPTIONS.job.longWindow = Duration.ofSeconds(10);
+    OPTIONS.job.defaultSettings.clear();
+    OPTIONS.job.allowedLateness = Duration.ofSeconds(6);
+    OPTIONS.workload.maxLateness = Duration.ofSeconds(6);
+    OPTIONS.workload.latePercent = 3;
+    LocalCluster cluster = testbed.getCluster();
+    testbed.submitJob("backfill");
+    long startMillis = 1_700_000_000_000L;
+    RateProfile rate = RateProfile.ofConstantRate(OPTIONS.workload.rate);
+    try (CheckedRun run = testbed.startRun("backfill", startMillis, startMillis + 20_000, rate)) {
+      cluster.killNode("broker-0");
+      RunReport report = run.finishRun(Testbed.RECOVERY_TIMEOUT, false);
+      Waits.waitUntil(
+          "a violation for the degraded cluster",
+          Testbed.RECOVERY_TIMEOUT,
+          () -> countRecoveryViolations("backfill", Duration.ZERO) > 0);
+      cluster.startNode("broker-0");
+
+      assertThat(countRecoveryViolations("backfill", Testbed.RECOVERY_TIMEOUT)).isZero();
+      assertThat(report.violations().getCounts()).isEmpty();
+      assertThat(report.delays().timings())
+          .hasSize(QueryKind.values().length * (10 + 2))
+          .allMatch(timing -> timing.finalAtMillis().isPresent());
+    } finally {
+      OPTIONS.job.allowedLateness = Duration.ZERO;
+      OPTIONS.workload.latePercent = 0;
+      cluster.getGateway(0).deleteJob("backfill");
+    }
+  }
+
+  private static long countRecoveryViolations(String job, Duration timeout) {
+    Violations violations = new Violations(_ -> {});
+    new RecoveryChecker(testbed.getCluster().getGateway(0), job, violations)
+        .checkRecovery(List.of(), timeout);
+    return violations.countViolations();
   }
 }

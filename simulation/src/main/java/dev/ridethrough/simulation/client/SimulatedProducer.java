@@ -42,7 +42,6 @@ final class SimulatedProducer {
     private final List<Row> rows;
     private final long sequence;
     private final long watermarkMillis;
-    private boolean hadUnknownOutcome;
     private @Nullable BitSet rejectedIndexes;
 
     Batch(List<Row> rows, long sequence, long watermarkMillis) {
@@ -188,7 +187,7 @@ final class SimulatedProducer {
     for (int index = 0; index < batch.rows.size(); index++) {
       if (!rejectedIndexes.get(index)) {
         countedRows.checkAcknowledged(batch.rows.get(index));
-      } else if (!batch.hadUnknownOutcome) {
+      } else {
         countedRows.checkRejected(batch.rows.get(index));
       }
     }
@@ -217,7 +216,6 @@ final class SimulatedProducer {
         }
       }
     } else {
-      batch.hadUnknownOutcome = true;
       context.report.addCount(Counter.UNKNOWN_REPLY, 1);
     }
     if (producerId == null) {

@@ -17,9 +17,11 @@ import dev.ridethrough.verification.run.Testbed;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 
-/** Injects one fault at a time, repairs it, and waits for the cluster to recover. */
+/** Injects a fault, or two that overlap, repairs them, and waits for the cluster to recover. */
 final class FaultInjector {
   private static final List<Long> CLOCK_OFFSETS_SECONDS =
       List.of(-3_600L, -120L, -5L, 5L, 120L, 3_600L);
@@ -31,6 +33,8 @@ final class FaultInjector {
   private final CheckedRun run;
   private final ProcessFaults processFaults;
   private final Random random;
+  private int overlapCount;
+  private boolean prefersSameRack = true;
 
   FaultInjector(Testbed testbed, CheckedRun run, ProcessFaults processFaults, Random random) {
     this.testbed = testbed;
@@ -40,15 +44,29 @@ final class FaultInjector {
     cluster = testbed.getCluster();
   }
 
-  void injectFault(Fault fault, Duration duration) {
+  int getOverlapCount() {
+    return overlapCount;
+  }
+
+  /** With {@code overlaps}, another node is killed or paused meanwhile, if the fault permits it. */
+  void injectFault(Fault fault, Duration duration, boolean overlaps) {
     List<Node> victims = selectVictims(fault.target());
+    Optional<Node> secondVictim =
+        overlaps && fault.kind().permitsOverlap() ? selectSecondVictim(victims) : Optional.empty();
+    boolean exceedsOneRack =
+        secondVictim.isPresent()
+            && (fault.kind() == FaultKind.BROKEN_LINK
+                || !secondVictim.get().rack().equals(victims.getFirst().rack()));
     Progress.printLine(
         "fault=%s nodes=%s duration=%s"
             .formatted(fault.getName(), victims.stream().map(Node::id).toList(), duration));
     long startMillis = System.currentTimeMillis();
     long repairedAtMillis = startMillis;
     try {
+      Optional<CompletableFuture<Void>> secondFault =
+          secondVictim.map(victim -> startSecondFault(victim, duration));
       applyFault(fault, victims, duration);
+      secondFault.ifPresent(CompletableFuture::join);
       repairedAtMillis = System.currentTimeMillis();
       Progress.printLine("repaired");
       restartCrashedNodes();
@@ -63,7 +81,7 @@ final class FaultInjector {
                 startMillis,
                 repairedAtMillis,
                 System.currentTimeMillis(),
-                fault.stopsIngest()));
+                fault.stopsIngest() || exceedsOneRack));
       }
     }
   }
@@ -82,6 +100,42 @@ final class FaultInjector {
     cluster
         .findLogLines("the job's computation failed")
         .forEach(line -> run.getViolations().addViolation(Promise.SERVICE_RECOVERS, line));
+  }
+
+  /**
+   * Alternates between the rack of {@code victims}, where the timing promises still hold, and the
+   * other racks.
+   */
+  private Optional<Node> selectSecondVictim(List<Node> victims) {
+    List<Node> others =
+        selectVictims(Target.CLUSTER).stream().filter(node -> !victims.contains(node)).toList();
+    String rack = victims.getFirst().rack();
+    List<Node> preferred =
+        others.stream().filter(node -> node.rack().equals(rack) == prefersSameRack).toList();
+    if (others.isEmpty()) {
+      return Optional.empty();
+    }
+    Node victim = pickElement(preferred.isEmpty() ? others : preferred);
+    prefersSameRack = !victim.rack().equals(rack);
+    return Optional.of(victim);
+  }
+
+  /** Begins in the first half of the first fault, and lasts as long as that one. */
+  private CompletableFuture<Void> startSecondFault(Node victim, Duration duration) {
+    overlapCount++;
+    Fault fault =
+        new Fault(
+            pickElement(List.of(FaultKind.KILL, FaultKind.PAUSE)),
+            Target.valueOf(victim.role().name()));
+    Duration delay = duration.multipliedBy(random.nextInt(10, 50)).dividedBy(100);
+    return CompletableFuture.runAsync(
+        () -> {
+          Waits.sleepFor(delay);
+          Progress.printLine(
+              "overlapping fault=%s node=%s".formatted(fault.getName(), victim.id()));
+          applyFault(fault, List.of(victim), duration);
+        },
+        Thread::startVirtualThread);
   }
 
   private void applyFault(Fault fault, List<Node> victims, Duration duration) {

@@ -57,6 +57,11 @@ enum FaultKind {
     return this == STALLED_SUBSCRIBERS || this == OVERSIZED_JOB;
   }
 
+  /** The other kinds choose further victims themselves, or must keep the normal delay. */
+  boolean permitsOverlap() {
+    return !isClientFault() && this != BIT_FLIP && this != CRASH_DURING_RECOVERY;
+  }
+
   boolean needsNetworkNamespace() {
     return this == PARTITION
         || this == ONE_WAY_PARTITION

@@ -5,9 +5,11 @@ import dev.ridethrough.generator.DurationConverter;
 import dev.ridethrough.generator.RateProfile;
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.history.Promise;
+import dev.ridethrough.verification.history.RevisionHistory;
 import dev.ridethrough.verification.run.CheckedRun;
 import dev.ridethrough.verification.run.JobUpdater;
 import dev.ridethrough.verification.run.Progress;
+import dev.ridethrough.verification.run.RevisionJob;
 import dev.ridethrough.verification.run.RunReport;
 import dev.ridethrough.verification.run.Testbed;
 import dev.ridethrough.verification.run.TestbedOptions;
@@ -38,6 +40,9 @@ import picocli.CommandLine.Spec;
 public final class FaultsCommand implements Callable<Integer> {
   private static final String JOB_NAME = "faults";
 
+  /** How often a rack of workers is killed to obtain a first approximate version. */
+  private static final int MAX_ADDED_FAULT_COUNT = 8;
+
   @Spec private CommandSpec spec;
   @Mixin private final TestbedOptions options = new TestbedOptions();
 
@@ -63,8 +68,30 @@ public final class FaultsCommand implements Callable<Integer> {
 
   @Option(
       names = "--ignore-delays",
-      description = "Do not check delays, for a slow or shared machine.")
+      description = "Do not check delays or failed requests, for a slow machine.")
   private boolean ignoresDelays;
+
+  @Option(
+      names = "--shared-machine",
+      description =
+          "Hold every window to 15 s, and only the median to 2 s. Without a fault, a minority of"
+              + " the requests may fail.")
+  private boolean isMachineShared;
+
+  @Option(
+      names = "--overlap-percent",
+      description = "The share of the faults during which another node is killed or paused.")
+  private int overlapPercent = 30;
+
+  @Option(
+      names = "--allow-exact-only",
+      description = "Pass without an approximate version, as for a job with exact backups.")
+  private boolean allowsExactOnly;
+
+  @Option(
+      names = "--skip-unsupported",
+      description = "Leave out the network faults if the machine permits no network namespace.")
+  private boolean skipsUnsupported;
 
   @Option(names = "--no-updates", description = "Do not update the job every few seconds.")
   private boolean skipsUpdates;
@@ -78,6 +105,7 @@ public final class FaultsCommand implements Callable<Integer> {
     options.workload.rate = 50_000;
     options.workload.producerCount = 5;
     options.anonymousProducerCount = 1;
+    options.unhedgedProducerCount = 1;
     options.workload.formats = List.of(BatchFormat.values());
     options.job.shortWindow = Duration.ofSeconds(2);
     options.job.longWindow = Duration.ofSeconds(12);
@@ -99,6 +127,14 @@ public final class FaultsCommand implements Callable<Integer> {
             .filter(fault -> selection.matcher(fault.getName()).find())
             .toList();
     List<Fault> faults = selected.stream().filter(FaultsCommand::isSupported).toList();
+    List<String> unsupportedNames =
+        selected.stream().filter(fault -> !isSupported(fault)).map(Fault::getName).toList();
+    if (!unsupportedNames.isEmpty() && !skipsUnsupported) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "faults=%s need a network namespace and tc; pass --skip-unsupported to run without them"
+              .formatted(unsupportedNames));
+    }
     if (faults.isEmpty()) {
       throw new ParameterException(
           spec.commandLine(),
@@ -108,9 +144,7 @@ public final class FaultsCommand implements Callable<Integer> {
     Map<String, @Nullable Object> report = runFaults(faults, new ProcessFaults(controlFile.get()));
     report.put("seed", options.workload.seed);
     report.put("faults", faultCounts);
-    report.put(
-        "unsupported_faults",
-        selected.stream().filter(fault -> !isSupported(fault)).map(Fault::getName).toList());
+    report.put("unsupported_faults", unsupportedNames);
     return Progress.printReport(report);
   }
 
@@ -125,7 +159,9 @@ public final class FaultsCommand implements Callable<Integer> {
       long rate = options.workload.rate;
       RateProfile surges =
           new RateProfile(rate, 4.0 * rate, startMillis + 20_000, 10_000, 5_000, 67_000);
-      try (CheckedRun run = testbed.startRun(JOB_NAME, startMillis, Long.MAX_VALUE, surges)) {
+      try (CheckedRun run = testbed.startRun(JOB_NAME, startMillis, Long.MAX_VALUE, surges);
+          RevisionJob revisionJob = new RevisionJob(testbed.getCluster(), run.getViolations())) {
+        run.setMachineShared(isMachineShared);
         Random random = new Random(options.workload.seed);
         JobUpdater updater = new JobUpdater(testbed.getCluster(), options, run);
         AtomicBoolean areUpdatesDone = new AtomicBoolean(skipsUpdates);
@@ -135,8 +171,13 @@ public final class FaultsCommand implements Callable<Integer> {
                     updater.sendRandomUpdates(
                         new Random(options.workload.seed), areUpdatesDone::get),
                 Thread::startVirtualThread);
+        FaultInjector injector = new FaultInjector(testbed, run, processFaults, random);
         try {
-          injectFaults(new FaultInjector(testbed, run, processFaults, random), faults, random);
+          injectFaults(injector, faults, random);
+          if (!allowsExactOnly) {
+            requireApproximateVersion(injector, run);
+          }
+          injector.reportJobFailures();
         } catch (AssertionError | RuntimeException failure) {
           run.getViolations()
               .addViolation(Promise.SERVICE_RECOVERS, "the faults ended early: " + failure);
@@ -145,12 +186,44 @@ public final class FaultsCommand implements Callable<Integer> {
           areUpdatesDone.set(true);
         }
         updates.join();
-        RunReport report = run.finishRun(Testbed.RECOVERY_TIMEOUT, !ignoresDelays);
-        updater.checkAddedQueries();
-        Map<String, @Nullable Object> fields = report.listFields();
-        fields.put("update_count", updater.getUpdateCount());
+        Map<String, @Nullable Object> fields = finishRun(run, updater, revisionJob);
+        fields.put("overlap_count", injector.getOverlapCount());
         return fields;
       }
+    }
+  }
+
+  private Map<String, @Nullable Object> finishRun(
+      CheckedRun run, JobUpdater updater, RevisionJob revisionJob) {
+    RevisionHistory revisions = revisionJob.finishLoad();
+    long revisionCount = revisions.checkContents();
+    RunReport report = run.finishRun(Testbed.RECOVERY_TIMEOUT, !ignoresDelays);
+    if (!ignoresDelays) {
+      revisions.checkDelays(run.listFaults());
+      run.checkRequests();
+    }
+    updater.checkAddedQueries();
+    Map<String, @Nullable Object> fields = report.listFields();
+    fields.put("update_count", updater.getUpdateCount());
+    fields.put("checked_revision_count", revisionCount);
+    fields.put("revision_delay_p50_ms", revisions.computeNormalDelays(run.listFaults()).median());
+    return fields;
+  }
+
+  /** A run without an approximate version would check no bound. */
+  private void requireApproximateVersion(FaultInjector injector, CheckedRun run) {
+    Fault fault = new Fault(FaultKind.KILL, FaultKind.Target.RACK_WORKERS);
+    for (int count = 0; !run.getResultHistory().hasApproximateRow(); count++) {
+      if (count == MAX_ADDED_FAULT_COUNT) {
+        run.getViolations()
+            .addViolation(
+                Promise.APPROXIMATE_RESULT_IS_SERVED,
+                "no version had bounds after %d further losses of workers".formatted(count));
+        return;
+      }
+      Waits.sleepUntil(run.getShape().findLongWindowEnd(System.currentTimeMillis() + 5_000) - 500);
+      faultCounts.merge(fault.getName(), 1, Integer::sum);
+      injector.injectFault(fault, Duration.ofSeconds(2), false);
     }
   }
 
@@ -166,6 +239,7 @@ public final class FaultsCommand implements Callable<Integer> {
   /** Draws without replacement, so that every fault occurs before any occurs twice. */
   private void injectFaults(FaultInjector injector, List<Fault> faults, Random random) {
     long deadlineMillis = System.currentTimeMillis() + duration.toMillis();
+    Random overlapRandom = new Random(~options.workload.seed);
     List<Fault> remaining = new ArrayList<>();
     do {
       if (remaining.isEmpty()) {
@@ -177,8 +251,10 @@ public final class FaultsCommand implements Callable<Integer> {
       int percent = random.nextInt(4) == 0 ? 100 : 10 + random.nextInt(31);
       faultCounts.merge(fault.getName(), 1, Integer::sum);
       injector.restartCrashedNodes();
-      injector.injectFault(fault, maxFaultDuration.multipliedBy(percent).dividedBy(100));
+      injector.injectFault(
+          fault,
+          maxFaultDuration.multipliedBy(percent).dividedBy(100),
+          overlapRandom.nextInt(100) < overlapPercent);
     } while (System.currentTimeMillis() < deadlineMillis && !(once && remaining.isEmpty()));
-    injector.reportJobFailures();
   }
 }

@@ -29,6 +29,11 @@ public final class Sandbox {
     return Optional.ofNullable(System.getenv(CONTROL_FILE_VARIABLE)).map(Path::of);
   }
 
+  /** Returns whether a sandbox on this machine gets a network namespace. */
+  public static boolean supportsNetworkFaults() {
+    return !findNamespacePrefix().isEmpty();
+  }
+
   static boolean hasNetworkNamespace() {
     return System.getenv(NAMESPACE_VARIABLE) != null;
   }

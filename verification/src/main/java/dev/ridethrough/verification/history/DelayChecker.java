@@ -14,11 +14,24 @@ public record DelayChecker(
   public static final long RECOVERY_LIMIT_MILLIS = 15_000;
   public static final long EXACT_LIMIT_MILLIS = 300_000;
 
-  public void checkDelays(Violations violations) {
+  /**
+   * Reports every missed deadline.
+   *
+   * @param isMachineShared whether other programs may stall the cluster at any time. The 2 s then
+   *     apply to the median of the windows without a fault, and the 15 s to every window.
+   */
+  public void checkDelays(boolean isMachineShared, Violations violations) {
+    Distribution normalDelays = computeNormalDelays();
+    if (isMachineShared
+        && normalDelays.median() != null
+        && normalDelays.median() > NORMAL_LIMIT_MILLIS) {
+      violations.addViolation(
+          Promise.NORMAL_DELAY,
+          "the median of %s exceeds limit_ms=%d".formatted(normalDelays, NORMAL_LIMIT_MILLIS));
+    }
     for (WindowTiming timing : timings) {
-      List<FaultPeriod> causes = listCauses(timing);
       long endMillis = timing.endMillis();
-      if (causes.isEmpty()) {
+      if (!isMachineShared && listCauses(timing).isEmpty()) {
         checkLimit(
             violations,
             Promise.NORMAL_DELAY,
@@ -26,20 +39,12 @@ public record DelayChecker(
             timing.usableAtMillis(),
             endMillis + NORMAL_LIMIT_MILLIS);
       } else {
-        long closableAtMillis =
-            faults.stream()
-                .filter(
-                    fault ->
-                        fault.stopsIngest()
-                            && fault.startMillis() <= endMillis + RECOVERY_LIMIT_MILLIS)
-                .mapToLong(FaultPeriod::endMillis)
-                .reduce(endMillis, Math::max);
         checkLimit(
             violations,
             Promise.RECOVERY_DELAY,
             timing,
             timing.publishedAtMillis(),
-            closableAtMillis + RECOVERY_LIMIT_MILLIS);
+            computeRecoveryDeadlineMillis(faults, endMillis));
       }
       if (timing.exactAtMillis().isPresent()) {
         checkLimit(
@@ -55,7 +60,7 @@ public record DelayChecker(
             Promise.FINAL_RESULT_FOLLOWS,
             timing,
             timing.finalAtMillis(),
-            computeFinalDeadlineMillis(timing));
+            computeExactDeadlineMillis(faults, endMillis + allowedLatenessMillis));
       }
     }
   }
@@ -99,9 +104,20 @@ public record DelayChecker(
         .reduce(timing.endMillis(), Math::max);
   }
 
+  /** Returns 15 s after {@code dueMillis}, or after a fault that exceeds one rack before then. */
+  static long computeRecoveryDeadlineMillis(List<FaultPeriod> faults, long dueMillis) {
+    return faults.stream()
+            .filter(
+                fault ->
+                    fault.stopsIngest() && fault.startMillis() <= dueMillis + RECOVERY_LIMIT_MILLIS)
+            .mapToLong(FaultPeriod::endMillis)
+            .reduce(dueMillis, Math::max)
+        + RECOVERY_LIMIT_MILLIS;
+  }
+
   /** A fault postpones the deadline only if it starts before that deadline has passed. */
-  private long computeFinalDeadlineMillis(WindowTiming timing) {
-    long deadlineMillis = timing.endMillis() + allowedLatenessMillis + EXACT_LIMIT_MILLIS;
+  static long computeExactDeadlineMillis(List<FaultPeriod> faults, long dueMillis) {
+    long deadlineMillis = dueMillis + EXACT_LIMIT_MILLIS;
     for (FaultPeriod fault :
         faults.stream().sorted(Comparator.comparingLong(FaultPeriod::startMillis)).toList()) {
       if (fault.startMillis() <= deadlineMillis) {

@@ -15,4 +15,8 @@ public record FaultPeriod(
     return windowEndMillis >= startMillis - DelayChecker.NORMAL_LIMIT_MILLIS
         && windowEndMillis <= endMillis;
   }
+
+  boolean overlapsInterval(long fromMillis, long toMillis) {
+    return toMillis >= startMillis && fromMillis <= endMillis;
+  }
 }

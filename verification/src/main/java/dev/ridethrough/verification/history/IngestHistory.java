@@ -7,7 +7,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 
 /** Records the answers that producers receive, and checks them. Thread-safe. */
 public final class IngestHistory implements Oracle.RejectionLookup {
@@ -16,9 +19,18 @@ public final class IngestHistory implements Oracle.RejectionLookup {
   /** The job's source.producer_timeout of 10 s, less one second for this class's resolution. */
   private static final int PRODUCER_TIMEOUT_SECONDS = 9;
 
+  /** The job's source.watermark_delay of 500 ms, less one batch that the producer may lag by. */
+  private static final long CURRENT_WATERMARK_AGE_MILLIS = 400;
+
+  /** The longest time that a producer gets to send its backlog after a timeout. */
+  private static final long CATCH_UP_TIMEOUT_MILLIS = 60_000;
+
   private static final class ProducerProgress {
     private final BitSet answeredSequences = new BitSet();
     private final BitSet unheldSequences = new BitSet();
+
+    /** The first unanswered sequence by time, while the producer may have lost its hold. */
+    private final NavigableMap<Long, Integer> runLengthsByTime = new TreeMap<>();
 
     /** The second at which the run of answered sequences, and so the watermark, last advanced. */
     private int advancedSecond;
@@ -28,6 +40,8 @@ public final class IngestHistory implements Oracle.RejectionLookup {
   }
 
   private final Violations violations;
+  private final RequestHistory requests;
+  private final LongUnaryOperator watermarkBySequence;
   private final long originMillis;
   private final int namedProducerCount;
   private final Map<Integer, ProducerProgress> producers = new HashMap<>();
@@ -40,8 +54,16 @@ public final class IngestHistory implements Oracle.RejectionLookup {
 
   /**
    * {@code originMillis} precedes the first request. Producers after the named ones are anonymous.
+   * {@code watermarkBySequence} gives a producer's watermark from its first unanswered sequence.
    */
-  public IngestHistory(Violations violations, long originMillis, int namedProducerCount) {
+  public IngestHistory(
+      Violations violations,
+      RequestHistory requests,
+      long originMillis,
+      int namedProducerCount,
+      LongUnaryOperator watermarkBySequence) {
+    this.requests = requests;
+    this.watermarkBySequence = watermarkBySequence;
     this.namedProducerCount = namedProducerCount;
     this.violations = violations;
     this.originMillis = originMillis;
@@ -63,12 +85,19 @@ public final class IngestHistory implements Oracle.RejectionLookup {
     rejectedCount += rejectedRowCount;
     if (outcome.producerIndex() < namedProducerCount) {
       latenciesMillis.add(outcome.answeredAtMillis() - outcome.sentAtMillis());
+    } else {
+      requests.recordRequest(
+          "anonymous batches",
+          outcome.sentAtMillis(),
+          outcome.answeredAtMillis(),
+          isUnanswered(outcome) ? "5xx or no reply" : null);
     }
     ProducerProgress producer = advanceProducer(outcome);
     if (outcome.producerIndex() >= namedProducerCount
         || outcome.sentAtMillis() < producer.timedOutUntilMillis) {
       producer.unheldSequences.set(Math.toIntExact(outcome.sequence()));
     }
+    trackCatchUp(producer, outcome);
     if (rejectedRowCount > 0) {
       rejections.put(new BatchId(outcome.producerIndex(), outcome.sequence()), outcome);
       checkReasons(outcome);
@@ -122,7 +151,7 @@ public final class IngestHistory implements Oracle.RejectionLookup {
     if (secondsWithAcknowledgement.get(producer.advancedSecond, second).cardinality()
         >= PRODUCER_TIMEOUT_SECONDS) {
       // The producer then stays behind closed windows until it has sent its backlog.
-      producer.timedOutUntilMillis = outcome.answeredAtMillis() + 60_000;
+      producer.timedOutUntilMillis = outcome.answeredAtMillis() + CATCH_UP_TIMEOUT_MILLIS;
     }
     if (producer.answeredSequences.nextClearBit(0) == outcome.sequence()) {
       producer.advancedSecond = second;
@@ -134,13 +163,36 @@ public final class IngestHistory implements Oracle.RejectionLookup {
     return producer;
   }
 
+  /** A producer holds windows again once a watermark that no close can have passed is stored. */
+  private void trackCatchUp(ProducerProgress producer, BatchOutcome outcome) {
+    if (outcome.sentAtMillis() >= producer.timedOutUntilMillis) {
+      return;
+    }
+    Map.Entry<Long, Integer> run = producer.runLengthsByTime.lowerEntry(outcome.sentAtMillis());
+    if (run != null
+        && outcome.acceptedCount() > 0
+        && outcome.answeredAtMillis() - watermarkBySequence.applyAsLong(run.getValue())
+            <= CURRENT_WATERMARK_AGE_MILLIS) {
+      producer.timedOutUntilMillis = 0;
+      producer.runLengthsByTime.clear();
+    } else {
+      producer.runLengthsByTime.put(
+          outcome.answeredAtMillis(), producer.answeredSequences.nextClearBit(0));
+    }
+  }
+
+  /** A named producer repeats a batch until it has an answer. */
+  private boolean isUnanswered(BatchOutcome outcome) {
+    return outcome.producerIndex() >= namedProducerCount && outcome.hadUnknownAttempt();
+  }
+
   private void checkReasons(BatchOutcome outcome) {
     for (String reason : outcome.rejectionReasons()) {
       if (reason.equals("late")) {
         if (!isUnheld(outcome.producerIndex(), outcome.sequence())) {
           reportViolation(Promise.HELD_RECORD_IS_ON_TIME, outcome);
         }
-      } else if (!reason.equals(BatchOutcome.UNKNOWN_REASON)
+      } else if (!(reason.equals(BatchOutcome.UNKNOWN_REASON) && isUnanswered(outcome))
           && !(reason.equals("future") && clockFaultInjected)) {
         reportViolation(Promise.VALID_RECORD_IS_ACCEPTED, outcome);
       }

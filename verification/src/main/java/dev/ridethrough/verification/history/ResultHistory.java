@@ -29,6 +29,7 @@ public final class ResultHistory {
   private final Map<Query, NavigableMap<Long, WindowHistory>> windowsByEnd = new LinkedHashMap<>();
   private long tick;
   private long receiptCount;
+  private boolean hasApproximateRow;
 
   public ResultHistory(ErrorBudget budget, Violations violations, Consumer<String> printer) {
     this.budget = budget;
@@ -106,6 +107,11 @@ public final class ResultHistory {
     }
   }
 
+  /** Returns whether any version had a row with bounds. */
+  public synchronized boolean hasApproximateRow() {
+    return hasApproximateRow;
+  }
+
   public synchronized long getReceiptCount() {
     return receiptCount;
   }
@@ -136,6 +142,8 @@ public final class ResultHistory {
     if (!window.addVersion(result, ++tick, receivedAtMillis)) {
       return;
     }
+    hasApproximateRow |=
+        result.groups().values().stream().anyMatch(group -> group.status() == Status.APPROXIMATE);
     if (Math.min(receivedAtMillis, result.closedAtMillis()) < result.endMillis()) {
       violations.addViolation(
           Promise.WINDOW_CLOSES_AFTER_ITS_END,

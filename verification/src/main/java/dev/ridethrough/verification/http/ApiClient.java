@@ -155,8 +155,7 @@ public final class ApiClient {
     EventStream stream = new EventStream(response.body());
     if (response.statusCode() != 200) {
       stream.close();
-      throw new UncheckedIOException(
-          new IOException("path=%s answered status=%d".formatted(path, response.statusCode())));
+      throw new UncheckedIOException(new RefusedStreamException(path, response.statusCode()));
     }
     return stream;
   }

@@ -219,14 +219,14 @@ public final class Oracle {
     }
   }
 
-  /** A rejected row may be counted, at most once, if another attempt at its batch had no answer. */
+  /** A row may be counted, at most once, if no attempt at its batch had an answer. */
   private List<BatchOutcome> listUnknownBatches(long startMillis, long batchCount) {
     List<BatchOutcome> outcomes = new ArrayList<>();
     for (long sequence = findFirstSequence(startMillis); sequence < batchCount; sequence++) {
       for (int producerIndex = 0; producerIndex < workload.producerCount(); producerIndex++) {
         rejections
             .findRejection(producerIndex, sequence)
-            .filter(BatchOutcome::hadUnknownAttempt)
+            .filter(outcome -> outcome.rejectionReasons().contains(BatchOutcome.UNKNOWN_REASON))
             .ifPresent(outcomes::add);
       }
     }

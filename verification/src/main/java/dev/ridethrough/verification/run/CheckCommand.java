@@ -71,8 +71,9 @@ public final class CheckCommand implements Callable<Integer> {
     Workload workload = load.createWorkload();
     Delivery delivery = load.createDelivery();
     JobShape shape = job.createShape();
+    ApiClient gateway = new ApiClient(delivery.gatewayUrls().getFirst(), delivery.credentials());
     if (submitsJob) {
-      new ApiClient(delivery.gatewayUrls().getFirst(), delivery.credentials())
+      gateway
           .submitJob(job.formatYaml(delivery.job(), workload.population().stringIds()))
           .requireStatus(201);
     }
@@ -87,6 +88,11 @@ public final class CheckCommand implements Callable<Integer> {
       }
       RunReport report =
           run.finishRun(Duration.ofMillis(DelayChecker.EXACT_LIMIT_MILLIS), !ignoresDelays);
+      if (!ignoresDelays) {
+        run.checkRequests();
+      }
+      new RecoveryChecker(gateway, delivery.job(), run.getViolations())
+          .checkRecovery(run.listFaults(), Testbed.RECOVERY_TIMEOUT);
       if (timingFile != null) {
         Files.write(timingFile, formatTimings(report.delays().timings()));
       }

@@ -10,6 +10,7 @@ import dev.ridethrough.verification.history.DelayChecker;
 import dev.ridethrough.verification.history.FaultPeriod;
 import dev.ridethrough.verification.history.IngestHistory;
 import dev.ridethrough.verification.history.Promise;
+import dev.ridethrough.verification.history.RequestHistory;
 import dev.ridethrough.verification.history.ResultHistory;
 import dev.ridethrough.verification.history.Violations;
 import dev.ridethrough.verification.history.WindowTiming;
@@ -36,11 +37,15 @@ public final class CheckedRun implements AutoCloseable {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofSeconds(60);
 
+  /** Covers the job's watermark delay and the jitter of the readings. */
+  private static final long KAFKA_TRAILER_MILLIS = 1_000;
+
   private final Workload workload;
   private final Delivery delivery;
   private final JobShape shape;
   private final boolean usesKafkaSource;
   private final Violations violations = new Violations(Progress::printLine);
+  private final RequestHistory requestHistory = new RequestHistory();
   private final IngestHistory ingestHistory;
   private final ResultHistory resultHistory;
   private final Load generator;
@@ -53,6 +58,10 @@ public final class CheckedRun implements AutoCloseable {
   private volatile long loadEndMillis = Long.MAX_VALUE;
   private volatile long computedEndMillis;
   private long caughtUpAtMillis;
+  private boolean isMachineShared;
+
+  /** No clock advances the watermark of a backfill over HTTP beyond its last windows. */
+  private boolean needsFinalWatermark;
 
   /**
    * Starts all clients.
@@ -73,7 +82,11 @@ public final class CheckedRun implements AutoCloseable {
     this.shape = shape;
     ingestHistory =
         new IngestHistory(
-            violations, System.currentTimeMillis(), delivery.countNamedProducers(workload));
+            violations,
+            requestHistory,
+            System.currentTimeMillis(),
+            delivery.countNamedProducers(workload),
+            workload::getEarliestTimeMillis);
     resultHistory = new ResultHistory(shape.budget(), violations, Progress::printLine);
     ReadingSource source = new ReadingSource(workload);
     usesKafkaSource = kafkaServers != null;
@@ -124,6 +137,20 @@ public final class CheckedRun implements AutoCloseable {
 
   public void addFault(FaultPeriod fault) {
     faults.add(fault);
+  }
+
+  public List<FaultPeriod> listFaults() {
+    return List.copyOf(faults);
+  }
+
+  /** Allows for stalls that other programs cause; see {@link DelayChecker#checkDelays}. */
+  public void setMachineShared(boolean isShared) {
+    isMachineShared = isShared;
+  }
+
+  /** Reports the requests that failed although no fault explains it. */
+  public void checkRequests() {
+    requestHistory.checkRequests(listFaults(), isMachineShared, violations);
   }
 
   /** Returns whether the named producers are within one second of the clock. */
@@ -215,10 +242,9 @@ public final class CheckedRun implements AutoCloseable {
         resultHistory.listTimings().stream()
             .filter(timing -> timing.endMillis() > caughtUpAtMillis)
             .toList();
-    DelayChecker delays =
-        new DelayChecker(timings, List.copyOf(faults), shape.allowedLatenessMillis());
+    DelayChecker delays = new DelayChecker(timings, listFaults(), shape.allowedLatenessMillis());
     if (checksDelays) {
-      delays.checkDelays(violations);
+      delays.checkDelays(isMachineShared, violations);
     }
     close();
     return new RunReport(ingestHistory, resultHistory, delays, violations);
@@ -232,7 +258,19 @@ public final class CheckedRun implements AutoCloseable {
 
   private void setLoadEnd(long endMillis) {
     loadEndMillis = endMillis;
-    generator.setEndTime(endMillis);
+    needsFinalWatermark = !usesKafkaSource && LoadGenerator.isBackfill(endMillis);
+    generator.setEndTime(getInputEndMillis());
+  }
+
+  /**
+   * Only later messages advance a topic's watermark, so its producers go on until the last window
+   * of the load is final. The oracle counts their late readings.
+   */
+  private long getInputEndMillis() {
+    long endMillis = loadEndMillis;
+    return usesKafkaSource && endMillis != Long.MAX_VALUE
+        ? endMillis + shape.allowedLatenessMillis() + KAFKA_TRAILER_MILLIS
+        : endMillis;
   }
 
   private boolean isReceivedThrough(long endMillis, Predicate<WindowTiming> condition) {
@@ -261,7 +299,8 @@ public final class CheckedRun implements AutoCloseable {
             .map(url -> new ApiClient(url, delivery.credentials()).withTimeout(READ_TIMEOUT))
             .toList();
     for (ApiClient gateway : gateways) {
-      Poller poller = new Poller(gateway, delivery.job(), resultHistory, violations);
+      Poller poller =
+          new Poller(gateway, delivery.job(), resultHistory, requestHistory, violations);
       Random random = new Random(pollers.size());
       pollers.add(poller);
       startTask(() -> poller.pollResults(shape.listQueries(), pollInterval, random));
@@ -274,7 +313,7 @@ public final class CheckedRun implements AutoCloseable {
 
   private void startSubscriber(List<ApiClient> gateways, Query query) {
     Subscriber subscriber =
-        new Subscriber(gateways, delivery.job(), query, resultHistory, violations);
+        new Subscriber(gateways, delivery.job(), query, resultHistory, requestHistory, violations);
     subscribers.add(subscriber);
     startTask(subscriber::followResults);
   }
@@ -295,23 +334,25 @@ public final class CheckedRun implements AutoCloseable {
 
   private void runOracle(Oracle oracle) {
     while (oracle.getNextEndMillis() <= loadEndMillis) {
-      if (countAnsweredBatches() < oracle.countRequiredBatches(loadEndMillis)) {
+      if (countAnsweredBatches() < oracle.countRequiredBatches(getInputEndMillis())) {
         Waits.sleepFor(Duration.ofMillis(50));
       } else {
         long endMillis = oracle.getNextEndMillis();
-        oracle.computeNextWindow(loadEndMillis);
+        oracle.computeNextWindow(getInputEndMillis());
         computedEndMillis = endMillis;
       }
     }
   }
 
-  /** No clock advances the watermark of a backfill or a silent topic beyond its last windows. */
   private void waitForFinalResults(Duration timeout) {
     long latenessMillis = shape.allowedLatenessMillis();
-    long endMillis =
-        usesKafkaSource || LoadGenerator.isBackfill(loadEndMillis)
-            ? computedEndMillis - latenessMillis
-            : computedEndMillis;
+    long endMillis = computedEndMillis;
+    if (latenessMillis > 0 && needsFinalWatermark) {
+      ApiClient gateway = pollers.getFirst().gateway();
+      Waits.pollCondition(
+          CONVERGENCE_TIMEOUT,
+          () -> gateway.postWatermark(delivery.job(), endMillis + latenessMillis).status() == 200);
+    }
     if (latenessMillis > 0
         && !Waits.pollCondition(
             timeout.plusMillis(latenessMillis),

@@ -15,11 +15,16 @@ public record JobStatus(JsonNode json) {
   public boolean isSettled(List<Node> workers) {
     long fairShare = streamPartitions().count() / workers.size();
     return hasAllStandbys()
-        && json.required("recoveries")
+        && hasEndedRecoveries()
+        && workers.stream().allMatch(worker -> countPartitions(List.of(worker)) >= fairShare - 1);
+  }
+
+  /** Returns whether all recoveries and moves have ended. */
+  boolean hasEndedRecoveries() {
+    return json.required("recoveries")
             .valueStream()
             .allMatch(recovery -> recovery.hasNonNull("ended_at"))
-        && streamPartitions().noneMatch(partition -> partition.hasNonNull("successor"))
-        && workers.stream().allMatch(worker -> countPartitions(List.of(worker)) >= fairShare - 1);
+        && streamPartitions().noneMatch(partition -> partition.hasNonNull("successor"));
   }
 
   public boolean hasAllStandbys() {

@@ -34,9 +34,6 @@ final class KafkaLoad implements Load {
   private static final int PARTITIONS_PER_PRODUCER = 3;
   private static final int MESSAGES_PER_RECORD_BATCH = 4_000;
 
-  /** Only later messages close a window, so the load goes on for this long after its end. */
-  private static final long TRAILER_MILLIS = 1_000;
-
   /** Enough for the longest fault. */
   private static final Duration RETENTION = Duration.ofMinutes(2);
 
@@ -100,9 +97,7 @@ final class KafkaLoad implements Load {
   private void runProducer(int producerIndex) {
     Deque<CompletableFuture<EncodedBatch>> encodings = new ArrayDeque<>();
     try (ProduceConnection connection = new ProduceConnection(servers, topic)) {
-      for (long sequence = 0;
-          workload.getIntervalStartMillis(sequence) < endMillis + TRAILER_MILLIS;
-          sequence++) {
+      for (long sequence = 0; workload.getIntervalStartMillis(sequence) < endMillis; sequence++) {
         while (encodings.size() < ENCODED_BATCH_COUNT) {
           long nextSequence = sequence + encodings.size();
           encodings.addLast(
@@ -112,24 +107,19 @@ final class KafkaLoad implements Load {
         EncodedBatch batch = encodings.removeFirst().join();
         long dueMillis = workload.getIntervalStartMillis(sequence + 1);
         Waits.sleepUntil(dueMillis);
-        boolean isTrailer = sequence >= workload.countBatchesBefore(endMillis);
-        if (!isTrailer || workload.getEarliestTimeMillis(sequence) >= endMillis) {
-          connection.sendRequests(batch.requests);
-        }
-        if (!isTrailer) {
-          listener.accept(
-              new BatchOutcome(
-                  producerIndex,
-                  sequence,
-                  false,
-                  batch.rowCount,
-                  batch.rowCount,
-                  new BitSet(),
-                  Set.of(),
-                  false,
-                  dueMillis,
-                  System.currentTimeMillis()));
-        }
+        connection.sendRequests(batch.requests);
+        listener.accept(
+            new BatchOutcome(
+                producerIndex,
+                sequence,
+                false,
+                batch.rowCount,
+                batch.rowCount,
+                new BitSet(),
+                Set.of(),
+                false,
+                dueMillis,
+                System.currentTimeMillis()));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -140,10 +130,6 @@ final class KafkaLoad implements Load {
   private EncodedBatch encodeBatch(ProduceConnection connection, int producerIndex, long sequence) {
     ReadingBatch batch = new ReadingBatch();
     source.fillBatch(producerIndex, sequence, batch);
-    // The late readings of the trailer would revise windows of the load.
-    if (sequence >= workload.countBatchesBefore(endMillis)) {
-      batch.rowCount = batch.firstLateRow;
-    }
     byte[] lines = BatchFormat.NDJSON.encodeBatch(batch, workload.population().stringIds());
     int partCount =
         PARTITIONS_PER_PRODUCER

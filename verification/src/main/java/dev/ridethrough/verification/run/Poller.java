@@ -2,12 +2,14 @@ package dev.ridethrough.verification.run;
 
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.history.Promise;
+import dev.ridethrough.verification.history.RequestHistory;
 import dev.ridethrough.verification.history.ResultHistory;
 import dev.ridethrough.verification.history.ResultVersion;
 import dev.ridethrough.verification.history.Violations;
 import dev.ridethrough.verification.http.ApiClient;
 import dev.ridethrough.verification.http.ApiResponse;
 import dev.ridethrough.verification.job.Query;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,12 +18,19 @@ import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
 
 /** Reads results from one gateway by GET. */
-record Poller(ApiClient gateway, String job, ResultHistory history, Violations violations) {
+record Poller(
+    ApiClient gateway,
+    String job,
+    ResultHistory history,
+    RequestHistory requests,
+    Violations violations) {
   /** Reads random queries until the thread is interrupted. */
   void pollResults(List<Query> queries, Duration interval, RandomGenerator random) {
     while (true) {
       Waits.sleepFor(interval);
       Query query = queries.get(random.nextInt(queries.size()));
+      long sentAtMillis = System.currentTimeMillis();
+      String failure = null;
       try {
         if (random.nextBoolean()) {
           readLatest(query);
@@ -29,9 +38,11 @@ record Poller(ApiClient gateway, String job, ResultHistory history, Violations v
           List<ResultVersion> seen = history.listCurrentVersions(query);
           readRange(query, seen.size() < 3 ? 0 : seen.get(seen.size() - 3).endMillis());
         }
-      } catch (UncheckedIOException _) {
-        // No answer, or 503, is allowed at any time.
+      } catch (UncheckedIOException exception) {
+        failure = exception.toString();
       }
+      requests.recordRead(
+          gateway.getBaseUrl().toString(), sentAtMillis, System.currentTimeMillis(), failure);
     }
   }
 
@@ -67,7 +78,9 @@ record Poller(ApiClient gateway, String job, ResultHistory history, Violations v
       history
           .recordResult(read, response.parseJson(), receivedAtMillis)
           .ifPresent(result -> history.checkCoverage(read, result.endMillis() + 1, List.of()));
-    } else if (response.status() != 503) {
+    } else if (response.status() == 503) {
+      throw new UncheckedIOException(new IOException(read.description() + " answered " + response));
+    } else {
       violations.addViolation(
           Promise.RESULT_IS_WELL_FORMED, read.description() + " answered " + response);
     }

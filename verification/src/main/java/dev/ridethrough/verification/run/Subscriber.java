@@ -2,11 +2,13 @@ package dev.ridethrough.verification.run;
 
 import dev.ridethrough.verification.Waits;
 import dev.ridethrough.verification.history.Promise;
+import dev.ridethrough.verification.history.RequestHistory;
 import dev.ridethrough.verification.history.ResultHistory;
 import dev.ridethrough.verification.history.ResultVersion;
 import dev.ridethrough.verification.history.Violations;
 import dev.ridethrough.verification.http.ApiClient;
 import dev.ridethrough.verification.http.EventStream;
+import dev.ridethrough.verification.http.RefusedStreamException;
 import dev.ridethrough.verification.job.Query;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -28,6 +30,7 @@ final class Subscriber {
   private final String path;
   private final Query query;
   private final ResultHistory history;
+  private final RequestHistory requests;
   private final Violations violations;
   private final Map<Long, Long> versionsByEnd = new ConcurrentHashMap<>();
   private String lastEventId = "";
@@ -37,11 +40,13 @@ final class Subscriber {
       String job,
       Query query,
       ResultHistory history,
+      RequestHistory requests,
       Violations violations) {
     this.gateways = gateways;
     this.path = ApiClient.getResultsPath(job, query.getName()) + "/stream?from=0";
     this.query = query;
     this.history = history;
+    this.requests = requests;
     this.violations = violations;
   }
 
@@ -77,13 +82,31 @@ final class Subscriber {
             "stream " + gateway.getBaseUrl() + " Last-Event-ID=" + lastEventId, query);
     String[] headers =
         lastEventId.isEmpty() ? new String[0] : new String[] {"Last-Event-ID", lastEventId};
-    try (EventStream stream = gateway.openEventStream(path, headers)) {
+    try (EventStream stream = openStream(gateway, headers)) {
       long switchAtMillis = System.currentTimeMillis() + SWITCH_INTERVAL_MILLIS;
       while (gateways.size() == 1
           ? stream.getIdleTime().compareTo(IDLE_TIMEOUT) < 0
           : System.currentTimeMillis() < switchAtMillis) {
         stream.pollEvent(Duration.ofMillis(200)).ifPresent(event -> recordEvent(read, event));
       }
+    }
+  }
+
+  private EventStream openStream(ApiClient gateway, String[] headers) {
+    String url = gateway.getBaseUrl().toString();
+    long sentAtMillis = System.currentTimeMillis();
+    try {
+      EventStream stream = gateway.openEventStream(path, headers);
+      requests.recordRead(url, sentAtMillis, System.currentTimeMillis(), null);
+      return stream;
+    } catch (UncheckedIOException exception) {
+      requests.recordRead(url, sentAtMillis, System.currentTimeMillis(), exception.toString());
+      if (exception.getCause() instanceof RefusedStreamException refusal
+          && refusal.getStatus() != 503
+          && refusal.getStatus() != 429) {
+        violations.addViolation(Promise.RESULT_IS_WELL_FORMED, url + ": " + refusal.getMessage());
+      }
+      throw exception;
     }
   }
 

@@ -12,8 +12,10 @@ import dev.ridethrough.verification.history.DelayChecker;
 import dev.ridethrough.verification.history.Promise;
 import dev.ridethrough.verification.http.ApiResponse;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** A local cluster on which checked runs take place, one at a time. */
 public final class Testbed implements AutoCloseable {
@@ -70,7 +72,8 @@ public final class Testbed implements AutoCloseable {
             Double.POSITIVE_INFINITY,
             0,
             1,
-            options.usesKafkaSource() ? 0 : options.anonymousProducerCount);
+            options.usesKafkaSource() ? 0 : options.anonymousProducerCount,
+            options.unhedgedProducerCount);
     return new CheckedRun(
         options.workload.createWorkload(startMillis, rateProfile),
         delivery,
@@ -93,15 +96,14 @@ public final class Testbed implements AutoCloseable {
   /** Waits until the cluster is whole and current again, so that it can survive the next fault. */
   public void waitForRecovery(CheckedRun run) {
     String jobName = run.getJobName();
+    Instant deadline = Instant.now().plus(RECOVERY_TIMEOUT);
+    Supplier<Duration> timeout = () -> Duration.between(Instant.now(), deadline);
     try {
-      Waits.waitUntil("readiness of all nodes", RECOVERY_TIMEOUT, this::areNodesReady);
+      Waits.waitUntil("readiness of all nodes", timeout.get(), this::areNodesReady);
       Waits.waitUntil(
-          "replication of all topics",
-          RECOVERY_TIMEOUT,
-          new BrokerProbe(cluster)::isFullyReplicated);
-      Waits.waitUntil("producers to reach the clock", RECOVERY_TIMEOUT, run::isIngestCurrent);
-      Waits.waitUntil(
-          "the end of recoveries and moves", RECOVERY_TIMEOUT, () -> isSettled(jobName));
+          "replication of all topics", timeout.get(), new BrokerProbe(cluster)::isFullyReplicated);
+      Waits.waitUntil("producers to reach the clock", timeout.get(), run::isIngestCurrent);
+      Waits.waitUntil("the end of recoveries and moves", timeout.get(), () -> isSettled(jobName));
     } catch (AssertionError error) {
       run.getViolations()
           .addViolation(

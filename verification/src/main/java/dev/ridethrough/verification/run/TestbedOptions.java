@@ -54,6 +54,12 @@ public final class TestbedOptions {
       description = "How many of the producers hold no window open, and race with its closing.")
   public int anonymousProducerCount;
 
+  @Option(
+      names = "--unhedged-producers",
+      description =
+          "How many of the named producers wait for a silent gateway until their timeout.")
+  public int unhedgedProducerCount;
+
   @Option(names = "--base-port", description = "First port (default: a free range).")
   private @Nullable Integer basePort;
 

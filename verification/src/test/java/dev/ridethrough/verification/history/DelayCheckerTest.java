@@ -7,6 +7,7 @@ import dev.ridethrough.verification.job.QueryKind;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class DelayCheckerTest {
@@ -18,6 +19,13 @@ class DelayCheckerTest {
   void limitsNormalDelayToTwoSeconds() {
     assertThat(checkWindow(2_000, 2_000)).isEmpty();
     assertThat(checkWindow(2_001, 2_001)).containsExactly(Promise.NORMAL_DELAY);
+  }
+
+  @Test
+  void limitsMedianToTwoSecondsAndEveryWindowToFifteenOnSharedMachine() {
+    assertThat(checkSharedMachine(600, 2_000, 15_000)).isEmpty();
+    assertThat(checkSharedMachine(600, 2_001, 2_001)).containsExactly(Promise.NORMAL_DELAY);
+    assertThat(checkSharedMachine(600, 600, 15_001)).containsExactly(Promise.RECOVERY_DELAY);
   }
 
   @Test
@@ -74,21 +82,39 @@ class DelayCheckerTest {
       long exactDelayMillis,
       OptionalLong finalAtMillis,
       FaultPeriod... faults) {
+    WindowTiming timing = createTiming(firstDelayMillis, exactDelayMillis, finalAtMillis);
+    return checkTimings(false, List.of(timing), faults);
+  }
+
+  private static Set<Promise> checkSharedMachine(long... delaysMillis) {
+    return checkTimings(
+        true,
+        LongStream.of(delaysMillis)
+            .mapToObj(delayMillis -> createTiming(delayMillis, delayMillis, OptionalLong.empty()))
+            .toList());
+  }
+
+  private static WindowTiming createTiming(
+      long firstDelayMillis, long exactDelayMillis, OptionalLong finalAtMillis) {
     OptionalLong firstAtMillis = OptionalLong.of(END_MILLIS + firstDelayMillis);
-    WindowTiming timing =
-        new WindowTiming(
-            new Query(QueryKind.FEEDER_LOAD, 10_000),
-            END_MILLIS,
-            firstAtMillis,
-            firstAtMillis,
-            OptionalLong.of(END_MILLIS + exactDelayMillis),
-            finalAtMillis,
-            0,
-            false,
-            0,
-            0);
+    return new WindowTiming(
+        new Query(QueryKind.FEEDER_LOAD, 10_000),
+        END_MILLIS,
+        firstAtMillis,
+        firstAtMillis,
+        OptionalLong.of(END_MILLIS + exactDelayMillis),
+        finalAtMillis,
+        0,
+        false,
+        0,
+        0);
+  }
+
+  private static Set<Promise> checkTimings(
+      boolean isMachineShared, List<WindowTiming> timings, FaultPeriod... faults) {
     Violations violations = new Violations(_ -> {});
-    new DelayChecker(List.of(timing), List.of(faults), LATENESS_MILLIS).checkDelays(violations);
+    new DelayChecker(timings, List.of(faults), LATENESS_MILLIS)
+        .checkDelays(isMachineShared, violations);
     return violations.getCounts().keySet();
   }
 }

@@ -105,12 +105,21 @@ class OracleTest {
     }
   }
 
-  private static Map<Window, ExpectedResult> runOracle(boolean hadUnknownAttempt) {
+  private static Map<Window, ExpectedResult> runOracle(boolean isUnanswered) {
     BitSet allRows = new BitSet();
     allRows.set(0, 100);
     BatchOutcome rejection =
         new BatchOutcome(
-            0, REJECTED_SEQUENCE, false, 100, 0, allRows, Set.of("late"), hadUnknownAttempt, 0, 0);
+            0,
+            REJECTED_SEQUENCE,
+            false,
+            100,
+            0,
+            allRows,
+            Set.of(isUnanswered ? BatchOutcome.UNKNOWN_REASON : "late"),
+            true,
+            0,
+            0);
     Map<Window, ExpectedResult> results = new HashMap<>();
     Oracle oracle =
         new Oracle(
