@@ -93,6 +93,11 @@ final class OrderedState implements ReplicatedState {
     return blob.epoch() < epoch - 1;
   }
 
+  @Override
+  public long getTermId(long index) {
+    return history.getPosition(index).termId();
+  }
+
   TermHistory getHistory() {
     return history;
   }

@@ -21,13 +21,20 @@ import org.slf4j.LoggerFactory;
 final class PeerLink {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLink.class);
   private static final RecordCodec<PeerReport> REPORTS = new RecordCodec<>(PeerReport.class);
+  private static final RecordCodec<HistoryComparison.Sample> SAMPLES =
+      new RecordCodec<>(HistoryComparison.Sample.class);
   private static final int VERSION = 1;
 
   interface Receiver {
     /** Reports a process that has not heard of this one, or that this one has not heard of. */
     void handleNewPeer(String address);
 
-    void handleReport(String address, long clusterId, long incarnation, PeerReport report);
+    void handleReport(
+        String address,
+        long clusterId,
+        long incarnation,
+        PeerReport report,
+        HistoryComparison.Sample sample);
 
     void handleForeignReport(PeerReport report);
 
@@ -46,9 +53,10 @@ final class PeerLink {
     this.incarnation = incarnation;
   }
 
-  void sendReport(String address, PeerReport report) {
+  void sendReport(String address, PeerReport report, HistoryComparison.Sample sample) {
     ByteWriter writer = startMessage(address).writeBoolean(true);
     REPORTS.writeValue(writer, report);
+    SAMPLES.writeValue(writer, sample);
     transport.sendMessage(address, Transport.Channel.RAFT, writer.toByteArray());
   }
 
@@ -92,7 +100,12 @@ final class PeerLink {
       if (targetIncarnation != incarnation) {
         receiver.handleNewPeer(address);
       } else if (isReport) {
-        receiver.handleReport(address, clusterId, peerIncarnation, REPORTS.readValue(reader));
+        receiver.handleReport(
+            address,
+            clusterId,
+            peerIncarnation,
+            REPORTS.readValue(reader),
+            SAMPLES.readValue(reader));
       } else {
         receiver.handleRaftMessage(RaftCodec.readMessage(reader, new MemberEndpoint(address)));
       }

@@ -59,6 +59,7 @@ public final class RaftReplica {
   private final RaftMember.Context context;
   private final PeerTable peers = new PeerTable();
   private final IdentityTracker identity;
+  private final HistoryComparison histories;
   private final Attachments attachments;
   private final Members foundingMembers;
   private final Map<String, Long> nextReportMillis = new TreeMap<>();
@@ -94,6 +95,7 @@ public final class RaftReplica {
             List.of());
     convertedMembers = foundingMembers;
     identity = new IdentityTracker(state);
+    histories = new HistoryComparison(state);
     PeerLink link = new PeerLink(transport, identity, random.nextLong());
     JournalFiles files = new JournalFiles(config.witness());
     context =
@@ -200,7 +202,10 @@ public final class RaftReplica {
         long memberIntervalMillis =
             isLeader ? HEARTBEAT_INTERVAL_MILLIS : VOTER_REPORT_INTERVAL_MILLIS;
         entry.setValue(nowMillis + (areMembers ? memberIntervalMillis : REPORT_INTERVAL_MILLIS));
-        context.link().sendReport(entry.getKey(), report);
+        context
+            .link()
+            .sendReport(
+                entry.getKey(), report, histories.createSample(entry.getKey(), getCommitIndex()));
       }
     }
   }
@@ -394,11 +399,29 @@ public final class RaftReplica {
 
     @Override
     public void handleNewPeer(String address) {
+      histories.forgetCommitIndex(address);
       nextReportMillis.put(address, Long.MIN_VALUE);
     }
 
     @Override
-    public void handleReport(String address, long clusterId, long incarnation, PeerReport report) {
+    public void handleReport(
+        String address,
+        long clusterId,
+        long incarnation,
+        PeerReport report,
+        HistoryComparison.Sample sample) {
+      // Until the journal is read, this broker's own history is unknown.
+      boolean isCompared =
+          fence != null && histories.compareSample(address, sample, getCommitIndex());
+      boolean areDisksCurrent = isCurrent() && report.diskState() == PeerReport.DiskState.CURRENT;
+      if (histories.hasDiverged(address)) {
+        handleForeignReport(report);
+        return;
+      }
+      if (!isCompared && !areDisksCurrent) {
+        return;
+      }
+
       if (!peers.recordReport(address, clusterId, incarnation, report)) {
         return;
       }
@@ -418,7 +441,7 @@ public final class RaftReplica {
 
     /**
      * A broker that knows no other, and that another cluster has as a voter, has founded its own on
-     * an empty disk.
+     * an empty or old disk.
      */
     @Override
     public void handleForeignReport(PeerReport report) {
@@ -439,7 +462,8 @@ public final class RaftReplica {
 
     @Override
     public void handleRaftMessage(RaftMessage message) {
-      if (member != null) {
+      if (member != null
+          && !histories.hasDiverged(MemberEndpoint.getAddress(message.getSender()))) {
         member.handleMessage(message);
       }
     }

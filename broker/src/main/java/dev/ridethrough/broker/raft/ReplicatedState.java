@@ -8,6 +8,9 @@ public interface ReplicatedState {
   /** Returns a leader's first entry. {@code termId} is random and positive. */
   byte[] encodeTermEntry(long termId);
 
+  /** Returns the {@code termId} of the term of an applied entry, or 0 if it is unknown. */
+  long getTermId(long index);
+
   byte[] encodeSnapshot();
 
   void restoreSnapshot(byte[] snapshot);

@@ -183,6 +183,44 @@ class ClusterIdentityTest extends OrderedScenario {
     assertThat(cluster.<Boolean>awaitCall(call -> client.checkHistory(kept, call))).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,false", "300,false", "1,true", "300,true"})
+  void diskFromBeforeARestoreOverwritesNothing(int discardedRecordCount, boolean rebootsAll) {
+    startCluster(9, 3);
+    createTopic("other");
+    List<SimulatedDisk> backups =
+        cluster.machines.stream().map(machine -> machine.disk.copyDisk()).toList();
+    appendUnchecked(getClient(), discardedRecordCount);
+    for (int count = 0; count < 3; count++) {
+      Machine leader = cluster.getLeader();
+      restartOnDisk(leader, leader.disk);
+      cluster.waitUntilHealthy();
+    }
+    writer.cutPower();
+    cluster.machines.forEach(cluster::cutPower);
+    SimulatedDisk discardedDisk = getMachine(0).disk;
+    IntStream.range(0, 3).forEach(index -> restartOnDisk(getMachine(index), backups.get(index)));
+    cluster.waitUntilHealthy();
+    startWriter();
+    IntStream.range(0, 100).forEach(_ -> appendRecord());
+
+    if (rebootsAll) {
+      cluster.machines.forEach(cluster::cutPower);
+    }
+    restartOnDisk(getMachine(0), discardedDisk);
+    cluster.machines.forEach(cluster::startBroker);
+    cluster.scheduler.runFor(10_000);
+    assertThat(getMachine(0).getStatus().isReady()).isFalse();
+    if (!rebootsAll) {
+      appendRecord();
+    }
+
+    restartOnDisk(getMachine(0), new SimulatedDisk(cluster.scheduler));
+    cluster.waitUntilHealthy();
+    appendRecord();
+    cluster.readHistory(history);
+  }
+
   @Test
   void clientStopsWhenAnotherClusterReplacesItsBrokers() {
     startCluster(6, 3);
