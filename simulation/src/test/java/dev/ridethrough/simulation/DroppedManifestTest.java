@@ -11,6 +11,7 @@ import dev.ridethrough.core.worker.WorkerNode;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
+import dev.ridethrough.simulation.fault.BrokerFleet;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,5 +70,33 @@ final class DroppedManifestTest {
     scheduler.runFor(120_000);
 
     assertThat(timestamps).containsOnly(HOUR_MILLIS - 1).hasSizeLessThan(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 600, 1_500, 4_500, 8_500})
+  void finishesWindowAfterTwoRestartsOfAllBrokers(int intervalMillis) {
+    SimulatedCluster cluster = new SimulatedCluster(intervalMillis);
+    Scheduler scheduler = cluster.getScheduler();
+    BrokerFleet fleet = new BrokerFleet(cluster, 3);
+    GatewayNode gateway =
+        cluster
+            .startProcess("gateway", NodeIdentity.Role.GATEWAY, "rack-0", GatewayNode::new)
+            .getAgent();
+    scheduler.runFor(5_000);
+    JobState job = CountingJob.submitJob(scheduler, gateway, 1);
+    CountingJob.postRows(gateway, job, 0);
+    scheduler.runFor(500);
+    gateway.getIngestService().closeWindows(job.getId(), 1_000, Callback.ignoreOutcome());
+    assertThat(scheduler.runUntil(() -> job.getClosedTimeMillis() > 0, 5_000)).isTrue();
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      fleet.rebootAllMachines();
+      scheduler.runFor(intervalMillis);
+      cluster.startProcess(
+          "worker-" + restartCount, NodeIdentity.Role.WORKER, "rack-1", WorkerNode::new);
+    }
+
+    assertThat(scheduler.runUntil(() -> job.getFinishedEnds(0).containsTime(1_000), 60_000))
+        .isTrue();
   }
 }

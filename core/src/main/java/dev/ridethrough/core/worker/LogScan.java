@@ -54,6 +54,7 @@ final class LogScan {
   private final TimedCursor cursor;
   private final RevisionManifestReader revisionReader;
   private @Nullable RepairReader repair;
+  private @Nullable ManifestProbe probe;
   private long nextOffset;
   private long initialEndOffset = Long.MAX_VALUE;
   private long fetchedBytes;
@@ -148,10 +149,14 @@ final class LogScan {
 
   /**
    * Returns whether it has polled for a record since the previous call, and has neither got one nor
-   * a manifest to apply.
+   * a manifest to apply. It is not idle while the log itself lacks the manifest.
    */
   boolean takeIdleFlag() {
-    boolean isIdle = hasFoundNoRecord && !hasFoundRecord && !isIncomplete;
+    boolean isIdle =
+        hasFoundNoRecord
+            && !hasFoundRecord
+            && !isIncomplete
+            && (probe == null || !probe.isManifestMissing(job.getClosedTimeMillis()));
     hasFoundNoRecord = false;
     hasFoundRecord = false;
     return isIdle;
@@ -196,6 +201,7 @@ final class LogScan {
   void close() {
     cursor.close();
     revisionReader.close();
+    stopProbe();
     stopRepair();
   }
 
@@ -317,6 +323,7 @@ final class LogScan {
       return false;
     }
     hasFoundRecord = true;
+    stopProbe();
     idleMillisAtClose = 0;
     nextOffset = record.offset() + 1;
     fetchedBytes += record.byteCount();
@@ -337,7 +344,9 @@ final class LogScan {
     cursor.setDelayTolerant(isDelayTolerant(nextPaneMillis));
     if (isIncomplete || nextPaneMillis >= job.getClosedTimeMillis()) {
       idleMillisAtClose = cursor.getIdleMillis();
+      stopProbe();
     } else if (cursor.getIdleMillis() - idleMillisAtClose >= MANIFEST_TIMEOUT_MILLIS) {
+      probeReplicas(nextPaneMillis);
       if (repair != null && repair.isExhausted()) {
         stopRepair();
       }
@@ -360,6 +369,28 @@ final class LogScan {
     if (repair == null || !repair.readsPanes(start.timeMillis(), endMillis)) {
       stopRepair();
       repair = new RepairReader(environment, logPartition, readClass, start, endMillis);
+    }
+  }
+
+  private void probeReplicas(long nextPaneMillis) {
+    if (readClass != Log.ReadClass.LIVE) {
+      return;
+    }
+    if (probe == null) {
+      probe =
+          new ManifestProbe(
+              environment,
+              logPartition,
+              new InputPosition(Math.max(0, nextOffset - 1), nextPaneMillis),
+              job.getClosedTimeMillis());
+    }
+    probe.pollReplicas(job.getClosedTimeMillis());
+  }
+
+  private void stopProbe() {
+    if (probe != null) {
+      probe.close();
+      probe = null;
     }
   }
 

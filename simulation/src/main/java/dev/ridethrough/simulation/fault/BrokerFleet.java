@@ -44,6 +44,11 @@ public final class BrokerFleet {
         .orElse(null);
   }
 
+  public void rebootAllMachines() {
+    listMachines().forEach(BrokerMachine::cutPower);
+    listMachines().forEach(BrokerMachine::restartIfDead);
+  }
+
   List<BrokerMachine> listMachines() {
     return machines;
   }
