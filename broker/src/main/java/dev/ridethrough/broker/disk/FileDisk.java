@@ -27,20 +27,10 @@ public final class FileDisk implements Disk, AutoCloseable {
   /** Creates {@code directory} if it does not exist. */
   public FileDisk(Path directory) throws IOException {
     this.directory = directory.toAbsolutePath();
-    createDirectory(this.directory);
     PrivateDirectories.createDirectory(this.directory);
   }
 
-  private static void createDirectory(Path directory) throws IOException {
-    Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createDirectory(parent);
-      Files.createDirectories(directory);
-      syncDirectory(parent);
-    }
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
+  static void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory, READ)) {
       channel.force(true);
     }

@@ -16,10 +16,24 @@ public final class PrivateDirectories {
    */
   public static void createDirectory(Path directory) throws IOException {
     boolean isNew = Files.notExists(directory);
-    Files.createDirectories(directory);
+    createDurableDirectory(directory);
     if (isNew
         || Files.getPosixFilePermissions(directory).contains(PosixFilePermission.OTHERS_EXECUTE)) {
       Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
     }
+  }
+
+  /**
+   * Creates {@code directory} and its missing ancestors so that they survive a power loss, and
+   * returns it.
+   */
+  public static Path createDurableDirectory(Path directory) throws IOException {
+    Path parent = directory.toAbsolutePath().getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDurableDirectory(parent);
+      Files.createDirectories(directory);
+      FileDisk.syncDirectory(parent);
+    }
+    return directory;
   }
 }

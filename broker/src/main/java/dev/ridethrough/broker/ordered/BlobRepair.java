@@ -180,7 +180,7 @@ final class BlobRepair {
   private void verifyNextBlob() {
     unverifiedCount = unscrubbedBlobs.size();
     if (unverifiedCount > 0) {
-      blobs.readFile(unscrubbedBlobs.remove(), _ -> verifyNextBlob());
+      blobs.recoverFile(unscrubbedBlobs.remove(), this::verifyNextBlob);
     }
   }
 

@@ -198,6 +198,15 @@ final class BlobStore {
 
   /** Reads past the cache. A file that is corrupt or unreadable is absent until a read succeeds. */
   void readFile(BlobId id, Consumer<Optional<byte[]>> contentHandler) {
+    verifyFile(id, false, contentHandler);
+  }
+
+  /** Also syncs the file, as an earlier process may have ended between its write and its sync. */
+  void recoverFile(BlobId id, Runnable completionHandler) {
+    verifyFile(id, true, _ -> completionHandler.run());
+  }
+
+  private void verifyFile(BlobId id, boolean syncsFile, Consumer<Optional<byte[]>> contentHandler) {
     if (!presentBlobs.contains(id) && !damagedBlobs.contains(id)) {
       contentHandler.accept(Optional.empty());
       return;
@@ -208,6 +217,9 @@ final class BlobStore {
           target.readBytes(id.toFileName(), 0, ByteBuffer.wrap(content));
           if (!id.matchesContent(content)) {
             throw new IOException("the checksum is wrong");
+          }
+          if (syncsFile) {
+            target.syncFile(id.toFileName());
           }
           return Optional.of(content);
         },

@@ -3,6 +3,7 @@ package dev.ridethrough.runtime.broker;
 import dev.ridethrough.broker.StoreServer;
 import dev.ridethrough.broker.disk.Disk;
 import dev.ridethrough.broker.disk.FileDisk;
+import dev.ridethrough.broker.disk.PrivateDirectories;
 import dev.ridethrough.broker.disk.ThreadDiskQueue;
 import dev.ridethrough.broker.ordered.BrokerMetadata;
 import dev.ridethrough.broker.ordered.OrderedServer;
@@ -21,7 +22,6 @@ import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
@@ -57,7 +57,7 @@ public final class BrokerServer {
     this.files = files;
     lockFile =
         FileChannel.open(
-            Files.createDirectories(files.dataDirectory()).resolve(".lock"),
+            PrivateDirectories.createDurableDirectory(files.dataDirectory()).resolve(".lock"),
             StandardOpenOption.CREATE,
             StandardOpenOption.WRITE);
     if (lockFile.tryLock() == null) {

@@ -30,4 +30,28 @@ final class BlobVerificationTest {
 
     assertThat(voter.getStatus().repairedBlobCount()).isOne();
   }
+
+  @Test
+  void voterSyncsABlobThatAnEarlierProcessHasOnlyWritten() throws IOException {
+    OrderedCluster cluster = new OrderedCluster(1, 3);
+    cluster.startClients(new TopicHistory("results")).getFirst().appendValue(Log.MAX_RECORD_BYTES);
+    cluster.scheduler.runFor(3_000);
+    OrderedCluster.Machine voter = cluster.listFollowers().getFirst();
+    voter.process.killProcess();
+    String name =
+        voter.disk.listFiles().stream().filter(file -> file.startsWith("blob-")).toList().getLast();
+    ByteBuffer content = ByteBuffer.allocate((int) voter.disk.getFileSize(name));
+    voter.disk.readBytes(name, 0, content);
+    voter.disk.deleteFile(name);
+    voter.disk.writeBytes(name, 0, content.flip());
+
+    cluster.startBroker(voter);
+    cluster.waitUntil(
+        "a ready voter", () -> voter.getStatus().isVoter() && voter.getStatus().isReady());
+    cluster.cutPower(voter);
+
+    ByteBuffer durableContent = ByteBuffer.allocate(content.capacity());
+    voter.disk.readBytes(name, 0, durableContent);
+    assertThat(durableContent.flip()).isEqualTo(content.clear());
+  }
 }
