@@ -8,4 +8,5 @@
 
 **Test.** `KafkaLogTest.omitsTrimmedRecordsFromTheSizeBeforeKafkaDeletesThem`.
 
-**Cost.** Two more requests for each measurement. A gateway that has just started still counts most of what was trimmed before, until Kafka deletes it.
+**Cost.** Two more requests for each measurement. A gateway that has just started has no earlier size, so it reads up to 1 MiB at four offsets of each partition, and multiplies the mean
+record size by the retained count (`omitsTrimmedRecordsFromTheFirstMeasuredSize`). The error of that sample lasts until Kafka next deletes files.

@@ -22,6 +22,7 @@ import org.apache.kafka.common.errors.NetworkException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -36,6 +37,8 @@ import org.apache.kafka.common.utils.internals.LogContext;
 final class BatchBoundaryFinder implements AutoCloseable {
   /** A broker returns at least one whole batch. */
   private static final int MAX_FETCH_BYTES = 1;
+
+  private static final int SAMPLE_BYTES = 1 << 20;
 
   private final NetworkClient client;
   private final int timeoutMillis;
@@ -66,7 +69,8 @@ final class BatchBoundaryFinder implements AutoCloseable {
   /** Blocks. Returns {@code offset} itself if it is the end offset, and 0 if no batch has it. */
   long findBatchStart(Admin admin, TopicPartition partition, long offset)
       throws ExecutionException, InterruptedException {
-    PartitionData response = fetchBatch(findLeader(admin, partition), partition, offset);
+    PartitionData response =
+        fetchBatch(findLeader(admin, partition), partition, offset, MAX_FETCH_BYTES);
     Errors error = Errors.forCode(response.errorCode());
     if (error == Errors.OFFSET_OUT_OF_RANGE) {
       // Either the offset is trimmed already, or a deposed leader does not have its batch.
@@ -87,6 +91,25 @@ final class BatchBoundaryFinder implements AutoCloseable {
     return batch.baseOffset() <= offset && offset < batch.nextOffset() ? batch.baseOffset() : 0;
   }
 
+  /**
+   * Blocks. Returns the mean stored size of some records from {@code offset} on, or the largest
+   * possible size if none is readable.
+   */
+  double measureRecordBytes(Admin admin, TopicPartition partition, long offset)
+      throws ExecutionException, InterruptedException {
+    PartitionData response =
+        fetchBatch(findLeader(admin, partition), partition, offset, SAMPLE_BYTES);
+    long byteCount = 0;
+    long recordCount = 0;
+    for (FetchedBatch batch :
+        BatchScanner.scanBatches(
+            ((MemoryRecords) FetchResponse.recordsOrFail(response)).buffer(), true)) {
+      byteCount += batch.batch().sizeInBytes();
+      recordCount += batch.getNextOffset() - batch.getBaseOffset();
+    }
+    return recordCount == 0 ? LogAppender.MAX_BATCH_BYTES : (double) byteCount / recordCount;
+  }
+
   private static Node findLeader(Admin admin, TopicPartition partition)
       throws ExecutionException, InterruptedException {
     var topics = admin.describeTopics(List.of(partition.topic())).allTopicNames().get().values();
@@ -97,14 +120,14 @@ final class BatchBoundaryFinder implements AutoCloseable {
     return leader;
   }
 
-  private synchronized PartitionData fetchBatch(Node leader, TopicPartition partition, long offset)
-      throws ExecutionException {
+  private synchronized PartitionData fetchBatch(
+      Node leader, TopicPartition partition, long offset, int maxBytes) throws ExecutionException {
     var position =
         new FetchRequest.PartitionData(
             Uuid.ZERO_UUID,
             offset,
             FetchRequest.INVALID_LOG_START_OFFSET,
-            MAX_FETCH_BYTES,
+            maxBytes,
             Optional.empty());
     var fetch =
         FetchRequest.Builder.forConsumer(

@@ -142,7 +142,9 @@ public final class KafkaLog implements Log, AutoCloseable {
 
   @Override
   public void getTopicBytes(String topic, Callback<Long> callback) {
-    callAdmin(admin -> new TopicOperations(admin).measureTopic(topic, trimmedBytes), callback);
+    callAdmin(
+        admin -> new TopicOperations(admin).measureTopic(topic, trimmedBytes, boundaryFinder),
+        callback);
   }
 
   @Override

@@ -114,7 +114,7 @@ final class TopicOperations {
   /**
    * Sums the untrimmed bytes of the leaders' replicas, so that no request goes to a failed broker.
    */
-  long measureTopic(String name, TrimmedBytesEstimator estimator)
+  long measureTopic(String name, TrimmedBytesEstimator estimator, BatchBoundaryFinder batches)
       throws ExecutionException, InterruptedException {
     Map<TopicPartition, Integer> leaderIds = new HashMap<>();
     for (TopicPartitionInfo partition : describeTopic(name).partitions()) {
@@ -139,7 +139,12 @@ final class TopicOperations {
                     startOffsets.getOrDefault(replica.getKey(), 0L),
                     endOffsets.getOrDefault(replica.getKey(), 0L));
             totalBytes +=
-                fileBytes - estimator.estimateTrimmedBytes(replica.getKey(), fileBytes, offsets);
+                fileBytes
+                    - estimator.estimateTrimmedBytes(
+                        replica.getKey(),
+                        fileBytes,
+                        offsets,
+                        offset -> batches.measureRecordBytes(admin, replica.getKey(), offset));
           }
         }
       }

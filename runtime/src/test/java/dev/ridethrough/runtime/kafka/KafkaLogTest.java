@@ -27,7 +27,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The contract of the log, on an unmodified Kafka broker in this process. */
 @Timeout(120)
@@ -125,10 +124,6 @@ class KafkaLogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "Records that were trimmed before the first measurement count until Kafka deletes them",
-      withExceptions = AssertionError.class)
   void omitsTrimmedRecordsFromTheFirstMeasuredSize() {
     LogPartition partition = createTopic();
     appendRecord(partition, 0, new byte[80_000]).join();
