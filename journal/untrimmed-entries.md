@@ -7,6 +7,6 @@ Found by an independent tester of the brokers' storage.
 **Cause.** `FrameAppender` packed the blocks of all panes into one entry with the highest timestamp, and stores trim whole entries.
 
 **Fix.** Only records with equal timestamps share an entry. Each further series of a batch, and each notice, costs 60 bytes on disk and 32
-in the store's index.
+in the store's index. So an unordered backfill fills the index, and gets 429, sooner (`indexHoldsAsManyBatchesOverSeveralPanesAsOverOne`, expected to fail).
 
 **Test.** `StoreCapacityTest.recordOfALaterWindowDoesNotRetainItsBatch`.

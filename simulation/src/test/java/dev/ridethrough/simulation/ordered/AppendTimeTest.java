@@ -2,9 +2,11 @@ package dev.ridethrough.simulation.ordered;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One wrong clock changes no append time while the third voter is down. */
 class AppendTimeTest extends OrderedScenario {
@@ -68,6 +70,17 @@ class AppendTimeTest extends OrderedScenario {
     assertThat(getMachine(1).getStatus().isReady()).isFalse();
     cluster.startBroker(getMachine(2));
     cluster.scheduler.runFor(1_000);
+    checkAppendTime();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "after both restarts, nothing tells which of the two clocks is right",
+      withExceptions = AssertionError.class)
+  void appendsAfterBothLiveVotersRestartBesideAWrongClock() {
+    restartTwoVoters();
+    getMachine(0).process.getClock().setSkewMillis(3_600_000);
+    cluster.scheduler.runFor(15_000);
     checkAppendTime();
   }
 }

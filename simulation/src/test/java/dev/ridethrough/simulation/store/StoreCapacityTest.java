@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What frees a store's disk is never blocked by what fills it. */
 final class StoreCapacityTest {
@@ -79,6 +80,23 @@ final class StoreCapacityTest {
       cluster.scheduler.runFor(50);
     }
     assertThat(reports).endsWith(96L << 20, 96L << 20, 0L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each series of a batch takes its own entry in the index",
+      withExceptions = AssertionError.class)
+  void indexHoldsAsManyBatchesOverSeveralPanesAsOverOne() {
+    cluster.stores.forEach(store -> store.process.getMemoryPool().setCapacityBytes(100_000));
+    for (int batchIndex = 0; batchIndex < 400; batchIndex++) {
+      LongStream.range(0, 8).forEach(timestampMillis -> appendRecord(timestampMillis, new byte[1]));
+      cluster.scheduler.runFor(50);
+    }
+    CompletableFuture<Long> usableBytes = new CompletableFuture<>();
+    client.getQuorumUsableBytes(Callback.of(usableBytes::complete, _ -> {}));
+    cluster.scheduler.runFor(500);
+
+    assertThat(usableBytes.getNow(0L)).isGreaterThan(96L << 20);
   }
 
   private CompletableFuture<Long> appendRecord(long timestampMillis, byte[] value) {
