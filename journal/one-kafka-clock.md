@@ -13,4 +13,5 @@ is `future` only if it is so by that clock too. Its records in a results topic c
 **Cost.** A gateway that starts while all other racks are down closes nothing until one returns, or for 10 minutes. With two racks, a clock that is behind delays closes, and one that
 is ahead lets future records in. A ledger's leader that is behind still delays closes by its error.
 
-**Limit.** A leader that is behind still shortens the retention of results that a new job publishes before its first read, within its first minute.
+**A new job's first results** still expired early, since no gateway had written to their topic yet. A gateway with a confirmed clock now appends a barrier as soon as it opens a job
+(`KnownJobBugsTest.retainsFirstResultThatWasAppendedWithAnEarlyTimestamp`, whose simulated log now models the header).

@@ -95,6 +95,11 @@ public final class ConfirmedClock implements Clock {
   }
 
   @Override
+  public boolean isConfirmed() {
+    return limits != null;
+  }
+
+  @Override
   public long getNanos() {
     return localClock.getNanos();
   }

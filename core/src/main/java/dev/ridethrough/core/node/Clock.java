@@ -13,6 +13,11 @@ public interface Clock {
     return 0;
   }
 
+  /** Returns whether the clocks of two failure domains have reached {@link #getEpochMillis}. */
+  default boolean isConfirmed() {
+    return false;
+  }
+
   /** Returns monotonic nanoseconds from an arbitrary origin. */
   long getNanos();
 

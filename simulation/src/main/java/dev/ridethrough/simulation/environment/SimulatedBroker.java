@@ -105,12 +105,23 @@ public final class SimulatedBroker {
 
   /** Stores a record at once, and returns its offset, or null if the topic does not exist. */
   public @Nullable Long appendRecord(LogPartition partition, long timestampMillis, byte[] value) {
+    return appendRecord(partition, timestampMillis, Long.MIN_VALUE, value);
+  }
+
+  /**
+   * {@code confirmedMillis} replaces an earlier append time, like the header {@code confirmed_time}
+   * on Kafka.
+   */
+  @Nullable Long appendRecord(
+      LogPartition partition, long timestampMillis, long confirmedMillis, byte[] value) {
     StoredPartition stored = findPartition(partition);
     if (stored == null) {
       return null;
     }
     scheduler.addToTrace(Arrays.hashCode(value));
-    LogRecord record = stored.appendRecord(timestampMillis, clock.getEpochMillis(), value);
+    LogRecord record =
+        stored.appendRecord(
+            timestampMillis, Math.max(confirmedMillis, clock.getEpochMillis()), value);
     appendListeners.forEach(listener -> listener.accept(partition, record));
     return record.offset();
   }

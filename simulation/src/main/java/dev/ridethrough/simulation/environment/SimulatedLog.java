@@ -81,7 +81,13 @@ public final class SimulatedLog implements Log {
             broker.appendToSomeReplicas(partition, timestampMillis, value);
             return null;
           }
-          return broker.appendRecord(partition, timestampMillis, value);
+          boolean hasConfirmedTime =
+              process.getClock().isConfirmed() && partition.topic().endsWith(".results");
+          return broker.appendRecord(
+              partition,
+              timestampMillis,
+              hasConfirmedTime ? timestampMillis : Long.MIN_VALUE,
+              value);
         };
     long lingerMicros =
         mode == AppendMode.BATCHED ? scheduler.getRandom().nextLong(MAX_LINGER_MICROS) : 0;

@@ -13,9 +13,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs in a job's status, its workers' membership and the retention of its results. */
+/** A job's status, its workers' membership and the retention of its results. */
 class KnownJobBugsTest extends WorkerFixture {
   private static final String JOB_FILE =
       formatJob("job", 2, "", formatQuery(", id", "COUNT(*) AS n", "'1' SECOND"));
@@ -84,9 +83,6 @@ class KnownJobBugsTest extends WorkerFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A worker that waits for a missing manifest is evicted",
-      withExceptions = AssertionError.class)
   void keepsWorkersThatWaitForAMissingManifest() {
     JobState job = startJob();
     fillAndCloseWindow(job, 1_000);
@@ -115,10 +111,8 @@ class KnownJobBugsTest extends WorkerFixture {
 
   /** As on Kafka, the simulated log's append time is one broker's clock. */
   @Test
-  @ExpectedToFail(
-      value = "On Kafka, a results leader whose clock is behind expires a new job's unread results",
-      withExceptions = AssertionError.class)
   void retainsFirstResultThatWasAppendedWithAnEarlyTimestamp() {
+    gatewayProcess.getClock().markConfirmed();
     cluster.getBroker().getClock().setSkewMillis(-Duration.ofDays(2).toMillis());
     JobState job = startJob();
     fillAndCloseWindow(job, 1_000);

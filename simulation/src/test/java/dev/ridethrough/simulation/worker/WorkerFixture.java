@@ -38,8 +38,9 @@ import java.util.stream.LongStream;
 abstract class WorkerFixture {
   final SimulatedCluster cluster = new SimulatedCluster(getSeed());
   final Scheduler scheduler = cluster.getScheduler();
-  final GatewayNode gateway =
-      cluster.startProcess("gateway", Role.GATEWAY, "rack-g", GatewayNode::new).getAgent();
+  final SimulatedProcess<GatewayNode> gatewayProcess =
+      cluster.startProcess("gateway", Role.GATEWAY, "rack-g", GatewayNode::new);
+  final GatewayNode gateway = gatewayProcess.getAgent();
   final List<SimulatedProcess<WorkerNode>> workers = new ArrayList<>();
 
   long getSeed() {

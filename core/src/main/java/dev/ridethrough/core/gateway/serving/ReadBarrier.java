@@ -93,7 +93,10 @@ final class ReadBarrier {
       waiters.remove().callback().handleFailure(createStaleException());
       workCount++;
     }
-    if ((!waiters.isEmpty() || nowMillis - lastSendMillis >= idleIntervalMillis)
+    // A confirmed time must precede a job's first results, as the leader's clock may be behind.
+    boolean isFirstMarkerDue =
+        nextMarkerMillis == Long.MIN_VALUE && environment.clock().isConfirmed();
+    if ((!waiters.isEmpty() || isFirstMarkerDue || nowMillis - lastSendMillis >= idleIntervalMillis)
         && nowMillis >= nextSendMillis
         && attemptsByOffset.isEmpty()) {
       startAttempt(nowMillis);
