@@ -1,5 +1,6 @@
 package dev.ridethrough.formats;
 
+import dev.ridethrough.core.plan.KafkaEndpoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.block.ColumnVector;
@@ -207,11 +208,10 @@ final class RecordTarget {
     }
 
     void setTime(long epochMillis, boolean isLocal) throws InvalidRecordException {
-      // Without a zone it is UTC: a running job cannot get one, and its producers see no rejection.
-      parser.appendTime(
-          clearValue(),
-          epochMillis,
-          isLocal && builder.getSource().textFormat().timeZone() != null);
+      KafkaEndpoint endpoint = builder.getSource().kafka();
+      boolean assumesUtc =
+          endpoint != null && endpoint.requiresTimeZone() == null && builder.getSource().textFormat().timeZone() == null;
+      parser.appendTime(clearValue(), epochMillis, isLocal && !assumesUtc);
     }
 
     void setBoolean(boolean value) throws InvalidRecordException {

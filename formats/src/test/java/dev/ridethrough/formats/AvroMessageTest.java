@@ -36,7 +36,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.ridethrough.core.codec.JsonCodec;
+import dev.ridethrough.core.plan.KafkaEndpoint;
+import java.util.Map;
 
 /** Avro's own writer produces the messages. */
 class AvroMessageTest {
@@ -342,16 +344,17 @@ class AvroMessageTest {
   }
 
   @Test
-  void acceptsALocalTimestampInAJobWithoutAZone() {
-    assertThat(listValidRows(parseLocalTimestamp()))
+  void acceptsALocalTimestampInAnEarlierReleasesJobWithoutAZone() {
+    byte[] stored = JsonCodec.encodeValue(1, Map.of("topic", "input", "schemaRegistry", "http://registry"));
+    assertThat(listValidRows(parseLocalTimestamp(stored)))
         .map(row -> row.get(1))
         .containsExactly(TIME_MILLIS);
   }
 
   @Test
-  @ExpectedToFail("a local Avro time is read as UTC in a job without time_zone")
   void guessesNoZoneForALocalTimestamp() {
-    assertThat(listValidRows(parseLocalTimestamp())).isEmpty();
+    var endpoint = new KafkaEndpoint("input", null, null, null, "http://registry");
+    assertThat(listValidRows(parseLocalTimestamp(JsonCodec.encodeValue(1, endpoint)))).isEmpty();
   }
 
   @Test
@@ -376,13 +379,14 @@ class AvroMessageTest {
     assertThat(listValidRows(parsePayloads(schema, writer, encodeRecord(writer, 5L)))).hasSize(1);
   }
 
-  private static RowBatch parseLocalTimestamp() {
+  private static RowBatch parseLocalTimestamp(byte[] storedEndpoint) {
     String text =
         "{'type': 'record', 'name': 'R', 'fields': [{'name': 'id', 'type': 'long'}, {'name': 'ts', 'type': %s}]}"
             .formatted(formatLong("local-timestamp-millis"));
     var writer =
         (WriterSchema.Avro)
             WriterSchema.parseAvro(List.of(new Document("", text.replace('\'', '"'))));
-    return parsePayloads(TestSources.SCHEMA, writer, encodeRecord(writer));
+    var source = TestSources.SCHEMA.source().withKafka(JsonCodec.decodeValue(1, storedEndpoint, KafkaEndpoint.class));
+    return parsePayloads(TestSources.SCHEMA.withSource(source), writer, encodeRecord(writer));
   }
 }

@@ -77,7 +77,7 @@ public final class UpdatePlanner {
     JobPlan plan =
         new JobPlan(
             current.name(),
-            target.source(),
+            target.source().withKafka(current.source().kafka()),
             catalog.listDerivedColumns(),
             current.layout(),
             target.paneMillis(),

@@ -16,6 +16,8 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
+import dev.ridethrough.core.codec.JsonCodec;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -49,6 +51,18 @@ class UpdatePlannerTest {
     assertThat(OperatorPlan.listOperators(plan))
         .hasSize(4)
         .startsWith(OperatorPlan.listOperators(submitted).toArray(OperatorPlan[]::new));
+  }
+
+  @Test
+  void keepsTheTimeZoneRuleOfAnEarlierReleasesKafkaSource() {
+    text = text.replace("event_time: ts", "event_time: ts\n  kafka: {topic: input, schema_registry: 'http://registry'}");
+    String stored = new String(JsonCodec.encodeValue(1, JobFiles.planFile(text)), UTF_8);
+    assertThat(stored).contains("requiresTimeZone");
+    plan = JsonCodec.decodeValue(1, stored.replace(",\"requiresTimeZone\":true", "").getBytes(UTF_8), JobPlan.class);
+
+    applyUpdate(text.replace("q1:", "renamed:"), 20_000);
+
+    assertThat(plan.source().kafka().requiresTimeZone()).isNull();
   }
 
   @Test

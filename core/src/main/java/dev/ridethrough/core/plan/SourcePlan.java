@@ -48,6 +48,10 @@ public record SourcePlan(
     return lateness != null;
   }
 
+  public SourcePlan withKafka(@Nullable KafkaEndpoint endpoint) {
+    return new SourcePlan(name, columns, partitionKeyIndex, eventTimeIndex, watermarkDelayMillis, producerTimeoutMillis, maxLogBytes, textFormat, endpoint, lateness);
+  }
+
   /** Returns this source with only its first {@code columnCount} columns. */
   public SourcePlan selectColumns(int columnCount) {
     List<Column> selected = columns.subList(0, columnCount);

@@ -45,6 +45,9 @@ final class SourceDecoder {
   /** {@code failure} is why the message at {@code next} cannot be read now. */
   record Output(SourceBatch.Part part, SourcePosition next, @Nullable String failure) {}
 
+  /** There is no memory for the text that expressions have computed. */
+  private static final class DerivedTextException extends RuntimeException {}
+
   private final JobPlan plan;
   private final InputSchema schema;
   private final @Nullable SchemaResolver registry;
@@ -83,8 +86,22 @@ final class SourceDecoder {
       messageCount += input.records.estimateMessageCount();
     }
     return groups.parallelStream()
-        .flatMap(group -> new Task(group, rowMemory).decodeGroup(floorMillis).stream())
+        .flatMap(group -> decodeWithinMemory(group, floorMillis, rowMemory).stream())
         .toList();
+  }
+
+  /** The size of derived text is known only after parsing, so an excess halves the messages. */
+  private List<Output> decodeWithinMemory(List<Input> inputs, long floorMillis, MemoryPool.Reservation rowMemory) {
+    int maxMessageCount = MAX_TASK_MESSAGE_COUNT;
+    while (true) {
+      Task task = new Task(inputs, rowMemory, maxMessageCount);
+      try {
+        return task.decodeGroup(floorMillis);
+      } catch (DerivedTextException _) {
+        rowMemory.tryGrow(-task.reservedBytes);
+        maxMessageCount = task.messageCount / 2;
+      }
+    }
   }
 
   private static long countMessages(List<Input> inputs) {
@@ -99,12 +116,16 @@ final class SourceDecoder {
     private final MemoryPool.Reservation rowMemory;
     private final MemoryPool.Reservation valueMemory = reservations.get();
     private final MessageParser parser;
+    private final int maxMessageCount;
+    private int messageCount;
     private long reservedBytes;
+    private long usedBytes;
 
-    Task(List<Input> inputs, MemoryPool.Reservation rowMemory) {
+    Task(List<Input> inputs, MemoryPool.Reservation rowMemory, int maxMessageCount) {
+      this.maxMessageCount = maxMessageCount;
       this.inputs = inputs;
       this.rowMemory = rowMemory;
-      int expectedCount = (int) Math.min(countMessages(inputs), MAX_TASK_MESSAGE_COUNT);
+      int expectedCount = (int) Math.min(countMessages(inputs), maxMessageCount);
       boolean isReserved = rowMemory.tryGrow(expectedCount * rowBytes);
       reservedBytes = isReserved ? expectedCount * rowBytes : 0;
       parser = new MessageParser(schema, isReserved ? expectedCount : 0, registry);
@@ -116,6 +137,8 @@ final class SourceDecoder {
       try (valueMemory;
           MessageCursor cursor = new MessageCursor()) {
         inputs.forEach(input -> stops.add(decodePartition(input, cursor)));
+        messageCount = parser.getRowCount();
+        usedBytes = estimateRowBytes(messageCount);
         rows =
             AddedColumnReader.readRows(
                 plan,
@@ -123,7 +146,7 @@ final class SourceDecoder {
                 version ->
                     version == plan ? parser.buildBatch() : decodeAgain(version, stops, cursor));
       }
-      new DerivedColumnEvaluator(plan).addDerivedColumns(rows);
+      new DerivedColumnEvaluator(plan).addDerivedColumns(rows, this::reserveDerivedText);
       List<Output> outputs = new ArrayList<>();
       int fromRow = 0;
       for (Input input : inputs) {
@@ -153,10 +176,10 @@ final class SourceDecoder {
       int firstRow = parser.getRowCount();
       cursor.openRecords(input.records);
       while (cursor.advanceMessage() && cursor.getOffset() < input.endOffset) {
-        if (parser.getRowCount() == MAX_TASK_MESSAGE_COUNT || parser.isFull()) {
+        if ((maxMessageCount > 0 && parser.getRowCount() == maxMessageCount) || parser.isFull()) {
           return createStop(cursor.getPosition(), null);
         }
-        if (!reserveMemory(cursor.getValueLength())) {
+        if (maxMessageCount == 0 || !reserveMemory(cursor.getValueLength())) {
           String shortage =
               SourceClient.describeMemoryShortage("a message", cursor.getValueLength());
           return createStop(
@@ -165,7 +188,7 @@ final class SourceDecoder {
         try {
           parseMessage(cursor, parser);
         } catch (SchemaUnavailableException e) {
-          return createStop(cursor.getPosition(), e.getMessage());
+          return createStop(cursor.getPosition(), "partition=%d waits at offset=%d: %s".formatted(input.partitionIndex, cursor.getOffset(), e.getMessage()));
         }
       }
       SourcePosition end = input.records.end();
@@ -189,16 +212,31 @@ final class SourceDecoder {
       }
     }
 
-    private boolean reserveMemory(int valueLength) {
-      long missingBytes =
-          rowBytes * (parser.getRowCount() + 1)
-              + VALUE_COPY_COUNT * parser.countTextBytes()
-              - reservedBytes;
+    private void reserveDerivedText(long length) {
+      usedBytes += VALUE_COPY_COUNT * length;
+      if (!reserveTotal(usedBytes)) {
+        throw new DerivedTextException();
+      }
+    }
+
+    private long estimateRowBytes(int rowCount) {
+      return rowBytes * rowCount + VALUE_COPY_COUNT * parser.countTextBytes();
+    }
+
+    private boolean reserveTotal(long byteCount) {
+      long missingBytes = byteCount - reservedBytes;
       if (missingBytes > 0) {
         if (!rowMemory.tryGrow(missingBytes + RESERVATION_STEP_BYTES)) {
           return false;
         }
         reservedBytes += missingBytes + RESERVATION_STEP_BYTES;
+      }
+      return true;
+    }
+
+    private boolean reserveMemory(int valueLength) {
+      if (!reserveTotal(estimateRowBytes(parser.getRowCount() + 1))) {
+        return false;
       }
       return valueLength <= MessageCursor.WINDOW_BYTES
           || valueLength > MessageCursor.MAX_VALUE_BYTES

@@ -67,6 +67,7 @@ final class SourceSession implements AutoCloseable {
   record Fetch(
       SourceSession session,
       Map<SourceCursor, SourcePosition> positions,
+      Map<SourceCursor, Long> probeOffsets,
       Observation observation,
       int maxBytes,
       long sendNanos) {}
@@ -149,6 +150,13 @@ final class SourceSession implements AutoCloseable {
         continue;
       }
       long offset = cursor.getPosition().offset();
+      Long probeOffset = fetch.probeOffsets.get(cursor);
+      if (probeOffset != null) {
+        if (!cursor.getGapCheck().handleProbe(data, probeOffset)) {
+          cursor.delayFetch();
+        }
+        continue;
+      }
       if (!cursor.getGapCheck().filterResponse(data, offset)) {
         continue;
       }
@@ -326,12 +334,18 @@ final class SourceSession implements AutoCloseable {
         (leader, dueCursors) -> {
           dueCursors.sort(
               Comparator.<SourceCursor, Boolean>comparing(
-                      cursor -> cursor.getGapCheck().getReplicaIndex() == 0)
+                      cursor -> cursor.getGapCheck().getReplicaIndex() == 0 && cursor.getGapCheck().findProbeOffset() == null)
                   .thenComparingLong(cursor -> cursor.getProgressNanos() - nowNanos));
           SequencedMap<Integer, SourcePosition> positions = new LinkedHashMap<>();
-          Fetch fetch = new Fetch(this, new HashMap<>(), observation, maxBytes, nowNanos);
+          Fetch fetch = new Fetch(this, new HashMap<>(), new HashMap<>(), observation, maxBytes, nowNanos);
           for (SourceCursor cursor : dueCursors) {
-            positions.put(cursor.getPartitionIndex(), cursor.getPosition());
+            SourcePosition position = cursor.getPosition();
+            Long probeOffset = cursor.getGapCheck().findProbeOffset();
+            if (probeOffset != null) {
+              fetch.probeOffsets.put(cursor, probeOffset);
+              position = new SourcePosition(probeOffset, null);
+            }
+            positions.put(cursor.getPartitionIndex(), position);
             fetch.positions.put(cursor, cursor.getPosition());
           }
           resources.kafka.sendFetch(leader, topic, positions, maxBytes, limits.getTimeout(), fetch);
@@ -348,6 +362,12 @@ final class SourceSession implements AutoCloseable {
       }
       if (!gapCheck.finishRound(followers.size())) {
         cursor.delayFetch();
+      }
+      if (gapCheck.isLeaderCorrupt()) {
+        cursor.handleDecodeFailure(
+            ("partition=%d has a corrupt batch header at offset=%d, and no follower has an intact copy;"
+                    + " repair the replica, or delete the records up to the next intact segment")
+                .formatted(cursor.getPartitionIndex(), cursor.getPosition().offset()));
       }
     }
     return resources.kafka.findLeader(cursor.getPartitionIndex());

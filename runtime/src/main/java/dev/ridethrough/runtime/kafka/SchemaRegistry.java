@@ -6,7 +6,9 @@ import dev.ridethrough.formats.SchemaResolver;
 import dev.ridethrough.formats.SchemaUnavailableException;
 import dev.ridethrough.formats.WriterSchema;
 import dev.ridethrough.formats.WriterSchema.Document;
+import dev.ridethrough.runtime.kafka.CachedSchema.Definition;
 import java.io.IOException;
+import java.util.stream.IntStream;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
@@ -29,10 +31,13 @@ final class SchemaRegistry implements SchemaResolver {
   /** A replica of the registry may lack a new schema for this long. */
   static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Applies instead to an ID that follows the registry's last one, as a lagging replica's does. */
-  static final Duration NEW_ID_TIMEOUT = Duration.ofMinutes(10);
+  /**
+   * A registry assigns ascending IDs. One that is at most this far above its last ID may be on its
+   * way to a lagging replica, and has no timeout.
+   */
+  private static final int MAX_LAG_ID_COUNT = 64;
 
-  /** A registry assigns ascending IDs. This many on each side show whether an ID is its next. */
+  /** This many IDs above an absent one show whether the registry has passed it. */
   private static final int ADJACENT_ID_COUNT = 8;
 
   /** Larger IDs come from arbitrary bytes, and are not worth the requests for adjacent IDs. */
@@ -54,11 +59,11 @@ final class SchemaRegistry implements SchemaResolver {
   private final List<String> urls;
   private final RegistryConnection connection;
   private final LongSupplier nanoClock;
-  private final Map<Integer, WriterSchema> schemas = new ConcurrentHashMap<>();
-  private long cachedCharacterCount;
+  private final Map<Integer, CachedSchema> schemas = new ConcurrentHashMap<>();
+  private final CachedSchema.WaitBudget waitBudget = new CachedSchema.WaitBudget();
 
-  /** When the registry first and last answered that it has no schema with an ID. */
-  private record Absence(long firstNanos, long lastNanos, Duration timeout, boolean isFinal) {}
+  /** When the registry first and last answered that it has no schema with an ID. {@code isNew} is as of {@code probeNanos}. */
+  private record Absence(long firstNanos, long lastNanos, long probeNanos, boolean isNew, boolean isFinal) {}
 
   /** The registry has refused this principal one schema or all. */
   private static final class ForbiddenException extends IOException {
@@ -69,7 +74,7 @@ final class SchemaRegistry implements SchemaResolver {
 
   private final Map<Integer, Absence> absences = new HashMap<>();
   private long rejectionEndNanos;
-  private int preferredUrlIndex;
+  private volatile int preferredUrlIndex;
   private String failure = "";
   private long retryNanos;
 
@@ -83,14 +88,21 @@ final class SchemaRegistry implements SchemaResolver {
 
   @Override
   public @Nullable WriterSchema findSchema(int schemaId) {
-    WriterSchema schema = schemas.get(schemaId);
-    return schema != null ? schema : loadSchema(schemaId);
+    CachedSchema cached = schemas.get(schemaId);
+    if (cached != null) {
+      if (!cached.isReplaced(nanoClock.getAsLong(), waitBudget)) {
+        return cached.getSchema();
+      }
+      schemas.remove(schemaId, cached);
+    }
+    return loadSchema(schemaId);
   }
 
   private synchronized @Nullable WriterSchema loadSchema(int schemaId) {
     long nowNanos = nanoClock.getAsLong();
-    if (schemas.containsKey(schemaId)) {
-      return schemas.get(schemaId);
+    CachedSchema cached = schemas.get(schemaId);
+    if (cached != null) {
+      return cached.getSchema();
     }
     Absence absence = absences.get(schemaId);
     if (absence != null && nowNanos - absence.lastNanos < RETRY_DELAY.toNanos()) {
@@ -131,40 +143,52 @@ final class SchemaRegistry implements SchemaResolver {
    * Adds an answer that {@code schemaId} does not exist. A long time without one restarts the
    * timeout.
    */
-  private Absence extendAbsence(int schemaId, @Nullable Absence previous, long nowNanos)
-      throws IOException {
+  private Absence extendAbsence(int schemaId, @Nullable Absence previous, long nowNanos) {
     boolean isContinued =
         previous != null
-            && (previous.isFinal || nowNanos - previous.lastNanos <= previous.timeout.toNanos());
+            && !previous.isNew
+            && (previous.isFinal || nowNanos - previous.lastNanos <= REPLICATION_TIMEOUT.toNanos());
     long firstNanos = previous != null && isContinued ? previous.firstNanos : nowNanos;
-    boolean isNew = followsLastId(schemaId);
-    Duration timeout = isNew ? NEW_ID_TIMEOUT : REPLICATION_TIMEOUT;
-    boolean hasExpired = nowNanos - firstNanos >= timeout.toNanos();
+    // A probe for an ID that is not new takes many requests.
+    boolean isProbeCurrent =
+        previous != null
+            && isContinued
+            && nowNanos - previous.probeNanos < (previous.isFinal ? UNKNOWN_ID_PERIOD : REPLICATION_TIMEOUT).toNanos();
+    boolean isNew = !isProbeCurrent && followsLastId(schemaId, previous != null && previous.isNew);
+    boolean hasExpired = !isNew && nowNanos - firstNanos >= REPLICATION_TIMEOUT.toNanos();
     if (hasExpired) {
       rejectionEndNanos = nowNanos + UNKNOWN_ID_PERIOD.toNanos();
     }
     return new Absence(
-        firstNanos, nowNanos, timeout, hasExpired || (!isNew && nowNanos - rejectionEndNanos < 0));
+        firstNanos,
+        nanoClock.getAsLong(),
+        previous != null && isProbeCurrent ? previous.probeNanos : nowNanos,
+        isNew,
+        !isNew && nowNanos - rejectionEndNanos < 0);
   }
 
-  private boolean followsLastId(int schemaId) throws IOException {
-    return schemaId > 0
-        && schemaId <= MAX_NEW_ID
-        && (schemaId <= ADJACENT_ID_COUNT || hasAdjacentSchema(schemaId, -1))
-        && !hasAdjacentSchema(schemaId, 1);
+  private boolean followsLastId(int schemaId, boolean hasLowerId) {
+    if (schemaId <= 0 || schemaId > MAX_NEW_ID) {
+      return false;
+    }
+    IntStream higherIds =
+        IntStream.concat(
+            schemas.keySet().stream().mapToInt(id -> id).filter(id -> id > schemaId).limit(1),
+            IntStream.rangeClosed(schemaId + 1, schemaId + ADJACENT_ID_COUNT));
+    IntStream lowerIds = IntStream.rangeClosed(1, MAX_LAG_ID_COUNT).map(distance -> schemaId - distance);
+    return !hasAnySchema(higherIds, false) && (hasLowerId || schemaId <= MAX_LAG_ID_COUNT || hasAnySchema(lowerIds, true));
   }
 
-  private boolean hasAdjacentSchema(int schemaId, int direction) throws IOException {
-    for (int distance = 1; distance <= ADJACENT_ID_COUNT; distance++) {
+  private boolean hasAnySchema(IntStream schemaIds, boolean resultWithoutAnswer) {
+    for (int schemaId : schemaIds.toArray()) {
       try {
-        if (fetchJson("/schemas/ids/" + (schemaId + direction * distance)) != null) {
+        if (fetchJson("/schemas/ids/" + schemaId) != null) {
           return true;
         }
       } catch (ForbiddenException _) {
         return true;
       } catch (IOException _) {
-        // Without an answer, schemaId may be new.
-        return direction < 0;
+        return resultWithoutAnswer;
       }
     }
     return false;
@@ -175,12 +199,16 @@ final class SchemaRegistry implements SchemaResolver {
     if (absence.isFinal) {
       return null;
     }
+    String consequence =
+        !absence.isNew
+            ? "its messages are rejected after %d s".formatted(REPLICATION_TIMEOUT.toSeconds())
+            : "unless the registry lags, import a schema with that ID, or delete the partition's records up to that message";
     throw new SchemaUnavailableException(
-        "schema_registry=%s has no schema with id=%d; its messages are rejected after %d s"
-            .formatted(urls.get(preferredUrlIndex), schemaId, absence.timeout.toSeconds()));
+        "schema_registry=%s has no schema with id=%d; %s"
+            .formatted(urls.get(preferredUrlIndex), schemaId, consequence));
   }
 
-  private WriterSchema parseAndCache(int schemaId, JsonNode response) throws IOException {
+  private Definition fetchDefinition(int schemaId, JsonNode response) throws IOException {
     String type = response.path("schemaType").asString("AVRO");
     List<Document> documents = new ArrayList<>();
     if (!type.equals("JSON")) {
@@ -189,19 +217,27 @@ final class SchemaRegistry implements SchemaResolver {
           query.isEmpty() ? response : fetchExisting("/schemas/ids/" + schemaId + query);
       addDocuments("schema-" + schemaId, root, query, new HashSet<>(), documents);
     }
+    return new Definition(type, documents);
+  }
+
+  private WriterSchema parseAndCache(int schemaId, JsonNode response) throws IOException {
+    Definition definition = fetchDefinition(schemaId, response);
     WriterSchema schema =
-        switch (type) {
-          case "AVRO" -> WriterSchema.parseAvro(documents);
-          case "PROTOBUF" -> WriterSchema.parseProtobuf(documents);
+        switch (definition.type()) {
+          case "AVRO" -> WriterSchema.parseAvro(definition.documents());
+          case "PROTOBUF" -> WriterSchema.parseProtobuf(definition.documents());
           case "JSON" -> new WriterSchema.Json();
           default -> throw new IOException("its type is not AVRO, PROTOBUF or JSON");
         };
-    cachedCharacterCount += countCharacters(documents);
-    if (cachedCharacterCount > MAX_CACHED_CHARACTERS || schemas.size() == MAX_CACHED_COUNT) {
+    long cachedCharacterCount =
+        schemas.values().stream().mapToLong(each -> countCharacters(each.getDefinition().documents())).sum();
+    if (cachedCharacterCount + countCharacters(definition.documents()) > MAX_CACHED_CHARACTERS || schemas.size() == MAX_CACHED_COUNT) {
       schemas.clear();
-      cachedCharacterCount = countCharacters(documents);
     }
-    schemas.put(schemaId, schema);
+    schemas.put(
+        schemaId,
+        new CachedSchema(
+            schema, definition, () -> fetchDefinition(schemaId, fetchExisting("/schemas/ids/" + schemaId)), nanoClock.getAsLong()));
     return schema;
   }
 
@@ -246,9 +282,10 @@ final class SchemaRegistry implements SchemaResolver {
   /** Tries each URL once. Returns null if all that answer have no such schema. */
   private @Nullable JsonNode fetchJson(String path) throws IOException {
     boolean isAbsent = false;
+    int urlIndex = preferredUrlIndex;
     for (int attemptCount = 1; attemptCount <= urls.size(); attemptCount++) {
       try {
-        URI uri = URI.create(urls.get(preferredUrlIndex) + path);
+        URI uri = URI.create(urls.get(urlIndex) + path);
         JsonNode response = parseResponse(path, connection.sendRequest(uri));
         if (response != null) {
           return response;
@@ -259,7 +296,8 @@ final class SchemaRegistry implements SchemaResolver {
           throw e;
         }
       }
-      preferredUrlIndex = (preferredUrlIndex + 1) % urls.size();
+      urlIndex = (urlIndex + 1) % urls.size();
+      preferredUrlIndex = urlIndex;
     }
     return null;
   }

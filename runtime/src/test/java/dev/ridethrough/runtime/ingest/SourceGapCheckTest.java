@@ -2,20 +2,53 @@ package dev.ridethrough.runtime.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SourceGapCheckTest {
+  private static final long[] CONTIGUOUS_OFFSETS = {0, 4, 8, 12, 16, 20, 24, 28};
+  private static final long[] COMPACTED_OFFSETS = {10, 20, 24, 28, 32, 60, 64, 68};
+  private static final int BATCH_MESSAGE_COUNT = 4;
+
+  /** A log whose batch at {@code corruptIndex} claims a base offset that is off by {@code error}. */
+  private record Replica(long[] offsets, int maxBatchCount, int corruptIndex, long error) {
+    PartitionData fetchBatches(long fetchOffset) {
+      ByteBuffer buffer = ByteBuffer.allocate(4_096);
+      int batchCount = 0;
+      for (int index = 0; index < offsets.length && batchCount < maxBatchCount; index++) {
+        long baseOffset = offsets[index] + (index == corruptIndex ? error : 0);
+        if (batchCount > 0 || Math.min(offsets[index], baseOffset) + BATCH_MESSAGE_COUNT > fetchOffset) {
+          SimpleRecord[] messages =
+              streamOffsets(offsets[index]).mapToObj(offset -> new SimpleRecord(offset, new byte[1])).toArray(SimpleRecord[]::new);
+          buffer.put(MemoryRecords.withRecords(Compression.NONE, messages).buffer().putLong(0, baseOffset));
+          batchCount++;
+        }
+      }
+      return new PartitionData()
+          .setHighWatermark(offsets[offsets.length - 1] + BATCH_MESSAGE_COUNT)
+          .setRecords(MemoryRecords.readableRecords(buffer.flip()));
+    }
+  }
+
+  private SourceGapCheck gapCheck = new SourceGapCheck();
+  private boolean hasReportedCorruption;
+
   @Test
-  @ExpectedToFail(
-      value = "Without a follower, a corrupt base offset is taken for a gap from compaction",
-      withExceptions = AssertionError.class)
   void skipsNoOffsetsAtACorruptHeaderOfTheOnlyReplica() {
-    SourceGapCheck gapCheck = new SourceGapCheck();
     assertThat(gapCheck.filterResponse(createCorruptResponse(), 0)).isFalse();
 
     gapCheck.finishRound(0);
@@ -23,6 +56,75 @@ class SourceGapCheckTest {
     assertThat(gapCheck.filterResponse(createCorruptResponse(), 0))
         .as("the corrupt batch is accepted")
         .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 8})
+  void readsAnIntactCompactedPartition(int maxBatchCount) {
+    Replica leader = new Replica(COMPACTED_OFFSETS, maxBatchCount, 0, 0);
+    assertThat(readMessages(leader)).isEqualTo(listOffsets(COMPACTED_OFFSETS));
+    assertThat(hasReportedCorruption).isFalse();
+    assertThat(readMessages(leader, leader)).isEqualTo(listOffsets(COMPACTED_OFFSETS));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 2", "false, 3", "false, 8", "true, 2", "true, 3", "true, 8"})
+  void readsACorruptBatchFromAFollowerOrStopsBeforeIt(boolean isCompacted, int maxBatchCount) {
+    long[] offsets = isCompacted ? COMPACTED_OFFSETS : CONTIGUOUS_OFFSETS;
+    for (int index : new int[] {2, 3, 6}) {
+      for (long error : new long[] {Long.MIN_VALUE, -8, -2, 1, 8, 32, 4_096}) {
+        String description = "index=%d, error=%d".formatted(index, error);
+        Replica leader = new Replica(offsets, maxBatchCount, index, error);
+        assertThat(readMessages(leader, new Replica(offsets, maxBatchCount, 0, 0))).as(description).isEqualTo(listOffsets(offsets));
+        List<Long> messages = readMessages(leader);
+        assertThat(messages).as(description).isEqualTo(listOffsets(offsets).subList(0, messages.size()));
+        assertThat(hasReportedCorruption).as(description).isTrue();
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Kafka never serves a segment's first batch if its base offset is too low",
+      withExceptions = AssertionError.class)
+  void reportsALowOffsetInTheFirstBatchOfTheOnlyReplica() {
+    readMessages(new Replica(CONTIGUOUS_OFFSETS, 8, 0, Long.MIN_VALUE));
+    assertThat(hasReportedCorruption).isTrue();
+  }
+
+  /** Returns the messages' timestamps, which are their true offsets. The first replica leads. */
+  private List<Long> readMessages(Replica... replicas) {
+    gapCheck = new SourceGapCheck();
+    hasReportedCorruption = false;
+    List<Long> messages = new ArrayList<>();
+    long offset = 0;
+    for (int fetchCount = 0; fetchCount < 100; fetchCount++) {
+      if (gapCheck.getReplicaIndex() == replicas.length) {
+        gapCheck.finishRound(replicas.length - 1);
+        hasReportedCorruption |= gapCheck.isLeaderCorrupt();
+      }
+      Long probeOffset = gapCheck.findProbeOffset();
+      PartitionData data = replicas[gapCheck.getReplicaIndex()].fetchBatches(probeOffset == null ? offset : probeOffset);
+      if (probeOffset != null) {
+        gapCheck.handleProbe(data, probeOffset);
+      } else if (gapCheck.filterResponse(data, offset)) {
+        for (Record message : FetchResponse.recordsOrFail(data).records()) {
+          if (message.offset() >= offset) {
+            messages.add(message.timestamp());
+            offset = message.offset() + 1;
+          }
+        }
+      }
+    }
+    return messages;
+  }
+
+  private static LongStream streamOffsets(long baseOffset) {
+    return LongStream.range(baseOffset, baseOffset + BATCH_MESSAGE_COUNT);
+  }
+
+  private static List<Long> listOffsets(long[] baseOffsets) {
+    return Arrays.stream(baseOffsets).flatMap(SourceGapCheckTest::streamOffsets).boxed().toList();
   }
 
   private static PartitionData createCorruptResponse() {

@@ -12,8 +12,10 @@ import dev.ridethrough.runtime.kafka.EmbeddedKafka;
 import dev.ridethrough.runtime.kafka.SourceClient;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
@@ -102,12 +104,7 @@ class SourceSessionTest {
 
   @Test
   void readsABatchWithACorruptOffsetFromAFollower() throws Exception {
-    try (var segment =
-        FileChannel.open(
-            directory.resolve("log-0/input-0/00000000000000000000.log"),
-            StandardOpenOption.WRITE)) {
-      segment.write(ByteBuffer.allocate(Long.BYTES).putLong(0, 4_096), 0);
-    }
+    corruptOffset(0, 0, 4_096);
     startSession(null);
     long nextOffset = 0;
     for (long clockMillis = 1_000; nextOffset < 3; clockMillis += 1_000) {
@@ -121,6 +118,37 @@ class SourceSessionTest {
   }
 
   @Test
+  void waitsAtACorruptOffsetThatNoReplicaCanReplace() throws Exception {
+    corruptOffset(0, 0, 4_096);
+    corruptOffset(1, 0, 4_096);
+    startSession(null);
+    for (long clockMillis = 1_000; !String.valueOf(session.findFailure()).contains("corrupt"); clockMillis += 1_000) {
+      session.handleResponse(fetchResponse());
+      assertThat(session.takeReports(clockMillis).orElseThrow()).isEmpty();
+    }
+    assertThat(session.findFailure()).contains("partition=0", "offset=0");
+  }
+
+  /** Compaction can leave such a gap. */
+  @Test
+  void readsPastAGapInAscendingOffsets() throws Exception {
+    for (int brokerId = 0; brokerId < 2; brokerId++) {
+      byte[] segment = Files.readAllBytes(getSegmentPath(brokerId));
+      int batchBytes = segment.length / 3;
+      System.arraycopy(segment, batchBytes, segment, 0, 2 * batchBytes);
+      Files.write(getSegmentPath(brokerId), segment, StandardOpenOption.WRITE);
+      corruptOffset(brokerId, 2 * batchBytes, 3);
+    }
+    startSession(null);
+    List<SourceReport> reports = List.of();
+    for (long clockMillis = 1_000; reports.isEmpty(); clockMillis += 1_000) {
+      session.handleResponse(fetchResponse());
+      reports = session.takeReports(clockMillis).orElseThrow();
+    }
+    assertThat(reports.getFirst().nextOffset()).isGreaterThanOrEqualTo(3);
+  }
+
+  @Test
   void doesNotTakeAnEndBeforeItsPositionAsSilence() {
     startSession(null);
     session.handleResponse(fetchResponse());
@@ -128,6 +156,16 @@ class SourceSessionTest {
     response.partitions().getFirst().setHighWatermark(0).setLastStableOffset(0);
     session.handleResponse(response);
     assertThat(session.takeReports(1_000).orElseThrow()).isEmpty();
+  }
+
+  private Path getSegmentPath(int brokerId) {
+    return directory.resolve("log-%d/input-0/00000000000000000000.log".formatted(brokerId));
+  }
+
+  private void corruptOffset(int brokerId, int position, long baseOffset) throws IOException {
+    try (var segment = FileChannel.open(getSegmentPath(brokerId), StandardOpenOption.WRITE)) {
+      segment.write(ByteBuffer.allocate(Long.BYTES).putLong(0, baseOffset), position);
+    }
   }
 
   private MemoryPool.Reservation createReservation() {

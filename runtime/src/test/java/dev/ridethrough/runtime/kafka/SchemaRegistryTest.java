@@ -198,30 +198,30 @@ class SchemaRegistryTest {
   }
 
   @Test
-  void rejectsANewIdAfterItsTimeout() {
+  void rejectsANewIdOnceTheRegistryHasPassedIt() {
     SchemaRegistry registry = createRegistry(url, Map.of());
-    for (;
-        nowNanos < SchemaRegistry.NEW_ID_TIMEOUT.toNanos();
-        nowNanos += Duration.ofMinutes(2).toNanos()) {
-      assertThatThrownBy(() -> registry.findSchema(2)).hasMessageContaining("rejected after 600 s");
-    }
+    assertUnavailableFor(registry, 2, 14);
+    bodiesByTarget.put("/schemas/ids/3", bodiesByTarget.get("/schemas/ids/1"));
+    assertUnavailableFor(registry, 2, 10);
     assertThat(registry.findSchema(2)).isNull();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A registry that lags by 10 minutes rejects messages",
-      withExceptions = AssertionError.class)
   void rejectsNoMessageWhileTheRegistryLagsByTenMinutes() {
     assertWaitsForSchema(2, 120);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A registry that lags by over 8 schemas for 10 s rejects messages",
-      withExceptions = AssertionError.class)
   void rejectsNoMessageWhileTheRegistryLagsByNineSchemas() {
     assertWaitsForSchema(10, 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A registry that lags by over 64 schemas for 10 s rejects messages",
+      withExceptions = AssertionError.class)
+  void rejectsNoMessageWhileTheRegistryLagsBy65Schemas() {
+    assertWaitsForSchema(66, 2);
   }
 
   /** The registry lacks {@code schemaId} for five retry intervals. */
@@ -238,9 +238,6 @@ class SchemaRegistryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A cached schema is used after a recreated registry has reassigned its ID",
-      withExceptions = AssertionError.class)
   void fetchesAReusedSchemaIdAgainFromARecreatedRegistry() {
     SchemaRegistry registry = createRegistry(url, Map.of());
     registry.findSchema(1);
@@ -251,6 +248,19 @@ class SchemaRegistryTest {
 
     assertThat(createRegistry(url, Map.of()).findSchema(1)).isInstanceOf(WriterSchema.Avro.class);
     assertThat(registry.findSchema(1)).as("cached schema").isInstanceOf(WriterSchema.Avro.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {404, 503})
+  void keepsACachedSchemaThatTheRegistryCannotConfirm(int status) {
+    SchemaRegistry registry = createRegistry(url, Map.of());
+    WriterSchema schema = registry.findSchema(1);
+    bodiesByTarget.clear();
+    failureStatus = status;
+    for (int hour = 0; hour < 3; hour++) {
+      nowNanos += Duration.ofHours(1).toNanos();
+      assertThat(registry.findSchema(1)).isSameAs(schema);
+    }
   }
 
   @Test
