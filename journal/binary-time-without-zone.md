@@ -21,7 +21,8 @@ Arrow timestamps without a zone need `source.time_zone`. A schema that has an ag
 ## Rejected options and cost
 
 The rule first covered Avro's local times too. An independent tester of the fix showed that a running Kafka job then rejects every message
-after the upgrade, and cannot be given a zone. That was worse, so Avro keeps UTC, as a known issue. The same tester found that the rule for
+after the upgrade, and cannot be given a zone. That was worse, so it was undone. A new job's plan now has `requiresTimeZone`, which a stored plan of an earlier
+release lacks and an update does not add (`AvroMessageTest.guessesNoZoneForALocalTimestamp`, `UpdatePlannerTest.keepsTheTimeZoneRuleOfAnEarlierReleasesKafkaSource`). The same tester found that the rule for
 similar names rejected messages after an update had replaced the column; it now skips such columns.
 
 Senders of such times must act; the changelog has the step. Two cases stay open, as expected failures in `MisreadInputTest`. The serial 46393 is the same input as the documented millisecond 46393. A record with `anergy_wh` is the same input as one with an undeclared key and an omitted NULL. Rejecting either needs a new job setting, or breaks documented input.

@@ -13,4 +13,17 @@ round for 5 s, unless a follower has the same gap.
 
 **Cost.** A compacted partition needs up to one more fetch for each replica and minute.
 
-**Limit.** The damage goes unnoticed during that minute, without a reachable follower, or if a slightly lower base offset is in the only batch of a response.
+## Without a follower, and in a compacted partition
+
+The damage went unnoticed during that minute, without a reachable follower, or if a slightly lower base offset was in the only batch of a response.
+
+**Fix.** Compaction leaves gaps, but no overlap and no batch beyond the end, so `BatchOrder` checks every response for those. If the first batch does not start at the reader's offset, the reader fetches the
+offset before it, which shows a base offset that is too low. It also fetches the batch's last offset, at which the index has another batch if the base offset is too high. If no follower can replace a
+corrupt batch, the partition waits, and `source_error` says why.
+
+**Test.** `SourceGapCheckTest` and `SourceSessionTest.waitsAtACorruptOffsetThatNoReplicaCanReplace`.
+
+**Cost.** A fetch that starts at a gap takes four requests.
+
+**Limit.** Kafka serves one segment in a response, and skips a first batch whose base offset is too low. Without a follower, the responses then equal those of a compacted partition. The same holds
+where two batches exceed a response.

@@ -13,4 +13,8 @@
 **Found afterwards.** A tester showed that status 403 for an adjacent ID counted as an outage, and paused the partition for good. Such an ID now counts as existing, and no failure for an
 adjacent ID restarts the timeout (`takesAForbiddenAdjacentIdToExist`).
 
-**Limit.** A lag above 10 minutes, or of more than 8 schemas for 10 s, still rejects messages. Without any timeout, one stray message would stop a job for good.
+**Second fix.** A lag above 10 minutes, or of more than 8 schemas, still rejected messages. An ID up to 64 above the registry's last one now has no timeout, and `source_error` names the partition and
+offset (`rejectsNoMessageWhileTheRegistryLagsByTenMinutes`, `rejectsNoMessageWhileTheRegistryLagsByNineSchemas`). A stray message with such an ID holds results until the registry has that ID or one of
+the next 8, or the message is deleted. An unknown ID takes up to 74 requests, three times, and then once a minute.
+
+**Limit.** A lag of more than 64 schemas for 10 s still rejects messages. Such a registry answers exactly as for a stray ID, whose messages the manual promises to reject.

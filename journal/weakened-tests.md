@@ -14,6 +14,9 @@ An independent review of the history listed these changes. Someone who had writt
 | `KafkaSourceIT` no longer expected an error after a compaction (9b78d97). | Offsets now commit with their batch, so the error no longer exists. The exact count is still asserted. | Unchanged |
 | `BrokerDiskIT` waited for equal sizes after a refill (301c38e). | Weaker: a broker could be ready before it had everything. | `CorruptStoreIT` destroys both other copies as soon as the refilled broker is ready, and counts every row. |
 | `CorruptLogIT` covered only Kafka. | No test on real processes corrupted the blocks of the default log throughout. | `CorruptStoreIT` flips bits in payloads, markers and headers. |
+| `LatenessIT` ignored all windows but the first. | Weaker: a wrong version of another window went unnoticed. | It asserts every exact version. |
+| `JobStatusIT` no longer killed the workers before the restart (70a3f9b). | It replaced one case by another. | It has both. |
+| `SourceIngestTest` and `SourceTopicModel` gave every test a small log (a2e10f9). | No assertion changed, but no test had the default limits. | Only the two tests of the limit set it. |
 
 ## Contradictions between documents
 

@@ -1,11 +1,11 @@
 package dev.ridethrough.formats;
 
-import dev.ridethrough.core.plan.KafkaEndpoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.core.plan.KafkaEndpoint;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -210,7 +210,9 @@ final class RecordTarget {
     void setTime(long epochMillis, boolean isLocal) throws InvalidRecordException {
       KafkaEndpoint endpoint = builder.getSource().kafka();
       boolean assumesUtc =
-          endpoint != null && endpoint.requiresTimeZone() == null && builder.getSource().textFormat().timeZone() == null;
+          endpoint != null
+              && endpoint.requiresTimeZone() == null
+              && builder.getSource().textFormat().timeZone() == null;
       parser.appendTime(clearValue(), epochMillis, isLocal && !assumesUtc);
     }
 

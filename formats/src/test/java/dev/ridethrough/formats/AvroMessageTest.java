@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.codec.JsonCodec;
+import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.formats.WriterSchema.Document;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -36,9 +38,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.ridethrough.core.codec.JsonCodec;
-import dev.ridethrough.core.plan.KafkaEndpoint;
-import java.util.Map;
 
 /** Avro's own writer produces the messages. */
 class AvroMessageTest {
@@ -345,7 +344,8 @@ class AvroMessageTest {
 
   @Test
   void acceptsALocalTimestampInAnEarlierReleasesJobWithoutAZone() {
-    byte[] stored = JsonCodec.encodeValue(1, Map.of("topic", "input", "schemaRegistry", "http://registry"));
+    byte[] stored =
+        JsonCodec.encodeValue(1, Map.of("topic", "input", "schemaRegistry", "http://registry"));
     assertThat(listValidRows(parseLocalTimestamp(stored)))
         .map(row -> row.get(1))
         .containsExactly(TIME_MILLIS);
@@ -386,7 +386,10 @@ class AvroMessageTest {
     var writer =
         (WriterSchema.Avro)
             WriterSchema.parseAvro(List.of(new Document("", text.replace('\'', '"'))));
-    var source = TestSources.SCHEMA.source().withKafka(JsonCodec.decodeValue(1, storedEndpoint, KafkaEndpoint.class));
+    var source =
+        TestSources.SCHEMA
+            .source()
+            .withKafka(JsonCodec.decodeValue(1, storedEndpoint, KafkaEndpoint.class));
     return parsePayloads(TestSources.SCHEMA.withSource(source), writer, encodeRecord(writer));
   }
 }

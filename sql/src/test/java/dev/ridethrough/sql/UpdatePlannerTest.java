@@ -1,5 +1,6 @@
 package dev.ridethrough.sql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,7 @@ import dev.ridethrough.core.block.EncodedBlock;
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.expression.DerivedColumnEvaluator;
 import dev.ridethrough.core.plan.AggregationPlan;
 import dev.ridethrough.core.plan.JobChange;
@@ -16,8 +18,6 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.plan.QueryPlan;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
-import dev.ridethrough.core.codec.JsonCodec;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -55,10 +55,15 @@ class UpdatePlannerTest {
 
   @Test
   void keepsTheTimeZoneRuleOfAnEarlierReleasesKafkaSource() {
-    text = text.replace("event_time: ts", "event_time: ts\n  kafka: {topic: input, schema_registry: 'http://registry'}");
+    text =
+        text.replace(
+            "event_time: ts",
+            "event_time: ts\n  kafka: {topic: input, schema_registry: 'http://registry'}");
     String stored = new String(JsonCodec.encodeValue(1, JobFiles.planFile(text)), UTF_8);
     assertThat(stored).contains("requiresTimeZone");
-    plan = JsonCodec.decodeValue(1, stored.replace(",\"requiresTimeZone\":true", "").getBytes(UTF_8), JobPlan.class);
+    plan =
+        JsonCodec.decodeValue(
+            1, stored.replace(",\"requiresTimeZone\":true", "").getBytes(UTF_8), JobPlan.class);
 
     applyUpdate(text.replace("q1:", "renamed:"), 20_000);
 

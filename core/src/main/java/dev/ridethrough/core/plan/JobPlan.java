@@ -76,6 +76,10 @@ public record JobPlan(
     return lifetime != null && lifetime.hidden();
   }
 
+  public JobPlan withSource(SourcePlan newSource) {
+    return copyPlan(newSource, layout, history);
+  }
+
   public JobPlan withLayout(PartitionLayout newLayout) {
     return copyPlan(source, newLayout, history);
   }

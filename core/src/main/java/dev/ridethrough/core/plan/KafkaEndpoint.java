@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *     windows; null selects the default
  * @param start null starts a source at the earliest retained message
  * @param schemaRegistry the comma-separated URLs of the registry of a source's messages, if any
- * @param requiresTimeZone true if an Avro local time needs {@code time_zone}; null without a registry, and in
- *     a job of an earlier release, which reads such a time as UTC
+ * @param requiresTimeZone true if an Avro local time needs {@code time_zone}; null without a
+ *     registry, and in a job of an earlier release, which reads such a time as UTC
  */
 public record KafkaEndpoint(
     String topic,
@@ -22,12 +22,28 @@ public record KafkaEndpoint(
     @Nullable KafkaStart start,
     @Nullable String schemaRegistry,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean requiresTimeZone) {
-  public KafkaEndpoint(String topic, @Nullable String bootstrapServers, @Nullable Long idleTimeoutMillis, @Nullable KafkaStart start, @Nullable String schemaRegistry) {
-    this(topic, bootstrapServers, idleTimeoutMillis, start, schemaRegistry, schemaRegistry == null ? null : true);
+  public KafkaEndpoint(
+      String topic,
+      @Nullable String bootstrapServers,
+      @Nullable Long idleTimeoutMillis,
+      @Nullable KafkaStart start,
+      @Nullable String schemaRegistry) {
+    this(
+        topic,
+        bootstrapServers,
+        idleTimeoutMillis,
+        start,
+        schemaRegistry,
+        schemaRegistry == null ? null : true);
   }
 
   public KafkaEndpoint(String topic, @Nullable String bootstrapServers) {
     this(topic, bootstrapServers, null, null, null);
+  }
+
+  public KafkaEndpoint withStart(KafkaStart newStart) {
+    return new KafkaEndpoint(
+        topic, bootstrapServers, idleTimeoutMillis, newStart, schemaRegistry, requiresTimeZone);
   }
 
   public boolean isSameTopic(@Nullable KafkaEndpoint other) {

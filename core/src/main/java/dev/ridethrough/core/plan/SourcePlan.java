@@ -49,7 +49,17 @@ public record SourcePlan(
   }
 
   public SourcePlan withKafka(@Nullable KafkaEndpoint endpoint) {
-    return new SourcePlan(name, columns, partitionKeyIndex, eventTimeIndex, watermarkDelayMillis, producerTimeoutMillis, maxLogBytes, textFormat, endpoint, lateness);
+    return new SourcePlan(
+        name,
+        columns,
+        partitionKeyIndex,
+        eventTimeIndex,
+        watermarkDelayMillis,
+        producerTimeoutMillis,
+        maxLogBytes,
+        textFormat,
+        endpoint,
+        lateness);
   }
 
   /** Returns this source with only its first {@code columnCount} columns. */

@@ -11,6 +11,8 @@ import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.InputPlans;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.plan.KafkaStart;
 import dev.ridethrough.core.status.JobStatusReport;
 import dev.ridethrough.core.status.PartitionStatus;
 import dev.ridethrough.runtime.config.ConfigurationException;
@@ -101,7 +103,7 @@ final class JobRoutes implements HttpService {
 
   private void submitJob(ServerRequest request, ServerResponse response) throws IOException {
     String sourceText = readJobFile(request, response);
-    JobPlan plan = planJob(sourceText);
+    JobPlan plan = addSubmissionTime(planJob(sourceText));
     new JobPrecondition(request, null)
         .checkConnection(
             caller.callAndRead(
@@ -111,7 +113,7 @@ final class JobRoutes implements HttpService {
         caller.callAgent(
             TOPIC_CHANGE_TIMEOUT, callback -> gateway.submitJob(sourceText, plan, callback));
     if (plan.source().kafka() != null && plan.source().kafka().start() != null) {
-      waitForSourceStart(jobId);
+      waitForSourceStart(jobId, plan.source().kafka().start());
     }
     response.header(HeaderNames.LOCATION, "/v1/jobs/" + plan.name());
     JsonResponses.sendJson(response, Status.CREATED_201, Map.of("name", plan.name(), "id", jobId));
@@ -131,20 +133,33 @@ final class JobRoutes implements HttpService {
     }
   }
 
+  private static JobPlan addSubmissionTime(JobPlan plan) {
+    KafkaEndpoint endpoint = plan.source().kafka();
+    if (endpoint == null || !KafkaStart.LATEST.equals(endpoint.start())) {
+      return plan;
+    }
+    KafkaStart start = new KafkaStart(null, System.currentTimeMillis());
+    return plan.withSource(plan.source().withKafka(endpoint.withStart(start)));
+  }
+
   /** With {@code start: latest}, a message that is produced after the response must be read. */
-  private void waitForSourceStart(UUID jobId) {
+  private void waitForSourceStart(UUID jobId, KafkaStart start) {
     waitUntil(
+        Duration.ofMillis(KafkaStart.ANSWER_TIMEOUT_MILLIS),
         () ->
             gateway
                 .getIngestService()
                 .findSource(jobId)
-                .filter(SourceIngest::hasStartedOrFailed)
+                .filter(
+                    start.timeMillis() == null
+                        ? SourceIngest::hasStarted
+                        : SourceIngest::hasStartedOrFailed)
                 .isPresent());
   }
 
   /** Evaluates {@code condition} on the event loop, and returns false after the timeout. */
-  private boolean waitUntil(Supplier<Boolean> condition) {
-    long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
+  private boolean waitUntil(Duration timeout, Supplier<Boolean> condition) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (!caller.readState(condition)) {
       if (System.nanoTime() - deadlineNanos >= 0) {
         return false;
@@ -172,7 +187,8 @@ final class JobRoutes implements HttpService {
     JobState state = findJob(request);
     caller.<Long>callAgent(
         callback -> gateway.getResultService().awaitBarrier(state.getId(), callback));
-    if (!waitUntil(() -> gateway.getIngestService().findRejections(state.getId()).isPresent())) {
+    if (!waitUntil(
+        WAIT_TIMEOUT, () -> gateway.getIngestService().findRejections(state.getId()).isPresent())) {
       throw new ProblemException(
           Status.SERVICE_UNAVAILABLE_503,
           "the gateway has not read the job's ledger yet; retry on any gateway");

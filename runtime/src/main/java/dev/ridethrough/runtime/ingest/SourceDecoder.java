@@ -91,7 +91,8 @@ final class SourceDecoder {
   }
 
   /** The size of derived text is known only after parsing, so an excess halves the messages. */
-  private List<Output> decodeWithinMemory(List<Input> inputs, long floorMillis, MemoryPool.Reservation rowMemory) {
+  private List<Output> decodeWithinMemory(
+      List<Input> inputs, long floorMillis, MemoryPool.Reservation rowMemory) {
     int maxMessageCount = MAX_TASK_MESSAGE_COUNT;
     while (true) {
       Task task = new Task(inputs, rowMemory, maxMessageCount);
@@ -188,7 +189,10 @@ final class SourceDecoder {
         try {
           parseMessage(cursor, parser);
         } catch (SchemaUnavailableException e) {
-          return createStop(cursor.getPosition(), "partition=%d waits at offset=%d: %s".formatted(input.partitionIndex, cursor.getOffset(), e.getMessage()));
+          return createStop(
+              cursor.getPosition(),
+              "partition=%d waits at offset=%d: %s"
+                  .formatted(input.partitionIndex, cursor.getOffset(), e.getMessage()));
         }
       }
       SourcePosition end = input.records.end();

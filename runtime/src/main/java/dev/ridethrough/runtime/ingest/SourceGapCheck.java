@@ -5,11 +5,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import org.jspecify.annotations.Nullable;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a partition's followers for the offsets that its leader skips. Compaction leaves such gaps,
@@ -63,7 +63,8 @@ final class SourceGapCheck {
    */
   boolean finishRound(int followerCount) {
     replicaIndex = 0;
-    boolean isAccepted = !isLeaderCorrupt && (followerCount == 0 || System.nanoTime() - deadlineNanos >= 0);
+    boolean isAccepted =
+        !isLeaderCorrupt && (followerCount == 0 || System.nanoTime() - deadlineNanos >= 0);
     if (isAccepted) {
       nextCheckNanos = System.nanoTime() + COMPACTION_PERIOD.toNanos();
     }
@@ -117,7 +118,9 @@ final class SourceGapCheck {
     return hasBatches;
   }
 
-  /** {@code data} answers a fetch of {@link #findProbeOffset}. Returns false if it shows nothing. */
+  /**
+   * {@code data} answers a fetch of {@link #findProbeOffset}. Returns false if it shows nothing.
+   */
   boolean handleProbe(PartitionData data, long probeOffset) {
     if (suspect == null || !probeOffsets.remove(probeOffset)) {
       return true;
@@ -132,8 +135,12 @@ final class SourceGapCheck {
       int overlapIndex = BatchOrder.findOverlapIndex(batches);
       boolean hasOverlap =
           overlapIndex < batches.size()
-              && batches.get(overlapIndex - 1).baseOffset() <= Math.max(suspect.fetchOffset, suspect.baseOffset);
-      boolean isSameBatch = BatchOrder.hasBaseOffset(first) && first.baseOffset() == suspect.baseOffset && first.checksum() == suspect.checksum;
+              && batches.get(overlapIndex - 1).baseOffset()
+                  <= Math.max(suspect.fetchOffset, suspect.baseOffset);
+      boolean isSameBatch =
+          BatchOrder.hasBaseOffset(first)
+              && first.baseOffset() == suspect.baseOffset
+              && first.checksum() == suspect.checksum;
       isLeaderCorrupt = hasOverlap || !(isPredecessor || isSameBatch);
       replicaIndex = isLeaderCorrupt ? 1 : 0;
     }
@@ -152,7 +159,9 @@ final class SourceGapCheck {
   private boolean needsProbe(RecordBatch first, long fetchOffset) {
     if (!BatchOrder.hasBaseOffset(first)
         || first.baseOffset() == fetchOffset
-        || (fetchOffset >= acceptedStartOffset && fetchOffset < acceptedEndOffset && first.nextOffset() <= acceptedEndOffset)) {
+        || (fetchOffset >= acceptedStartOffset
+            && fetchOffset < acceptedEndOffset
+            && first.nextOffset() <= acceptedEndOffset)) {
       return false;
     }
     Suspect current = new Suspect(fetchOffset, first.baseOffset(), first.checksum());

@@ -334,10 +334,13 @@ final class SourceSession implements AutoCloseable {
         (leader, dueCursors) -> {
           dueCursors.sort(
               Comparator.<SourceCursor, Boolean>comparing(
-                      cursor -> cursor.getGapCheck().getReplicaIndex() == 0 && cursor.getGapCheck().findProbeOffset() == null)
+                      cursor ->
+                          cursor.getGapCheck().getReplicaIndex() == 0
+                              && cursor.getGapCheck().findProbeOffset() == null)
                   .thenComparingLong(cursor -> cursor.getProgressNanos() - nowNanos));
           SequencedMap<Integer, SourcePosition> positions = new LinkedHashMap<>();
-          Fetch fetch = new Fetch(this, new HashMap<>(), new HashMap<>(), observation, maxBytes, nowNanos);
+          Fetch fetch =
+              new Fetch(this, new HashMap<>(), new HashMap<>(), observation, maxBytes, nowNanos);
           for (SourceCursor cursor : dueCursors) {
             SourcePosition position = cursor.getPosition();
             Long probeOffset = cursor.getGapCheck().findProbeOffset();
@@ -365,8 +368,8 @@ final class SourceSession implements AutoCloseable {
       }
       if (gapCheck.isLeaderCorrupt()) {
         cursor.handleDecodeFailure(
-            ("partition=%d has a corrupt batch header at offset=%d, and no follower has an intact copy;"
-                    + " repair the replica, or delete the records up to the next intact segment")
+            ("partition=%d has a corrupt batch header at offset=%d, and no follower has an intact"
+                 + " copy; repair the replica, or delete the records up to the next intact segment")
                 .formatted(cursor.getPartitionIndex(), cursor.getPosition().offset()));
       }
     }

@@ -54,16 +54,17 @@ final class SourceTopic implements AutoCloseable {
     }
     // The ends come first, so that a message that arrives between the requests is not skipped.
     List<Long> offsets = new ArrayList<>(fetchOffsets(indexes, OffsetSpec.latest()));
-    if (start.timeMillis() == null) {
+    Long timeMillis = start.selectTimeMillis(System.currentTimeMillis());
+    if (timeMillis == null) {
       return offsets;
     }
     List<ListOffsetsResultInfo> newest = fetchNewestMessages(indexes);
-    List<Long> matches = fetchOffsets(indexes, OffsetSpec.forTimestamp(start.timeMillis()));
+    List<Long> matches = fetchOffsets(indexes, OffsetSpec.forTimestamp(timeMillis));
     for (int index : indexes) {
       if (matches.get(index) >= 0) {
         offsets.set(index, matches.get(index));
       } else if (!newest.isEmpty()
-          && newest.get(index).timestamp() >= start.timeMillis()
+          && newest.get(index).timestamp() >= timeMillis
           && newest.get(index).offset() < offsets.get(index)) {
         // After a deletion of records, a broker may find no match although there is one.
         offsets.set(index, fetchOffsets(List.of(index), OffsetSpec.earliest()).getFirst());

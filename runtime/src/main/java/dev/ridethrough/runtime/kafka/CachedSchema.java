@@ -34,7 +34,9 @@ final class CachedSchema {
 
     synchronized void waitForCheck(Future<?> check) {
       long startNanos = System.nanoTime();
-      remainingNanos = Math.min(MAX_WAIT_NANOS, remainingNanos + (startNanos - refillNanos) / ELAPSED_TO_WAIT_RATIO);
+      remainingNanos =
+          Math.min(
+              MAX_WAIT_NANOS, remainingNanos + (startNanos - refillNanos) / ELAPSED_TO_WAIT_RATIO);
       try {
         check.get(remainingNanos, TimeUnit.NANOSECONDS);
       } catch (ExecutionException | TimeoutException _) {
@@ -56,7 +58,8 @@ final class CachedSchema {
 
   private long checkNanos;
 
-  CachedSchema(WriterSchema schema, Definition definition, Callable<Definition> fetcher, long nowNanos) {
+  CachedSchema(
+      WriterSchema schema, Definition definition, Callable<Definition> fetcher, long nowNanos) {
     this.schema = schema;
     this.definition = definition;
     this.fetcher = fetcher;
@@ -73,7 +76,9 @@ final class CachedSchema {
 
   /** Starts a comparison if one is due, and waits for it within {@code budget}. */
   synchronized boolean isReplaced(long nowNanos, WaitBudget budget) {
-    if (check.isDone() && !hasFoundDifference() && nowNanos - checkNanos >= CHECK_INTERVAL.toNanos()) {
+    if (check.isDone()
+        && !hasFoundDifference()
+        && nowNanos - checkNanos >= CHECK_INTERVAL.toNanos()) {
       FutureTask<Boolean> task = new FutureTask<>(() -> !fetcher.call().equals(definition));
       check = task;
       checkNanos = nowNanos;

@@ -8,7 +8,6 @@ import dev.ridethrough.formats.WriterSchema;
 import dev.ridethrough.formats.WriterSchema.Document;
 import dev.ridethrough.runtime.kafka.CachedSchema.Definition;
 import java.io.IOException;
-import java.util.stream.IntStream;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -62,8 +62,12 @@ final class SchemaRegistry implements SchemaResolver {
   private final Map<Integer, CachedSchema> schemas = new ConcurrentHashMap<>();
   private final CachedSchema.WaitBudget waitBudget = new CachedSchema.WaitBudget();
 
-  /** When the registry first and last answered that it has no schema with an ID. {@code isNew} is as of {@code probeNanos}. */
-  private record Absence(long firstNanos, long lastNanos, long probeNanos, boolean isNew, boolean isFinal) {}
+  /**
+   * When the registry first and last answered that it has no schema with an ID. {@code isNew} is as
+   * of {@code probeNanos}.
+   */
+  private record Absence(
+      long firstNanos, long lastNanos, long probeNanos, boolean isNew, boolean isFinal) {}
 
   /** The registry has refused this principal one schema or all. */
   private static final class ForbiddenException extends IOException {
@@ -153,7 +157,8 @@ final class SchemaRegistry implements SchemaResolver {
     boolean isProbeCurrent =
         previous != null
             && isContinued
-            && nowNanos - previous.probeNanos < (previous.isFinal ? UNKNOWN_ID_PERIOD : REPLICATION_TIMEOUT).toNanos();
+            && nowNanos - previous.probeNanos
+                < (previous.isFinal ? UNKNOWN_ID_PERIOD : REPLICATION_TIMEOUT).toNanos();
     boolean isNew = !isProbeCurrent && followsLastId(schemaId, previous != null && previous.isNew);
     boolean hasExpired = !isNew && nowNanos - firstNanos >= REPLICATION_TIMEOUT.toNanos();
     if (hasExpired) {
@@ -175,8 +180,10 @@ final class SchemaRegistry implements SchemaResolver {
         IntStream.concat(
             schemas.keySet().stream().mapToInt(id -> id).filter(id -> id > schemaId).limit(1),
             IntStream.rangeClosed(schemaId + 1, schemaId + ADJACENT_ID_COUNT));
-    IntStream lowerIds = IntStream.rangeClosed(1, MAX_LAG_ID_COUNT).map(distance -> schemaId - distance);
-    return !hasAnySchema(higherIds, false) && (hasLowerId || schemaId <= MAX_LAG_ID_COUNT || hasAnySchema(lowerIds, true));
+    IntStream lowerIds =
+        IntStream.rangeClosed(1, MAX_LAG_ID_COUNT).map(distance -> schemaId - distance);
+    return !hasAnySchema(higherIds, false)
+        && (hasLowerId || schemaId <= MAX_LAG_ID_COUNT || hasAnySchema(lowerIds, true));
   }
 
   private boolean hasAnySchema(IntStream schemaIds, boolean resultWithoutAnswer) {
@@ -202,7 +209,8 @@ final class SchemaRegistry implements SchemaResolver {
     String consequence =
         !absence.isNew
             ? "its messages are rejected after %d s".formatted(REPLICATION_TIMEOUT.toSeconds())
-            : "unless the registry lags, import a schema with that ID, or delete the partition's records up to that message";
+            : "unless the registry lags, import a schema with that ID, or delete the partition's"
+                + " records up to that message";
     throw new SchemaUnavailableException(
         "schema_registry=%s has no schema with id=%d; %s"
             .formatted(urls.get(preferredUrlIndex), schemaId, consequence));
@@ -230,14 +238,20 @@ final class SchemaRegistry implements SchemaResolver {
           default -> throw new IOException("its type is not AVRO, PROTOBUF or JSON");
         };
     long cachedCharacterCount =
-        schemas.values().stream().mapToLong(each -> countCharacters(each.getDefinition().documents())).sum();
-    if (cachedCharacterCount + countCharacters(definition.documents()) > MAX_CACHED_CHARACTERS || schemas.size() == MAX_CACHED_COUNT) {
+        schemas.values().stream()
+            .mapToLong(each -> countCharacters(each.getDefinition().documents()))
+            .sum();
+    if (cachedCharacterCount + countCharacters(definition.documents()) > MAX_CACHED_CHARACTERS
+        || schemas.size() == MAX_CACHED_COUNT) {
       schemas.clear();
     }
     schemas.put(
         schemaId,
         new CachedSchema(
-            schema, definition, () -> fetchDefinition(schemaId, fetchExisting("/schemas/ids/" + schemaId)), nanoClock.getAsLong()));
+            schema,
+            definition,
+            () -> fetchDefinition(schemaId, fetchExisting("/schemas/ids/" + schemaId)),
+            nanoClock.getAsLong()));
     return schema;
   }
 

@@ -41,20 +41,29 @@ class SourceDecoderTest {
   void readsOnlyTheMessagesWhoseDerivedTextItCanReserve() {
     MemoryPool pool = new MemoryPool(4 << 20);
     SimpleRecord[] messages = new SimpleRecord[MESSAGE_COUNT];
-    Arrays.fill(messages, new SimpleRecord("{\"site\": \"a\", \"ts\": 1800000000000}".getBytes(UTF_8)));
-    var data = new PartitionData().setRecords(MemoryRecords.withRecords(Compression.NONE, messages));
+    Arrays.fill(
+        messages, new SimpleRecord("{\"site\": \"a\", \"ts\": 1800000000000}".getBytes(UTF_8)));
+    var data =
+        new PartitionData().setRecords(MemoryRecords.withRecords(Compression.NONE, messages));
     var records = CommittedRecords.fromResponse(data, new SourcePosition(0, null));
     var decoder =
         new SourceDecoder(
-            JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1)), null, () -> pool.createReservation("source", 1));
+            JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1)),
+            null,
+            () -> pool.createReservation("source", 1));
 
     SourceDecoder.Output output =
         decoder
-            .decodeInputs(List.of(new SourceDecoder.Input(0, records, Long.MAX_VALUE)), 0, pool.createReservation("source", 1))
+            .decodeInputs(
+                List.of(new SourceDecoder.Input(0, records, Long.MAX_VALUE)),
+                0,
+                pool.createReservation("source", 1))
             .getFirst();
 
     int rowCount = output.part().rows().getRowCount();
-    assertThat(pool.getReservedBytes()).isGreaterThan((long) rowCount * TEXT_LENGTH).isLessThanOrEqualTo(pool.getCapacityBytes());
+    assertThat(pool.getReservedBytes())
+        .isGreaterThan((long) rowCount * TEXT_LENGTH)
+        .isLessThanOrEqualTo(pool.getCapacityBytes());
     assertThat(output.next().offset()).isPositive().isEqualTo(rowCount);
     assertThat(output.failure()).isNull();
   }

@@ -24,17 +24,25 @@ class SourceGapCheckTest {
   private static final long[] COMPACTED_OFFSETS = {10, 20, 24, 28, 32, 60, 64, 68};
   private static final int BATCH_MESSAGE_COUNT = 4;
 
-  /** A log whose batch at {@code corruptIndex} claims a base offset that is off by {@code error}. */
+  /**
+   * A log whose batch at {@code corruptIndex} claims a base offset that is off by {@code error}.
+   */
   private record Replica(long[] offsets, int maxBatchCount, int corruptIndex, long error) {
     PartitionData fetchBatches(long fetchOffset) {
       ByteBuffer buffer = ByteBuffer.allocate(4_096);
       int batchCount = 0;
       for (int index = 0; index < offsets.length && batchCount < maxBatchCount; index++) {
         long baseOffset = offsets[index] + (index == corruptIndex ? error : 0);
-        if (batchCount > 0 || Math.min(offsets[index], baseOffset) + BATCH_MESSAGE_COUNT > fetchOffset) {
+        if (batchCount > 0
+            || Math.min(offsets[index], baseOffset) + BATCH_MESSAGE_COUNT > fetchOffset) {
           SimpleRecord[] messages =
-              streamOffsets(offsets[index]).mapToObj(offset -> new SimpleRecord(offset, new byte[1])).toArray(SimpleRecord[]::new);
-          buffer.put(MemoryRecords.withRecords(Compression.NONE, messages).buffer().putLong(0, baseOffset));
+              streamOffsets(offsets[index])
+                  .mapToObj(offset -> new SimpleRecord(offset, new byte[1]))
+                  .toArray(SimpleRecord[]::new);
+          buffer.put(
+              MemoryRecords.withRecords(Compression.NONE, messages)
+                  .buffer()
+                  .putLong(0, baseOffset));
           batchCount++;
         }
       }
@@ -75,9 +83,13 @@ class SourceGapCheckTest {
       for (long error : new long[] {Long.MIN_VALUE, -8, -2, 1, 8, 32, 4_096}) {
         String description = "index=%d, error=%d".formatted(index, error);
         Replica leader = new Replica(offsets, maxBatchCount, index, error);
-        assertThat(readMessages(leader, new Replica(offsets, maxBatchCount, 0, 0))).as(description).isEqualTo(listOffsets(offsets));
+        assertThat(readMessages(leader, new Replica(offsets, maxBatchCount, 0, 0)))
+            .as(description)
+            .isEqualTo(listOffsets(offsets));
         List<Long> messages = readMessages(leader);
-        assertThat(messages).as(description).isEqualTo(listOffsets(offsets).subList(0, messages.size()));
+        assertThat(messages)
+            .as(description)
+            .isEqualTo(listOffsets(offsets).subList(0, messages.size()));
         assertThat(hasReportedCorruption).as(description).isTrue();
       }
     }
@@ -104,7 +116,9 @@ class SourceGapCheckTest {
         hasReportedCorruption |= gapCheck.isLeaderCorrupt();
       }
       Long probeOffset = gapCheck.findProbeOffset();
-      PartitionData data = replicas[gapCheck.getReplicaIndex()].fetchBatches(probeOffset == null ? offset : probeOffset);
+      PartitionData data =
+          replicas[gapCheck.getReplicaIndex()].fetchBatches(
+              probeOffset == null ? offset : probeOffset);
       if (probeOffset != null) {
         gapCheck.handleProbe(data, probeOffset);
       } else if (gapCheck.filterResponse(data, offset)) {

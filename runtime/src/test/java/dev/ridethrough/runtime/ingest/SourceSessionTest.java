@@ -122,7 +122,9 @@ class SourceSessionTest {
     corruptOffset(0, 0, 4_096);
     corruptOffset(1, 0, 4_096);
     startSession(null);
-    for (long clockMillis = 1_000; !String.valueOf(session.findFailure()).contains("corrupt"); clockMillis += 1_000) {
+    for (long clockMillis = 1_000;
+        !String.valueOf(session.findFailure()).contains("corrupt");
+        clockMillis += 1_000) {
       session.handleResponse(fetchResponse());
       assertThat(session.takeReports(clockMillis).orElseThrow()).isEmpty();
     }

@@ -50,6 +50,9 @@ class SourceTopicTest {
         assertThat(topic.fetchStartOffsets(1, null)).containsExactly(4L);
         assertThat(topic.fetchStartOffsets(1, new KafkaStart(null))).containsExactly(11L);
         assertThat(topic.fetchStartOffsets(1, new KafkaStart(startMillis - 3))).containsExactly(8L);
+        assertThat(topic.fetchStartOffsets(1, new KafkaStart(null, startMillis - 60_000)))
+            .as("start: latest, a minute after the submission")
+            .containsExactly(4L);
       }
     }
   }

@@ -91,10 +91,14 @@ public final class SourceIngest {
         callback::handleFailure);
   }
 
+  /** Returns whether the start offsets are fixed, as they also are for a missing topic. */
+  public boolean hasStarted() {
+    return getSource().hasStartOffsets();
+  }
+
   /** Returns whether the start offsets are fixed, or the job's status says why they are not. */
   public boolean hasStartedOrFailed() {
-    return !getSource().getTopicId().isEmpty()
-        || ingest.getState().findEndpointError(EndpointRole.SOURCE) != null;
+    return hasStarted() || ingest.getState().findEndpointError(EndpointRole.SOURCE) != null;
   }
 
   /** Best effort, since the reader repeats its reports. */

@@ -106,6 +106,10 @@ public final class SourceState {
     return topicId;
   }
 
+  boolean hasStartOffsets() {
+    return wasTopicMissing || !topicId.isEmpty();
+  }
+
   public List<Partition> listPartitions() {
     return List.copyOf(partitions);
   }

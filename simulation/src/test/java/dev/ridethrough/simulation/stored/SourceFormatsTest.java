@@ -1,0 +1,146 @@
+package dev.ridethrough.simulation.stored;
+
+import static dev.ridethrough.simulation.stored.SampleCluster.START_MILLIS;
+import static dev.ridethrough.simulation.stored.SampleCluster.WINDOW_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.expression.DerivedColumnEvaluator;
+import dev.ridethrough.core.gateway.ingest.BatchRequest;
+import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.gateway.ingest.SourceAdvance;
+import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
+import dev.ridethrough.core.gateway.ingest.SourceIngest;
+import dev.ridethrough.core.gateway.ingest.SourceProgress;
+import dev.ridethrough.core.gateway.ingest.SourceReport;
+import dev.ridethrough.core.gateway.ingest.SourceStatus.HoldReason;
+import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.sql.ClusterSize;
+import dev.ridethrough.sql.JobPlanner;
+import dev.ridethrough.sql.UpdatePlanner;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The stored records of an updated job with a Kafka source. Never change an existing sample. */
+class SourceFormatsTest {
+  private static final Path DIRECTORY = Path.of("src/test/resources/stored-source");
+  private static final String JOB_FILE =
+      SampleCluster.JOB_FILE.replace(
+          "  partitions: 2",
+          "  partitions: 2\n"
+              + "  kafka: {topic: input, start: latest, schema_registry: 'http://registry'}");
+
+  private SampleCluster sample;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"v2-final/records.txt", "v2-final/snapshots.txt"})
+  void continuesTheSourceAndTheUpdateOfSample(String name) throws IOException {
+    sample = new SampleCluster(LogSample.loadCluster(DIRECTORY.resolve(name)));
+    sample.startWorker();
+    sample.cluster.getScheduler().runFor(15_000);
+
+    SourceProgress progress = getSource().startCycle(null);
+    assertThat(progress.topicId()).isEqualTo("second");
+    assertThat(progress.plan().getVersion()).isOne();
+    assertThat(progress.partitions()).hasSize(1);
+    assertThat(progress.partitions().getFirst().checkpoint()).isEqualTo(createCheckpoint(1));
+    assertThat(progress.partitions().getFirst().report()).isEqualTo(createReport());
+    assertThat(openTopic("first")).as("the replaced topic is read again").isFalse();
+    assertThatThrownBy(() -> commitWindow(0))
+        .hasRootCauseInstanceOf(SourceAdvance.ConflictException.class);
+
+    commitWindow(2);
+    sample.closeWindow(2);
+    assertThat(listFirstRows(0)).containsExactly("[200, 1]", "[202, 1]", "[204, 1]");
+    assertThat(listFirstRows(1)).containsExactly("[1, 100]");
+    assertThat(listFirstRows(2)).containsExactly("[1, 101]", "[1, 102]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"records", "snapshots"})
+  @EnabledIfSystemProperty(named = "samples.version", matches = "v\\d+")
+  void writesSampleWithReplacedTopicAndRenamedQuery(String name) throws IOException {
+    sample = new SampleCluster(new SimulatedCluster(1));
+    sample.startWorker();
+    sample.cluster.getScheduler().runFor(2_000);
+    JobPlan plan = JobPlanner.planJob(JOB_FILE, new ClusterSize(1, 1));
+    UUID jobId = sample.callGateway((node, callback) -> node.submitJob(JOB_FILE, plan, callback));
+    sample.cluster.getScheduler().runFor(1_000);
+    openTopic("first");
+    openTopic("second");
+    commitWindow(0);
+    sample.closeWindow(0);
+    JobUpdate update =
+        UpdatePlanner.planUpdate(JOB_FILE, plan, JOB_FILE.replace("top_item", "renamed"), Set.of());
+    sample.<JobState>callGateway((node, callback) -> node.updateJob(jobId, update, callback));
+    commitWindow(1);
+    getSource().submitReports("second", List.of(createReport()));
+    sample.cluster.getScheduler().runFor(2_000);
+    if (name.equals("snapshots")) {
+      sample.replaceRecordsBySnapshots(jobId);
+    }
+    LogSample.writeSample(
+        sample.cluster.getBroker(),
+        DIRECTORY.resolve(System.getProperty("samples.version"), name + ".txt"));
+  }
+
+  private SourceIngest getSource() {
+    return sample
+        .gateway
+        .getAgent()
+        .getIngestService()
+        .findSource(sample.findJob().getId())
+        .orElseThrow();
+  }
+
+  private boolean openTopic(String topicId) {
+    SourceIngest source = getSource();
+    return sample.<Boolean>callGateway(
+        (_, callback) -> source.openTopic(topicId, List.of(0L), callback));
+  }
+
+  /** Commits the message at offset {@code windowIndex}. */
+  private void commitWindow(int windowIndex) {
+    JobState job = sample.findJob();
+    SourceCheckpoint next = createCheckpoint(windowIndex);
+    RowBatch rows =
+        RowBatch.fromRows(
+            job.getPlan(), List.of(List.of(1L, "Oslo", next.reachedMillis(), 100L + windowIndex)));
+    new DerivedColumnEvaluator(job.getPlan()).addDerivedColumns(rows);
+    var advance =
+        new SourceAdvance("second", null, List.of(new SourceAdvance.Step(0, windowIndex, next)));
+    var request = new BatchRequest(null, next.version(), null, advance);
+    sample.<IngestReply>callGateway(
+        (node, callback) ->
+            node.getIngestService().ingestBatch(job.getId(), request, rows, callback));
+  }
+
+  private List<String> listFirstRows(int queryIndex) {
+    return sample.listResults(queryIndex).stream()
+        .map(result -> result.groups().getFirst().rows().getFirst().values().toString())
+        .toList();
+  }
+
+  private static SourceCheckpoint createCheckpoint(int windowIndex) {
+    return new SourceCheckpoint(
+        windowIndex + 1L, windowIndex + 1L, 7, START_MILLIS + windowIndex * WINDOW_MILLIS);
+  }
+
+  private static SourceReport createReport() {
+    long timeMillis = START_MILLIS + WINDOW_MILLIS;
+    var times =
+        new SourceReport.EventTimes(timeMillis, timeMillis + 1, timeMillis + 2, Long.MAX_VALUE);
+    return new SourceReport(
+        0, 2, 3, times, 4, SourceReport.WritePattern.BUSY, null, HoldReason.BACKLOG, 5);
+  }
+}
