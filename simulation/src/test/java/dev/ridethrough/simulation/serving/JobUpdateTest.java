@@ -1,5 +1,7 @@
 package dev.ridethrough.simulation.serving;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -244,15 +246,16 @@ class JobUpdateTest extends GatewayFixture {
                 gateway.getResultService().listLatestResults(query, 10, callback)));
   }
 
-  @Test
-  void storesNothingOfRefusedBatchThatSharesItsEntryWithAnUpdate() {
+  @ParameterizedTest
+  @ValueSource(ints = {205, 215, 225, 235, 245})
+  void storesNothingOfRefusedBatchThatSharesItsEntryWithAnUpdate(int updateDelayMillis) {
     cluster.startProcess("worker", Role.WORKER, "rack", WorkerNode::new);
     UUID jobId = awaitOutcome(submitJob(first));
     long futureMillis = cluster.getScheduler().getEpochMillis() + 3_600_000;
     List<List<Long>> rows = List.of(List.of(1L, 5_000L), List.of(2L, futureMillis));
     List<CompletableFuture<IngestReply>> replies = new ArrayList<>();
     for (int index = 0; index < 400; index++) {
-      if (index == 200) {
+      if (index == updateDelayMillis) {
         var _ = updateJob(first, SOURCE_TEXT.replace("totals", "renamed"), Set.of());
       }
       replies.add(
