@@ -14,8 +14,8 @@ would differ from the IDs of all earlier loads. Instead, input with a record bef
 order of files and last batch (`LoadIdentity`). Everything that an earlier load stored precedes the boundary, so its batches are repeated byte for byte.
 The first test of this put the boundary before the stored records, which no ledger does, and was replaced.
 
-**Limit.** A stored batch can end with rejected records, which do not move the boundary, so the column can still change it. If they are still in the future, the load is refused.
-Otherwise it cannot be told from a first load across the boundary: the old body would leave the added column NULL, and a refusal would stop correct loads.
+A stored batch can end with rejected records, which do not move the boundary, so the column can still change it. Such a repeat is refused. Only
+[the ledger's record of the load](ingest-after-restore.md) tells it from a first load across the boundary; a first version guessed from future event times.
 
 **Cost.** SHA-256 over the input. Progress format 2. One more reading for each added column whose boundary follows the first record, and for such a job a copy of standard input on disk.
 **Tests.** `RepeatedLoadTest`, `LoadIdentityTest`.

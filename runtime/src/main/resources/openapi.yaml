@@ -185,6 +185,20 @@ paths:
       responses:
         "204": {description: The producer holds no window.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/jobs/{job}/load:
+    parameters: [{$ref: "#/components/parameters/Job"}]
+    get:
+      operationId: getStoredLoad
+      summary: Tell `ridethrough ingest` which of its batches the job has
+      parameters:
+        - {name: producer_id, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: An opaque string.
+          content:
+            application/json:
+              schema: {type: object, properties: {load: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/jobs/{job}/rejected:
     parameters: [{$ref: "#/components/parameters/Job"}]
     get:

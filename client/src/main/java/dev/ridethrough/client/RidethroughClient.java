@@ -135,6 +135,14 @@ public final class RidethroughClient {
     return getJson(ApiRequest.formatJobPath(job) + "/definition?plans=true");
   }
 
+  /** Returns an opaque "load", which tells `ridethrough ingest` what the job has of its input. */
+  public JsonNode getStoredLoad(String job, String producerId) {
+    return getJson(
+        ApiRequest.formatJobPath(job)
+            + "/load?producer_id="
+            + ApiRequest.encodeComponent(producerId));
+  }
+
   /** Deletes a job with its input and results. */
   public void deleteJob(String job) {
     deleteResource(

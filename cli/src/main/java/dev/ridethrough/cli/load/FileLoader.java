@@ -4,15 +4,18 @@ import dev.ridethrough.client.BatchReply;
 import dev.ridethrough.client.EncodedBatch;
 import dev.ridethrough.client.RidethroughClient;
 import dev.ridethrough.core.gateway.ingest.EventTimeSummary;
+import dev.ridethrough.core.gateway.ingest.StoredLoad;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Gatherers;
@@ -53,6 +56,10 @@ public final class FileLoader {
   private long sequence;
   private long recordCount;
   private boolean isLinkFast;
+  private boolean checksOverlap;
+
+  /** What the job had of this input when this run began. */
+  private StoredLoad storedLoad = new StoredLoad(0, 0, 0, 0);
 
   public FileLoader(
       RidethroughClient client,
@@ -69,23 +76,27 @@ public final class FileLoader {
     earlierLoads = directory.readAllProgress();
     contentId = chooseContentId(input, earlierLoads);
     LoadProgress stored = earlierLoads.get(contentId);
-    boolean beganWithFormat1 = stored != null && stored.fingerprint() == null;
-    producerId = "file-" + (beganWithFormat1 ? contentId : input.getIdentity().contentId());
+    producerId =
+        stored == null
+            ? StoredLoad.PRODUCER_PREFIX + input.getIdentity().contentId()
+            : Objects.requireNonNullElse(
+                stored.producerId(), StoredLoad.PRODUCER_PREFIX + contentId);
     progress =
         LoadProgress.createInitial(
             files.stream()
                 .map(file -> file.path().toAbsolutePath().normalize().toString())
                 .toList(),
-            input.getFingerprint());
+            input.getFingerprint(),
+            producerId);
   }
 
   /** Throws if two files are copies, or if another load may have counted some of the records. */
   public void checkOverlap() {
+    checksOverlap = true;
     if (earlierLoads.containsKey(contentId)) {
       return;
     }
     checkDuplicateFiles();
-    checkFutureRecords();
     InputFingerprint fingerprint = input.getFingerprint();
     for (LoadProgress other : earlierLoads.values()) {
       boolean isRelated =
@@ -108,11 +119,14 @@ public final class FileLoader {
       if (lockFile.tryLock() == null) {
         throw new ConfigurationException("another process is loading this input into job=" + job);
       }
-      progress =
-          directory
-              .readProgress(contentId)
-              .map(stored -> stored.reorderFiles(input.getFingerprint()))
-              .orElse(progress);
+      storedLoad =
+          StoredLoad.decodeLoad(
+              Base64.getDecoder()
+                  .decode(client.getStoredLoad(job, producerId).path("load").asString()));
+      LoadProgress stored = directory.readProgress(contentId).orElse(null);
+      if (stored != null && !isAheadOfJob(stored)) {
+        progress = stored.reorderFiles(input.getFingerprint());
+      }
       long resumedCount = progress.acceptedCount();
       Runtime.getRuntime().addShutdownHook(new Thread(this::awaitBatchInFlight));
       if (progress.nextSequence() == 0) {
@@ -142,17 +156,32 @@ public final class FileLoader {
     return input.getContentId();
   }
 
-  /** A stored batch can reach beyond a later update's boundary with records that were rejected. */
-  private void checkFutureRecords() {
-    LoadIdentity identity = input.getIdentity();
-    if (!identity.contentId().equals(contentId)
-        && identity.lastTimesMillis().getFirst()
-            > clock.millis() + EventTimeSummary.CLOCK_TOLERANCE_MILLIS) {
+  /** Returns whether a restore of the cluster has discarded batches that {@code stored} lists. */
+  private boolean isAheadOfJob(LoadProgress stored) throws IOException {
+    boolean mayBeForgotten =
+        storedLoad.computeEndSequence() == 0
+            && storedLoad.commitTimeMillis() > 0
+            && directory.readModificationMillis(contentId)
+                <= storedLoad.commitTimeMillis() + EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
+    // The ledger has no record of a load that began with progress format 1.
+    return stored.producerId() != null
+        && !mayBeForgotten
+        && storedLoad.nextSequence() < stored.nextSequence();
+  }
+
+  /**
+   * Throws if the job may have the batch with another body. A stored batch can reach beyond a later
+   * update's boundary, with records that were rejected.
+   */
+  private void checkRepeatedBatch(long batchSequence, PreparedInput.Batch batch) {
+    if (checksOverlap
+        && batchSequence < storedLoad.computeEndSequence()
+        && input.mayDifferFromVersion(batch, storedLoad.planVersion())) {
       throw new ConfigurationException(
-          ("the input has future event times, and a column that was added to job=%s changes its"
-                  + " records, so a load from before that update could be counted twice; if there"
-                  + " was none, set --allow-overlap")
-              .formatted(job));
+          ("job=%s was sent this input before an added column changed its records, so those of"
+                  + " batch=%d could be counted twice; give that load's --state-dir, or set"
+                  + " --allow-overlap")
+              .formatted(job, batchSequence));
     }
   }
 
@@ -215,6 +244,12 @@ public final class FileLoader {
     }
     List<PreparedInput.Batch> batches = group.subList(answeredCount, group.size());
     checkAnsweredCount();
+    // The checksum of a group in flight is the more precise check.
+    if (progress.inFlightChecksum() == null) {
+      for (int index = 0; index < batches.size(); index++) {
+        checkRepeatedBatch(progress.nextSequence() + index, batches.get(index));
+      }
+    }
     recordCount += countRecords(batches);
     batchLock.lock();
     try {

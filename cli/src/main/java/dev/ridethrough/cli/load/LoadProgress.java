@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param inFlightRange the event times of the group in flight; null in version 1
  * @param inFlightChecksum that of the bodies in flight; null in version 1
  * @param fingerprint null if the load began with version 1
+ * @param producerId null if the load began with version 1, which used the content ID
  */
 public record LoadProgress(
     List<String> paths,
@@ -29,11 +30,13 @@ public record LoadProgress(
     RejectionSummary rejections,
     @Nullable TimeRange inFlightRange,
     @Nullable Long inFlightChecksum,
-    @Nullable InputFingerprint fingerprint) {
+    @Nullable InputFingerprint fingerprint,
+    @Nullable String producerId) {
   /** Any change to how batches are cut changes their identity, and needs a new version. */
   static final int FORMAT_VERSION = 2;
 
-  static LoadProgress createInitial(List<String> paths, InputFingerprint fingerprint) {
+  static LoadProgress createInitial(
+      List<String> paths, InputFingerprint fingerprint, String producerId) {
     return new LoadProgress(
         paths,
         0,
@@ -43,7 +46,8 @@ public record LoadProgress(
         RejectionSummary.createEmpty(),
         null,
         null,
-        fingerprint);
+        fingerprint,
+        producerId);
   }
 
   /** Throws if an earlier run sent other bodies, since the gateway would count both. */
@@ -69,7 +73,8 @@ public record LoadProgress(
         rejections,
         range,
         checksum.getValue(),
-        fingerprint);
+        fingerprint,
+        producerId);
   }
 
   /** Makes the rejections refer to the same files in the order of {@code current}. */
@@ -91,7 +96,8 @@ public record LoadProgress(
         reordered,
         inFlightRange,
         inFlightChecksum,
-        current);
+        current,
+        producerId);
   }
 
   /** Returns whether a record with a time in the closed interval may have been counted. */
@@ -135,7 +141,8 @@ public record LoadProgress(
         rejections,
         null,
         null,
-        fingerprint);
+        fingerprint,
+        producerId);
   }
 
   private static boolean overlapsTimes(TimeRange range, long minMillis, long maxMillis) {

@@ -188,6 +188,12 @@ public final class PreparedInput implements Closeable {
     return identity;
   }
 
+  /** Returns whether a column that was added after {@code planVersion} may have changed it. */
+  boolean mayDifferFromVersion(Batch batch, int planVersion) {
+    return !identity.contentId().equals(contentId)
+        && plan.history().hasNewerEpoch(planVersion, batch.records().getLast().timeMillis());
+  }
+
   List<FileContent> listContents() {
     return contents;
   }

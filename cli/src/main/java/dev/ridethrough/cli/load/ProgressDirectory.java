@@ -24,6 +24,10 @@ public record ProgressDirectory(Path path) {
     return JsonFiles.readFile(getFile(contentId), LoadProgress.FORMAT_VERSION, LoadProgress.class);
   }
 
+  long readModificationMillis(String contentId) throws IOException {
+    return Files.getLastModifiedTime(getFile(contentId)).toMillis();
+  }
+
   void writeProgress(String contentId, LoadProgress progress) {
     JsonFiles.writeFile(getFile(contentId), LoadProgress.FORMAT_VERSION, progress);
   }

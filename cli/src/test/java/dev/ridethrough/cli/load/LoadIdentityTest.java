@@ -1,17 +1,13 @@
 package dev.ridethrough.cli.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.ridethrough.client.ClientOptions;
-import dev.ridethrough.client.RidethroughClient;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import dev.ridethrough.sql.UpdatePlanner;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +16,6 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A record with an undeclared key that resembles "note" is invalid until that key is a column. */
 class LoadIdentityTest {
@@ -44,37 +39,6 @@ class LoadIdentityTest {
 
     assertThat(secondBatches).containsAll(firstBatches).hasSize(2);
     assertThat(listBatches()).containsAll(secondBatches).hasSize(3);
-  }
-
-  @Test
-  void refusesChangedInputWhoseEarlierBatchMayHaveHadFutureRecord() throws IOException {
-    addFile(
-        formatRecord(1, 5, "note")
-            + formatRecord(2, 15_000, "note_a")
-            + formatRecord(3, 9_000_000_000_000L, "note"));
-    addColumn("note_a", 10_000);
-    var client =
-        new RidethroughClient(new ClientOptions(List.of(URI.create("http://127.0.0.1:1"))));
-
-    try (PreparedInput input = readInput()) {
-      var loader = new FileLoader(client, "job", input, files, new ProgressDirectory(directory));
-      assertThatThrownBy(loader::checkOverlap).hasMessageContaining("counted twice");
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "an added column changes a stored batch whose last records were rejected",
-      withExceptions = AssertionError.class)
-  void repeatsBatchWhoseLastRecordWasRejected() throws IOException {
-    addFile(
-        formatRecord(1, 5, "note")
-            + formatRecord(2, 15_000, "note_a")
-            + formatRecord(3, 900_000, "note"));
-    List<String> firstBatches = listBatches();
-    addColumn("note_a", 10_000);
-
-    assertThat(listBatches()).containsAll(firstBatches);
   }
 
   private static String formatRecord(int id, long timeMillis, String key) {

@@ -196,7 +196,7 @@ class PreparedInputTest {
     try (PreparedInput input = readFiles(writeFile("a.csv", "id,ts,note\n1,5,a\n1,20000,a\n"))) {
       List<PreparedInput.Batch> batches = listBatches(input);
       LoadProgress resumed =
-          LoadProgress.createInitial(List.of(), input.getFingerprint())
+          LoadProgress.createInitial(List.of(), input.getFingerprint(), "file-a")
               .markInFlight(batches)
               .addReplies(batches, List.of(reply));
       assertThat(resumed.rejections().counts()).isEqualTo(Map.of("unconfirmed", 1L));

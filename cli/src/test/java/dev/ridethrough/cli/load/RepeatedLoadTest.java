@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.ridethrough.client.ClientException;
 import dev.ridethrough.client.ClientOptions;
 import dev.ridethrough.client.RidethroughClient;
+import dev.ridethrough.core.gateway.ingest.StoredLoad;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.sql.ClusterSize;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -61,6 +63,7 @@ class RepeatedLoadTest {
 
   RepeatedLoadTest() throws IOException {
     server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::storeBatch);
+    server.createContext("/v1/jobs/job/load", this::sendLoad);
     server.start();
   }
 
@@ -231,6 +234,34 @@ class RepeatedLoadTest {
     assertThat(batches).hasSize(1);
   }
 
+  @Test
+  void refusesRepeatOfStoredBatchThatReachesBeyondBoundaryOfAddedColumn() throws IOException {
+    Path file = ARROW_FILE.resolveSibling("many-panes.arrows");
+    loadFiles(file);
+    // A ledger chooses this boundary if it has rejected the last record.
+    addPriceColumn(2_570_000);
+    stateName = "other-state";
+
+    for (int run = 0; run < 2; run++) {
+      assertThatThrownBy(() -> loadFiles(file)).hasMessageContaining("counted twice");
+    }
+    assertThat(batches).hasSize(2);
+  }
+
+  @Test
+  void loadsInputAgainOnlyAfterRestoreHasDiscardedIt() throws IOException {
+    Path file = writeCsv("a", "1,5,");
+    loadFiles(file);
+    assertThat(loadFiles(file).resumedCount()).isEqualTo(1);
+    batches.clear();
+
+    FileLoader.Report report = loadFiles(file);
+
+    assertThat(listStoredRecords()).containsExactly("1,5,");
+    assertThat(report.resumedCount()).isZero();
+    assertThat(report.progress().acceptedCount()).isEqualTo(1);
+  }
+
   private void addPriceColumn(long boundaryMillis) {
     plan = updatePlan("price: 'DECIMAL(10,2)'", boundaryMillis);
   }
@@ -265,6 +296,17 @@ class RepeatedLoadTest {
       loader.setClock(() -> currentTime);
       loader.checkOverlap();
       return loader.loadInput();
+    }
+  }
+
+  private void sendLoad(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String query = exchange.getRequestURI().getQuery();
+      long batchCount = batches.stream().filter(batch -> query.endsWith(batch.producerId)).count();
+      String load =
+          Base64.getEncoder().encodeToString(new StoredLoad(batchCount, 0, 0, 0).encodeLoad());
+      exchange.sendResponseHeaders(200, 0);
+      exchange.getResponseBody().write("{\"load\":\"%s\"}".formatted(load).getBytes(UTF_8));
     }
   }
 

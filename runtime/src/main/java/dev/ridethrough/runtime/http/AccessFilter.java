@@ -28,6 +28,7 @@ final class AccessFilter implements Filter {
       Pattern.compile("/|/healthz|/readyz|/openapi\\.yaml|/assets/[a-z-]+\\.[a-z]+");
   private static final Pattern RECORDS_PATH = Pattern.compile("/v1/jobs/[^/]+/records");
   private static final Pattern DEFINITION_PATH = Pattern.compile("/v1/jobs/[^/]+/definition");
+  private static final Pattern LOAD_PATH = Pattern.compile("/v1/jobs/[^/]+/load");
   private static final Pattern PRODUCER_PATH = Pattern.compile("/v1/jobs/[^/]+/producers/.+");
 
   /** Names that no foreign DNS server resolves. */
@@ -123,7 +124,9 @@ final class AccessFilter implements Filter {
 
   private static AccessRight findRequiredRight(Method method, String path) {
     if (method.equals(Method.GET)) {
-      return DEFINITION_PATH.matcher(path).matches() ? AccessRight.INGEST : AccessRight.READ;
+      return DEFINITION_PATH.matcher(path).matches() || LOAD_PATH.matcher(path).matches()
+          ? AccessRight.INGEST
+          : AccessRight.READ;
     }
     boolean ingests =
         (method.equals(Method.POST) && RECORDS_PATH.matcher(path).matches())

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.gateway.ingest.LatePanes;
+import dev.ridethrough.core.gateway.ingest.RejectionTable;
 import dev.ridethrough.core.gateway.serving.QueryHandle;
 import dev.ridethrough.core.plan.WindowSpec;
 import io.helidon.http.Status;
@@ -13,7 +14,6 @@ import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,18 +62,10 @@ final class LateRecordRoutes implements HttpService {
             requireNonNullElse(parameters.findTimeMillis("to"), Long.MAX_VALUE),
             requireNonNullElse(
                 parameters.findCount("limit", MAX_PAGE_WINDOW_COUNT), MAX_PAGE_WINDOW_COUNT));
-    Optional<Page> page =
-        caller.readState(
-            () ->
-                gateway
-                    .getIngestService()
-                    .findRejections(query.jobId())
-                    .map(rejections -> selection.readPage(rejections.getLatePanes())));
-    if (page.isEmpty()) {
-      throw new ProblemException(
-          Status.SERVICE_UNAVAILABLE_503,
-          "the gateway is still reading the ledger of job=" + jobName);
-    }
-    JsonResponses.sendJson(response, Status.OK_200, page.get());
+    Page page =
+        caller.<RejectionTable, Page>callAndRead(
+            callback -> gateway.getIngestService().readRejections(query.jobId(), callback),
+            rejections -> selection.readPage(rejections.getLatePanes()));
+    JsonResponses.sendJson(response, Status.OK_200, page);
   }
 }

@@ -5,6 +5,7 @@ import dev.ridethrough.core.gateway.ingest.IngestService;
 import dev.ridethrough.core.gateway.ingest.IngestStatus;
 import dev.ridethrough.core.gateway.ingest.RejectedPage;
 import dev.ridethrough.core.gateway.ingest.RejectedRecord;
+import dev.ridethrough.core.gateway.ingest.StoredLoad;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.runtime.http.JobPrecondition;
 import dev.ridethrough.runtime.http.JsonResponses;
@@ -20,6 +21,7 @@ import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -76,6 +78,7 @@ public final class IngestRoutes implements HttpService {
         .post("/{job}/records", new RecordsHandler(client, jobFinder, counters, holds, pool))
         .post("/{job}/watermark", this::closeWindows)
         .delete("/{job}/producers/{+id}", this::deleteProducer)
+        .get("/{job}/load", this::sendLoad)
         .get("/{job}/rejected", REJECTED_READS.wrapHandler(pool, this::sendRejectedPage));
   }
 
@@ -109,6 +112,14 @@ public final class IngestRoutes implements HttpService {
     client.<IngestStatus>callService(
         (service, callback) -> service.deleteProducer(jobId, producerId, callback));
     response.status(Status.NO_CONTENT_204).send();
+  }
+
+  private void sendLoad(ServerRequest request, ServerResponse response) {
+    UUID jobId = resolveJobId(request);
+    String producerId = request.query().first("producer_id").orElse("");
+    StoredLoad load =
+        client.callService((service, callback) -> service.readLoad(jobId, producerId, callback));
+    JsonResponses.sendJson(response, Status.OK_200, Map.of("load", load.encodeLoad()));
   }
 
   private void sendRejectedPage(ServerRequest request, ServerResponse response) throws IOException {

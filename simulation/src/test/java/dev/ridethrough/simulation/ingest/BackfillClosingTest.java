@@ -7,12 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.gateway.ingest.IngestStatus;
 import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackfillClosingTest {
   private final IngestFixture fixture = new IngestFixture();
@@ -182,7 +183,6 @@ class BackfillClosingTest {
   }
 
   @Test
-  @ExpectedToFail("records with the current time end a backfill")
   void ignoresRecordsWithCurrentTimeIfBackfillContinuesSecondsLater() {
     int recordCount = 4;
     fixture.postHistory(null, 1, 2, 3, 4);
@@ -211,7 +211,6 @@ class BackfillClosingTest {
   }
 
   @Test
-  @ExpectedToFail("records with the current time end a backfill")
   void closesWindowsIfEveryBatchEndsWithCurrentTimestamps() {
     for (long sequence = 0; sequence < 8; sequence++) {
       long timeMillis = HISTORY_MILLIS + sequence * 30_000;
@@ -236,5 +235,76 @@ class BackfillClosingTest {
     }
 
     assertThat(fixture.getStatus(0).mode()).isEqualTo(IngestStatus.Mode.LIVE);
+  }
+
+  @Test
+  void acceptsBackfillAfterFourRecordsWithWrongPastTime() {
+    fixture.postHistory(createHeaders("a", 0), 1, 2, 3_600, 3_600, 3_600, 3_600);
+
+    assertThat(fixture.postHistory(createHeaders("a", 1), 3, 4)).isEmpty();
+  }
+
+  @Test
+  void takesNoRepeatOfAWrongBatchAsItsConfirmation() {
+    fixture.postHistory(createHeaders("a", 0), 1, 2, 3, 4);
+    long nowMillis = fixture.scheduler.getEpochMillis();
+    IngestFixture.Batch wrongBatch =
+        fixture.createBatch(createHeaders("a", 1), nowMillis, nowMillis, nowMillis, nowMillis);
+    List.of(fixture.sendBatch(0, wrongBatch), fixture.sendBatch(1, wrongBatch))
+        .forEach(fixture::awaitResult);
+    fixture.postBatch(1, wrongBatch);
+
+    assertThat(fixture.postHistory(createHeaders("a", 2), 5, 11, 12)).isEmpty();
+    assertThat(fixture.runAndGetSealed(30_000)).isEqualTo(HISTORY_MILLIS + 10_000);
+  }
+
+  @Test
+  void ignoresEachBatchWithCurrentTimeWhileBackfillGainsOnTheClock() {
+    for (long seconds = 0; seconds < 1_000; seconds += 200) {
+      assertThat(fixture.postHistory(null, LongStream.range(seconds, seconds + 200).toArray()))
+          .isEmpty();
+      fixture.postRows(
+          null, LongStream.generate(fixture.scheduler::getEpochMillis).limit(100).toArray());
+      fixture.scheduler.runFor(8_000);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 14", "2, 14", "4, 1"})
+  void turnsLiveAlthoughASlowClockSendsBetweenAllCurrentBatches(int recordCount, int maxSeconds) {
+    for (int second = 0; second <= maxSeconds + 1; second += 2) {
+      long oldMillis = fixture.scheduler.getEpochMillis() - 7_200_000;
+      fixture.postRows(null, oldMillis, oldMillis);
+      for (int count = 0; count < 2; count += recordCount) {
+        fixture.postRows(
+            null,
+            LongStream.generate(fixture.scheduler::getEpochMillis).limit(recordCount).toArray());
+      }
+      fixture.scheduler.runFor(2_000);
+    }
+
+    assertThat(fixture.getStatus(0).mode()).isEqualTo(IngestStatus.Mode.LIVE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "3, true", "50, false", "50, true"})
+  void turnsLiveWithinTwoSecondsIfFirstBatchHasOneStaleRecord(int currentCount, boolean isNamed) {
+    fixture.postRows(
+        isNamed ? createHeaders("a", 0) : null,
+        LongStream.rangeClosed(0, currentCount)
+            .map(row -> row == 0 ? HISTORY_MILLIS : fixture.scheduler.getEpochMillis())
+            .toArray());
+    fixture.scheduler.runFor(1_400);
+
+    assertThat(fixture.getStatus(0).mode()).isEqualTo(IngestStatus.Mode.LIVE);
+  }
+
+  @Test
+  void closesWindowsAtOnceAfterUploadOfTheLastSixHours() {
+    long startMillis = fixture.scheduler.getEpochMillis() - 6 * 3_600_000;
+    fixture.postRows(
+        null, LongStream.rangeClosed(0, 72).map(row -> startMillis + row * 300_000).toArray());
+
+    assertThat(fixture.runAndGetSealed(200)).isGreaterThan(startMillis + 5 * 3_600_000);
   }
 }

@@ -20,16 +20,6 @@ class KnownIngestBugsTest {
 
   @Test
   @ExpectedToFail(
-      value = "four records with a wrong time in the past close a backfill's windows",
-      withExceptions = AssertionError.class)
-  void acceptsBackfillAfterFourRecordsWithWrongPastTime() {
-    fixture.postHistory(createHeaders("a", 0), 1, 2, 3_600, 3_600, 3_600, 3_600);
-
-    assertThat(fixture.postHistory(createHeaders("a", 1), 3, 4)).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "a backfill's lone last record far ahead closes no window",
       withExceptions = AssertionError.class)
   void closesWindowsBeforeLoneLastRecordFarAhead() {
@@ -94,5 +84,16 @@ class KnownIngestBugsTest {
                         callback)));
 
     assertThat(fixture.runAndGetSealed(3_000)).isGreaterThan(nowMillis);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "wrong records before a pause equal correct input that ends after a gap",
+      withExceptions = AssertionError.class)
+  void acceptsBackfillThatPausesAfterRecordsWithWrongPastTime() {
+    fixture.postHistory(createHeaders("a", 0), 1, 2, 3_600, 3_600, 3_600, 3_600);
+    fixture.scheduler.runFor(2_000);
+
+    assertThat(fixture.postHistory(createHeaders("a", 1), 3, 4)).isEmpty();
   }
 }

@@ -158,7 +158,6 @@ class ProducerHoldTest {
   }
 
   @Test
-  @ExpectedToFail("records with the current time end a backfill")
   void keepsHoldOfBackfillWhoseBatchEndsWithCurrentTimestamps() {
     int wrongSequence = 2;
     for (int sequence = 0; sequence < 8; sequence++) {

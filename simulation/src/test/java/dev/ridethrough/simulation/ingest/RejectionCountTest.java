@@ -8,6 +8,7 @@ import dev.ridethrough.core.gateway.ingest.IngestReply;
 import dev.ridethrough.core.gateway.ingest.LatePanes;
 import dev.ridethrough.core.gateway.ingest.RejectionTable;
 import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.simulation.environment.LinkConditions;
 import java.util.ArrayList;
 import java.util.List;
@@ -191,5 +192,28 @@ class RejectionCountTest {
         .stream()
         .map(LatePanes.Window::lateRecordCount)
         .toList();
+  }
+
+  @Test
+  void readsCountOfAnsweredBatchOnGatewayThatIsBehind() {
+    IngestFixture fixture = createFixture();
+    fixture.getGateway(1).pauseProcess(2_000);
+    fixture.postHistory(null, 1);
+
+    CompletableFuture<Long> lateCount =
+        fixture.callGateway(
+            1,
+            (gateway, callback) ->
+                gateway
+                    .service()
+                    .readRejections(
+                        IngestFixture.JOB_ID,
+                        Callback.of(
+                            table ->
+                                callback.handleSuccess(table.listTotals().getFirst().recordCount()),
+                            callback::handleFailure)));
+
+    assertThat(listTotals(fixture, 1)).containsExactly(0L, 0L, 0L);
+    assertThat(fixture.awaitResult(lateCount)).isEqualTo(1);
   }
 }

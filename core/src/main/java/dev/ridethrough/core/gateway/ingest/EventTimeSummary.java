@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far a batch shows event time to have got, in a form that one wrong clock cannot distort.
  *
- * @param bulkMillis a time that four rows have reached, at most the corroborated one; 0 if none
+ * @param bulkMillis a time that four rows have reached, and that is no outlier; 0 if none
  * @param corroboratedMillis a time that two rows have reached; 0 for a single row
  * @param leadingMillis the largest time that is not an outlier within the batch
  * @param fingerprint a hash of the content, so that a retry does not corroborate itself
@@ -54,7 +54,7 @@ public record EventTimeSummary(
     long corroboratedMillis = Math.max(secondLargestMillis, tailMillis);
     long bulkMillis = sample.length < BULK_ROW_COUNT ? 0 : sample[sample.length - BULK_ROW_COUNT];
     return new EventTimeSummary(
-        Math.min(bulkMillis, corroboratedMillis),
+        Math.min(bulkMillis, secondLargestMillis),
         corroboratedMillis,
         Math.max(largestMillis, tailMillis),
         Long.hashCode(contentHash));
@@ -110,6 +110,11 @@ public record EventTimeSummary(
     return corroboratedMillis > 0
         ? corroboratedMillis
         : Math.min(previousLeadingMillis, leadingMillis);
+  }
+
+  /** Returns whether the batch as a whole is too far behind {@code timeMillis} to follow it. */
+  boolean contradictsTime(long timeMillis) {
+    return (bulkMillis > 0 ? bulkMillis : leadingMillis) < timeMillis - CLOCK_TOLERANCE_MILLIS;
   }
 
   static EventTimeSummary readFrom(ByteReader reader) {

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -223,6 +224,16 @@ public final class IngestService implements Agent {
     callJob(jobId, callback, job -> job.readRejectedPage(startOffset, callback));
   }
 
+  /** Reports counts that include every batch that any gateway has answered before this call. */
+  public void readRejections(UUID jobId, Callback<RejectionTable> callback) {
+    readLedger(jobId, LedgerState::getRejections, callback);
+  }
+
+  /** Reports every batch of the load that any gateway has answered before this call. */
+  public void readLoad(UUID jobId, String producerId, Callback<StoredLoad> callback) {
+    readLedger(jobId, state -> state.getLoads().getLoad(producerId), callback);
+  }
+
   /** Returns the jobs that have a Kafka source. */
   public List<JobState> listSourceJobs() {
     updateJobs();
@@ -268,6 +279,12 @@ public final class IngestService implements Agent {
   private Optional<JobIngest> findJob(UUID jobId) {
     updateJobs();
     return Optional.ofNullable(jobs.get(jobId));
+  }
+
+  private <T> void readLedger(UUID jobId, Function<LedgerState, T> reader, Callback<T> callback) {
+    Callback<LedgerState> stateCallback =
+        Callback.of(state -> callback.handleSuccess(reader.apply(state)), callback::handleFailure);
+    callJob(jobId, callback, job -> job.readCurrentState(stateCallback));
   }
 
   private void callJob(UUID jobId, Callback<?> callback, Consumer<JobIngest> call) {

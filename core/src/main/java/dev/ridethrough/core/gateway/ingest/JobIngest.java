@@ -4,6 +4,8 @@ import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.gateway.ingest.LedgerWriter.Submission;
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
@@ -56,6 +58,7 @@ final class JobIngest implements LedgerReader.Listener {
   private final RejectionReporter rejectionReporter;
   private final SourceIngest source;
   private final String jobName;
+  private final LogPartition ledgerPartition;
   private final Set<EndpointRole> unappliedErrors = EnumSet.noneOf(EndpointRole.class);
   private final Set<Long> unappliedRemovals = new HashSet<>();
 
@@ -68,6 +71,7 @@ final class JobIngest implements LedgerReader.Listener {
   JobIngest(
       NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers, JobState job) {
     this.environment = environment;
+    ledgerPartition = Topics.getLedger(job.getId());
     jobName = job.getPlan().name();
     reader = new LedgerReader(environment, job.getId(), job.getSubmittedPlan(), this);
     writer = new LedgerWriter(environment, job.getId());
@@ -253,6 +257,22 @@ final class JobIngest implements LedgerReader.Listener {
               callback::handleFailure);
         },
         callback::handleFailure);
+  }
+
+  /** Reports the state once it has every entry that was durable at this call. */
+  void readCurrentState(Callback<LedgerState> callback) {
+    environment
+        .log()
+        .getOffsetRange(
+            ledgerPartition,
+            Callback.of(
+                range ->
+                    conditions.awaitCondition(
+                        "the ledger",
+                        () -> reader.getNextOffset() >= range.endOffset(),
+                        () -> callback.handleSuccess(getState()),
+                        callback::handleFailure),
+                callback::handleFailure));
   }
 
   void updatePlan(UUID jobId, JobUpdate update, Callback<Boolean> callback) {

@@ -4,6 +4,7 @@ import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.time.TimeRanges;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ final class JobWatermark {
   }
 
   void readFrom(ByteReader reader, int formatVersion) {
-    progress.readFrom(reader);
+    progress.readFrom(reader, formatVersion);
     source.readFrom(reader, formatVersion);
     recordActiveMillis = reader.readVarLong();
     forcedMillis = reader.readVarLong();
@@ -56,6 +57,26 @@ final class JobWatermark {
   void addSummary(EventTimeSummary summary, @Nullable ProducerHeaders producer) {
     progress.addSummary(summary, producer);
     recordActiveMillis = time.getActiveMillis();
+  }
+
+  /** Replaces {@link #addSummary} from format version 3 on, except for a Kafka source. */
+  void addBatch(EventTimeSummary summary, TimeRanges newPanes, @Nullable ProducerHeaders producer) {
+    progress.addBatch(summary, newPanes, producer);
+    recordActiveMillis = time.getActiveMillis();
+  }
+
+  /** Returns whether a backfill would reach {@code timeMillis} only by an unconfirmed jump. */
+  boolean isUnconfirmed(long timeMillis) {
+    return isAwaitingConfirmation()
+        && timeMillis - progress.getConfirmedMillis() > EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
+  }
+
+  /** Confirms the jump that is due, also in the producers' watermarks. */
+  void confirmJumps() {
+    progress.updateConfirmedTime();
+    for (ProducerState producer : producers.listProducers()) {
+      producer.acceptConfirmedJump(planState.getPlan().source(), time, this);
+    }
   }
 
   void forceWatermark(long timeMillis) {

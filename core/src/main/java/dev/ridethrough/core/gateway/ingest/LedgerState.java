@@ -41,6 +41,7 @@ final class LedgerState {
   private final FirstCommitTable firstCommits = new FirstCommitTable(time);
   private final WriterTable writers = new WriterTable(time);
   private final RejectionTable rejections = new RejectionTable(time);
+  private final LoadTable loads = new LoadTable(time);
   private final ProducerTable producers;
   private final JobWatermark watermark;
   private final ManifestTable manifests;
@@ -75,6 +76,7 @@ final class LedgerState {
     }
     if (version >= 3) {
       state.firstCommits.readFrom(reader);
+      state.loads.readFrom(reader);
     }
     state.producers.readFrom(reader, version);
     state.watermark.readFrom(reader, version);
@@ -102,6 +104,7 @@ final class LedgerState {
     writers.writeTo(writer);
     rejections.writeTo(writer);
     firstCommits.writeTo(writer);
+    loads.writeTo(writer);
     producers.writeTo(writer);
     watermark.writeTo(writer);
     closedInput.writeTo(writer);
@@ -139,6 +142,9 @@ final class LedgerState {
     batches.removeExpired(time.getActiveMillis(), getFinalMillis());
     rejections.removeExpired();
     firstCommits.removeExpired();
+    if (formatVersion >= 3) {
+      watermark.confirmJumps();
+    }
     producers.checkTimeouts(formatVersion);
     producers.updateHolder(closingMillis);
     watermark.updateMode(clockMillis);
@@ -265,6 +271,10 @@ final class LedgerState {
     return rejections;
   }
 
+  LoadTable getLoads() {
+    return loads;
+  }
+
   WriterTable getWriters() {
     return writers;
   }
@@ -386,11 +396,17 @@ final class LedgerState {
       }
     }
     closedInput = closedInput.addPanes(commit);
-    if (commit.summary() != null) {
+    if (commit.summary() != null && formatVersion >= 3 && getPlan().source().kafka() == null) {
+      TimeRanges newPanes = firstCommits.isRepeat(commit) ? TimeRanges.EMPTY : commit.storedPanes();
+      watermark.addBatch(commit.summary(), newPanes, commit.producer());
+    } else if (commit.summary() != null) {
       watermark.addSummary(commit.summary(), commit.producer());
     }
     applyProducerHeaders(commit);
     firstCommits.addCommit(commit);
+    if (formatVersion >= 3) {
+      loads.addCommit(commit);
+    }
   }
 
   private void applyProducerHeaders(Commit commit) {

@@ -3,6 +3,7 @@ package dev.ridethrough.core.gateway.ingest;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.SourcePlan;
+import java.util.Objects;
 
 /** One named producer in the ledger's state. */
 final class ProducerState {
@@ -33,6 +34,9 @@ final class ProducerState {
    */
   private boolean isRenewedByGap;
 
+  /** Whether the watermark omits the run's latest advance, which the job has not confirmed. */
+  private boolean hasPendingJump;
+
   ProducerState(String id, long watermarkMillis, long activeMillis) {
     this(id, new SequenceRun());
     this.watermarkMillis = watermarkMillis;
@@ -53,6 +57,7 @@ final class ProducerState {
     producer.runStartActiveMillis = reader.readVarLong();
     producer.isTimedOut = reader.readBoolean();
     producer.isRenewedByGap = formatVersion >= 3 && reader.readBoolean();
+    producer.hasPendingJump = formatVersion >= 3 && reader.readBoolean();
     return producer;
   }
 
@@ -64,7 +69,8 @@ final class ProducerState {
         .writeVarLong(commitActiveMillis)
         .writeVarLong(runStartActiveMillis)
         .writeBoolean(isTimedOut)
-        .writeBoolean(isRenewedByGap);
+        .writeBoolean(isRenewedByGap)
+        .writeBoolean(hasPendingJump);
   }
 
   String getId() {
@@ -119,6 +125,12 @@ final class ProducerState {
             && commit.summary() != null
             && commit.summary().leadingMillis() + source.watermarkDelayMillis()
                 < time.getAppendTimeMillis() - EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
+    boolean checksJumps =
+        formatVersion >= 3 && origin != Origin.DECLARED && commit.summary() != null;
+    boolean extendsRun = headers.sequence() == null || headers.sequence() == run.getNextSequence();
+    if (checksJumps && extendsRun && hasPendingJump) {
+      resolveJump(Objects.requireNonNull(commit.summary()), source, time);
+    }
     addToRun(
         headers,
         commit,
@@ -129,6 +141,15 @@ final class ProducerState {
     boolean keepsDeclared = formatVersion >= 3 && origin == Origin.DECLARED;
     if (headers.watermarkMillis() != null) {
       updateWatermark(headers.watermarkMillis(), Origin.DECLARED, time);
+    } else if (checksJumps && jobWatermark.isUnconfirmed(run.getTracker().getReachedMillis())) {
+      long bulkMillis = Objects.requireNonNull(commit.summary()).bulkMillis();
+      if (extendsRun && bulkMillis > 0 && !jobWatermark.isUnconfirmed(bulkMillis)) {
+        updateWatermark(bulkMillis - source.watermarkDelayMillis(), Origin.DERIVED, time);
+      }
+      if (!hasPendingJump) {
+        restartTimeout(time.getActiveMillis());
+      }
+      hasPendingJump = true;
     } else if (commit.summary() != null || (headers.sequence() != null && !keepsDeclared)) {
       deriveWatermark(source, time);
     }
@@ -137,6 +158,26 @@ final class ProducerState {
     if (formatVersion >= 3 && (isResuming || opensGap)) {
       restartTimeout(time.getActiveMillis());
       isRenewedByGap = opensGap;
+    }
+  }
+
+  /** Moves the watermark to a jump that the job no longer waits for. That is no new activity. */
+  void acceptConfirmedJump(SourcePlan source, LedgerTime time, JobWatermark jobWatermark) {
+    if (hasPendingJump
+        && !isTimedOut
+        && origin != Origin.DECLARED
+        && !jobWatermark.isUnconfirmed(run.getTracker().getReachedMillis())) {
+      long activityMillis = renewalActiveMillis;
+      deriveWatermark(source, time);
+      renewalActiveMillis = activityMillis;
+    }
+  }
+
+  private void resolveJump(EventTimeSummary nextSummary, SourcePlan source, LedgerTime time) {
+    if (nextSummary.contradictsTime(run.getTracker().getReachedMillis())) {
+      run.getTracker().resetReachedTime(0);
+    } else {
+      deriveWatermark(source, time);
     }
   }
 
@@ -191,6 +232,7 @@ final class ProducerState {
   }
 
   private void deriveWatermark(SourcePlan source, LedgerTime time) {
+    hasPendingJump = false;
     EventTimeTracker tracker = run.getTracker();
     long delayMillis = source.watermarkDelayMillis();
     if (tracker.getReachedMillis() > 0) {

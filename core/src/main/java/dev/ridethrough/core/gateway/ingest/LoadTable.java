@@ -1,0 +1,75 @@
+package dev.ridethrough.core.gateway.ingest;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.ridethrough.core.codec.ByteReader;
+import dev.ridethrough.core.codec.ByteWriter;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/**
+ * The latest loads of {@code ridethrough ingest}, kept beyond their producers' deletion. The
+ * command compares them with its progress files, which can be missing, or ahead of a restored job.
+ */
+final class LoadTable {
+  static final int MAX_LOAD_COUNT = 16_384;
+
+  private final LedgerTime time;
+  private final SequencedMap<Long, StoredLoad> loadsByIdHash = new LinkedHashMap<>();
+  private long forgottenUntilMillis;
+
+  LoadTable(LedgerTime time) {
+    this.time = time;
+  }
+
+  void readFrom(ByteReader reader) {
+    forgottenUntilMillis = reader.readVarLong();
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      loadsByIdHash.put(
+          reader.readLong(),
+          new StoredLoad(
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarInt(),
+              reader.readSignedVarLong()));
+    }
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarLong(forgottenUntilMillis).writeVarLong(loadsByIdHash.size());
+    loadsByIdHash.forEach(
+        (idHash, load) -> {
+          writer.writeLong(idHash).writeVarLong(load.nextSequence());
+          writer.writeVarLong(load.laterSequenceBits()).writeVarLong(load.planVersion());
+          writer.writeSignedVarLong(load.commitTimeMillis());
+        });
+  }
+
+  StoredLoad getLoad(String producerId) {
+    return loadsByIdHash.getOrDefault(
+        hashId(producerId), new StoredLoad(0, 0, 0, forgottenUntilMillis));
+  }
+
+  void addCommit(LedgerCommand.Commit commit) {
+    ProducerHeaders producer = commit.producer();
+    if (commit.batchId() == null
+        || producer == null
+        || producer.sequence() == null
+        || !producer.id().startsWith(StoredLoad.PRODUCER_PREFIX)) {
+      return;
+    }
+    long idHash = hashId(producer.id());
+    StoredLoad load =
+        loadsByIdHash.getOrDefault(idHash, new StoredLoad(0, 0, commit.planVersion(), 0));
+    loadsByIdHash.putLast(
+        idHash, load.addSequence(producer.sequence(), time.getAppendTimeMillis()));
+    if (loadsByIdHash.size() > MAX_LOAD_COUNT) {
+      forgottenUntilMillis =
+          Math.max(
+              forgottenUntilMillis, loadsByIdHash.pollFirstEntry().getValue().commitTimeMillis());
+    }
+  }
+
+  private static long hashId(String producerId) {
+    return Hashing.xxh3_64().hashCharsToLong(producerId);
+  }
+}
