@@ -119,7 +119,7 @@ final class JobRunner {
     rehearsal = new TakeoverRehearsal(environment.clock(), standbyStore);
     backups =
         new BackupScheduler(environment, job, mergeService, speed, context.backupSessionNumbers());
-    lossReporter = new LossReporter(environment.identity(), controlClient);
+    lossReporter = new LossReporter(environment, controlClient);
     live = new LiveReader(environment, job, codec);
     replay = new ReplayScheduler(environment, job, codec, speed);
     host = new PartitionHost(environment, mergeService, standbyStore, backups, live, replay);

@@ -4,6 +4,8 @@ import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.ControlRecord;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Clock;
+import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.state.partition.PartitionState;
@@ -20,26 +22,47 @@ final class LossReporter {
   /** Bounds one partition's ranges, and those that precede it in a record. */
   private static final int MAX_RANGE_COUNT = WindowEnds.MAX_RANGES_PER_RECORD / 2;
 
+  /**
+   * Gateways append a dropped manifest again without a report, and a worker reads it within this
+   * time.
+   */
+  private static final long MANIFEST_TIMEOUT_MILLIS = 30_000;
+
+  private final Clock clock;
   private final NodeIdentity identity;
   private final ControlClient controlClient;
   private boolean isReportInFlight;
 
-  LossReporter(NodeIdentity identity, ControlClient controlClient) {
-    this.identity = identity;
+  /** The last time at which no partition lacked a manifest. */
+  private long manifestsCompleteMillis;
+
+  LossReporter(NodeEnvironment environment, ControlClient controlClient) {
+    identity = environment.identity();
+    clock = environment.clock();
+    manifestsCompleteMillis = clock.getMonotonicMillis();
     this.controlClient = controlClient;
   }
 
   /** An earlier primary's report stands until this worker has read the pane. */
   void reportChanges(JobState job, Collection<PartitionState> partitions) {
+    long nowMillis = clock.getMonotonicMillis();
+    if (partitions.stream().noneMatch(state -> state.findPanesWithoutManifest().hasAny())) {
+      manifestsCompleteMillis = nowMillis;
+    }
+    boolean awaitsManifests = nowMillis - manifestsCompleteMillis < MANIFEST_TIMEOUT_MILLIS;
+
     Map<Integer, TimeRanges> changes = new TreeMap<>();
     int rangeCount = 0;
     Map<Integer, TimeRanges> lostByPartition = new TreeMap<>();
     for (PartitionState state : partitions) {
       TimeRanges reported = getReportedPanes(job, state.getPartition());
-      TimeRanges lost =
-          reported.hasAny()
-              ? reported.intersectRanges(state.findNeededPanes()).addRanges(state.findLostPanes())
-              : state.findLostPanes();
+      TimeRanges lost = state.findLostPanes();
+      if (awaitsManifests) {
+        lost = lost.subtractRanges(state.findPanesWithoutManifest());
+      }
+      if (reported.hasAny()) {
+        lost = reported.intersectRanges(state.findNeededPanes()).addRanges(lost);
+      }
       lostByPartition.merge(state.getPartition(), lost, TimeRanges::addRanges);
     }
     for (Map.Entry<Integer, TimeRanges> entry : lostByPartition.entrySet()) {

@@ -11,14 +11,10 @@ import dev.ridethrough.simulation.environment.StoredPartition;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stores that restart together drop their newest manifests, but keep every block. */
 class MissingInputReportTest extends WorkerFixture {
   @Test
-  @ExpectedToFail(
-      value = "A dropped manifest is reported as missing input until it is appended again",
-      withExceptions = AssertionError.class)
   void reportsNoMissingInputForDroppedManifest() {
     addWorkers(1, 1 << 30);
     JobState job =

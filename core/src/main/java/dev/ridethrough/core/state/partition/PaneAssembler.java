@@ -247,6 +247,7 @@ public final class PaneAssembler {
       rebuilder = null;
     }
     TimeRanges incompletePanes = findIncompletePanes(manifest);
+    TimeRanges unlistedPanes = TimeRanges.of(sealedTimeMillis, manifest.startMillis());
     TimeRanges completePanes = selectOpenPanes(manifest).subtractRanges(incompletePanes);
     sealedTimeMillis = manifest.getEndMillis();
     recentPane = null;
@@ -270,7 +271,7 @@ public final class PaneAssembler {
       }
     }
     sealed.clear();
-    owner.addLostPanes(incompletePanes);
+    owner.addLostPanes(incompletePanes, incompletePanes.intersectRanges(unlistedPanes));
     owner.addSealedPanes(this, manifest.seal(), completePanes, panes);
   }
 

@@ -49,6 +49,7 @@ public final class PartitionState {
 
   private PaneAssembler live;
   private TimeRanges lostPanes = TimeRanges.EMPTY;
+  private TimeRanges panesWithoutManifest = TimeRanges.EMPTY;
   private @Nullable Pane lastSealedPane;
   private long liveStartMillis;
   private long latestSealMillis;
@@ -210,6 +211,11 @@ public final class PartitionState {
     return lostPanes;
   }
 
+  /** Returns the lost panes whose manifest is missing, so that no block is known to be. */
+  public TimeRanges findPanesWithoutManifest() {
+    return panesWithoutManifest.intersectRanges(findLostPanes());
+  }
+
   /** Returns the panes behind the live assembler that exact partials still depend on. */
   public TimeRanges findNeededPanes() {
     return findUnfinishedPanes().addRanges(findRevisionPanes());
@@ -287,7 +293,13 @@ public final class PartitionState {
     return aggregatedTimes;
   }
 
-  void addLostPanes(TimeRanges panes) {
+  /** {@code withoutManifest} is the part of {@code panes} for which the scan found no manifest. */
+  void addLostPanes(TimeRanges panes, TimeRanges withoutManifest) {
+    panesWithoutManifest =
+        panesWithoutManifest
+            .intersectRanges(lostPanes)
+            .subtractRanges(panes)
+            .addRanges(withoutManifest);
     lostPanes = lostPanes.addRanges(panes);
   }
 
