@@ -11,7 +11,10 @@ is `future` only if it is so by that clock too. Its records in a results topic c
 **Test.** `ConfirmedClockTest`, `ConfirmedClockIngestTest` and `KafkaLogTest`.
 
 **Cost.** A gateway that starts while all other racks are down closes nothing until one returns, or for 10 minutes. With two racks, a clock that is behind delays closes, and one that
-is ahead lets future records in. A ledger's leader that is behind still delays closes by its error.
+is ahead lets future records in.
+
+**A ledger's leader that is behind** still delayed closes by its error. An entry now tells whether its writer's clock is confirmed, and that time replaces an append time that is over 500 ms behind it
+(`closesLiveWindowWhileTheClockOfTheLogIsBehind`). A gateway with no node in another rack or on another host has no confirmed clock. Of its two clocks either may be right, so the earlier one closes windows.
 
 **A new job's first results** still expired early, since no gateway had written to their topic yet. A gateway with a confirmed clock now appends a barrier as soon as it opens a job
 (`KnownJobBugsTest.retainsFirstResultThatWasAppendedWithAnEarlyTimestamp`, whose simulated log now models the header).

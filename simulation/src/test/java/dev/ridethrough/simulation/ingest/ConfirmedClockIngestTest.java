@@ -16,7 +16,6 @@ import dev.ridethrough.simulation.ingest.IngestFixture.Gateway;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConfirmedClockIngestTest {
   private static final long LOG_CLOCK_LAG_MILLIS = 600_000;
@@ -52,9 +51,6 @@ class ConfirmedClockIngestTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "On Kafka, a ledger leader whose clock is behind delays closes",
-      withExceptions = AssertionError.class)
   void closesLiveWindowWhileTheClockOfTheLogIsBehind() {
     IngestFixture fixture = new IngestFixture();
     long startMillis = fixture.scheduler.getEpochMillis();
@@ -80,6 +76,11 @@ class ConfirmedClockIngestTest {
           @Override
           public long getLatestEpochMillis() {
             return getEpochMillis();
+          }
+
+          @Override
+          public boolean isConfirmed() {
+            return true;
           }
 
           @Override

@@ -42,6 +42,7 @@ final class LedgerCodec {
   private static final int ADOPT_BLOCKS_TAG = 17;
   private static final int REPORT_OFFSETS_TAG = 18;
   private static final int RESET_OFFSETS_TAG = 19;
+  private static final int CONFIRM_CLOCK_TAG = 22;
   private static final int VERIFY_HISTORY_TAG = 23;
   private static final int OPEN_SOURCE_TAG = 24;
   private static final int COMMIT_SOURCE_TAG = 25;
@@ -137,6 +138,7 @@ final class LedgerCodec {
           blocks.writeTo(writer.writeByte(ADOPT_BLOCKS_TAG));
       case LedgerCommand.VerifyHistory(long closedMillis, BlockRanges blocks) ->
           blocks.writeTo(writer.writeByte(VERIFY_HISTORY_TAG).writeVarLong(closedMillis));
+      case LedgerCommand.ConfirmClock() -> writer.writeByte(CONFIRM_CLOCK_TAG);
       case LedgerCommand.RenewAllProducers() -> writer.writeByte(RENEW_ALL_PRODUCERS_TAG);
       case RenewProducer(String id) -> writer.writeByte(RENEW_PRODUCER_TAG).writeString(id);
       case AnnounceSequence(String id, long sequence) ->
@@ -218,6 +220,7 @@ final class LedgerCodec {
       case ADOPT_BLOCKS_TAG -> new LedgerCommand.AdoptBlocks(BlockRanges.readFrom(reader));
       case VERIFY_HISTORY_TAG ->
           new LedgerCommand.VerifyHistory(reader.readVarLong(), BlockRanges.readFrom(reader));
+      case CONFIRM_CLOCK_TAG -> new LedgerCommand.ConfirmClock();
       case RENEW_ALL_PRODUCERS_TAG -> new LedgerCommand.RenewAllProducers();
       case RENEW_PRODUCER_TAG -> new RenewProducer(reader.readString());
       case ANNOUNCE_SEQUENCE_TAG -> new AnnounceSequence(reader.readString(), reader.readVarLong());

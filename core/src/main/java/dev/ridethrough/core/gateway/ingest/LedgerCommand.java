@@ -85,6 +85,9 @@ sealed interface LedgerCommand {
    */
   record VerifyHistory(long closedMillis, BlockRanges blocks) implements LedgerCommand {}
 
+  /** States that another failure domain has confirmed the writer's clock in this entry. */
+  record ConfirmClock() implements LedgerCommand {}
+
   /** Restarts the timeout of a producer whose request ingest refused, failed or delayed. */
   record RenewProducer(String producerId) implements LedgerCommand {}
 

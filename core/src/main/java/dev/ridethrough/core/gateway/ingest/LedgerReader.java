@@ -113,9 +113,10 @@ final class LedgerReader implements StateMachine<LedgerState> {
       case Entry entry -> {
         long previousClosedMillis = state.getClosedMillis();
         long previousSealedPosition = state.getSealedPosition();
-        if (state.applyEntry(entry, record.timestampMillis())) {
+        long appendTimeMillis = state.getTime().selectAppendTime(entry, record.timestampMillis());
+        if (state.applyEntry(entry, appendTimeMillis)) {
           listener.handleEntry(
-              entry, record.timestampMillis(), previousClosedMillis, previousSealedPosition);
+              entry, appendTimeMillis, previousClosedMillis, previousSealedPosition);
         }
       }
       case Snapshot(SnapshotFragment fragment) -> {

@@ -311,6 +311,7 @@ final class LedgerState {
           manifests.addBlocks(blocks);
         }
       }
+      case LedgerCommand.ConfirmClock() -> {}
       case LedgerCommand.VerifyHistory history -> verifyHistory(history);
       case RenewProducer(String id) -> {
         ProducerState producer = producers.registerProducer(id, closingMillis);

@@ -174,6 +174,9 @@ final class LedgerWriter {
   /** Sends the queued commands. {@code drainedMillis} covers every commit that is not queued. */
   void sendEntry(boolean isAdmitting, long drainedMillis) {
     List<LedgerCommand> commands = new ArrayList<>();
+    if (environment.clock().isConfirmed()) {
+      commands.add(new LedgerCommand.ConfirmClock());
+    }
     while (!renewedProducerIds.isEmpty() && commands.size() < MAX_RENEWALS_PER_ENTRY) {
       commands.add(new LedgerCommand.RenewProducer(renewedProducerIds.removeFirst()));
     }
