@@ -53,6 +53,15 @@ public final class ClusterLauncher {
    * kills the ones that it has started.
    */
   public void startNodes(List<NodeEntry> nodes) throws InterruptedException {
+    directory.updateDescriptor(
+        stored ->
+            stored
+                .orElseThrow()
+                .mapNodes(
+                    node ->
+                        NodeProcesses.findProcess(node)
+                            .map(process -> node.withPid(process.pid()))
+                            .orElse(node)));
     List<NodeEntry> deadNodes =
         refreshNodes(nodes).stream()
             .filter(node -> NodeProcesses.findProcess(node).isEmpty())

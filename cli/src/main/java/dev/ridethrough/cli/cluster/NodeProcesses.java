@@ -73,12 +73,26 @@ final class NodeProcesses {
   static Optional<ProcessHandle> findProcess(NodeEntry node) {
     return Optional.ofNullable(node.pid())
         .flatMap(ProcessHandle::of)
-        .filter(process -> isNodeProcess(process, node));
+        .filter(process -> isNodeProcess(process, node))
+        .or(() -> findUnrecordedProcess(node));
+  }
+
+  /** A command may be killed after it has started a node, and before it has stored its ID. */
+  private static Optional<ProcessHandle> findUnrecordedProcess(NodeEntry node) {
+    return ProcessHandle.allProcesses()
+        .filter(process -> listArguments(process).contains(formatDataOption(node)))
+        .filter(
+            process -> writesOutputBelow(process, Path.of(node.dataDir()).resolveSibling("logs")))
+        .findFirst();
+  }
+
+  private static List<String> listArguments(ProcessHandle process) {
+    return process.info().arguments().map(List::of).orElse(List.of());
   }
 
   /** A copy of a directory does not own the original's nodes, but a renamed directory does. */
   private static boolean isNodeProcess(ProcessHandle process, NodeEntry node) {
-    List<String> arguments = process.info().arguments().map(List::of).orElse(List.of());
+    List<String> arguments = listArguments(process);
     if (arguments.contains(formatDataOption(node))) {
       return true;
     }

@@ -51,6 +51,16 @@ class NodeProcessesTest {
   }
 
   @Test
+  void findsANodeWhoseProcessIdWasNotStored() {
+    String dataDirectory = original.resolve("worker-0").toString();
+    var node =
+        new NodeEntry(
+            "worker-0", NodeRole.WORKER, "rack-0", null, "http://127.0.0.1:8113", dataDirectory);
+
+    assertThat(NodeProcesses.findProcess(node)).contains(process.toHandle());
+  }
+
+  @Test
   void findsNoProcessOfCopiedDirectory() throws IOException {
     Path copy = original.resolveSibling("copy");
     Files.createLink(

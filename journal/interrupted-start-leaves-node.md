@@ -1,0 +1,12 @@
+# An interrupted `cluster start` left a node that `cluster stop` missed
+
+Found by an independent tester of the operator's tools.
+
+**Symptom.** After a signal during the start, `cluster stop` reported success while a broker ran on, and the next start failed on its port.
+
+**Cause.** The process ID reaches cluster.json only after the process has started.
+
+**Fix.** Without a valid ID, the commands look for a process with the node's data directory whose output goes to the cluster's logs, and a start stores its ID.
+A shutdown hook would not cover SIGKILL.
+
+**Test.** `NodeProcessesTest.findsANodeWhoseProcessIdWasNotStored`.
