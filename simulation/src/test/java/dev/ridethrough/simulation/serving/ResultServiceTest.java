@@ -82,6 +82,32 @@ class ResultServiceTest {
         .containsExactly(2 * WINDOW_MILLIS);
   }
 
+  /** The second fixture is the restored cluster: the same first result, and then later ones. */
+  @ParameterizedTest
+  @CsvSource({"2", "30"})
+  void resumesWithEveryResultThatFollowsARestore(int lastWindowIndex) {
+    fixture.publishResult(WINDOW_MILLIS, EXACT, "in the backup");
+    SimulatedProcess<ResultService> gateway = fixture.startGateway("a");
+    Subscription subscription = openSubscription(gateway, null, null);
+    LongStream.range(2, 12)
+        .forEach(index -> fixture.publishResult(index * WINDOW_MILLIS, EXACT, ""));
+    fixture.scheduler.runFor(1_000);
+    String eventId = pollSubscription(gateway, subscription).next().position().formatEventId();
+    fixture = new ResultFixture(1, DAY_MILLIS);
+    fixture.publishResult(WINDOW_MILLIS, EXACT, "in the backup");
+    fixture.scheduler.runFor(60_000);
+    List<Long> ends =
+        LongStream.rangeClosed(2, lastWindowIndex)
+            .mapToObj(index -> index * WINDOW_MILLIS)
+            .toList();
+    ends.forEach(endMillis -> fixture.publishResult(endMillis, EXACT, "after the restore"));
+
+    gateway = fixture.startGateway("a");
+    Subscription resumed = openSubscription(gateway, null, StreamPosition.parseEventId(eventId));
+
+    assertThat(listEnds(pollSubscription(gateway, resumed).results())).isEqualTo(ends);
+  }
+
   @Test
   void replaysCurrentVersionsInWindowOrderFromAStartTime() {
     for (long index : List.of(3L, 1L, 4L, 2L)) {

@@ -138,17 +138,18 @@ final class JobResults {
   Subscription createSubscription(
       QueryHandle query, @Nullable Long fromMillis, @Nullable StreamPosition lastPosition) {
     long lastOffset = reader.getIndex().getNextOffset() - 1;
+    long timeMillis = reader.getIndex().getMaxAppendTimeMillis();
     StreamPosition position;
     if (lastPosition == null) {
       position =
           fromMillis == null
-              ? StreamPosition.ofLaterVersions(query.jobId(), lastOffset)
-              : new StreamPosition(query.jobId(), true, lastOffset, 0);
+              ? StreamPosition.ofLaterVersions(query.jobId(), lastOffset, timeMillis)
+              : new StreamPosition(query.jobId(), true, lastOffset, 0, timeMillis);
     } else {
       // Every window of a job has changed since an event of its deleted namesake.
       position =
           lastPosition.jobId().equals(query.jobId())
-              ? lastPosition
+              ? reader.getIndex().rewindPosition(query.queryIndex(), lastPosition)
               : StreamPosition.ofFirstVersion(query.jobId());
     }
     return new Subscription(
@@ -185,7 +186,10 @@ final class JobResults {
       Poll poll = waitingPolls.remove();
       Subscription subscription = poll.subscription();
       StreamPosition position =
-          StreamPosition.ofLaterVersions(subscription.query().jobId(), nextOffset - 1);
+          StreamPosition.ofLaterVersions(
+              subscription.query().jobId(),
+              nextOffset - 1,
+              reader.getIndex().getMaxAppendTimeMillis());
       poll.callback()
           .handleSuccess(new Subscription.Batch(List.of(), subscription.moveTo(position)));
     }

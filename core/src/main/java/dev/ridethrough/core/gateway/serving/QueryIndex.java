@@ -233,6 +233,14 @@ final class QueryIndex {
     return versionsByChange.tailMap(new ChangeKey(version, windowEndMillis), false).values();
   }
 
+  /** Returns a view of the versions up to {@code maxVersion}, the last published first. */
+  Collection<ResultVersion> selectChangesDescending(long maxVersion) {
+    return versionsByChange
+        .headMap(new ChangeKey(maxVersion, Long.MAX_VALUE), true)
+        .descendingMap()
+        .values();
+  }
+
   int getWindowCount() {
     return versionsByEnd.size();
   }

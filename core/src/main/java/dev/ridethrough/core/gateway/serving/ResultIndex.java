@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -78,6 +79,35 @@ final class ResultIndex {
 
   int countWindows() {
     return queries.stream().mapToInt(QueryIndex::getWindowCount).sum();
+  }
+
+  long getMaxAppendTimeMillis() {
+    return maxAppendTimeMillis;
+  }
+
+  /**
+   * Returns {@code position}, or, if the log was restored to an earlier state since then, the
+   * position after the last version that precedes the restore.
+   */
+  StreamPosition rewindPosition(int queryIndex, StreamPosition position) {
+    long version = Math.min(position.version(), nextOffset - 1);
+    for (ResultVersion earlier : getQuery(queryIndex).selectChangesDescending(version)) {
+      if (earlier.publishedAtMillis() <= position.maxPublishedAtMillis()) {
+        break;
+      }
+      version = earlier.version() - 1;
+    }
+    if (version == position.version()) {
+      return position;
+    }
+    UUID jobId = position.jobId();
+    if (version < 0) {
+      return StreamPosition.ofFirstVersion(jobId);
+    }
+    long timeMillis = position.maxPublishedAtMillis();
+    return position.replaying()
+        ? new StreamPosition(jobId, true, version, position.windowEndMillis(), timeMillis)
+        : StreamPosition.ofLaterVersions(jobId, version, timeMillis);
   }
 
   long getNextOffset() {
