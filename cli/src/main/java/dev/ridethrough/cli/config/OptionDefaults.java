@@ -1,10 +1,21 @@
 package dev.ridethrough.cli.config;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.snakeyaml.engine.v2.api.ConstructNode;
+import org.snakeyaml.engine.v2.api.Load;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+import org.snakeyaml.engine.v2.nodes.ScalarNode;
+import org.snakeyaml.engine.v2.nodes.Tag;
+import org.snakeyaml.engine.v2.schema.CoreSchema;
 import picocli.CommandLine.IDefaultValueProvider;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
@@ -12,10 +23,6 @@ import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.type.TypeReference;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /**
  * Supplies the options that the command line omits. The precedence is: the flag {@code --data-dir},
@@ -24,8 +31,18 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 public final class OptionDefaults implements IDefaultValueProvider {
   private static final String CONFIG_OPTION = "--config";
 
+  /** Keeps a scalar's text, so that the rack 1.10 does not become the number 1.1. */
+  private static final ConstructNode SCALAR_TEXT = node -> ((ScalarNode) node).getValue();
+
+  private static final LoadSettings YAML_SETTINGS =
+      LoadSettings.builder()
+          .setSchema(new CoreSchema())
+          .setTagConstructors(
+              Map.of(Tag.INT, SCALAR_TEXT, Tag.FLOAT, SCALAR_TEXT, Tag.BOOL, SCALAR_TEXT))
+          .build();
+
   private final Map<String, String> environment;
-  private @Nullable Map<String, JsonNode> fileValues;
+  private @Nullable Map<?, ?> fileValues;
 
   @Option(
       names = CONFIG_OPTION,
@@ -50,20 +67,20 @@ public final class OptionDefaults implements IDefaultValueProvider {
     if (variableValue != null) {
       return variableValue;
     }
-    JsonNode fileValue = getFileValues(option.command()).get(option.longestName().substring(2));
-    if (fileValue == null || fileValue.isNull()) {
+    Object fileValue = getFileValues(option.command()).get(option.longestName().substring(2));
+    if (fileValue == null) {
       return null;
     }
-    return fileValue.isArray()
-        ? fileValue.valueStream().map(JsonNode::asString).collect(Collectors.joining(","))
-        : fileValue.asString();
+    return fileValue instanceof List<?> elements
+        ? elements.stream().map(Object::toString).collect(Collectors.joining(","))
+        : fileValue.toString();
   }
 
   private static String getVariableName(String optionName) {
     return "RIDETHROUGH_" + optionName.substring(2).replace('-', '_').toUpperCase(Locale.ROOT);
   }
 
-  private Map<String, JsonNode> getFileValues(CommandSpec command) {
+  private Map<?, ?> getFileValues(CommandSpec command) {
     String variableValue = environment.get(getVariableName(CONFIG_OPTION));
     Path file = configFile == null && variableValue != null ? Path.of(variableValue) : configFile;
     if (file == null) {
@@ -75,24 +92,33 @@ public final class OptionDefaults implements IDefaultValueProvider {
     return fileValues;
   }
 
-  private static Map<String, JsonNode> readFile(Path file, CommandSpec command) {
-    Map<String, JsonNode> values;
-    try {
-      values = new YAMLMapper().readValue(file, new TypeReference<>() {});
-    } catch (JacksonException e) {
+  private static Map<?, ?> readFile(Path file, CommandSpec command) {
+    Object document;
+    try (InputStream input = Files.newInputStream(file)) {
+      document = new Load(YAML_SETTINGS).loadFromInputStream(input);
+    } catch (IOException | YamlEngineException e) {
       throw new ParameterException(
-          command.commandLine(),
-          "config=%s is not a readable YAML mapping: %s".formatted(file, e.getOriginalMessage()));
+          command.commandLine(), "config=%s is not a readable YAML mapping: %s".formatted(file, e));
+    }
+    if (!(document instanceof Map<?, ?> values)) {
+      throw new ParameterException(
+          command.commandLine(), "config=%s is not a YAML mapping".formatted(file));
     }
     values.forEach(
         (key, value) -> {
-          if (!hasOption(command.root(), "--" + key) || value.isObject()) {
+          if (!hasOption(command.root(), "--" + key) || !isOptionValue(value)) {
             throw new ParameterException(
                 command.commandLine(),
                 "%s: key=%s is not the name of an option with its value".formatted(file, key));
           }
         });
     return values;
+  }
+
+  private static boolean isOptionValue(@Nullable Object value) {
+    return value instanceof List<?> elements
+        ? elements.stream().allMatch(String.class::isInstance)
+        : value == null || value instanceof String;
   }
 
   private static boolean hasOption(CommandSpec command, String optionName) {

@@ -77,4 +77,26 @@ class OptionDefaultsTest {
         .parseArgs(arguments);
     return command;
   }
+
+  @Test
+  void resolvesAnAliasAndKeepsTheTextOfANumber() throws IOException {
+    String file = writeFile("servers: a\nid: &machine 1.10\nrack: *machine\ndata-dir:\n");
+
+    NodeCommand command = parseArguments(Map.of(), "node", "--config", file);
+
+    assertThat(command.id).isEqualTo("1.10");
+    assertThat(command.rack).isEqualTo("1.10");
+    assertThat(command.dataDirectory).isNull();
+  }
+
+  @Test
+  void rejectsARepeatedKeyAndAnEmptyDocument() throws IOException {
+    String file = writeFile("servers: a\nrack: b\nrack: c\n");
+    assertThatThrownBy(() -> parseArguments(Map.of(), "node", "--config", file))
+        .hasMessageContaining("duplicate key rack");
+
+    writeFile("---\n");
+    assertThatThrownBy(() -> parseArguments(Map.of(), "node", "--config", file))
+        .hasMessageContaining("not a YAML mapping");
+  }
 }
