@@ -82,7 +82,7 @@ final class CapacityGuard {
       return diskRefusal;
     }
     if ((logBytes >= maxLogBytes || (isNearLimit() && !isHolder(state, producerId, clockMillis)))
-        && !maySourceExceedLimit(state, producerId, clockMillis)) {
+        && !mayHolderExceedLimit(state, producerId, clockMillis)) {
       return ("the input log holds %d bytes of at most %d; it shrinks once its oldest windows"
               + " have closed and have exact results")
           .formatted(logBytes, maxLogBytes);
@@ -103,15 +103,14 @@ final class CapacityGuard {
   }
 
   /**
-   * Later windows may have filled the log. If then only a Kafka source can close the oldest one, it
+   * Later windows may have filled the log. If then only this producer can close the oldest one, it
    * may add up to the limit again, which is the most that a window may need.
    */
-  private boolean maySourceExceedLimit(
+  private boolean mayHolderExceedLimit(
       LedgerState state, @Nullable String producerId, long clockMillis) {
-    SourcePlan source = state.getPlan().source();
-    if (source.kafka() == null
-        || !source.kafka().formatProducerId().equals(producerId)
-        || !holdsOldestWindow(state, producerId, clockMillis)) {
+    if (producerId == null
+        || !holdsOldestWindow(state, producerId, clockMillis)
+        || !mayTrailOtherInput(state, producerId)) {
       return false;
     }
     long releasedMillis = state.getManifests().getReleasedMillis();
@@ -130,6 +129,29 @@ final class CapacityGuard {
       excessStartBytes = logBytes;
     }
     return logBytes - excessStartBytes < maxLogBytes;
+  }
+
+  /** A lone producer, other than a Kafka source with its partitions, has filled the log itself. */
+  private static boolean mayTrailOtherInput(LedgerState state, String producerId) {
+    SourcePlan source = state.getPlan().source();
+    if (source.kafka() != null || state.getProducers().listProducers().size() > 1) {
+      return true;
+    }
+
+    ProducerState producer = state.getProducers().findProducer(producerId);
+    if (producer == null || producer.getDeclaredWatermarkMillis() > 0) {
+      return false;
+    }
+    long ownEndMillis =
+        state
+            .getPlan()
+            .findLongestWindow()
+            .getLastEnd(producer.getWatermarkMillis() + source.watermarkDelayMillis());
+    return state
+        .getClosedInput()
+        .populatedTimes()
+        .subtractRanges(TimeRanges.of(0, ownEndMillis))
+        .hasAny();
   }
 
   private @Nullable String findDiskRefusal(
