@@ -26,3 +26,4 @@ Another tester found compound names such as `'Z[UTC]'` and `'+0000 UTC'`, which 
 An independent tester of the clients found that an unquoted `+00`, as PostgreSQL writes it, was read as local time, and that `14:00 MESZ` was read as UTC under
 `[' MESZ']['Z']`, because the text contains a Z. A literal is now any run of literal characters, and a text is in UTC if it no longer parses once the UTC literals are made unmatchable.
 The same tester found that `yyyy-dd-MM HH:mm:ssXXX` lost against the ISO 8601 scanner for days up to 12; such a pattern now comes first. `MisreadInputTest` has the cases.
+A pattern with a literal of 9,000 characters made ingest answer 500, so patterns now have at most 1,000 (`QueryTextTest.refusesAnOverlongTimestampPattern`).

@@ -27,8 +27,9 @@ export class GatewayClient {
   /** Aborts the requests to the gateway in use when the client leaves it. */
   #connection = new AbortController();
 
+  /** Stores no token that a header cannot hold, so that the gateway's 401 prompts again. */
   setToken(token) {
-    sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
+    sessionStorage.setItem(TOKEN_STORAGE_KEY, /^[ -~\xa0-\xff]*$/.test(token) ? token : "");
   }
 
   /** Keeps the page's own origin, which may be a proxy, and the gateway in use. */

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the {@code source} section of the job file. */
 final class SourceSection {
+  private static final int MAX_PATTERN_LENGTH = 1_000;
   private static final long DEFAULT_WATERMARK_DELAY_MILLIS = 500;
   private static final long DEFAULT_PRODUCER_TIMEOUT_MILLIS = 10_000;
   private static final long DEFAULT_MAX_LOG_BYTES = 64L << 30;
@@ -244,6 +245,9 @@ final class SourceSection {
 
   private static String readPattern(YamlValue value) {
     String text = value.readText();
+    if (text.length() > MAX_PATTERN_LENGTH) {
+      throw value.createError("the pattern exceeds %d characters".formatted(MAX_PATTERN_LENGTH));
+    }
     try {
       if (!text.equals("epoch_seconds") && !text.equals("epoch_millis")) {
         DateTimeFormatter _ = DateTimeFormatter.ofPattern(text, Locale.ROOT);

@@ -114,4 +114,15 @@ class QueryTextTest {
     assertThat(planFile("#" + comment + file).queries()).isEqualTo(planFile(file).queries());
     assertThat(planFile("# " + comment + file).queries()).isEqualTo(planFile(file).queries());
   }
+
+  @Test
+  void refusesAnOverlongTimestampPattern() {
+    String file =
+        formatFilter("id > 1")
+            .replace(
+                "  event_time:",
+                "  timestamp_format: yyyy" + "+0".repeat(3_000) + "\n  event_time:");
+
+    assertThatThrownBy(() -> planFile(file)).hasMessageContaining("exceeds 1000 characters");
+  }
 }

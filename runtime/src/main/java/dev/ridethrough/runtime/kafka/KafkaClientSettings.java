@@ -3,13 +3,18 @@ package dev.ridethrough.runtime.kafka;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.NodeConfig;
 import java.io.IOException;
+import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
@@ -30,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * See {@code journal/kafka-log.md}.
  */
 public final class KafkaClientSettings {
+  private static final Pattern UTF_8_BYTE_ORDER_MARK = Pattern.compile("^\\xEF\\xBB\\xBF");
   private static final String REQUEST_TIMEOUT_KEY = "request.timeout.ms";
   private static final String API_TIMEOUT_KEY = "default.api.timeout.ms";
   private static final String DELIVERY_TIMEOUT_KEY = "delivery.timeout.ms";
@@ -145,6 +151,9 @@ public final class KafkaClientSettings {
     properties.put("enable.idempotence", true);
     // A broker accepts any first sequence number, so a second request could overtake the first.
     properties.put("max.in.flight.requests.per.connection", 1);
+    // A sink's versions of one window keep their order only within one partition.
+    properties.remove("partitioner.class");
+    properties.remove("partitioner.ignore.keys");
     properties.put("key.serializer", ByteArraySerializer.class);
     properties.put("value.serializer", ByteArraySerializer.class);
     return properties;
@@ -195,7 +204,10 @@ public final class KafkaClientSettings {
 
   static Map<String, Object> readProperties(Path file) {
     try {
-      Map<String, Object> properties = Utils.propsToMap(Utils.loadProps(file.toString()));
+      Properties parsed = new Properties();
+      String text = Files.readString(file, StandardCharsets.ISO_8859_1);
+      parsed.load(new StringReader(UTF_8_BYTE_ORDER_MARK.matcher(text).replaceFirst("")));
+      Map<String, Object> properties = Utils.propsToMap(parsed);
       checkProperties(properties);
       return properties;
     } catch (IOException e) {
@@ -207,6 +219,9 @@ public final class KafkaClientSettings {
 
   /** Clients are created later and repeatedly, when a bad property would only cause retries. */
   private static void checkProperties(Map<String, Object> fileProperties) {
+    if (fileProperties.keySet().stream().anyMatch(key -> key.contains("\0"))) {
+      throw new ConfigException("a key has a NUL character; save the file as ASCII, not as UTF-16");
+    }
     if (fileProperties.containsKey("transactional.id")) {
       throw new ConfigException(
           "transactional.id must not be set, because each writer has its own");

@@ -10,6 +10,7 @@ import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.runtime.http.AgentCaller;
 import dev.ridethrough.runtime.kafka.EndpointSettings;
+import dev.ridethrough.runtime.kafka.KafkaErrors;
 import dev.ridethrough.runtime.node.NodeRuntime;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.time.Duration;
@@ -141,7 +142,7 @@ public final class ResultSinks {
       if (isMessageTooLarge(e)) {
         maxMessageBytesByJobId.put(jobId, Math.max(MIN_MESSAGE_BYTES, maxMessageBytes / 2));
       }
-      reportFailure(jobId, plan, e.getMessage());
+      reportFailure(jobId, plan, KafkaErrors.describeCauses(e));
     }
   }
 

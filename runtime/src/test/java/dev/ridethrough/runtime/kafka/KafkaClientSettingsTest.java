@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -95,5 +96,25 @@ class KafkaClientSettingsTest {
         .hasMessageContaining("sasl.jaas.config is invalid")
         .satisfies(
             error -> assertThat(KafkaErrors.describeCauses(error)).doesNotContain("Tr0ub4dor"));
+  }
+
+  @Test
+  void readsTheFirstKeyAfterAByteOrderMark(@TempDir Path directory) throws IOException {
+    String text = Character.toString(0xFEFF) + "security.protocol=SSL\r\n";
+    Path file = Files.writeString(directory.resolve("kafka.properties"), text);
+    assertThat(KafkaClientSettings.readProperties(file)).containsEntry("security.protocol", "SSL");
+
+    Files.writeString(file, text, StandardCharsets.UTF_16LE);
+    assertThatThrownBy(() -> KafkaClientSettings.readProperties(file))
+        .hasMessageContaining("UTF-16");
+  }
+
+  @Test
+  void partitionsByKeyWhateverTheFileSets() {
+    Map<String, Object> partitioner =
+        Map.of("partitioner.class", "a.B", "partitioner.ignore.keys", "true");
+
+    assertThat(new KafkaClientSettings(partitioner).createProducerProperties().keySet())
+        .doesNotContainAnyElementsOf(partitioner.keySet());
   }
 }

@@ -209,6 +209,8 @@ class DashboardIT {
         ClusterOptions.ofSize(1, 1, 2, 1).withExtraArguments("--credentials=" + credentials);
     try (LocalCluster cluster = LocalCluster.startCluster(options);
         Browser browser = new Browser(cluster.listGatewayUrls().getFirst().toString())) {
+      browser.waitForElement("dialog[open]");
+      browser.findElement("#token-input").sendKeys("“quoted”" + Keys.ENTER);
       for (String fileName : List.of("ingest.token", "read.token")) {
         browser.waitForElement("dialog[open]");
         String token = Files.readString(credentials.resolve(fileName)).strip();
