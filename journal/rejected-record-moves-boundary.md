@@ -14,9 +14,7 @@
 
 ## Still open
 
-Both were reproduced, and have tests in `JobUpdateTest` that are expected to fail. No fix was built.
+This was reproduced, and has a test in `JobUpdateTest` that is expected to fail. No fix was built.
 
 - **A stored record far ahead moves the boundary past it.** Its block lacks the added query's columns and has the old pane size, so its window cannot be exact in that query.
   Starting earlier needs queries with gaps in their windows, in the plan, the workers and the results.
-- **An added query's failing expression rejects the record for all queries.** An acknowledged record must be in every exact result, and this query has no value for it.
-  Acknowledging it would make that query's exact result omit it silently.

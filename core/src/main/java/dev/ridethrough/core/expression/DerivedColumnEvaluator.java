@@ -1,5 +1,7 @@
 package dev.ridethrough.core.expression;
 
+import dev.ridethrough.core.expression.ExpressionCompiler.ErrorMode;
+import java.util.stream.IntStream;
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.block.ValueRange;
@@ -18,6 +20,7 @@ public final class DerivedColumnEvaluator {
   private static final class RowCursor {
     final RowBatch batch;
     int row;
+    boolean hasWarned;
 
     RowCursor(RowBatch batch) {
       this.batch = batch;
@@ -33,16 +36,18 @@ public final class DerivedColumnEvaluator {
   public DerivedColumnEvaluator(JobPlan plan) {
     this.derivedColumns = plan.derivedColumns();
     this.activeTimes = findActiveTimes(plan);
+    int submittedCount = plan.history().epochs().getFirst().derivedColumnCount();
     this.expressions =
-        new ExpressionCompiler<RowCursor>(
-                column -> cursor -> readColumn(cursor, column),
-                ExpressionCompiler.ErrorMode.THROW_ARITHMETIC_EXCEPTION)
-            .compileExpressions(derivedColumns.stream().map(DerivedColumn::expression).toList());
+        IntStream.range(0, derivedColumns.size())
+            .mapToObj(index -> index < submittedCount
+                        ? compileColumn(derivedColumns.get(index), ErrorMode.THROW_ARITHMETIC_EXCEPTION)
+                        : compileAddedColumn(derivedColumns.get(index)))
+            .toList();
   }
 
   /**
    * Appends the derived columns to a batch that has only the source columns. A row on which an
-   * expression overflows or divides by zero is rejected.
+   * expression overflows is rejected, and so is one on which an expression of the submission fails.
    */
   public void addDerivedColumns(RowBatch batch) {
     addDerivedColumns(batch, _ -> {});
@@ -65,6 +70,30 @@ public final class DerivedColumnEvaluator {
               batchTimes,
               textHandler));
     }
+  }
+
+  private static CompiledExpression<RowCursor> compileColumn(DerivedColumn column, ErrorMode errorMode) {
+    return new ExpressionCompiler<RowCursor>(reference -> cursor -> readColumn(cursor, reference), errorMode)
+        .compileExpression(column.expression());
+  }
+
+  /** An operation without a value is NULL, so that an update takes no row from other queries. */
+  private static CompiledExpression<RowCursor> compileAddedColumn(DerivedColumn column) {
+    var strict = compileColumn(column, ErrorMode.THROW_ARITHMETIC_EXCEPTION);
+    var lenient = compileColumn(column, ErrorMode.RETURN_NULL);
+    return cursor -> {
+      if (!cursor.hasWarned) {
+        try {
+          return strict.evaluateRow(cursor);
+        } catch (ArithmeticException error) {
+          cursor.hasWarned = true;
+          cursor.batch.addWarning(
+              "an operation in %s is NULL, first for the record with index=%d: %s"
+                  .formatted(column.column().name(), cursor.row, error.getMessage()));
+        }
+      }
+      return lenient.evaluateRow(cursor);
+    };
   }
 
   private static TimeRanges[] findActiveTimes(JobPlan plan) {

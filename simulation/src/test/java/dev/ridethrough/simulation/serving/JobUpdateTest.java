@@ -186,9 +186,6 @@ class JobUpdateTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an added query's failing expression rejects the record for all queries",
-      withExceptions = AssertionError.class)
   void keepsRecordForExistingQueryWhenExpressionOfAddedQueryFails() {
     awaitOutcome(submitJob(first));
     String addedQuery =
@@ -202,6 +199,8 @@ class JobUpdateTest extends GatewayFixture {
     new DerivedColumnEvaluator(plan).addDerivedColumns(rows);
 
     assertThat(rows.listRejections()).isEmpty();
+    assertThat(rows.getColumn(2).isNull(0)).isTrue();
+    assertThat(rows.listWarnings()).singleElement().asString().contains("100 / id", "division by zero");
   }
 
   private CompletableFuture<JobState> updateJob(
