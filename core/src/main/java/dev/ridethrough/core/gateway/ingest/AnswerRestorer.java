@@ -1,5 +1,8 @@
 package dev.ridethrough.core.gateway.ingest;
 
+import dev.ridethrough.core.node.TaskRunner;
+import java.util.Comparator;
+import java.util.ArrayList;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.node.Callback;
@@ -51,15 +54,14 @@ final class AnswerRestorer {
   }
 
   /** Reports the batch with its first answer, or fails with {@code ANSWER_UNAVAILABLE}. */
-  void restoreAnswer(RejectedLog rejectedLog, Callback<PreparedBatch> callback) {
+  void restoreAnswer(RejectedLog rejectedLog, TaskRunner tasks, Callback<PreparedBatch> callback) {
     rejectedLog.scanRecords(
         this::addEntry,
         Callback.of(
             isTrimmed ->
-                findReply(isTrimmed)
-                    .ifPresentOrElse(
-                        reply -> callback.handleSuccess(batch.replaceReply(reply)),
-                        () -> callback.handleFailure(createUnavailableException())),
+                tasks.runTask(
+                    () -> findReply(isTrimmed).map(batch::replaceReply),
+                    restored -> restored.ifPresentOrElse(callback::handleSuccess, () -> callback.handleFailure(createUnavailableException()))),
             callback::handleFailure));
   }
 
@@ -111,18 +113,21 @@ final class AnswerRestorer {
   /** Returns the reply in which exactly the invalid rows of {@code entries} are invalid. */
   private Optional<IngestReply> buildReply(Map<Integer, Rejection> entries) {
     boolean hasTimeLimit = !batch.admission().range().equals(AcceptedRange.ALL);
-    Map<Integer, Rejection> rejections = new TreeMap<>(entries);
-    rejections.values().removeIf(entry -> !isInvalid(entry));
+    List<Rejection> rejections = new ArrayList<>(entries.values());
+    rejections.removeIf(entry -> !isInvalid(entry));
     for (Rejection rejection : batch.reply().rejections()) {
+      if (isInvalid(entries.get(rejection.index()))) {
+        continue;
+      }
       if (!isInvalid(rejection)) {
-        rejections.putIfAbsent(rejection.index(), rejection);
-      } else if (hasTimeLimit && !rejections.containsKey(rejection.index())) {
+        rejections.add(rejection);
+      } else if (hasTimeLimit) {
         // This parse has no event time for the row, which may have been late or future.
         return Optional.empty();
       }
     }
-    return Optional.of(
-        new IngestReply(rows.getRowCount() - rejections.size(), List.copyOf(rejections.values())));
+    rejections.sort(Comparator.comparingInt(Rejection::index));
+    return Optional.of(new IngestReply(rows.getRowCount() - rejections.size(), rejections));
   }
 
   private static boolean isInvalid(@Nullable Rejection rejection) {
