@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.http;
 
+import dev.ridethrough.core.gateway.ingest.RejectionTable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.control.ClusterState;
@@ -187,6 +188,8 @@ final class JobRoutes implements HttpService {
     JobState state = findJob(request);
     caller.<Long>callAgent(
         callback -> gateway.getResultService().awaitBarrier(state.getId(), callback));
+    caller.<RejectionTable>callAgent(
+        callback -> gateway.getIngestService().readRejections(state.getId(), callback));
     if (!waitUntil(
         WAIT_TIMEOUT, () -> gateway.getIngestService().findRejections(state.getId()).isPresent())) {
       throw new ProblemException(
