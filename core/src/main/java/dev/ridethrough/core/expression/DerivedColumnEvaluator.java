@@ -1,10 +1,9 @@
 package dev.ridethrough.core.expression;
 
-import dev.ridethrough.core.expression.ExpressionCompiler.ErrorMode;
-import java.util.stream.IntStream;
 import dev.ridethrough.core.block.ColumnVector;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.block.ValueRange;
+import dev.ridethrough.core.expression.ExpressionCompiler.ErrorMode;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.DerivedColumn;
 import dev.ridethrough.core.plan.Expression.ColumnReference;
@@ -13,6 +12,7 @@ import dev.ridethrough.core.time.TimeRanges;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a job's derived columns. An instance may be shared between threads. */
@@ -39,8 +39,11 @@ public final class DerivedColumnEvaluator {
     int submittedCount = plan.history().epochs().getFirst().derivedColumnCount();
     this.expressions =
         IntStream.range(0, derivedColumns.size())
-            .mapToObj(index -> index < submittedCount
-                        ? compileColumn(derivedColumns.get(index), ErrorMode.THROW_ARITHMETIC_EXCEPTION)
+            .mapToObj(
+                index ->
+                    index < submittedCount
+                        ? compileColumn(
+                            derivedColumns.get(index), ErrorMode.THROW_ARITHMETIC_EXCEPTION)
                         : compileAddedColumn(derivedColumns.get(index)))
             .toList();
   }
@@ -72,8 +75,10 @@ public final class DerivedColumnEvaluator {
     }
   }
 
-  private static CompiledExpression<RowCursor> compileColumn(DerivedColumn column, ErrorMode errorMode) {
-    return new ExpressionCompiler<RowCursor>(reference -> cursor -> readColumn(cursor, reference), errorMode)
+  private static CompiledExpression<RowCursor> compileColumn(
+      DerivedColumn column, ErrorMode errorMode) {
+    return new ExpressionCompiler<RowCursor>(
+            reference -> cursor -> readColumn(cursor, reference), errorMode)
         .compileExpression(column.expression());
   }
 

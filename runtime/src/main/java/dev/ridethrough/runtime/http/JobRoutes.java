@@ -1,11 +1,11 @@
 package dev.ridethrough.runtime.http;
 
-import dev.ridethrough.core.gateway.ingest.RejectionTable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.core.control.ClusterState;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.gateway.ingest.RejectionTable;
 import dev.ridethrough.core.gateway.ingest.SourceIngest;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;

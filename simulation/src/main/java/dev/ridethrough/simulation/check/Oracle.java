@@ -86,8 +86,15 @@ final class Oracle {
       case MIN -> amounts.reduce(BigDecimal::min).orElse(null);
       case MAX -> amounts.reduce(BigDecimal::max).orElse(null);
       case SUM_QUOTIENTS ->
-          rows.stream().filter(row -> row.rowId() % 37 == 0 || row.rowId() % 41 != 0)
- .map(row -> row.rowId() % 37 == 0 ? BigDecimal.TWO.pow(63).add(BigDecimal.valueOf(row.rowId())) : BigDecimal.valueOf(100 / (row.rowId() % 41))).reduce(BigDecimal::add).orElse(null);
+          rows.stream()
+              .filter(row -> row.rowId() % 37 == 0 || row.rowId() % 41 != 0)
+              .map(
+                  row ->
+                      row.rowId() % 37 == 0
+                          ? BigDecimal.TWO.pow(63).add(BigDecimal.valueOf(row.rowId()))
+                          : BigDecimal.valueOf(100 / (row.rowId() % 41)))
+              .reduce(BigDecimal::add)
+              .orElse(null);
       case COUNT_ROWS -> BigDecimal.valueOf(rows.size());
       case COUNT_AMOUNTS -> BigDecimal.valueOf(amounts.count());
       case VAR_POP -> computeVariance(amounts.toList(), 0).map(Oracle::roundQuotient).orElse(null);

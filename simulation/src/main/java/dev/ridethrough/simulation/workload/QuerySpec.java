@@ -31,8 +31,12 @@ public record QuerySpec(
     STDDEV_SAMP("STDDEV_SAMP(amount)"),
     DISTINCT_ITEMS("COUNT(DISTINCT item)"),
     DISTINCT_TAGS("COUNT(DISTINCT tag)"),
-    /** Only updates add it. One row in 37 overflows and is invalid, and one in 41 divides by zero and is NULL. */
-    SUM_QUOTIENTS("SUM(IF(MOD(row_id, 37) = 0, row_id + 9223372036854775807 + 1, 100 / MOD(row_id, 41)))");
+    /**
+     * Only updates add it. One row in 37 overflows and is invalid, and one in 41 divides by zero
+     * and is NULL.
+     */
+    SUM_QUOTIENTS(
+        "SUM(IF(MOD(row_id, 37) = 0, row_id + 9223372036854775807 + 1, 100 / MOD(row_id, 41)))");
 
     private final String sql;
 

@@ -200,7 +200,10 @@ class JobUpdateTest extends GatewayFixture {
 
     assertThat(rows.listRejections()).isEmpty();
     assertThat(rows.getColumn(2).isNull(0)).isTrue();
-    assertThat(rows.listWarnings()).singleElement().asString().contains("100 / id", "division by zero");
+    assertThat(rows.listWarnings())
+        .singleElement()
+        .asString()
+        .contains("100 / id", "division by zero");
   }
 
   private CompletableFuture<JobState> updateJob(

@@ -1,12 +1,12 @@
 package dev.ridethrough.core.gateway.ingest;
 
-import dev.ridethrough.core.node.TaskRunner;
-import java.util.Comparator;
-import java.util.ArrayList;
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.TaskRunner;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -61,7 +61,10 @@ final class AnswerRestorer {
             isTrimmed ->
                 tasks.runTask(
                     () -> findReply(isTrimmed).map(batch::replaceReply),
-                    restored -> restored.ifPresentOrElse(callback::handleSuccess, () -> callback.handleFailure(createUnavailableException()))),
+                    restored ->
+                        restored.ifPresentOrElse(
+                            callback::handleSuccess,
+                            () -> callback.handleFailure(createUnavailableException()))),
             callback::handleFailure));
   }
 

@@ -74,7 +74,7 @@ final class BatchCommitter {
       new AnswerRestorer(batch, reader.getState().getUnclaimedFromMillis())
           .restoreAnswer(
               rejectedLog,
- environment.tasks(),
+              environment.tasks(),
               Callback.of(
                   restored -> awaitStorable(restored, callback),
                   cause -> failAttempt(admission, cause, callback)));

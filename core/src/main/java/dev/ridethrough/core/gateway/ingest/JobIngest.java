@@ -38,6 +38,7 @@ final class JobIngest implements LedgerReader.Listener {
 
   private final NodeEnvironment environment;
   private final OpenInputTracker openInput = new OpenInputTracker();
+  private final ProducerTimeoutGuard timeoutGuard = new ProducerTimeoutGuard();
   private final LedgerReader reader;
   private final LedgerWriter writer;
   private final ConditionQueue conditions;
@@ -123,6 +124,9 @@ final class JobIngest implements LedgerReader.Listener {
       slowCheckTimeMillis = nowMillis + SLOW_CHECK_INTERVAL_MILLIS;
       admissions.checkSlowAttempts();
       rejectedLog.trimIfDue();
+      if (isCaughtUp() && timeoutGuard.checkGateways(getState(), gateways)) {
+        renewAllProducers();
+      }
     }
     if (isCaughtUp()) {
       bypassSilentGateways(gateways);
@@ -138,9 +142,19 @@ final class JobIngest implements LedgerReader.Listener {
         && schedule.isEntryDue(getState(), silentGateways.hasAny(), isReachable)) {
       writer.sendEntry(admissions.isAdmitting(), admissions.computeDrainedMillis());
       workCount++;
+    } else if (audit.isComplete() && isHeartbeatDue()) {
+      // A gateway that stays registered also restarts the timeouts if it leaves the cluster.
+      writer.sendEntry(writer.hasSentAdmitting(), admissions.computeDrainedMillis());
+      workCount++;
     }
     reader.setDelayTolerant(!isEntryAwaited(nowMillis));
     return workCount;
+  }
+
+  private boolean isHeartbeatDue() {
+    return !writer.hasUnappliedEntry()
+        && timeoutGuard.isHeartbeatDue(
+            writer.getWriterId(), getState().getTime().getActiveMillis());
   }
 
   /** Between commits the ledger is idle, and a reader that hedged would triple its messages. */
@@ -161,6 +175,7 @@ final class JobIngest implements LedgerReader.Listener {
         entry, appendTimeMillis, previousClosedMillis, previousSealedPosition, getState());
     source.handleEntry(entry);
     schedule.handleEntry(entry);
+    timeoutGuard.recordEntry(entry, getState().getTime().getActiveMillis());
     conditions.markChanged();
     silentGateways.recordEntry(entry.writerId());
     if (getState().getClosedMillis() > previousClosedMillis) {
