@@ -100,6 +100,19 @@ class HedgedTakeoverTest {
   }
 
   @Test
+  void hedgesLostPrimaryBeforeItsEvictionWhileAllWorkersAreOverloaded() {
+    workers.forEach(worker -> worker.setInputRecordNanos(60_000_000));
+    runJob(8_000);
+    long hedgeCount = sumMetric(WorkerMetrics::hedgeCount);
+
+    workers.getFirst().cutPower();
+    runJob(2_000);
+
+    assertThat(job.listRecoveries()).isEmpty();
+    assertThat(sumMetric(WorkerMetrics::hedgeCount)).isEqualTo(hedgeCount + 2);
+  }
+
+  @Test
   void limitsHedgesOfPrimaryThatPausesConstantly() {
     for (int round = 0; round < 100; round++) {
       workers.getFirst().pauseProcess(250);

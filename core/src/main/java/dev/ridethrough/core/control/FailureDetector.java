@@ -119,6 +119,7 @@ final class FailureDetector implements Agent, Transport.Handler {
     long nowMillis = environment.clock().getMonotonicMillis();
     runningMillis += Math.min(nowMillis - lastStepMillis, idleIntervalMillis + MAX_STEP_MILLIS);
     updateSlowStepTimeout(nowMillis);
+    peerMonitor.recordStepInterval(nowMillis - lastStepMillis);
     lastStepMillis = nowMillis;
     if (client.isReady() && membershipVersion != client.getState().getMembershipVersion()) {
       updateWatches();

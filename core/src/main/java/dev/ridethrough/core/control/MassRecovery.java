@@ -11,6 +11,11 @@ public final class MassRecovery {
 
   private MassRecovery() {}
 
+  /** A resumed fleet's partitions are still ready, so a worker can judge only by its own pause. */
+  public static boolean mayBeResuming(JobState job, PeerMonitor peers) {
+    return job.getPartitionCount() >= MIN_PARTITION_COUNT && peers.hasResumedRecently();
+  }
+
   /** Takes constant time, and gives the same answer on every node. */
   public static boolean isInProgress(JobState job) {
     if (job.getPartitionCount() < MIN_PARTITION_COUNT) {

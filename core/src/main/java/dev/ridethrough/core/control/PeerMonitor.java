@@ -31,6 +31,8 @@ public final class PeerMonitor {
 
   private static final long DEMAND_MILLIS = 500;
   private static final long RETENTION_MILLIS = 60_000;
+  private static final long LONG_PAUSE_MILLIS = 15_000;
+  private static final long RESUMPTION_MILLIS = 15_000;
   private static final long NEVER = Long.MAX_VALUE;
 
   private static final class Peer {
@@ -47,6 +49,7 @@ public final class PeerMonitor {
   private final Consumer<String> probeSender;
   private final Map<NodeIdentity, Peer> peers = new LinkedHashMap<>();
   private long nowMillis;
+  private long resumptionEndMillis;
   private int intervalFactor = 1;
 
   /** {@code probeSender} sends a heartbeat request to an address. */
@@ -95,6 +98,17 @@ public final class PeerMonitor {
 
   private long getSilenceLimitMillis() {
     return SILENCE_MILLIS + (intervalFactor - 1) * ProbeRate.FAST.intervalMillis;
+  }
+
+  /** Takes the time between two steps of this node, including any pause. */
+  void recordStepInterval(long intervalMillis) {
+    if (intervalMillis >= LONG_PAUSE_MILLIS) {
+      resumptionEndMillis = nowMillis + RESUMPTION_MILLIS;
+    }
+  }
+
+  boolean hasResumedRecently() {
+    return nowMillis < resumptionEndMillis;
   }
 
   boolean isAnyPeerSilent() {

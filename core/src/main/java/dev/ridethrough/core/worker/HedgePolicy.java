@@ -90,7 +90,10 @@ final class HedgePolicy {
       JobState job, boolean isNearClose, boolean isOverdue, long sealMillis) {
     long nowMillis = environment.clock().getMonotonicMillis();
     boolean duplicatesAlways = job.getPlan().recovery().backupMode() == BackupMode.DUPLICATE;
-    if (!job.isLive() || nowMillis < backoffEndMillis || MassRecovery.isInProgress(job)) {
+    if (!job.isLive()
+        || nowMillis < backoffEndMillis
+        || MassRecovery.isInProgress(job)
+        || MassRecovery.mayBeResuming(job, peers)) {
       return Set.of();
     }
     if (placementVersion != job.getPlacementVersion()) {
@@ -133,11 +136,12 @@ final class HedgePolicy {
     long minSilenceMillis = hasBudget ? LONG_SILENCE_MILLIS : UNBUDGETED_SILENCE_MILLIS;
     boolean starts;
     if (peers.isSilent(target.primary, target.otherStandby == null ? rate : ProbeRate.SLOW)) {
+      // Even a saturated standby hedges after a long silence, as the eviction brings the same work.
       starts =
           (target.otherStandby == null
                   || peers.getSilenceMillis(target.otherStandby) >= LONG_SILENCE_MILLIS)
-              && (isEager || peers.getSilenceMillis(target.primary) >= minSilenceMillis)
-              && speed.getBusyFraction() < MAX_BUSY_FRACTION;
+              && ((isEager && speed.getBusyFraction() < MAX_BUSY_FRACTION)
+                  || peers.getSilenceMillis(target.primary) >= minSilenceMillis);
     } else {
       starts =
           isEager

@@ -140,7 +140,8 @@ final class BackupCap {
 
   boolean admitsTask(BackupTask task) {
     double reservedFraction = task.isDue() ? 0 : RESERVED_FRACTION;
-    return bytes.exceedsFraction(reservedFraction) && cpuSeconds.exceedsFraction(reservedFraction);
+    return (task.isUncapped() || bytes.exceedsFraction(reservedFraction))
+        && cpuSeconds.exceedsFraction(reservedFraction);
   }
 
   /** Bytes that were not {@code due} are held to the base of the cap. */

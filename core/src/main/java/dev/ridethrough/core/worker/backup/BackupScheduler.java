@@ -166,7 +166,10 @@ public final class BackupScheduler {
     if (preparedTask != null) {
       long startNanos = clock.getNanos();
       int byteCount = preparedTask.sender().getAsInt();
-      cap.recordCost(byteCount, clock.getNanos() - startNanos, preparedTask.isDue());
+      cap.recordCost(
+          preparedTask.isUncapped() ? 0 : byteCount,
+          clock.getNanos() - startNanos,
+          preparedTask.isDue());
       sentBytes += byteCount;
       preparedTask = null;
       if (clock.getMonotonicMillis() < nextPlanningMillis) {

@@ -10,8 +10,15 @@ import java.util.function.IntSupplier;
  * @param sender sends the message if it is still valid, and returns its size
  */
 record BackupTask(double risk, Runnable preparation, IntSupplier sender) {
+  /** The risk of a task that only the CPU cap limits, and whose bytes are not counted. */
+  static final double UNCAPPED_RISK = Double.POSITIVE_INFINITY;
+
   BackupTask(double risk, IntSupplier sender) {
     this(risk, () -> {}, sender);
+  }
+
+  boolean isUncapped() {
+    return risk == UNCAPPED_RISK;
   }
 
   boolean isDue() {

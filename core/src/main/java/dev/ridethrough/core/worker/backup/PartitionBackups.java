@@ -3,6 +3,7 @@ package dev.ridethrough.core.worker.backup;
 import dev.ridethrough.core.control.Assignment;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.RecoveryPlan.BackupMode;
 import dev.ridethrough.core.plan.WindowEnds;
@@ -38,6 +39,9 @@ final class PartitionBackups {
   /** A result waits for every partition, so one's keys precede the others' repeated backups. */
   private static final double NEEDED_KEYS_RISK = Double.MAX_VALUE;
 
+  /** A new standby has no backup without the keys, so for this long needed ones are uncapped. */
+  private static final long NEW_STANDBY_MILLIS = 60_000;
+
   /** How long the checkpoint of a sealed pane is kept while that pane's results are pending. */
   private static final long CHECKPOINT_GRACE_MILLIS = 1_000;
 
@@ -55,6 +59,8 @@ final class PartitionBackups {
   private JobPlan plan;
   private OpenPaneEncoder paneEncoder;
   private @Nullable BackupStream stream;
+  private @Nullable NodeIdentity standby;
+  private long standbySinceMillis;
   private long sealedTimeMillis;
   private long sealedAtMillis;
   private long backedTimeMillis;
@@ -219,7 +225,12 @@ final class PartitionBackups {
   private @Nullable BackupStream openStream(JobState job) {
     Assignment assignment = job.getAssignment(state.getPartition());
     if (assignment.standby() == null || !environment.identity().equals(assignment.primary())) {
+      standby = null;
       return null;
+    }
+    if (!assignment.standby().equals(standby)) {
+      standby = assignment.standby();
+      standbySinceMillis = environment.clock().getMonotonicMillis();
     }
     BackupSession session = new BackupSession(assignment.epoch(), sessionNumbers.getAsInt());
     return new BackupStream(environment, job, state, assignment.standby(), session);
@@ -251,7 +262,8 @@ final class PartitionBackups {
       }
       if (unheldCount > MAX_UNHELD_KEYS / 4 && (needsKeys || operator.expectsBackups())) {
         BackupTask task =
-            createTask(needsKeys ? NEEDED_KEYS_RISK : 0, target, () -> addKeys(target, operator));
+            createTask(
+                needsKeys ? getNeededKeysRisk() : 0, target, () -> addKeys(target, operator));
         tasks.addAll(
             Collections.nCopies(Math.ceilDiv(unheldCount, BackupStream.KEYS_PER_MESSAGE), task));
       }
@@ -262,6 +274,11 @@ final class PartitionBackups {
               .withPreparation(this::aggregateOpenPanes));
     }
     return tasks;
+  }
+
+  private double getNeededKeysRisk() {
+    long ageMillis = environment.clock().getMonotonicMillis() - standbySinceMillis;
+    return ageMillis < NEW_STANDBY_MILLIS ? BackupTask.UNCAPPED_RISK : NEEDED_KEYS_RISK;
   }
 
   private BackupTask createTask(double risk, BackupStream target, Runnable encoder) {

@@ -64,6 +64,7 @@ final class MergeHedger {
   private long nextCloseEpochMillis = Long.MAX_VALUE;
   private long nextKeepAliveMillis = Long.MIN_VALUE;
   private long suspensionEndMillis = Long.MIN_VALUE;
+  private boolean isMassRecovery;
 
   MergeHedger(NodeEnvironment environment, ClusterState state, PeerMonitor peers) {
     this.environment = environment;
@@ -79,20 +80,15 @@ final class MergeHedger {
             : Long.MAX_VALUE;
     Set<NodeIdentity> previousWorkers = Set.copyOf(downstreamWorkers.keySet());
     updateDownstreamWorkers(job);
-    if (MassRecovery.isInProgress(job)) {
-      suspensionEndMillis = Long.MAX_VALUE;
-      nextKeepAliveMillis = Long.MAX_VALUE;
-    } else if (suspensionEndMillis == Long.MAX_VALUE) {
-      long nowMillis = environment.clock().getMonotonicMillis();
-      nextKeepAliveMillis = nowMillis + environment.random().nextLong(CONNECTION_PERIOD_MILLIS);
-      suspensionEndMillis = nowMillis + CONNECTION_PERIOD_MILLIS * 3 / 2;
-    } else if (!previousWorkers.containsAll(downstreamWorkers.keySet())) {
+    isMassRecovery = MassRecovery.isInProgress(job);
+    if (!updateSuspension(job) && !previousWorkers.containsAll(downstreamWorkers.keySet())) {
       nextKeepAliveMillis = Long.MIN_VALUE;
     }
   }
 
   /** Keeps the mergers probed while a close is imminent or unfinished, and connections open. */
   void prepareForClose(JobState job, long nowMillis) {
+    updateSuspension(job);
     long untilCloseMillis = nextCloseEpochMillis - environment.clock().getEpochMillis();
     if (untilCloseMillis <= PROBE_LEAD_MILLIS && !isSuspended()) {
       downstreamWorkers.forEach(peers::isSilent);
@@ -138,6 +134,21 @@ final class MergeHedger {
         .filter(worker -> !peers.isSilent(worker))
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns whether it has rescheduled the keep-alives. */
+  private boolean updateSuspension(JobState job) {
+    if (isMassRecovery || MassRecovery.mayBeResuming(job, peers)) {
+      suspensionEndMillis = Long.MAX_VALUE;
+      nextKeepAliveMillis = Long.MAX_VALUE;
+    } else if (suspensionEndMillis == Long.MAX_VALUE) {
+      long nowMillis = environment.clock().getMonotonicMillis();
+      nextKeepAliveMillis = nowMillis + environment.random().nextLong(CONNECTION_PERIOD_MILLIS);
+      suspensionEndMillis = nowMillis + CONNECTION_PERIOD_MILLIS * 3 / 2;
+    } else {
+      return false;
+    }
+    return true;
   }
 
   private boolean isSuspended() {
