@@ -7,6 +7,7 @@ import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
+import dev.ridethrough.core.time.LatePosition;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public final class Block implements InputRecord {
   private final int eventTimeIndex;
   private final Series series;
   private final long sequence;
+  private final int lateStep;
   private final long blockId;
   private final long paneStartMillis;
   private final long admittedUntilMillis;
@@ -55,7 +57,9 @@ public final class Block implements InputRecord {
     this.eventTimeIndex = eventTimeIndex;
     this.byteCount = byteCount;
     series = new Series(reader.readLong(), reader.readLong(), reader.readLong());
-    sequence = reader.readLong();
+    long sequenceField = reader.readLong();
+    lateStep = series.isLate() ? (int) (sequenceField >>> Integer.SIZE) : 0;
+    sequence = sequenceField - ((long) lateStep << Integer.SIZE);
     blockId = reader.readLong();
     paneStartMillis = reader.readVarLong();
     admittedUntilMillis = Long.MAX_VALUE - reader.readVarLong();
@@ -74,6 +78,11 @@ public final class Block implements InputRecord {
           "block has remainingBytes=%d after its columns, expected %d"
               .formatted(reader.getRemainingBytes(), PackedLongs.PADDING_BYTES));
     }
+  }
+
+  /** Requires a late series. */
+  public LatePosition getLatePosition() {
+    return new LatePosition(series.startMillis(), lateStep);
   }
 
   public Series getSeries() {

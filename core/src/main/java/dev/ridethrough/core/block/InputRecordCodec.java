@@ -6,6 +6,7 @@ import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.time.LatePosition;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class InputRecordCodec {
   private static final int VERSION = 2;
 
-  /** Of fragments, and of revision manifests that continue another. */
+  /** Of fragments, revision manifests that continue another, and positions with a step. */
   private static final int EXTENDED_VERSION = 3;
 
   private static final int BLOCK_TAG = 1;
@@ -78,9 +79,9 @@ public final class InputRecordCodec {
     ByteWriter writer = writePrefix(new ByteWriter(), REVISION_MANIFEST_TAG);
     manifest
         .blocks()
-        .writeTo(writer.writeVarLong(manifest.paneStartMillis()).writeVarLong(manifest.position()));
+        .writeTo(manifest.position().writeTo(writer.writeVarLong(manifest.paneStartMillis())));
     writer.writeVarLong(manifest.startOffset());
-    return manifest.fromPosition() == manifest.paneStartMillis()
+    return manifest.fromPosition() == manifest.paneStartMillis() && manifest.position().step() == 0
         ? finishRecord(writer)
         : finishExtendedRecord(writer.writeVarLong(manifest.fromPosition()));
   }
@@ -132,6 +133,17 @@ public final class InputRecordCodec {
   /** Returns whether the record is a manifest of a close or of a revision. */
   public static boolean isManifest(byte[] record) {
     return isDerived(record, 0, record.length) && record[1] != NOTICE_TAG;
+  }
+
+  /** Labels a late block, whose sequence field has the step of its position in the upper half. */
+  public static void labelBlock(byte[] block, Series series, long sequence, int lateStep) {
+    if (lateStep > 0) {
+      ByteBuffer buffer = wrapBytes(block);
+      int versionChange = (EXTENDED_VERSION - block[0]) << Byte.SIZE;
+      buffer.putInt(CHECKSUM_INDEX, buffer.getInt(CHECKSUM_INDEX) ^ versionChange);
+      block[0] = EXTENDED_VERSION;
+    }
+    labelBlock(block, series, (long) lateStep << Integer.SIZE | sequence);
   }
 
   /** Overwrites the label of an encoded block, in constant time. */
@@ -206,7 +218,7 @@ public final class InputRecordCodec {
 
   private static RevisionManifest readRevisionManifest(ByteReader reader) {
     long paneStartMillis = reader.readVarLong();
-    long position = reader.readVarLong();
+    LatePosition position = LatePosition.readFrom(reader);
     BlockSet blocks = BlockSet.readFrom(reader);
     long startOffset = reader.readVarLong();
     long fromPosition = reader.getRemainingBytes() == 0 ? paneStartMillis : reader.readVarLong();

@@ -1,12 +1,15 @@
 package dev.ridethrough.core.block;
 
+import dev.ridethrough.core.time.LatePosition;
+
 /**
  * The event times whose panes have closed, and whose rows are still accepted. Such rows are stored
  * in the <em>arrival pane</em>, the oldest open pane.
  *
- * @param position a time in the arrival pane that orders these rows among all late rows of the job
+ * @param position orders these rows among all late rows of the job
  */
-public record LateRange(long fromMillis, long untilMillis, long arrivalPaneMillis, long position) {
+public record LateRange(
+    long fromMillis, long untilMillis, long arrivalPaneMillis, LatePosition position) {
   LateRange selectTimes(ValueRange times) {
     return new LateRange(
         Math.max(fromMillis, times.minimum()),

@@ -1,5 +1,6 @@
 package dev.ridethrough.core.block;
 
+import dev.ridethrough.core.time.LatePosition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,14 +10,18 @@ import org.jspecify.annotations.Nullable;
  * @param startOffset a hint: no listed block was appended before it
  */
 public record RevisionManifest(
-    long paneStartMillis, long fromPosition, long position, BlockSet blocks, long startOffset)
+    long paneStartMillis,
+    long fromPosition,
+    LatePosition position,
+    BlockSet blocks,
+    long startOffset)
     implements InputRecord {
   /**
    * Returns the longest manifest from the start of the newest pane that this one gives together
    * with {@code previous}, which is such a manifest and may be modified.
    */
   public @Nullable RevisionManifest extendManifest(@Nullable RevisionManifest previous) {
-    if (previous != null && position <= previous.position) {
+    if (previous != null && !previous.position.isBefore(position)) {
       return previous;
     }
     if (fromPosition == paneStartMillis) {
@@ -24,7 +29,7 @@ public record RevisionManifest(
     }
     if (previous == null
         || previous.paneStartMillis != paneStartMillis
-        || previous.position < fromPosition) {
+        || previous.position.timeMillis() < fromPosition) {
       return previous;
     }
     previous.blocks.addAll(blocks);

@@ -2,12 +2,13 @@ package dev.ridethrough.core.block;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.time.LatePosition;
 import java.util.Comparator;
 
 /**
  * The blocks that one writer numbers together, from 0 in each log partition. Their panes lie in
  * {@code [startMillis, endMillis)}, which is normally one pane. The late blocks of one position
- * have a series of that one millisecond.
+ * have a series of its millisecond.
  */
 public record Series(long startMillis, long endMillis, long writerId)
     implements Comparable<Series> {
@@ -21,8 +22,8 @@ public record Series(long startMillis, long endMillis, long writerId)
     return new Series(Long.MAX_VALUE, timeMillis, Long.MAX_VALUE);
   }
 
-  public static Series createLate(long position, long writerId) {
-    return new Series(position, position + 1, writerId);
+  public static Series createLate(LatePosition position, long writerId) {
+    return new Series(position.timeMillis(), position.timeMillis() + 1, writerId);
   }
 
   public static Series readFrom(ByteReader reader) {

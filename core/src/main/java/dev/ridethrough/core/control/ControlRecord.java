@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
 import java.util.Map;
@@ -98,7 +99,7 @@ public sealed interface ControlRecord {
    * @param finalMillis no window up to this time has a late record after {@code arrivals}
    */
   record LateRecordsSealed(
-      UUID jobId, List<LateArrival> arrivals, long duePosition, long finalMillis)
+      UUID jobId, List<LateArrival> arrivals, LatePosition duePosition, long finalMillis)
       implements ControlRecord {}
 
   /** Adds, for each query, window ends whose result of a revision round is durable. */

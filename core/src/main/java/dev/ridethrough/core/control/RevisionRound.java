@@ -1,5 +1,6 @@
 package dev.ridethrough.core.control;
 
+import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.SortedMap;
 
@@ -10,13 +11,13 @@ import java.util.SortedMap;
  * @param pendingEnds by query index, the windows whose revision is not durable yet
  */
 public record RevisionRound(
-    long number, long position, SortedMap<Integer, TimeRanges> pendingEnds) {
+    long number, LatePosition position, SortedMap<Integer, TimeRanges> pendingEnds) {
   public TimeRanges getPendingEnds(int queryIndex) {
     return pendingEnds.getOrDefault(queryIndex, TimeRanges.EMPTY);
   }
 
   /** Returns the closed windows that need nothing more from this round. */
   public TimeRanges computeFinishedEnds(int queryIndex) {
-    return TimeRanges.of(1, position).subtractRanges(getPendingEnds(queryIndex));
+    return TimeRanges.of(1, position.getEndMillis()).subtractRanges(getPendingEnds(queryIndex));
   }
 }

@@ -2,6 +2,7 @@ package dev.ridethrough.core.control;
 
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.Collection;
 import java.util.List;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class RevisionState {
   /** The stored form. */
   record Snapshot(
-      long position,
-      long duePosition,
+      LatePosition position,
+      LatePosition duePosition,
       long finalMillis,
       long roundCount,
       Map<Integer, TimeRanges> outdatedEnds,
@@ -39,8 +40,8 @@ public final class RevisionState {
   /** By query, the union of the pending windows of {@link #rounds}, which are disjoint. */
   private final Map<Integer, TimeRanges> allPendingEnds = new TreeMap<>();
 
-  private long position;
-  private long duePosition;
+  private LatePosition position = LatePosition.ZERO;
+  private LatePosition duePosition = LatePosition.ZERO;
   private long finalMillis;
   private long roundCount;
 
@@ -49,12 +50,12 @@ public final class RevisionState {
   }
 
   /** Returns the position after the last reported late record. No later round has a lower one. */
-  public long getPosition() {
+  public LatePosition getPosition() {
     return position;
   }
 
   /** Returns the position at which the last reported revision interval ended. */
-  public long getDuePosition() {
+  public LatePosition getDuePosition() {
     return duePosition;
   }
 
@@ -107,13 +108,13 @@ public final class RevisionState {
 
   void applyReport(ControlRecord.LateRecordsSealed report) {
     for (LateArrival arrival : report.arrivals()) {
-      if (arrival.position() >= position) {
-        position = arrival.position() + 1;
+      if (!arrival.position().isBefore(position)) {
+        position = arrival.position().getSuccessor();
         markOutdated(arrival);
       }
     }
     finalMillis = Math.max(finalMillis, report.finalMillis());
-    if (report.duePosition() > duePosition) {
+    if (duePosition.isBefore(report.duePosition())) {
       duePosition = report.duePosition();
       dueEnds.putAll(outdatedEnds);
     }
@@ -198,7 +199,8 @@ public final class RevisionState {
       WindowSpec window = getWindow(index);
       TimeRanges ends =
           WindowEnds.findOverlappingEnds(window, arrival.panes())
-              .intersectRanges(TimeRanges.of(1, window.getSliceStart(arrival.position()) + 1))
+              .intersectRanges(
+                  TimeRanges.of(1, window.getSliceStart(arrival.position().timeMillis()) + 1))
               .intersectRanges(job.getPlan().getActiveEnds(index));
       if (ends.hasAny()) {
         outdatedEnds.merge(index, ends, TimeRanges::addRanges);
@@ -208,7 +210,7 @@ public final class RevisionState {
 
   /** Returns false, and adds nothing, if no window is pending. */
   private boolean addRound(
-      long number, long roundPosition, SortedMap<Integer, TimeRanges> pendingEnds) {
+      long number, LatePosition roundPosition, SortedMap<Integer, TimeRanges> pendingEnds) {
     pendingEnds.values().removeIf(ends -> !ends.hasAny());
     if (!pendingEnds.isEmpty()) {
       putRound(new RevisionRound(number, roundPosition, pendingEnds));

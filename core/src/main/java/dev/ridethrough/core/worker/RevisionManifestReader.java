@@ -45,10 +45,10 @@ final class RevisionManifestReader {
               logPartition,
               Log.ReadClass.REPLAY,
               new InputPosition(manifest.startOffset(), manifest.paneStartMillis()),
-              manifest.position(),
+              manifest.position().getEndMillis(),
               record ->
                   record instanceof RevisionManifest read
-                      && read.position() >= manifest.position());
+                      && !read.position().isBefore(manifest.position()));
     }
     if (repair.isExhausted()) {
       close();

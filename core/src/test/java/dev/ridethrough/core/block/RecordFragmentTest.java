@@ -3,6 +3,7 @@ package dev.ridethrough.core.block;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.time.LatePosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -16,14 +17,18 @@ class RecordFragmentTest {
     sequences.addRange(0, 1);
     BlockSet blocks = new BlockSet();
     for (long each = fromPosition; each < position; each++) {
-      blocks.addSequences(Series.createLate(each, 7), sequences);
+      blocks.addSequences(Series.createLate(LatePosition.fromTime(each), 7), sequences);
     }
     return blocks;
   }
 
   private static RevisionManifest createManifest(long fromPosition, long position) {
     return new RevisionManifest(
-        0, fromPosition, position, createLateBlocks(fromPosition, position), fromPosition);
+        0,
+        fromPosition,
+        LatePosition.fromTime(position),
+        createLateBlocks(fromPosition, position),
+        fromPosition);
   }
 
   @Test

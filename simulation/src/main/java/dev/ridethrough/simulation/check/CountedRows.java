@@ -12,6 +12,7 @@ import dev.ridethrough.core.block.RevisionManifest;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.PlanHistory;
+import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.simulation.environment.SimulatedBroker;
 import dev.ridethrough.simulation.environment.StoredPartition;
@@ -57,7 +58,7 @@ public final class CountedRows {
   private final Map<Integer, Long> storedPositions = new HashMap<>();
 
   /** By row ID: the position of each counted row that is in a late block. */
-  private final Map<Integer, Long> countedPositions = new HashMap<>();
+  private final Map<Integer, LatePosition> countedPositions = new HashMap<>();
 
   private long lastTimeMillis;
 
@@ -127,8 +128,8 @@ public final class CountedRows {
   }
 
   /** Returns the position of a counted late row, or 0 for a row that was stored in its own pane. */
-  long getPosition(Row row) {
-    return countedPositions.getOrDefault((int) row.rowId(), 0L);
+  LatePosition getPosition(Row row) {
+    return countedPositions.getOrDefault((int) row.rowId(), LatePosition.ZERO);
   }
 
   /** Returns the rows of all blocks that are not trimmed, duplicates included. */
@@ -240,17 +241,18 @@ public final class CountedRows {
   }
 
   private void countRows(Block block) {
-    long position = block.getSeries().isLate() ? block.getSeries().startMillis() : 0;
+    LatePosition position =
+        block.getSeries().isLate() ? block.getLatePosition() : LatePosition.ZERO;
     streamRowIds(block).forEach(rowId -> countRow(rowId, position));
   }
 
-  private void countRow(int rowId, long position) {
+  private void countRow(int rowId, LatePosition position) {
     Row row = sentRows.get(rowId);
     checkPromise(
-        !countedIds.get(rowId) || getPosition(row) == position,
+        !countedIds.get(rowId) || getPosition(row).equals(position),
         "P1: %s is committed at two positions",
         row);
-    if (position > 0) {
+    if (position.timeMillis() > 0) {
       countedPositions.put(rowId, position);
     }
     if (!countedIds.get(rowId)) {

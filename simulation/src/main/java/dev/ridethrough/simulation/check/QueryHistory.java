@@ -6,6 +6,7 @@ import dev.ridethrough.core.gateway.serving.Revision;
 import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.workload.JobSpec;
 import dev.ridethrough.simulation.workload.QuerySpec;
@@ -132,7 +133,7 @@ public final class QueryHistory {
         if (result == null
             ? !evaluateWindow(endMillis).isEmpty()
             : result.status() != ResultStatus.EXACT
-                || !revisions.matchesRows(result, Long.MAX_VALUE)) {
+                || !revisions.matchesRows(result, LatePosition.MAX)) {
           return false;
         }
         revisedEnds.add(endMillis);
@@ -152,7 +153,7 @@ public final class QueryHistory {
       revisions.checkValues(
           "the final " + formatVersion(endMillis, last.getKey()),
           last.getValue().result(),
-          Long.MAX_VALUE);
+          LatePosition.MAX);
     }
     uncheckedFinalEnds.clear();
   }
@@ -190,7 +191,7 @@ public final class QueryHistory {
     if (revision.isFinal() && job.latenessMillis() > 0) {
       uncheckedFinalEnds.add(result.windowEndMillis());
     }
-    RevisionChecker.Match match = new RevisionChecker.Match(0, 0);
+    RevisionChecker.Match match = new RevisionChecker.Match(LatePosition.ZERO, LatePosition.ZERO);
     report.addCount(countResult(result), 1);
     checkPromise(
         query.window().isEnd(result.windowEndMillis())
@@ -241,7 +242,7 @@ public final class QueryHistory {
     }
     if (older.getRevision().number() != newer.getRevision().number()) {
       return older.getRevision().number() < newer.getRevision().number()
-          && older.match.minPosition() <= newer.match.maxPosition();
+          && !newer.match.maxPosition().isBefore(older.match.minPosition());
     }
     return isImprovement(older.result, newer.result)
         || (newer.getRevision().isFinal() && older.result.equals(newer.result));
@@ -268,7 +269,7 @@ public final class QueryHistory {
   }
 
   private Map<List<@Nullable Object>, List<Oracle.ExpectedRow>> evaluateWindow(long endMillis) {
-    return revisions.evaluateWindow(endMillis, Long.MAX_VALUE);
+    return revisions.evaluateWindow(endMillis, LatePosition.MAX);
   }
 
   private static boolean wasSeenBefore(Map<Long, Version> versions, long timeMicros) {

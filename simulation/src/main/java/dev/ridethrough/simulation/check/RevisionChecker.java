@@ -5,10 +5,10 @@ import static dev.ridethrough.simulation.check.ViolationException.checkPromise;
 import dev.ridethrough.core.gateway.serving.Revision;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
+import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.simulation.workload.JobSpec;
 import dev.ridethrough.simulation.workload.Row;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -18,38 +18,41 @@ import org.jspecify.annotations.Nullable;
  */
 record RevisionChecker(JobSpec job, QueryScope scope, CountedRows rows) {
   /** The lowest and the highest position with whose earlier rows a version agrees. */
-  record Match(long minPosition, long maxPosition) {}
+  record Match(LatePosition minPosition, LatePosition maxPosition) {}
 
   Match checkVersion(String name, WindowResult result, Revision revision) {
     long endMillis = result.windowEndMillis();
+    LatePosition closePosition = LatePosition.fromTime(endMillis);
     if (revision.number() == 0) {
-      checkValues(name, result, endMillis);
-      return new Match(endMillis, endMillis);
+      checkValues(name, result, closePosition);
+      return new Match(closePosition, closePosition);
     }
     checkPromise(result.status() == ResultStatus.EXACT, "P2: the revision %s is not exact", name);
-    LongSummaryStatistics positions =
+    List<LatePosition> positions =
         listRows(endMillis).stream()
-            .mapToLong(row -> rows.getPosition(row) + 1)
-            .filter(position -> position > endMillis)
+            .map(row -> rows.getPosition(row).getSuccessor())
+            .filter(closePosition::isBefore)
             .distinct()
             .filter(position -> matchesRows(result, position))
-            .summaryStatistics();
-    if (positions.getCount() == 0) {
+            .sorted()
+            .toList();
+    if (positions.isEmpty()) {
       // A commit with many panes names a superset of them, whose other windows stay as they were.
-      checkValues(name, result, endMillis);
-      return new Match(endMillis, endMillis);
+      checkValues(name, result, closePosition);
+      return new Match(closePosition, closePosition);
     }
     return new Match(
-        matchesRows(result, endMillis) ? endMillis : positions.getMin(), positions.getMax());
+        matchesRows(result, closePosition) ? closePosition : positions.getFirst(),
+        positions.getLast());
   }
 
   /** Checks {@code result} against the rows before {@code position}. */
-  void checkValues(String name, WindowResult result, long position) {
+  void checkValues(String name, WindowResult result, LatePosition position) {
     new ValueChecker(scope.getBudget(result.windowEndMillis()), scope.getQuery(), name)
         .checkResult(result, evaluateWindow(result.windowEndMillis(), position));
   }
 
-  boolean matchesRows(WindowResult result, long position) {
+  boolean matchesRows(WindowResult result, LatePosition position) {
     try {
       checkValues("", result, position);
       return true;
@@ -59,15 +62,18 @@ record RevisionChecker(JobSpec job, QueryScope scope, CountedRows rows) {
   }
 
   boolean hasRowsAfterClose(long endMillis) {
-    return listRows(endMillis).stream().anyMatch(row -> rows.getPosition(row) >= endMillis);
+    return listRows(endMillis).stream()
+        .anyMatch(row -> rows.getPosition(row).timeMillis() >= endMillis);
   }
 
   Map<List<@Nullable Object>, List<Oracle.ExpectedRow>> evaluateWindow(
-      long endMillis, long position) {
+      long endMillis, LatePosition position) {
     return Oracle.evaluateQuery(
         scope.getQuery(),
         job.amountScale(),
-        listRows(endMillis).stream().filter(row -> rows.getPosition(row) < position).toList());
+        listRows(endMillis).stream()
+            .filter(row -> rows.getPosition(row).isBefore(position))
+            .toList());
   }
 
   private List<Row> listRows(long endMillis) {

@@ -5,6 +5,7 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.time.LatePosition;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -27,10 +28,10 @@ final class AdmissionTable {
   private static final int MAX_ATTEMPT_COUNT = 8_192;
 
   /**
-   * {@code holdMillis} is at most the last millisecond of the first pane that the attempt stores,
+   * {@code holdPosition} is at most the last millisecond of the first pane that the attempt stores,
    * or the position of its late rows.
    */
-  private record Attempt(BatchRequest request, long holdMillis, long startMillis) {}
+  private record Attempt(BatchRequest request, LatePosition holdPosition, long startMillis) {}
 
   private final NodeEnvironment environment;
   private final JobState job;
@@ -122,16 +123,17 @@ final class AdmissionTable {
    * an unanswered batch. So a slow gateway holds no close with attempts that have lost to their
    * hedges.
    */
-  long computeDrainedMillis() {
-    long drainedMillis = reader.getState().getPosition();
+  LatePosition computeDrainedPosition() {
+    LatePosition drainedPosition = reader.getState().getPosition();
     for (Attempt attempt : attempts.values()) {
-      if (attempt.holdMillis < drainedMillis && findAnswer(attempt.request) == null) {
-        drainedMillis = attempt.holdMillis;
+      if (attempt.holdPosition.isBefore(drainedPosition) && findAnswer(attempt.request) == null) {
+        drainedPosition = attempt.holdPosition;
       }
     }
-    return drainedMillis >= reader.getState().getClosingMillis()
-        ? drainedMillis
-        : reader.getState().getPlan().getLastWindowEnd(drainedMillis);
+    return drainedPosition.timeMillis() >= reader.getState().getClosingMillis()
+        ? drainedPosition
+        : LatePosition.fromTime(
+            reader.getState().getPlan().getLastWindowEnd(drainedPosition.timeMillis()));
   }
 
   void checkSlowAttempts() {
@@ -180,7 +182,7 @@ final class AdmissionTable {
                 extent.maxTimeMillis() > futureLimitMillis ? futureLimitMillis : Long.MAX_VALUE);
     long firstMillis = Math.max(range.fromMillis(), extent.minTimeMillis());
     LateRange late = null;
-    long holdMillis = Long.MAX_VALUE;
+    LatePosition holdPosition = LatePosition.MAX;
     if (answer == null && firstMillis <= extent.maxTimeMillis()) {
       if (firstMillis < state.getClosingMillis()) {
         late =
@@ -191,18 +193,20 @@ final class AdmissionTable {
                 state.getPosition());
       }
       // Rows of an open pane hold its close, but none of the positions in it.
-      holdMillis =
+      holdPosition =
           late != null
               ? late.position()
-              : state
-                      .getPlan()
-                      .createPaneLayout()
-                      .getPaneEnd(Math.min(firstMillis, futureLimitMillis))
-                  - 1;
+              : new LatePosition(
+                  state
+                          .getPlan()
+                          .createPaneLayout()
+                          .getPaneEnd(Math.min(firstMillis, futureLimitMillis))
+                      - 1,
+                  Integer.MAX_VALUE);
     }
     long attemptId = nextAttemptId++;
     long nowMillis = environment.clock().getMonotonicMillis();
-    attempts.put(attemptId, new Attempt(request, holdMillis, nowMillis));
+    attempts.put(attemptId, new Attempt(request, holdPosition, nowMillis));
     return new Admission(
         job.getId(),
         plan,

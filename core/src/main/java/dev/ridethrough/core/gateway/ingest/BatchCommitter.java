@@ -132,7 +132,7 @@ final class BatchCommitter {
     // Until the earlier positions are sealed, another attempt may commit the rows of the late
     // blocks, and a window whose revision 0 omits these rows may still be open.
     if (admission.late() != null
-        && admission.late().position() > reader.getState().getSealedPosition()) {
+        && reader.getState().getSealedPosition().isBefore(admission.late().position())) {
       return false;
     }
     return limiter.isBelowLimit()

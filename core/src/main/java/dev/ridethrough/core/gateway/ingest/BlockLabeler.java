@@ -87,7 +87,8 @@ final class BlockLabeler {
     }
     List<LabeledBlock> labeledBlocks = new ArrayList<>(blocks.size());
     for (int index = 0; index < blocks.size(); index++) {
-      labeledBlocks.add(labelBlock(blocks.get(index), series.get(index)));
+      int lateStep = late != null && blocks.get(index).isLate() ? late.position().step() : 0;
+      labeledBlocks.add(labelBlock(blocks.get(index), series.get(index), lateStep));
     }
     return labeledBlocks;
   }
@@ -136,16 +137,16 @@ final class BlockLabeler {
   }
 
   LabeledBlock labelBlock(EncodedBlock block, long seriesStartMillis, long seriesEndMillis) {
-    return labelBlock(block, new Series(seriesStartMillis, seriesEndMillis, writerId));
+    return labelBlock(block, new Series(seriesStartMillis, seriesEndMillis, writerId), 0);
   }
 
-  private LabeledBlock labelBlock(EncodedBlock block, Series series) {
+  private LabeledBlock labelBlock(EncodedBlock block, Series series, int lateStep) {
     long sequence =
         blockCounts
                 .computeIfAbsent(series, _ -> new HashMap<>())
                 .merge(block.logPartition(), 1L, Long::sum)
             - 1;
-    InputRecordCodec.labelBlock(block.bytes(), series, sequence);
+    InputRecordCodec.labelBlock(block.bytes(), series, sequence, lateStep);
     return new LabeledBlock(block, series, sequence);
   }
 

@@ -2,6 +2,7 @@ package dev.ridethrough.core.gateway.ingest;
 
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.time.LatePosition;
 
 /**
  * Decides when a gateway writes a ledger entry. Where any gateway's entry would do, the author of
@@ -70,10 +71,10 @@ final class EntrySchedule {
   }
 
   private boolean isDrainReportDue(LedgerState state, long sinceSendMillis) {
-    long reportedMillis = state.getWriters().getDrainedMillis(writer.getWriterId());
-    return reportedMillis < state.getPosition()
+    LatePosition reportedPosition = state.getWriters().getDrainedPosition(writer.getWriterId());
+    return reportedPosition.isBefore(state.getPosition())
         && (sinceSendMillis >= DRAIN_HEARTBEAT_INTERVAL_MILLIS
-            || admissions.computeDrainedMillis() > reportedMillis);
+            || reportedPosition.isBefore(admissions.computeDrainedPosition()));
   }
 
   private boolean isTickDue(LedgerState state, boolean isReachable) {
@@ -82,7 +83,7 @@ final class EntrySchedule {
     if (state.hasShortTimeout() || state.isLiveModeDue(clock.getEpochMillis())) {
       return quietMillis >= SHORT_TICK_INTERVAL_MILLIS;
     }
-    return state.getSealedPosition() < state.getPosition()
+    return state.getSealedPosition().isBefore(state.getPosition())
         ? quietMillis >= DRAIN_HEARTBEAT_INTERVAL_MILLIS
         : quietMillis >= TICK_INTERVAL_MILLIS && isReachable && state.hasRunningTimeout();
   }

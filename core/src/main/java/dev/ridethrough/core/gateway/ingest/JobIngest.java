@@ -12,6 +12,7 @@ import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.plan.KafkaEndpoint;
+import dev.ridethrough.core.time.LatePosition;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -140,7 +141,7 @@ final class JobIngest implements LedgerReader.Listener {
     workCount += audit.readEvidence();
     if (audit.isComplete()
         && schedule.isEntryDue(getState(), silentGateways.hasAny(), isReachable)) {
-      writer.sendEntry(admissions.isAdmitting(), admissions.computeDrainedMillis());
+      writer.sendEntry(admissions.isAdmitting(), admissions.computeDrainedPosition());
       workCount++;
     } else if (audit.isComplete() && isHeartbeatDue()) {
       // A gateway that stays registered also restarts the timeouts if it leaves the cluster.
@@ -170,7 +171,7 @@ final class JobIngest implements LedgerReader.Listener {
       LedgerRecord.Entry entry,
       long appendTimeMillis,
       long previousClosedMillis,
-      long previousSealedPosition) {
+      LatePosition previousSealedPosition) {
     writer.handleEntry(
         entry, appendTimeMillis, previousClosedMillis, previousSealedPosition, getState());
     source.handleEntry(entry);

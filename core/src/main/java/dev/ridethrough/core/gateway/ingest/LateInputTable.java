@@ -5,9 +5,12 @@ import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.control.LateArrival;
 import dev.ridethrough.core.plan.LatenessPlan;
 import dev.ridethrough.core.plan.PaneLayout;
+import dev.ridethrough.core.time.LatePosition;
+import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -16,8 +19,9 @@ import java.util.TreeMap;
  *
  * <p>Gateways label late blocks with the current <em>position</em>. It is the closing time, plus 1
  * ms for each time that a revision interval has ended, or a window has become final, since the last
- * close. As with a close, an earlier position is <em>sealed</em> once the gateways have committed
- * their requests in flight, and later commits for it have no effect.
+ * close. In the last millisecond of the pane, its step counts on. As with a close, an earlier
+ * position is <em>sealed</em> once the gateways have committed their requests in flight, and later
+ * commits for it have no effect.
  */
 final class LateInputTable {
   private static final int MAX_PANE_RANGE_COUNT = 256;
@@ -25,17 +29,24 @@ final class LateInputTable {
   /** How late a live job's close may be, and still end a revision interval. */
   private static final long CLOSE_MARGIN_MILLIS = 1_000;
 
-  /** The interval doubles this many times as positions use up a pane, so that they never do. */
+  /** The arrivals of older steps are merged. */
+  private static final int MAX_SEPARATE_STEP_COUNT = 1_024;
+
+  /** The first ledger version whose positions have steps. */
+  private static final int STEP_VERSION = 3;
+
+  /** Without steps, the interval doubles this many times as positions use up a pane. */
   private static final int MAX_INTERVAL_DOUBLINGS = 16;
 
   /** The start of a position, at which rows from {@code fromMillis} on are accepted. */
-  private record Boundary(long position, long fromMillis, boolean endsInterval) {
+  private record Boundary(LatePosition position, long fromMillis, boolean endsInterval) {
     static Boundary readFrom(ByteReader reader) {
-      return new Boundary(reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
+      return new Boundary(
+          LatePosition.readFrom(reader), reader.readVarLong(), reader.readBoolean());
     }
 
     void writeTo(ByteWriter writer) {
-      writer.writeVarLong(position).writeVarLong(fromMillis).writeBoolean(endsInterval);
+      position.writeTo(writer).writeVarLong(fromMillis).writeBoolean(endsInterval);
     }
   }
 
@@ -43,12 +54,12 @@ final class LateInputTable {
   private final PlanState planState;
   private final JobWatermark watermark;
   private final Deque<Boundary> unsealedBoundaries = new ArrayDeque<>();
-  private final NavigableMap<Long, LateArrival> arrivals = new TreeMap<>();
-  private Boundary current = new Boundary(0, 0, false);
-  private long sealedPosition;
+  private final NavigableMap<LatePosition, LateArrival> arrivals = new TreeMap<>();
+  private Boundary current = new Boundary(LatePosition.ZERO, 0, false);
+  private LatePosition sealedPosition = LatePosition.ZERO;
   private long finalMillis;
-  private long duePosition;
-  private long intervalStartPosition;
+  private LatePosition duePosition = LatePosition.ZERO;
+  private LatePosition intervalStartPosition = LatePosition.ZERO;
   private long intervalEndMillis;
   private boolean hasRecordsInInterval;
 
@@ -64,10 +75,10 @@ final class LateInputTable {
         .readList(() -> LateArrival.readFrom(reader))
         .forEach(arrival -> arrivals.put(arrival.position(), arrival));
     current = Boundary.readFrom(reader);
-    sealedPosition = reader.readVarLong();
+    sealedPosition = LatePosition.readFrom(reader);
     finalMillis = reader.readVarLong();
-    duePosition = reader.readVarLong();
-    intervalStartPosition = reader.readVarLong();
+    duePosition = LatePosition.readFrom(reader);
+    intervalStartPosition = LatePosition.readFrom(reader);
     intervalEndMillis = reader.readSignedVarLong();
     hasRecordsInInterval = reader.readBoolean();
   }
@@ -76,14 +87,14 @@ final class LateInputTable {
     writer.writeList(unsealedBoundaries, boundary -> boundary.writeTo(writer));
     writer.writeList(arrivals.values(), arrival -> arrival.writeTo(writer));
     current.writeTo(writer);
-    writer.writeVarLong(sealedPosition).writeVarLong(finalMillis).writeVarLong(duePosition);
-    writer
-        .writeVarLong(intervalStartPosition)
+    duePosition.writeTo(sealedPosition.writeTo(writer).writeVarLong(finalMillis));
+    intervalStartPosition
+        .writeTo(writer)
         .writeSignedVarLong(intervalEndMillis)
         .writeBoolean(hasRecordsInInterval);
   }
 
-  long getPosition() {
+  LatePosition getPosition() {
     return current.position;
   }
 
@@ -92,7 +103,7 @@ final class LateInputTable {
     return current.fromMillis;
   }
 
-  long getSealedPosition() {
+  LatePosition getSealedPosition() {
     return sealedPosition;
   }
 
@@ -102,16 +113,35 @@ final class LateInputTable {
   }
 
   /** Returns the last sealed position at which a revision interval ended. */
-  long getDuePosition() {
+  LatePosition getDuePosition() {
     return duePosition;
   }
 
   /** Returns the sealed late records from {@code position} on, oldest first. */
-  Collection<LateArrival> listSealedArrivals(long position) {
-    return arrivals.subMap(Math.min(position, sealedPosition), sealedPosition).values();
+  Collection<LateArrival> listSealedArrivals(LatePosition position) {
+    return arrivals.subMap(position.selectEarlier(sealedPosition), sealedPosition).values();
   }
 
-  void addArrival(LateArrival arrival, long appendTimeMillis) {
+  /**
+   * Bounds the table. Rows may be reported at a later position while their windows are not final.
+   */
+  private void mergeOldStep() {
+    LatePosition position =
+        new LatePosition(
+            current.position.timeMillis(), current.position.step() - MAX_SEPARATE_STEP_COUNT);
+    List<LateArrival> newestFirst =
+        arrivals.headMap(position, false).reversed().values().stream().limit(2).toList();
+    if (position.step() > 0 && newestFirst.size() == 2) {
+      LateArrival older = newestFirst.getLast();
+      if (older.position().timeMillis() == position.timeMillis()
+          && !older.panes().containsAny(TimeRanges.of(0, current.fromMillis))) {
+        arrivals.remove(older.position());
+        putArrival(new LateArrival(newestFirst.getFirst().position(), older.panes()));
+      }
+    }
+  }
+
+  private void putArrival(LateArrival arrival) {
     arrivals.merge(
         arrival.position(),
         arrival,
@@ -119,53 +149,69 @@ final class LateInputTable {
             new LateArrival(
                 known.position(),
                 known.panes().addRanges(added.panes()).limitRangeCount(MAX_PANE_RANGE_COUNT)));
-    if (!hasRecordsInInterval && arrival.position() >= intervalStartPosition) {
+  }
+
+  void addArrival(LateArrival arrival, long appendTimeMillis) {
+    putArrival(arrival);
+    if (!hasRecordsInInterval && !arrival.position().isBefore(intervalStartPosition)) {
       hasRecordsInInterval = true;
       intervalEndMillis = Math.max(intervalEndMillis, appendTimeMillis);
     }
   }
 
   void releaseArrivals(long timeMillis) {
-    arrivals.headMap(timeMillis).clear();
+    arrivals.headMap(LatePosition.fromTime(timeMillis)).clear();
   }
 
   /** Returns whether an entry would advance the position even if it closed no window. */
   boolean isPositionDue(long clockMillis, long appendTimeMillis) {
     return (computeAdmittedFromMillis(clockMillis) > current.fromMillis
             || isIntervalOver(appendTimeMillis, false))
-        && planState.getPlan().getPaneStart(current.position + 1) <= current.position;
+        && (current.position.step() > 0 || !isLastMillisOfPane(current.position));
   }
 
-  void advancePosition(long closingMillis, long clockMillis, long appendTimeMillis) {
+  void advancePosition(long closingMillis, long clockMillis, long appendTimeMillis, int version) {
     // The leader's clock may step back.
-    intervalEndMillis = Math.min(intervalEndMillis, appendTimeMillis + computeIntervalMillis());
-    boolean closes = closingMillis > current.position;
+    intervalEndMillis =
+        Math.min(intervalEndMillis, appendTimeMillis + computeIntervalMillis(version));
+    boolean closes = closingMillis > current.position.timeMillis();
     if (!closes && !isPositionDue(clockMillis, appendTimeMillis)) {
       return;
     }
+    LatePosition position =
+        closes ? LatePosition.fromTime(closingMillis) : current.position.getSuccessor();
+    if (position.step() > 0) {
+      mergeOldStep();
+    } else if (version >= STEP_VERSION && isLastMillisOfPane(position)) {
+      position = new LatePosition(position.timeMillis(), 1);
+    }
     current =
         new Boundary(
-            closes ? closingMillis : current.position + 1,
+            position,
             computeAdmittedFromMillis(clockMillis),
             isIntervalOver(appendTimeMillis, closes));
     unsealedBoundaries.addLast(current);
     if (current.endsInterval) {
       hasRecordsInInterval = false;
       intervalStartPosition = current.position;
-      intervalEndMillis = appendTimeMillis + computeIntervalMillis();
+      intervalEndMillis = appendTimeMillis + computeIntervalMillis(version);
     }
   }
 
   /** No gateway commits a row before {@code drainedPosition} any more. */
-  void sealPositions(long drainedPosition, long closedMillis) {
+  void sealPositions(LatePosition drainedPosition, long closedMillis) {
     while (!unsealedBoundaries.isEmpty()
-        && unsealedBoundaries.getFirst().position <= drainedPosition) {
+        && !drainedPosition.isBefore(unsealedBoundaries.getFirst().position)) {
       Boundary boundary = unsealedBoundaries.removeFirst();
-      sealedPosition = Math.max(sealedPosition, boundary.position);
+      sealedPosition = sealedPosition.selectLater(boundary.position);
       finalMillis = boundary.fromMillis;
       duePosition = boundary.endsInterval ? boundary.position : duePosition;
     }
-    sealedPosition = Math.max(sealedPosition, closedMillis);
+    sealedPosition = sealedPosition.selectLater(LatePosition.fromTime(closedMillis));
+  }
+
+  private boolean isLastMillisOfPane(LatePosition position) {
+    return planState.getPlan().getPaneStart(position.timeMillis() + 1) > position.timeMillis();
   }
 
   private long computeAdmittedFromMillis(long clockMillis) {
@@ -179,7 +225,8 @@ final class LateInputTable {
     if (!hasRecordsInInterval) {
       return false;
     }
-    long paneMillis = planState.getPlan().createPaneLayout().getPaneMillis(current.position);
+    long paneMillis =
+        planState.getPlan().createPaneLayout().getPaneMillis(current.position.timeMillis());
     if (!watermark.isLive() || paneMillis > lateness.revisionIntervalMillis()) {
       return appendTimeMillis >= intervalEndMillis;
     }
@@ -187,10 +234,14 @@ final class LateInputTable {
         >= intervalEndMillis + (closes ? -paneMillis / 2 : paneMillis + CLOSE_MARGIN_MILLIS);
   }
 
-  private long computeIntervalMillis() {
+  private long computeIntervalMillis(int version) {
+    if (version >= STEP_VERSION) {
+      return lateness.revisionIntervalMillis();
+    }
+    long timeMillis = current.position.timeMillis();
     PaneLayout panes = planState.getPlan().createPaneLayout();
-    long usedMillis = current.position - panes.getPaneStart(current.position);
+    long usedMillis = timeMillis - panes.getPaneStart(timeMillis);
     return lateness.revisionIntervalMillis()
-        << (MAX_INTERVAL_DOUBLINGS * usedMillis / panes.getPaneMillis(current.position));
+        << (MAX_INTERVAL_DOUBLINGS * usedMillis / panes.getPaneMillis(timeMillis));
   }
 }

@@ -18,6 +18,7 @@ import dev.ridethrough.core.gateway.ingest.LedgerCommand.UpdateSource;
 import dev.ridethrough.core.gateway.ingest.LedgerRecord.Entry;
 import dev.ridethrough.core.gateway.ingest.LedgerRecord.Snapshot;
 import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
 import java.util.UUID;
@@ -64,7 +65,7 @@ final class LedgerCodec {
       case Entry entry -> {
         writer.writeByte(ENTRY_TAG).writeLong(entry.writerId()).writeVarLong(entry.sequence());
         writer.writeSignedVarLong(entry.writerClockMillis()).writeBoolean(entry.isAdmitting());
-        writer.writeVarLong(entry.drainedMillis());
+        entry.drainedPosition().writeTo(writer);
         writer.writeList(entry.commands(), command -> writeCommand(writer, command));
       }
       case Snapshot(SnapshotFragment fragment) -> {
@@ -88,7 +89,7 @@ final class LedgerCodec {
               reader.readVarLong(),
               reader.readSignedVarLong(),
               reader.readBoolean(),
-              reader.readVarLong(),
+              LatePosition.readFrom(reader),
               reader.readList(() -> readCommand(reader, version)));
       case SNAPSHOT_TAG -> new Snapshot(readFragment(reader, version));
       default -> throw new FormatException("ledger record has unknown tag=" + tag);

@@ -2,6 +2,7 @@ package dev.ridethrough.core.gateway.ingest;
 
 import dev.ridethrough.core.control.LateArrival;
 import dev.ridethrough.core.plan.JobUpdate;
+import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
 import java.util.UUID;
@@ -37,9 +38,9 @@ sealed interface LedgerCommand {
       implements LedgerCommand {
 
     /** Returns whether it stored rows in a pane that has closed, or at a sealed position. */
-    boolean missesClose(long closedMillis, long sealedPosition) {
+    boolean missesClose(long closedMillis, LatePosition sealedPosition) {
       return storedBefore(closedMillis)
-          || (lateArrival != null && lateArrival.position() < sealedPosition);
+          || (lateArrival != null && lateArrival.position().isBefore(sealedPosition));
     }
 
     /** Returns the rows that are acknowledged if panes before {@code closedMillis} have closed. */

@@ -12,6 +12,7 @@ import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.LatenessPlan;
+import dev.ridethrough.core.time.LatePosition;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.UUID;
@@ -33,7 +34,10 @@ final class LedgerReader implements StateMachine<LedgerState> {
   interface Listener {
     /** Follows each entry that is not a duplicate; panes had closed up to the given time before. */
     void handleEntry(
-        Entry entry, long appendTimeMillis, long previousClosedMillis, long previousSealedPosition);
+        Entry entry,
+        long appendTimeMillis,
+        long previousClosedMillis,
+        LatePosition previousSealedPosition);
 
     /** Reports that a snapshot has replaced records that were trimmed before they were read. */
     void handleGap();
@@ -112,7 +116,7 @@ final class LedgerReader implements StateMachine<LedgerState> {
     switch (LedgerCodec.decodeRecord(record.value())) {
       case Entry entry -> {
         long previousClosedMillis = state.getClosedMillis();
-        long previousSealedPosition = state.getSealedPosition();
+        LatePosition previousSealedPosition = state.getSealedPosition();
         long appendTimeMillis = state.getTime().selectAppendTime(entry, record.timestampMillis());
         if (state.applyEntry(entry, appendTimeMillis)) {
           listener.handleEntry(

@@ -1,6 +1,7 @@
 package dev.ridethrough.core.gateway.ingest;
 
 import dev.ridethrough.core.follower.SnapshotFragment;
+import dev.ridethrough.core.time.LatePosition;
 import java.util.List;
 
 /** A record of a job's ledger topic. */
@@ -15,7 +16,8 @@ sealed interface LedgerRecord {
    *     entries
    * @param writerClockMillis the gateway's wall clock
    * @param isAdmitting whether the gateway admits batches once it has applied this entry
-   * @param drainedMillis the gateway commits no row before this time, or position, in a later entry
+   * @param drainedPosition the gateway commits no row before this time, or position, in a later
+   *     entry
    */
   record Entry(
       int version,
@@ -23,7 +25,7 @@ sealed interface LedgerRecord {
       long sequence,
       long writerClockMillis,
       boolean isAdmitting,
-      long drainedMillis,
+      LatePosition drainedPosition,
       List<LedgerCommand> commands)
       implements LedgerRecord {}
 

@@ -17,6 +17,7 @@ import dev.ridethrough.core.gateway.ingest.LedgerCommand.SetEndpointError;
 import dev.ridethrough.core.gateway.ingest.LedgerCommand.UpdateSource;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.LatenessPlan;
+import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.Arrays;
 import java.util.List;
@@ -137,7 +138,7 @@ final class LedgerState {
     // Two clocks must agree, so neither one gateway nor one broker closes a window early.
     long clockMillis = Math.min(appendTimeMillis, entry.writerClockMillis());
     time.advanceNeverFutureTime(clockMillis);
-    long previousPosition = getPosition();
+    LatePosition previousPosition = getPosition();
     entry.commands().forEach(command -> applyCommand(command, clockMillis));
     batches.removeExpired(time.getActiveMillis(), getFinalMillis());
     rejections.removeExpired();
@@ -151,20 +152,20 @@ final class LedgerState {
     closingMillis = computeClosingMillis(clockMillis);
 
     if (lateInput != null) {
-      lateInput.advancePosition(closingMillis, clockMillis, appendTimeMillis);
+      lateInput.advancePosition(closingMillis, clockMillis, appendTimeMillis, formatVersion);
     }
-    long drainedMillis = writers.applyEntry(entry, previousPosition, getPosition());
+    LatePosition drainedPosition = writers.applyEntry(entry, previousPosition, getPosition());
     if (formatVersion >= 3 && writers.hasNewSilentWriter()) {
       producers.restartTimeouts();
     }
-    long closableMillis = getPlan().getLastWindowEnd(drainedMillis);
+    long closableMillis = getPlan().getLastWindowEnd(drainedPosition.timeMillis());
 
     if (closableMillis > getClosedMillis()) {
       manifests.addClose(getClosedMillis(), closableMillis);
       closedInput = closedInput.addClose(new Seal(closableMillis, appendTimeMillis));
     }
     if (lateInput != null) {
-      lateInput.sealPositions(drainedMillis, getClosedMillis());
+      lateInput.sealPositions(drainedPosition, getClosedMillis());
     }
     return true;
   }
@@ -214,12 +215,14 @@ final class LedgerState {
   }
 
   /** Returns the position of new late rows, or the closing time without allowed lateness. */
-  long getPosition() {
-    return lateInput == null ? closingMillis : lateInput.getPosition();
+  LatePosition getPosition() {
+    return lateInput == null ? LatePosition.fromTime(closingMillis) : lateInput.getPosition();
   }
 
-  long getSealedPosition() {
-    return lateInput == null ? getClosedMillis() : lateInput.getSealedPosition();
+  LatePosition getSealedPosition() {
+    return lateInput == null
+        ? LatePosition.fromTime(getClosedMillis())
+        : lateInput.getSealedPosition();
   }
 
   /** Returns the window end before which gateways admit no row. */

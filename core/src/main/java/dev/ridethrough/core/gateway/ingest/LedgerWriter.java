@@ -5,6 +5,7 @@ import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.time.LatePosition;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -171,8 +172,8 @@ final class LedgerWriter {
     }
   }
 
-  /** Sends the queued commands. {@code drainedMillis} covers every commit that is not queued. */
-  void sendEntry(boolean isAdmitting, long drainedMillis) {
+  /** Sends the queued commands. {@code drainedPosition} covers every commit that is not queued. */
+  void sendEntry(boolean isAdmitting, LatePosition drainedPosition) {
     List<LedgerCommand> commands = new ArrayList<>();
     if (environment.clock().isConfirmed()) {
       commands.add(new LedgerCommand.ConfirmClock());
@@ -192,7 +193,7 @@ final class LedgerWriter {
             nextSequence++,
             environment.clock().getEpochMillis(),
             isAdmitting,
-            queue.isEmpty() ? drainedMillis : 0,
+            queue.isEmpty() ? drainedPosition : LatePosition.ZERO,
             commands);
     sentAdmitting = isAdmitting;
     sendTimeMillis = environment.clock().getMonotonicMillis();
@@ -210,7 +211,7 @@ final class LedgerWriter {
       LedgerRecord.Entry entry,
       long appendTimeMillis,
       long previousClosedMillis,
-      long previousSealedPosition,
+      LatePosition previousSealedPosition,
       LedgerState state) {
     SentEntry sent = unappliedEntry;
     if (sent == null || entry.writerId() != getWriterId() || entry.sequence() != sent.sequence) {

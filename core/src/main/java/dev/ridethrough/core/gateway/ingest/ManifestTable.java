@@ -10,6 +10,7 @@ import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.log.InputPosition;
 import dev.ridethrough.core.log.OffsetHints;
+import dev.ridethrough.core.time.LatePosition;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -221,14 +222,18 @@ final class ManifestTable {
         .toList();
   }
 
-  /** Lists the late blocks of the open pane at {@code paneStartMillis} before a sealed position. */
+  /**
+   * Lists the late blocks of the open pane at {@code paneStartMillis} before a sealed position. If
+   * that has a step, it also lists those committed at later steps.
+   */
   RevisionManifest createRevisionManifest(
-      int logPartition, long paneStartMillis, long fromPosition, long position) {
+      int logPartition, long paneStartMillis, long fromPosition, LatePosition position) {
     BlockSet blocks = new BlockSet();
     long offset = endOffsets[logPartition];
     for (var series :
         entries
-            .subMap(Series.createBoundary(fromPosition), Series.createBoundary(position))
+            .subMap(
+                Series.createBoundary(fromPosition), Series.createBoundary(position.getEndMillis()))
             .entrySet()) {
       Entry entry = series.getValue().get(logPartition);
       if (entry != null) {

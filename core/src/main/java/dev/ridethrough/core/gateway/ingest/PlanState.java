@@ -77,7 +77,7 @@ final class PlanState {
     if (update.plan().getVersion() != plan.getVersion()) {
       return;
     }
-    long reachedMillis = Math.max(ledger.getPosition(), rowsEndMillis);
+    long reachedMillis = Math.max(ledger.getPosition().timeMillis(), rowsEndMillis);
     for (TimeRange panes : ledger.getClosedInput().populatedTimes().ranges()) {
       reachedMillis = Math.max(reachedMillis, panes.endMillis());
     }

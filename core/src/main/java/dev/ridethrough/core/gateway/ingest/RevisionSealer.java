@@ -12,6 +12,7 @@ import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
+import dev.ridethrough.core.time.LatePosition;
 import java.util.List;
 
 /**
@@ -37,12 +38,12 @@ final class RevisionSealer {
   private boolean isReportInFlight;
   private long reportedAtMillis;
   private long nextReportMillis = Long.MIN_VALUE;
-  private long manifestPosition;
+  private LatePosition manifestPosition = LatePosition.ZERO;
   private long nextManifestMillis;
-  private long appendedPosition;
+  private LatePosition appendedPosition = LatePosition.ZERO;
 
   /** A round up to this position that is still running at {@code nextCheckMillis} is overdue. */
-  private long checkedPosition;
+  private LatePosition checkedPosition = LatePosition.ZERO;
 
   private long nextCheckMillis = Long.MIN_VALUE;
 
@@ -70,7 +71,7 @@ final class RevisionSealer {
   private void reportIfDue(LateInputTable lateInput, long nowMillis) {
     RevisionState revisions = job.getRevisions();
     if (lateInput.getFinalMillis() <= revisions.getFinalMillis()
-        && lateInput.getDuePosition() <= revisions.getDuePosition()) {
+        && !revisions.getDuePosition().isBefore(lateInput.getDuePosition())) {
       reportedAtMillis = nowMillis;
       return;
     }
@@ -90,22 +91,22 @@ final class RevisionSealer {
         new ControlRecord.LateRecordsSealed(
             job.getId(),
             arrivals,
-            isComplete ? lateInput.getDuePosition() : 0,
+            isComplete ? lateInput.getDuePosition() : LatePosition.ZERO,
             isComplete ? lateInput.getFinalMillis() : 0),
         Callback.of(_ -> isReportInFlight = false, _ -> isReportInFlight = false));
   }
 
   private void appendManifestsIfDue(LedgerState state, long nowMillis) {
-    long position = 0;
+    LatePosition position = LatePosition.ZERO;
     for (RevisionRound round : job.getRevisions().listRounds()) {
       position = round.position();
     }
-    if (position <= state.getClosedMillis()
-        || position > state.getSealedPosition()
+    if (position.getEndMillis() <= state.getClosedMillis()
+        || state.getSealedPosition().isBefore(position)
         || job.getAssignment(0).primary() == null) {
       return;
     }
-    if (position != manifestPosition) {
+    if (!position.equals(manifestPosition)) {
       manifestPosition = position;
       nextManifestMillis = nowMillis + getDelayMillis();
     }
@@ -122,7 +123,7 @@ final class RevisionSealer {
       FragmentAppender.appendRecord(
           environment.log(),
           Topics.getInput(job.getId(), index),
-          position - 1,
+          position.getEndMillis() - 1,
           InputRecordCodec.encodeRevisionManifest(manifest),
           Log.AppendMode.BATCHED,
           Callback.ignoreOutcome());
@@ -133,18 +134,19 @@ final class RevisionSealer {
    * A manifest continues the previous one, or the log would grow with the square of a pane's
    * positions. It starts at the pane while a round is overdue, since a worker may have missed one.
    */
-  private long chooseFromPosition(long paneStartMillis, long position, long nowMillis) {
-    long fromPosition = Math.max(paneStartMillis, appendedPosition);
+  private long chooseFromPosition(long paneStartMillis, LatePosition position, long nowMillis) {
+    long fromPosition = Math.max(paneStartMillis, appendedPosition.timeMillis());
     if (nowMillis >= nextCheckMillis) {
       if (job.getRevisions().listRounds().stream()
-          .anyMatch(round -> round.position() <= checkedPosition)) {
+          .anyMatch(round -> !checkedPosition.isBefore(round.position()))) {
         fromPosition = paneStartMillis;
       }
       checkedPosition = position;
       nextCheckMillis = nowMillis + REPEAT_INTERVAL_MILLIS;
     }
+    boolean isRepeat = !appendedPosition.isBefore(position);
     appendedPosition = position;
-    return fromPosition >= position || position - paneStartMillis <= MAX_REPEATED_POSITION_COUNT
+    return isRepeat || position.timeMillis() - paneStartMillis <= MAX_REPEATED_POSITION_COUNT
         ? paneStartMillis
         : fromPosition;
   }

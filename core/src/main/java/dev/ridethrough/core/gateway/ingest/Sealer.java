@@ -191,7 +191,7 @@ final class Sealer {
   private TimeRanges findRevisedPanes() {
     PaneLayout panes = job.getPlan().createPaneLayout();
     return job.getRevisions().listRounds().stream()
-        .map(round -> Math.clamp(job.getClosedTimeMillis(), 1, round.position()) - 1)
+        .map(round -> Math.clamp(job.getClosedTimeMillis(), 1, round.position().getEndMillis()) - 1)
         .map(
             lastMillis ->
                 TimeRanges.of(panes.getPaneStart(lastMillis), panes.getPaneEnd(lastMillis)))

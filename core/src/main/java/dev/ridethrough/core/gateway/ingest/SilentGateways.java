@@ -69,7 +69,8 @@ final class SilentGateways {
         .filter(gateway -> peers.getSilenceMillis(gateway) >= REMOVAL_SILENCE_MILLIS)
         .map(NodeIdentity::incarnation)
         .filter(id -> !recentEntryTimesMillis.containsKey(id))
-        .filter(id -> state.getWriters().getDrainedMillis(id) < state.getClosingMillis())
+        .filter(
+            id -> state.getWriters().getDrainedPosition(id).timeMillis() < state.getClosingMillis())
         .toList();
   }
 }

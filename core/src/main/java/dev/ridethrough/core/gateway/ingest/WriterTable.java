@@ -2,6 +2,7 @@ package dev.ridethrough.core.gateway.ingest;
 
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.time.LatePosition;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -19,7 +20,7 @@ final class WriterTable {
   private static final class Writer {
     long sequence;
     boolean isAdmitting;
-    long drainedMillis;
+    LatePosition drainedPosition = LatePosition.ZERO;
     long entryActiveMillis;
 
     /** When the writer was last fully drained, or last made progress. */
@@ -40,7 +41,7 @@ final class WriterTable {
       writers.put(reader.readLong(), writer);
       writer.sequence = reader.readVarLong();
       writer.isAdmitting = reader.readBoolean();
-      writer.drainedMillis = reader.readVarLong();
+      writer.drainedPosition = LatePosition.readFrom(reader);
       writer.entryActiveMillis = reader.readVarLong();
       writer.progressActiveMillis = reader.readVarLong();
     }
@@ -51,7 +52,7 @@ final class WriterTable {
     writers.forEach(
         (id, writer) -> {
           output.writeLong(id).writeVarLong(writer.sequence).writeBoolean(writer.isAdmitting);
-          output.writeVarLong(writer.drainedMillis).writeVarLong(writer.entryActiveMillis);
+          writer.drainedPosition.writeTo(output).writeVarLong(writer.entryActiveMillis);
           output.writeVarLong(writer.progressActiveMillis);
         });
   }
@@ -82,24 +83,25 @@ final class WriterTable {
   }
 
   /** Returns the time up to which the writer lets panes close. */
-  long getDrainedMillis(long writerId) {
+  LatePosition getDrainedPosition(long writerId) {
     Writer writer = writers.get(writerId);
-    return writer != null && writer.isAdmitting ? writer.drainedMillis : Long.MAX_VALUE;
+    return writer != null && writer.isAdmitting ? writer.drainedPosition : LatePosition.MAX;
   }
 
   /**
-   * Records {@code entry}, which moved the closing time from {@code previousClosingMillis} to
-   * {@code closingMillis}, and returns the time up to which all admitting writers have drained.
-   * With allowed lateness, all three are positions; see {@link LateInputTable}.
+   * Records {@code entry}, which moved the closing time from {@code previousPosition} to {@code
+   * position}, and returns the time up to which all admitting writers have drained. With allowed
+   * lateness, all three are positions; see {@link LateInputTable}.
    */
-  long applyEntry(LedgerRecord.Entry entry, long previousClosingMillis, long closingMillis) {
+  LatePosition applyEntry(
+      LedgerRecord.Entry entry, LatePosition previousPosition, LatePosition position) {
     long activeMillis = time.getActiveMillis();
     Writer author = writers.computeIfAbsent(entry.writerId(), _ -> new Writer());
     // A writer that starts admitting applies this entry first, so it admits nothing that is
     // closing.
-    long drainedMillis = author.isAdmitting ? entry.drainedMillis() : closingMillis;
-    if (drainedMillis > author.drainedMillis) {
-      author.drainedMillis = drainedMillis;
+    LatePosition drainedPosition = author.isAdmitting ? entry.drainedPosition() : position;
+    if (author.drainedPosition.isBefore(drainedPosition)) {
+      author.drainedPosition = drainedPosition;
       author.progressActiveMillis = activeMillis;
     }
     author.sequence = entry.sequence();
@@ -109,10 +111,10 @@ final class WriterTable {
         .values()
         .removeIf(writer -> activeMillis - writer.entryActiveMillis > BatchTable.RETENTION_MILLIS);
 
-    long minDrainedMillis = closingMillis;
+    LatePosition minDrainedPosition = position;
     hasNewSilentWriter = false;
     for (Writer writer : writers.values()) {
-      if (writer.drainedMillis >= previousClosingMillis) {
+      if (!writer.drainedPosition.isBefore(previousPosition)) {
         writer.progressActiveMillis = activeMillis;
       }
       if (writer.isAdmitting && hasTimedOut(writer, activeMillis)) {
@@ -120,10 +122,10 @@ final class WriterTable {
         hasNewSilentWriter |= activeMillis - writer.entryActiveMillis >= SILENCE_TIMEOUT_MILLIS;
       }
       if (writer.isAdmitting) {
-        minDrainedMillis = Math.min(minDrainedMillis, writer.drainedMillis);
+        minDrainedPosition = minDrainedPosition.selectEarlier(writer.drainedPosition);
       }
     }
-    return minDrainedMillis;
+    return minDrainedPosition;
   }
 
   private static boolean hasTimedOut(Writer writer, long activeMillis) {

@@ -3,12 +3,14 @@ package dev.ridethrough.core.state.partition;
 import dev.ridethrough.core.block.Block;
 import dev.ridethrough.core.block.LateRowBuffer;
 import dev.ridethrough.core.state.operator.Segment;
+import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** The late rows that arrived in one pane of one partition. Their segments are always exact. */
 final class LateRows {
@@ -16,9 +18,9 @@ final class LateRows {
   private static final int MAX_BUFFERED_ROW_COUNT = 4_096;
 
   /** The rows from before an update of the job may have fewer columns. */
-  private record BufferKey(long position, int columnCount) {}
+  private record BufferKey(LatePosition position, int columnCount) {}
 
-  private record SegmentKey(long position, long paneStartMillis, int aggregationIndex) {}
+  private record SegmentKey(LatePosition position, long paneStartMillis, int aggregationIndex) {}
 
   private final PartitionState owner;
   private final Map<BufferKey, LateRowBuffer> buffers = new LinkedHashMap<>();
@@ -32,10 +34,11 @@ final class LateRows {
   void addBlock(Block block) {
     LateRowBuffer buffer =
         buffers.computeIfAbsent(
-            new BufferKey(block.getSeries().startMillis(), block.getColumnCount()),
+            new BufferKey(block.getLatePosition(), block.getColumnCount()),
             _ -> new LateRowBuffer(block, owner.getPartition()));
     buffer.addRows(block);
-    if (buffer.getRowCount() >= MAX_BUFFERED_ROW_COUNT) {
+    if (buffer.getRowCount() >= MAX_BUFFERED_ROW_COUNT
+        || buffers.size() >= MAX_BUFFERED_ROW_COUNT) {
       flushRows();
     }
   }
@@ -52,6 +55,9 @@ final class LateRows {
             buffer
                 .createBlocks(owner.getPaneLayout())
                 .forEach(block -> addRows(key.position, block)));
+    if (buffers.keySet().stream().anyMatch(key -> key.position.step() > 0)) {
+      mergeSteps();
+    }
     buffers.clear();
     return hasBufferedRows;
   }
@@ -65,7 +71,7 @@ final class LateRows {
     return buffers.values().stream().mapToLong(LateRowBuffer::getRetainedBytes).sum();
   }
 
-  private void addRows(long position, Block block) {
+  private void addRows(LatePosition position, Block block) {
     List<TimeRanges> aggregatedTimes = owner.listAggregatedTimes();
     for (int index = 0; index < aggregatedTimes.size(); index++) {
       if (aggregatedTimes.get(index).containsTime(block.getPaneStartMillis())) {
@@ -74,6 +80,26 @@ final class LateRows {
                 new SegmentKey(position, block.getPaneStartMillis(), index), this::createSegment)
             .addRows(block);
       }
+    }
+  }
+
+  /** Steps have no limit, so those that every remaining revision counts are merged into step 0. */
+  private void mergeSteps() {
+    LatePosition minPosition = owner.getRevisions().findMinPosition();
+    Predicate<LateSegment> isMergeable =
+        late -> late.position().step() > 0 && late.position().isBefore(minPosition);
+    List<LateSegment> mergeable = segments.stream().filter(isMergeable).toList();
+    segments.removeIf(isMergeable);
+    for (LateSegment late : mergeable) {
+      openSegments.remove(
+          new SegmentKey(late.position(), late.paneStartMillis(), late.aggregationIndex()));
+      LatePosition position = LatePosition.fromTime(late.position().timeMillis());
+      openSegments
+          .computeIfAbsent(
+              new SegmentKey(position, late.paneStartMillis(), late.aggregationIndex()),
+              this::createSegment)
+          .addSegment(late.segment());
+      late.segment().release();
     }
   }
 

@@ -2,14 +2,15 @@ package dev.ridethrough.core.state.partition;
 
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.state.operator.Segment;
+import dev.ridethrough.core.time.LatePosition;
 
 /** The late rows of one position whose event times lie in the pane at {@code paneStartMillis}. */
 public record LateSegment(
-    long position, long paneStartMillis, int aggregationIndex, Segment segment) {
+    LatePosition position, long paneStartMillis, int aggregationIndex, Segment segment) {
   /**
    * Returns whether the rows arrived in their own slice, so that none of their windows had closed.
    */
   boolean arrivedInSlice(WindowSpec window) {
-    return position < window.getFirstEnd(paneStartMillis);
+    return position.timeMillis() < window.getFirstEnd(paneStartMillis);
   }
 }

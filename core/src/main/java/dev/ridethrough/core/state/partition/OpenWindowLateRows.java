@@ -23,7 +23,9 @@ final class OpenWindowLateRows {
       rowsByPosition.subMap(range.startMillis(), range.endMillis()).clear();
     }
     for (LateSegment late : segments) {
-      rowsByPosition.computeIfAbsent(late.position(), _ -> new ArrayList<>()).add(late);
+      rowsByPosition
+          .computeIfAbsent(late.position().timeMillis(), _ -> new ArrayList<>())
+          .add(late);
     }
   }
 

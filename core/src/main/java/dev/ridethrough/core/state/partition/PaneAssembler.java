@@ -5,6 +5,7 @@ import dev.ridethrough.core.block.BlockSet;
 import dev.ridethrough.core.block.Manifest;
 import dev.ridethrough.core.block.RevisionManifest;
 import dev.ridethrough.core.block.Series;
+import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ public final class PaneAssembler {
   private long sealedTimeMillis;
   private OptionalLong resumeOffset = OptionalLong.empty();
   private long rowsSinceMemoryCheck;
-  private long revisedPosition;
+  private LatePosition revisedPosition = LatePosition.ZERO;
 
   /** The assembler that reads this one's open panes again; see {@link #startRebuild}. */
   private @Nullable PaneAssembler rebuilder;
@@ -279,7 +280,7 @@ public final class PaneAssembler {
    * Returns whether {@code manifest} lists late blocks of the next pane that no revision has yet.
    */
   public boolean needsRevisionManifest(RevisionManifest manifest) {
-    return manifest.position() > revisedPosition
+    return revisedPosition.isBefore(manifest.position())
         && manifest.paneStartMillis() == getNextPaneMillis();
   }
 
@@ -292,11 +293,12 @@ public final class PaneAssembler {
     }
     revisedPosition = manifest.position();
     Pane pane = openPanes.get(manifest.paneStartMillis());
+    List<LateSegment> segments = pane == null ? List.of() : pane.listLateSegments();
     owner
         .getRevisions()
         .addLateRows(
-            TimeRanges.of(manifest.paneStartMillis(), revisedPosition),
-            pane == null ? List.of() : pane.listLateSegments());
+            TimeRanges.of(manifest.paneStartMillis(), revisedPosition.timeMillis()), segments);
+    owner.getRevisions().replaceStepRows(revisedPosition, segments);
     return true;
   }
 

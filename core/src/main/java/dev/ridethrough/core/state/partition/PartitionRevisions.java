@@ -2,6 +2,7 @@ package dev.ridethrough.core.state.partition;
 
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.state.operator.Segment;
+import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.merge.OperatorRevisions;
@@ -143,6 +144,19 @@ public final class PartitionRevisions {
   void addLateRows(TimeRanges positions, List<LateSegment> segments) {
     operators.forEach(operator -> operator.addLateRows(positions, segments));
     mayEmit = true;
+  }
+
+  /** {@code segments} has all late rows of the steps before {@code position}. */
+  void replaceStepRows(LatePosition position, List<LateSegment> segments) {
+    operators.forEach(operator -> operator.replaceStepRows(position, segments));
+  }
+
+  /** No present or future revision has an earlier position. */
+  LatePosition findMinPosition() {
+    return revisions.stream()
+        .map(OperatorRevisions::minPosition)
+        .reduce(LatePosition::selectEarlier)
+        .orElse(LatePosition.ZERO);
   }
 
   /** Returns the panes, and the positions in panes, that the selected revisions lack. */

@@ -4,6 +4,7 @@ import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.operator.Segment;
+import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
@@ -46,7 +47,8 @@ final class RevisionOperator {
   /** The tasks of {@link #revisions}, without the windows whose partials have been emitted. */
   private final NavigableMap<Long, Task> tasksByRound = new TreeMap<>();
 
-  private OperatorRevisions revisions = new OperatorRevisions(List.of(), 0, TimeRanges.EMPTY);
+  private OperatorRevisions revisions =
+      new OperatorRevisions(List.of(), LatePosition.ZERO, TimeRanges.EMPTY);
   private TimeRanges cachedPanes = TimeRanges.EMPTY;
 
   RevisionOperator(
@@ -88,10 +90,10 @@ final class RevisionOperator {
     long pendingEndMillis =
         window.getSliceCount() > 1 ? onTimeOperator.getFirstPendingEnd() : Long.MAX_VALUE;
     // An update of the job may add a query whose windows follow the needed ones.
-    long keptFromMillis = window.getSliceStart(revisions.minPosition());
+    long keptFromMillis = window.getSliceStart(revisions.minPosition().timeMillis());
     lateSlices.retainRows(
         revisions.neededPanes().addRanges(TimeRanges.of(keptFromMillis, Long.MAX_VALUE)),
-        Math.min(revisions.minPosition(), pendingEndMillis));
+        revisions.minPosition().selectEarlier(LatePosition.fromTime(pendingEndMillis)));
   }
 
   void restartTasks() {
@@ -100,6 +102,10 @@ final class RevisionOperator {
 
   void addLateRows(TimeRanges positions, List<LateSegment> segments) {
     lateSlices.addRows(positions, segments);
+  }
+
+  void replaceStepRows(LatePosition position, List<LateSegment> segments) {
+    lateSlices.replaceStepRows(position, segments);
   }
 
   /** Copies the exact ones of the sealed panes {@code range}. {@code panes} are those with rows. */
@@ -134,10 +140,11 @@ final class RevisionOperator {
             onTimeOperator.getPaneLayout().getPaneEnd(range.endMillis() + latenessMillis - 1);
         TimeRanges positions =
             TimeRanges.of(
-                window.getFirstEnd(range.startMillis()), Math.min(task.position(), lastPosition));
+                window.getFirstEnd(range.startMillis()),
+                Math.min(task.position().getEndMillis(), lastPosition));
         times.add(
             TimeRanges.of(range.startMillis(), range.endMillis()).subtractRanges(cachedPanes));
-        times.add(positions.subtractRanges(lateSlices.getReadPositions()));
+        times.add(positions.subtractRanges(lateSlices.findReadTimes(task.position())));
       }
     }
     return TimeRanges.computeUnion(times.stream());
@@ -231,13 +238,13 @@ final class RevisionOperator {
   }
 
   /** A window's late rows arrive from the end of its first slice to the lateness past its end. */
-  private TimeRanges selectCompleteEnds(TimeRanges ends, long position) {
+  private TimeRanges selectCompleteEnds(TimeRanges ends, LatePosition position) {
     long fromMillis = window.getFirstPaneStart(WindowEnds.getFirstEnd(window, ends));
-    long toMillis = Math.min(position, ends.ranges().getLast().endMillis() - 1);
+    long toMillis = Math.min(position.getEndMillis(), ends.ranges().getLast().endMillis() - 1);
     TimeRanges panes = cachedPanes.intersectRanges(TimeRanges.of(fromMillis, toMillis));
     for (TimeRange unread :
-        TimeRanges.of(fromMillis, position)
-            .subtractRanges(lateSlices.getReadPositions())
+        TimeRanges.of(fromMillis, position.getEndMillis())
+            .subtractRanges(lateSlices.findReadTimes(position))
             .ranges()) {
       long startMillis =
           Math.max(

@@ -3,6 +3,7 @@ package dev.ridethrough.core.state.partition;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.operator.Segment;
+import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
 import java.util.ArrayList;
@@ -109,7 +110,7 @@ final class SliceTree {
    * list is empty for a window without rows.
    */
   Optional<List<byte[]>> encodePartials(
-      long endMillis, LateSlices lateSlices, long position, StepBudget budget) {
+      long endMillis, LateSlices lateSlices, LatePosition position, StepBudget budget) {
     List<Segment> lateSegments = new ArrayList<>();
     if (!lateSlices.collectSegments(endMillis, position, budget, lateSegments)) {
       return Optional.empty();

@@ -5,6 +5,7 @@ import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
 import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.operator.Segment;
+import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import dev.ridethrough.core.worker.merge.OperatorPlan;
@@ -307,16 +308,17 @@ public final class WindowOperator {
     lateSlices.addRows(range, segments);
     List<LateSegment> copies = new ArrayList<>();
     for (LateSegment late : segments) {
-      long position = late.position();
+      long arrivalMillis = late.position().timeMillis();
       if (late.aggregationIndex() == plan.aggregationIndex()
           && !late.arrivedInSlice(window)
-          && position < window.getLastEnd(late.paneStartMillis())
-          && isNeeded(position)) {
-        tree.openSlice(window.getSliceStart(position));
+          && arrivalMillis < window.getLastEnd(late.paneStartMillis())
+          && isNeeded(arrivalMillis)) {
+        tree.openSlice(window.getSliceStart(arrivalMillis));
         Segment copy = aggregation.createSegment();
         copy.addSegment(late.segment());
         copies.add(
-            new LateSegment(position, late.paneStartMillis(), late.aggregationIndex(), copy));
+            new LateSegment(
+                late.position(), late.paneStartMillis(), late.aggregationIndex(), copy));
       }
     }
     lateSlices.getOpenWindowRows().replaceRows(range, copies);
@@ -365,7 +367,7 @@ public final class WindowOperator {
   /** Only a hopping window is still open when late rows arrive for a slice that has ended. */
   private Optional<List<byte[]>> encodePartials(long endMillis, StepBudget budget) {
     return window.getSliceCount() > 1
-        ? tree.encodePartials(endMillis, lateSlices, endMillis, budget)
+        ? tree.encodePartials(endMillis, lateSlices, LatePosition.fromTime(endMillis), budget)
         : tree.encodePartials(endMillis, budget);
   }
 

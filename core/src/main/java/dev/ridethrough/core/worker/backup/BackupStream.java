@@ -168,7 +168,7 @@ final class BackupStream {
         LateBackup.encodeSegments(
             state,
             slice.lateSegments().stream()
-                .filter(late -> sentPanes.containsTime(late.position()))
+                .filter(late -> sentPanes.containsTime(late.position().timeMillis()))
                 .toList());
     addAllKeys(operator.aggregationIndex());
     pendingEntries.add(

@@ -5,6 +5,7 @@ import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.state.operator.Completeness;
 import dev.ridethrough.core.state.partition.LateSegment;
 import dev.ridethrough.core.state.partition.PartitionState;
+import dev.ridethrough.core.time.LatePosition;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,7 +14,8 @@ import java.util.List;
  * them.
  */
 @SuppressWarnings("ArrayRecordComponent")
-record LateBackup(long position, long paneStartMillis, int aggregationIndex, byte[] segment) {
+record LateBackup(
+    LatePosition position, long paneStartMillis, int aggregationIndex, byte[] segment) {
   static List<LateBackup> encodeSegments(PartitionState state, List<LateSegment> segments) {
     List<LateBackup> backups = new ArrayList<>();
     for (LateSegment late : segments) {
@@ -31,12 +33,15 @@ record LateBackup(long position, long paneStartMillis, int aggregationIndex, byt
 
   static LateBackup readFrom(ByteReader reader) {
     return new LateBackup(
-        reader.readVarLong(), reader.readVarLong(), reader.readVarInt(), reader.readBytes());
+        LatePosition.readFrom(reader),
+        reader.readVarLong(),
+        reader.readVarInt(),
+        reader.readBytes());
   }
 
   void writeTo(ByteWriter writer) {
-    writer
-        .writeVarLong(position)
+    position
+        .writeTo(writer)
         .writeVarLong(paneStartMillis)
         .writeVarLong(aggregationIndex)
         .writeBytes(segment);

@@ -6,6 +6,7 @@ import dev.ridethrough.core.control.RevisionState;
 import dev.ridethrough.core.plan.QueryLifetime;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.List;
 
@@ -16,9 +17,10 @@ import java.util.List;
  * @param minPosition no present or future task has a lower position
  * @param neededPanes the panes of the windows that are not final
  */
-public record OperatorRevisions(List<Task> tasks, long minPosition, TimeRanges neededPanes) {
+public record OperatorRevisions(
+    List<Task> tasks, LatePosition minPosition, TimeRanges neededPanes) {
   /** The windows of the operator that one round still needs. */
-  public record Task(long round, long position, TimeRanges ends) {}
+  public record Task(long round, LatePosition position, TimeRanges ends) {}
 
   /** Omits the tasks of the rounds after {@code lastAdmittedRound}. */
   public static OperatorRevisions fromJob(

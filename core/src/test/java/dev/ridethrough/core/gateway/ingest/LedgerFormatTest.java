@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.time.LatePosition;
 import dev.ridethrough.core.time.TimeRanges;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -27,7 +28,7 @@ class LedgerFormatTest {
           3,
           TIME_MILLIS,
           true,
-          TIME_MILLIS - 10_000,
+          LatePosition.fromTime(TIME_MILLIS - 10_000),
           List.of(
               new LedgerCommand.Commit(
                   -9L,
