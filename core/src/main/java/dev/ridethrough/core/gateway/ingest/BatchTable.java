@@ -25,12 +25,19 @@ final class BatchTable {
   /** Generations that outlast the retention are merged up to this size, to keep lookups fast. */
   private static final int MAX_MERGED_BATCH_COUNT = 65_536;
 
+  /** A key and a reference, in a hash table that has just doubled. */
+  private static final int BATCH_BYTES = 32;
+
+  private static final int ANSWER_BYTES = 128;
+
   private static final class Generation {
     final long endMillis;
     final Long2ObjectMap<BatchAnswer> answers = new Long2ObjectOpenHashMap<>();
 
     /** The answers are kept until the rows before this time can no longer be accepted. */
     long requiredUntilMillis;
+
+    int distinctAnswerCount;
 
     Generation(long endMillis) {
       this.endMillis = endMillis;
@@ -71,6 +78,7 @@ final class BatchTable {
     BatchAnswer sharedAnswer = sharedAnswers.computeIfAbsent(answer, _ -> answer);
     Generation newest = generations.getFirst();
     newest.answers.put(batchId, sharedAnswer);
+    newest.distinctAnswerCount = sharedAnswers.size();
     newest.requiredUntilMillis = Math.max(newest.requiredUntilMillis, requiredUntilMillis);
   }
 
@@ -85,6 +93,7 @@ final class BatchTable {
       } else if (older != null
           && older.answers.size() + generation.answers.size() <= MAX_MERGED_BATCH_COUNT) {
         older.answers.putAll(generation.answers);
+        older.distinctAnswerCount += generation.distinctAnswerCount;
         older.requiredUntilMillis =
             Math.max(older.requiredUntilMillis, generation.requiredUntilMillis);
         generations.remove(index);
@@ -92,6 +101,15 @@ final class BatchTable {
         older = generation;
       }
     }
+  }
+
+  long estimateHeapBytes() {
+    return generations.stream()
+        .mapToLong(
+            each ->
+                (long) BATCH_BYTES * each.answers.size()
+                    + (long) ANSWER_BYTES * each.distinctAnswerCount)
+        .sum();
   }
 
   boolean isFull() {

@@ -7,6 +7,7 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.control.PeerMonitor;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
@@ -39,15 +40,19 @@ public final class IngestService implements Agent {
   /** A gateway that was suspected falsely joins again within this time, and keeps its requests. */
   private static final long REJOIN_GRACE_MILLIS = 1_000;
 
+  private static final long MEASUREMENT_INTERVAL_MILLIS = 1_000;
+
   private record Departure(NodeIdentity gateway, long confirmationMillis) {}
 
   private final NodeEnvironment environment;
   private final ControlClient controlClient;
   private final PeerMonitor peers;
+  private final MemoryPool.Reservation ledgerMemory;
   private final Map<UUID, JobIngest> jobs = new LinkedHashMap<>();
   private final Deque<Departure> departures = new ArrayDeque<>();
   private List<NodeIdentity> memberGateways = List.of();
   private long clusterVersion;
+  private long nextMeasurementMillis = Long.MIN_VALUE;
   private boolean ready;
   private BooleanSupplier isWarm = () -> true;
 
@@ -56,6 +61,7 @@ public final class IngestService implements Agent {
     this.peers = peers;
     this.environment = environment;
     this.controlClient = controlClient;
+    ledgerMemory = environment.memory().createReservation("ledgers");
   }
 
   @Override
@@ -69,7 +75,24 @@ public final class IngestService implements Agent {
     for (JobIngest job : List.copyOf(jobs.values())) {
       workCount += job.doWork(gateways, isReachable);
     }
+    measureLedgersIfDue();
     return workCount;
+  }
+
+  /** Every gateway needs the whole ledgers, so it is request bodies that then find no room. */
+  private void measureLedgersIfDue() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (nowMillis >= nextMeasurementMillis) {
+      nextMeasurementMillis = nowMillis + MEASUREMENT_INTERVAL_MILLIS;
+      ledgerMemory.forceResize(
+          jobs.values().stream()
+              .map(JobIngest::getState)
+              .mapToLong(
+                  state ->
+                      state.getBatches().estimateHeapBytes()
+                          + state.getManifests().estimateHeapBytes())
+              .sum());
+    }
   }
 
   /**

@@ -32,6 +32,9 @@ final class ManifestTable {
   /** The count of (series, log partition) pairs at which gateways refuse further records. */
   static final int MAX_ENTRY_COUNT = 500_000;
 
+  private static final long SERIES_BYTES = 128;
+  private static final long ENTRY_BYTES = 144;
+
   private static final class Entry {
     final SequenceRanges sequences = new SequenceRanges();
     long firstOffset = Long.MAX_VALUE;
@@ -313,6 +316,10 @@ final class ManifestTable {
 
   InputPosition getTrimPosition(int logPartition) {
     return new InputPosition(trimOffsets[logPartition], releasedMillis);
+  }
+
+  long estimateHeapBytes() {
+    return SERIES_BYTES * entries.size() + ENTRY_BYTES * entryCount;
   }
 
   int getEntryCount() {
