@@ -15,3 +15,14 @@
 **Cost.** While a source is over 13 s behind, the latest result of its job is an unavailable one. Before, it was the last closed window.
 
 **Test.** `HeldWindowTest`.
+
+## The order of versions
+
+An open version is an ordinary `unavailable` candidate, so the index orders and retains it like any other. A window that a backlog has not reached is `unavailable` although it has no record yet.
+If it closes empty, it becomes exact without groups (`HeldWindowTest.replacesOpenVersionOfEmptyWindowWithExactOneWithoutGroups`).
+
+## A silent producer's empty window
+
+Two promises conflict here, so no fix exists. `publishesNoEmptyWindowOfIdleProducer` and `publishesWindowOfSilentProducerByItsDeadline` send the same requests until second 55.
+The second needs a version by then. The first forbids one, since a window without records has no result or an exact one, and a version cannot be withdrawn.
+The first is kept: it concerns the content of results, readers of earlier releases rely on it, and the window has not closed.

@@ -1,10 +1,18 @@
-# The revision interval doubles while the watermark does not advance
+# The revision interval doubled while the watermark did not advance
 
-**Found by** the independent testers of bounds and of durability. With 1 s panes and a 1 s interval, revisions came every 2 s after a minute, and every 8 s after 8 minutes. **It is not fixed.**
+**Found by** the independent testers of bounds and of durability. With 1 s panes and a 1 s interval, revisions came every 2 s after a minute, and every 8 s after 8 minutes.
 
-**Cause.** A late row's position is a millisecond of the oldest open pane, and each revision uses one. `LateInputTable` doubles the interval for each sixteenth that is used, so that they never run out.
+**Cause.** A late row's position was a millisecond of the oldest open pane, and each revision used one. The interval doubled for each sixteenth that was used, so that they never ran out.
 
-**What a fix needs.** A counter apart from event time. Positions are compared with times in blocks, manifests, the ledger, the control topic and backups, so all those formats would change. That was not attempted.
-Doubling later would pass the testers' scripts, but only postpones the fault. Letting positions pass the pane's end would leave acknowledged rows out of a longer window's first result.
+**Rejected.** Doubling later only postpones the fault. Letting positions pass the pane's end would leave acknowledged rows out of a longer window's first result.
 
-**Test.** `RevisionIntervalTest`, which is expected to fail.
+**Fix.** The pane's last millisecond has any number of *steps* (`LatePosition`). A position without a step is stored as before, and ledger entries before version 3 still double the interval.
+The doubling had also bounded three tables, so each needed another bound:
+
+- All steps share one series, and a block has its step in the upper half of its sequence field. So the manifests do not grow.
+- A worker merges the steps that every remaining revision counts. Two readers may have merged different steps, so an operator replaces its copy of that millisecond at each revision.
+- The ledger merges the arrivals that are over 1,024 steps old.
+
+**Test.** `RevisionIntervalTest`, which failed before. No seed of the simulation runs long enough to reach a step. With a temporary change that starts steps at once, 1,000 seeds checked 83,950 revisions without a violation.
+
+**Cost.** Once steps are in use, each revision copies the late state of that millisecond.
