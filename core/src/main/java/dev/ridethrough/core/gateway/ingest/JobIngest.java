@@ -145,7 +145,7 @@ final class JobIngest implements LedgerReader.Listener {
       workCount++;
     } else if (audit.isComplete() && isHeartbeatDue()) {
       // A gateway that stays registered also restarts the timeouts if it leaves the cluster.
-      writer.sendEntry(writer.hasSentAdmitting(), admissions.computeDrainedMillis());
+      writer.sendEntry(writer.hasSentAdmitting(), admissions.computeDrainedPosition());
       workCount++;
     }
     reader.setDelayTolerant(!isEntryAwaited(nowMillis));
