@@ -12,5 +12,8 @@
 
 **Cost:** one more round trip to the log for such a batch.
 
-**Still open:** overlapping or unknown attempts can each list the same rejection (`KnownIngestBugsTest`). The list and the ledger are separate topics without a common commit, so a fix needs the ledger to name the valid
-records of the list for as long as they are kept. It was not attempted. Neither was the double count of a batch that is repeated after its answer has expired.
+**Overlapping attempts** each listed the same rejections, because the list and the ledger have no common commit. A reader now omits a record of the list that equals one of the 32,768 before it
+and has a sequence (`DuplicateRejectionIndex`, `FirstAnswerTest.listsRejectionOfConcurrentAttemptsOnce`). A gateway that is first asked for a later page reads the list up to it once.
+Attempts that differ in their headers or rejections are still both listed.
+
+**Still open:** a batch that is repeated after its answer has expired (`ExpiredAnswerTest`).

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.gateway.ingest.IngestRefusedException;
 import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.gateway.ingest.RejectedPage;
 import dev.ridethrough.simulation.ingest.IngestFixture.Batch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -92,5 +93,31 @@ class FirstAnswerTest {
   /** Returns another parse of the same body. */
   private static Batch replaceTimes(Batch batch, Long... times) {
     return new Batch(batch.producer(), batch.firstKey(), List.of(times));
+  }
+
+  @Test
+  void listsRejectionOfConcurrentAttemptsOnce() {
+    Batch batch = fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS, -1);
+    Runnable endOutage = fixture.cluster.getBroker().addOutage(p -> p.topic().endsWith("input"));
+    var attempts = List.of(fixture.sendBatch(0, batch), fixture.sendBatch(1, batch));
+    fixture.scheduler.runFor(500);
+    endOutage.run();
+    attempts.forEach(fixture::awaitResult);
+
+    RejectedPage page =
+        fixture.awaitResult(
+            fixture.callGateway(
+                0,
+                (gateway, callback) ->
+                    gateway.service().readRejectedPage(IngestFixture.JOB_ID, 0, callback)));
+
+    assertThat(page.records()).hasSize(1);
+    RejectedPage laterPage =
+        fixture.awaitResult(
+            fixture.callGateway(
+                1,
+                (gateway, callback) ->
+                    gateway.service().readRejectedPage(IngestFixture.JOB_ID, 1, callback)));
+    assertThat(laterPage.records()).isEmpty();
   }
 }

@@ -8,9 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.core.gateway.ingest.Admission;
 import dev.ridethrough.core.gateway.ingest.BatchExtent;
 import dev.ridethrough.core.gateway.ingest.BatchRequest;
-import dev.ridethrough.core.gateway.ingest.RejectedPage;
-import dev.ridethrough.simulation.ingest.IngestFixture.Batch;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -39,26 +36,6 @@ class KnownIngestBugsTest {
     fixture.scheduler.runFor(3_000);
 
     assertThat(fixture.postRows(createHeaders("a", 0), nowMillis - 11_000)).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "each of two concurrent attempts lists the batch's rejections",
-      withExceptions = AssertionError.class)
-  void listsRejectionOfConcurrentAttemptsOnce() {
-    Batch batch = fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS, -1);
-    Runnable endOutage = fixture.cluster.getBroker().addOutage(p -> p.topic().endsWith("input"));
-    var attempts = List.of(fixture.sendBatch(0, batch), fixture.sendBatch(1, batch));
-    fixture.scheduler.runFor(500);
-    endOutage.run();
-    attempts.forEach(fixture::awaitResult);
-
-    RejectedPage page =
-        fixture.awaitResult(
-            fixture.callGateway(
-                0, (gateway, callback) -> gateway.service().readRejectedPage(JOB_ID, 0, callback)));
-
-    assertThat(page.records()).hasSize(1);
   }
 
   @Test

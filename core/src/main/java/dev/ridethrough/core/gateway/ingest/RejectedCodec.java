@@ -62,8 +62,7 @@ final class RejectedCodec {
 
   static List<RejectedRecord> decodeRecord(LogRecord record) {
     ByteReader reader = new ByteReader(record.value());
-    reader.checkVersion("rejected record", VERSION);
-    ProducerHeaders producer = reader.readOptional(() -> ProducerHeaders.readFrom(reader));
+    ProducerHeaders producer = readProducer(reader);
     Instant rejectedAt = Instant.ofEpochMilli(record.timestampMillis());
     List<RejectedRecord> rows = new ArrayList<>();
     String message = "";
@@ -81,6 +80,16 @@ final class RejectedCodec {
               reader.readString()));
     }
     return rows;
+  }
+
+  static boolean hasSequence(LogRecord record) {
+    ProducerHeaders producer = readProducer(new ByteReader(record.value()));
+    return producer != null && producer.sequence() != null;
+  }
+
+  private static @Nullable ProducerHeaders readProducer(ByteReader reader) {
+    reader.checkVersion("rejected record", VERSION);
+    return reader.readOptional(() -> ProducerHeaders.readFrom(reader));
   }
 
   private static void writeRows(

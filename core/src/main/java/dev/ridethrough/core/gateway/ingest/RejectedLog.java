@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Reads pages of a job's rejected topic, and keeps the topic within its size limit. */
 final class RejectedLog {
@@ -30,6 +31,7 @@ final class RejectedLog {
   private final LogPartition partition;
   private final Set<LogCursor> openCursors = new LinkedHashSet<>();
 
+  private final DuplicateRejectionIndex duplicateIndex = new DuplicateRejectionIndex();
   private boolean hasGrown;
   private long nextCheckTimeMillis = Long.MIN_VALUE;
 
@@ -58,9 +60,15 @@ final class RejectedLog {
         .getOffsetRange(
             partition,
             Callback.of(
-                range ->
-                    readRange(
-                        Math.max(startOffset, range.startOffset()), range.endOffset(), callback),
+                range -> {
+                  duplicateIndex.trimBefore(range.startOffset());
+                  long pageOffset = Math.max(startOffset, range.startOffset());
+                  readRange(
+                      Math.min(pageOffset, duplicateIndex.getNextOffset()),
+                      range.endOffset(),
+                      record -> duplicateIndex.addRecord(record) && record.offset() >= pageOffset,
+                      callback);
+                },
                 callback::handleFailure));
   }
 
@@ -98,7 +106,7 @@ final class RejectedLog {
             scanRange(page.nextOffset(), endOffset, isTrimmed, visitor, callback);
           }
         };
-    readRange(startOffset, endOffset, Callback.of(pageHandler, callback::handleFailure));
+    readRange(startOffset, endOffset, _ -> true, Callback.of(pageHandler, callback::handleFailure));
   }
 
   private void trimIfLarge(long topicBytes) {
@@ -116,7 +124,11 @@ final class RejectedLog {
     }
   }
 
-  private void readRange(long startOffset, long endOffset, Callback<RejectedPage> callback) {
+  private void readRange(
+      long startOffset,
+      long endOffset,
+      Predicate<LogRecord> filter,
+      Callback<RejectedPage> callback) {
     if (startOffset >= endOffset) {
       callback.handleSuccess(new RejectedPage(List.of(), null));
       return;
@@ -128,7 +140,7 @@ final class RejectedLog {
               "%d reads of the rejected list are in progress".formatted(MAX_READ_COUNT)));
       return;
     }
-    PageRead read = new PageRead(startOffset, endOffset);
+    PageRead read = new PageRead(startOffset, endOffset, filter);
     conditions.awaitCondition(
         "the rejected topic",
         read::pollRecords,
@@ -142,10 +154,12 @@ final class RejectedLog {
   private final class PageRead {
     private final LogCursor cursor;
     private final long endOffset;
+    private final Predicate<LogRecord> filter;
     private final List<RejectedRecord> rows = new ArrayList<>();
     private long nextOffset;
 
-    PageRead(long startOffset, long endOffset) {
+    PageRead(long startOffset, long endOffset, Predicate<LogRecord> filter) {
+      this.filter = filter;
       this.cursor = environment.log().openCursor(partition, startOffset, Log.ReadClass.REPLAY);
       this.endOffset = endOffset;
       this.nextOffset = startOffset;
@@ -159,7 +173,9 @@ final class RejectedLog {
         if (record == null) {
           return false;
         }
-        rows.addAll(RejectedCodec.decodeRecord(record));
+        if (filter.test(record)) {
+          rows.addAll(RejectedCodec.decodeRecord(record));
+        }
         nextOffset = record.offset() + 1;
       }
       return true;
