@@ -17,3 +17,9 @@ The JAAS text was first parsed when a client was created.
 ## Test
 
 `KafkaClientSettingsTest.refusesInvalidJaasTextWithoutQuotingIt`.
+
+## A secret on another property's line
+
+An independent tester of the connectors appended `sasl.jaas.config` to a file without a final line break. The password became part of a path, which Kafka's error quoted into
+the status, the logs and the ledger. A node now refuses a file in which a value that is not secret assigns a secret property, and names only the key
+(`KafkaClientSettingsTest.refusesASecretOnTheLineOfAnotherProperty`).

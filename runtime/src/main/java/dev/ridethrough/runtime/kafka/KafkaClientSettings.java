@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KafkaClientSettings {
   private static final Pattern UTF_8_BYTE_ORDER_MARK = Pattern.compile("^\\xEF\\xBB\\xBF");
+  private static final Pattern SECRET_ASSIGNMENT =
+      Pattern.compile(
+          "(password|passphrase|secret|jaas\\.config|user\\.info|auth\\.token|keystore\\.key)\\s*=");
   private static final String REQUEST_TIMEOUT_KEY = "request.timeout.ms";
   private static final String API_TIMEOUT_KEY = "default.api.timeout.ms";
   private static final String DELIVERY_TIMEOUT_KEY = "delivery.timeout.ms";
@@ -222,6 +225,7 @@ public final class KafkaClientSettings {
     if (fileProperties.keySet().stream().anyMatch(key -> key.contains("\0"))) {
       throw new ConfigException("a key has a NUL character; save the file as ASCII, not as UTF-16");
     }
+    fileProperties.forEach(KafkaClientSettings::checkJoinedLines);
     if (fileProperties.containsKey("transactional.id")) {
       throw new ConfigException(
           "transactional.id must not be set, because each writer has its own");
@@ -236,6 +240,16 @@ public final class KafkaClientSettings {
     KafkaClientSettings settings = new KafkaClientSettings(properties);
     ProducerConfig _ = new ProducerConfig(settings.createProducerProperties());
     ConsumerConfig _ = new ConsumerConfig(settings.createConsumerProperties());
+  }
+
+  /** Kafka's errors quote every value that is not of a secret property. */
+  private static void checkJoinedLines(String key, Object value) {
+    if (SECRET_ASSIGNMENT.matcher(value.toString()).find()
+        && !SECRET_ASSIGNMENT.matcher(key + "=").find()) {
+      throw new ConfigException(
+          "the value of %s contains a secret property; put each property on its own line"
+              .formatted(key));
+    }
   }
 
   /** Drops Kafka's own error, which quotes parts of the text and so of the password. */

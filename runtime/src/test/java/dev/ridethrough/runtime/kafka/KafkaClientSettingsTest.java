@@ -117,4 +117,16 @@ class KafkaClientSettingsTest {
     assertThat(new KafkaClientSettings(partitioner).createProducerProperties().keySet())
         .doesNotContainAnyElementsOf(partitioner.keySet());
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ssl.truststore.location=a.jks", "security.protocol=SASL_SSL"})
+  void refusesASecretOnTheLineOfAnotherProperty(String line, @TempDir Path directory)
+      throws IOException {
+    String text = line + "sasl.jaas.config=a.B required password=hunter2;";
+    Path file = Files.writeString(directory.resolve("kafka.properties"), text);
+
+    assertThatThrownBy(() -> KafkaClientSettings.readProperties(file))
+        .hasMessageContaining("its own line")
+        .hasMessageNotContaining("hunter2");
+  }
 }
