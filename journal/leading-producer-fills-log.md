@@ -10,3 +10,5 @@ Found by an independent tester of the core.
 One that declares its watermark cannot be told from anonymous input beside it, so it counts as alone.
 
 **Test.** `LogSizeLimitTest`.
+
+**Failed attempt.** The first version gave the allowance whenever a second producer existed, also if the oldest window alone filled the log. `AcknowledgementTest` caught that.

@@ -65,6 +65,20 @@ class ConfirmedClockIngestTest {
     assertThat(fixture.runAndGetSealed(30_000)).isGreaterThan(startMillis + LOG_CLOCK_LAG_MILLIS);
   }
 
+  @Test
+  void closesAnIdleJobsWindowOnceTheClockOfTheLogIsCorrected() {
+    IngestFixture fixture = new IngestFixture();
+    long startMillis = fixture.scheduler.getEpochMillis();
+    fixture.postRows(null, startMillis, startMillis, startMillis, startMillis);
+    long sealedMillis = fixture.runAndGetSealed(30_000);
+    fixture.cluster.getBroker().getClock().setSkewMillis(-LOG_CLOCK_LAG_MILLIS);
+    fixture.scheduler.runFor(30_000);
+
+    fixture.cluster.getBroker().getClock().setSkewMillis(0);
+
+    assertThat(fixture.runAndGetSealed(2_000)).isGreaterThanOrEqualTo(sealedMillis + 30_000);
+  }
+
   private static Gateway createGateway(NodeEnvironment simulated) {
     Clock clock =
         new Clock() {

@@ -131,15 +131,17 @@ final class CapacityGuard {
     return logBytes - excessStartBytes < maxLogBytes;
   }
 
-  /** A lone producer, other than a Kafka source with its partitions, has filled the log itself. */
+  /** Returns whether the log may hold later windows of other producers or Kafka partitions. */
   private static boolean mayTrailOtherInput(LedgerState state, String producerId) {
     SourcePlan source = state.getPlan().source();
-    if (source.kafka() != null || state.getProducers().listProducers().size() > 1) {
+    if (source.kafka() != null && source.kafka().formatProducerId().equals(producerId)) {
       return true;
     }
 
     ProducerState producer = state.getProducers().findProducer(producerId);
-    if (producer == null || producer.getDeclaredWatermarkMillis() > 0) {
+    if (producer == null
+        || (producer.getDeclaredWatermarkMillis() > 0
+            && state.getProducers().listProducers().size() == 1)) {
       return false;
     }
     long ownEndMillis =

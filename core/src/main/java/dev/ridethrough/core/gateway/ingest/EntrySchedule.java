@@ -20,6 +20,7 @@ final class EntrySchedule {
   private static final long SHORT_TICK_INTERVAL_MILLIS = 100;
 
   private static final long MIN_FOLLOWER_DELAY_MILLIS = 100;
+  private static final long CLOCK_CHECK_INTERVAL_MILLIS = 1_000;
 
   private final Clock clock;
   private final LedgerWriter writer;
@@ -55,7 +56,8 @@ final class EntrySchedule {
         || isCommitDue(sinceSendMillis)
         || isDrainReportDue(state, sinceSendMillis)
         || isTickDue(state, isReachable)
-        || isCloseDue(state, isAnyGatewaySilent ? 0 : delayMillis)
+        || isCloseDue(state, writer.estimateClockMillis(), isAnyGatewaySilent ? 0 : delayMillis)
+        || isClockCheckDue(state, sinceSendMillis)
         || (isAnyGatewaySilent
             && admissions.isAdmitting()
             && sinceSendMillis >= COMMIT_INTERVAL_MILLIS);
@@ -88,12 +90,18 @@ final class EntrySchedule {
         : quietMillis >= TICK_INTERVAL_MILLIS && isReachable && state.hasRunningTimeout();
   }
 
-  private boolean isCloseDue(LedgerState state, long closeDelayMillis) {
-    long clockMillis = Math.min(writer.estimateClockMillis(), clock.getEpochMillis());
+  /** Only an own entry shows that a clock of the log that was behind has been corrected. */
+  private boolean isClockCheckDue(LedgerState state, long sinceSendMillis) {
+    return sinceSendMillis >= CLOCK_CHECK_INTERVAL_MILLIS
+        && isCloseDue(state, clock.getEpochMillis(), CLOCK_CHECK_INTERVAL_MILLIS);
+  }
+
+  private boolean isCloseDue(LedgerState state, long logClockMillis, long closeDelayMillis) {
+    long clockMillis = Math.min(logClockMillis, clock.getEpochMillis());
     LateInputTable lateInput = state.findLateInput();
     return state.computeClosingMillis(clockMillis - closeDelayMillis) > state.getClosingMillis()
         || (lateInput != null
             && lateInput.isPositionDue(
-                clockMillis - closeDelayMillis, writer.estimateClockMillis() - closeDelayMillis));
+                clockMillis - closeDelayMillis, logClockMillis - closeDelayMillis));
   }
 }
