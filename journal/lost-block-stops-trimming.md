@@ -10,4 +10,7 @@ Two fixes were considered, and neither was built:
   `LostInputTest` requires the exact result once one returns.
 - Trimming around the window needs ranges in the ledger, in the brokers' metadata and in the workers' floors. Kafka cannot do it at all.
 
+A second review considered giving up the window only when the log is nearly full. But a loss is reported after read timeouts, so also in an outage, and the report stands while the workers are down, which is
+when the log fills. That would delete intact input, whereas 429 deletes nothing.
+
 The job's state is `degraded`, and `missing_input` names the window.

@@ -10,11 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -67,7 +69,7 @@ final class ReplicaReassigner implements AutoCloseable {
 
   private final AtomicReference<@Nullable TopicPartition> unreadablePartition =
       new AtomicReference<>();
-  private volatile @Nullable SampledAppend sample;
+  private final Map<TopicPartition, SampledAppend> samples = new ConcurrentHashMap<>();
   private long slowAppendMillis = Long.MIN_VALUE;
 
   ReplicaReassigner(KafkaClientSettings settings, RetryingAdmin admin, Clock clock) {
@@ -80,11 +82,14 @@ final class ReplicaReassigner implements AutoCloseable {
             .start(() -> runUntilClosed(settings));
   }
 
-  /** Watches the append, unless an earlier one is still in flight. Call it from one thread. */
+  /**
+   * Watches the append, unless an earlier one to its partition is still in flight. Call it from one
+   * thread.
+   */
   void sampleAppend(TopicPartition partition, Future<?> outcome) {
-    SampledAppend current = sample;
+    SampledAppend current = samples.get(partition);
     if (current == null || current.outcome().isDone()) {
-      sample = new SampledAppend(partition, clock.getMonotonicMillis(), outcome);
+      samples.put(partition, new SampledAppend(partition, clock.getMonotonicMillis(), outcome));
     }
   }
 
@@ -117,7 +122,7 @@ final class ReplicaReassigner implements AutoCloseable {
     while (true) {
       Thread.sleep(STEP_MILLIS);
       long nowMillis = clock.getMonotonicMillis();
-      if (findAppendOlderThan(SLOW_APPEND_MILLIS) != null) {
+      if (!findDelayedPartitions(SLOW_APPEND_MILLIS).isEmpty()) {
         slowAppendMillis = nowMillis;
       }
       boolean isUrgent = hasSlowAppends() || unreadablePartition.get() != null;
@@ -143,13 +148,12 @@ final class ReplicaReassigner implements AutoCloseable {
     return slowAppendMillis >= clock.getMonotonicMillis() - URGENT_PERIOD_MILLIS;
   }
 
-  private @Nullable SampledAppend findAppendOlderThan(long ageMillis) {
-    SampledAppend current = sample;
-    return current != null
-            && !current.outcome().isDone()
-            && clock.getMonotonicMillis() - current.startMillis() >= ageMillis
-        ? current
-        : null;
+  private Set<TopicPartition> findDelayedPartitions(long ageMillis) {
+    samples.values().removeIf(sample -> sample.outcome().isDone());
+    return samples.values().stream()
+        .filter(sample -> clock.getMonotonicMillis() - sample.startMillis() >= ageMillis)
+        .map(SampledAppend::partition)
+        .collect(Collectors.toSet());
   }
 
   private void checkReplicas(Layout layout, BrokerProber prober)
@@ -169,15 +173,17 @@ final class ReplicaReassigner implements AutoCloseable {
           layout.partitions(),
           partition -> ReplicaPlanner.planReplacement(partition, isSlow, provenBrokers));
     }
-    SampledAppend stalled = findAppendOlderThan(STALLED_APPEND_MILLIS);
     leaderChangeMillisByPartition
         .values()
         .removeIf(timeMillis -> timeMillis + LEADER_CHANGE_INTERVAL_MILLIS <= nowMillis);
-    TopicPartition partition =
-        stalled != null ? stalled.partition() : unreadablePartition.getAndSet(null);
-    if (partition != null && !leaderChangeMillisByPartition.containsKey(partition)) {
+    // One corrupt disk can stall several partitions, whose followers fall out of sync together.
+    for (TopicPartition partition : findDelayedPartitions(STALLED_APPEND_MILLIS)) {
+      changeLeader(partition, layout, isHealthy);
+    }
+    TopicPartition unreadable = unreadablePartition.getAndSet(null);
+    if (unreadable != null) {
       // A slow broker explains a stalled append, but not an unreadable batch.
-      changeLeader(partition, layout, stalled != null ? isHealthy : layout.brokers()::contains);
+      changeLeader(unreadable, layout, layout.brokers()::contains);
     }
   }
 
@@ -215,6 +221,7 @@ final class ReplicaReassigner implements AutoCloseable {
       throws ExecutionException, InterruptedException {
     TopicPartitionInfo info = layout.partitions().get(partition);
     if (info != null
+        && !leaderChangeMillisByPartition.containsKey(partition)
         && reassignPartitions(
             "appends or reads have stalled",
             Map.of(partition, info),

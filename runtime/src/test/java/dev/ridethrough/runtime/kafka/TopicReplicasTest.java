@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.common.TopicPartition;
@@ -72,6 +74,21 @@ class TopicReplicasTest {
     assertThat(createControlTopic()).isZero();
   }
 
+  @Test
+  void changesTheLeadersOfAllStalledPartitions() throws Exception {
+    kafka.startBroker(1);
+    List<String> topics = List.of(TOPIC, Topics.getLedger(new UUID(1, 2)).topic());
+    try (var reassigner = new ReplicaReassigner(settings, admin, new SystemClock())) {
+      for (String topic : topics) {
+        kafka.createTopic(topic, 0, 1);
+        reassigner.sampleAppend(new TopicPartition(topic, 0), new CompletableFuture<>());
+      }
+
+      waitUntil(
+          () -> topics.stream().allMatch(topic -> describePartition(topic).leader().id() == 1));
+    }
+  }
+
   /** The last broker is new and stopped, so the reassignment stays in progress. */
   private void reassignToStoppedBroker(List<Integer> brokerIds) throws Exception {
     int replicaCount = describePartition().replicas().size();
@@ -93,10 +110,14 @@ class TopicReplicasTest {
   }
 
   private TopicPartitionInfo describePartition() {
+    return describePartition(TOPIC);
+  }
+
+  private TopicPartitionInfo describePartition(String topic) {
     return admin
-        .submitCall(client -> client.describeTopics(List.of(TOPIC)).allTopicNames().get())
+        .submitCall(client -> client.describeTopics(List.of(topic)).allTopicNames().get())
         .join()
-        .get(TOPIC)
+        .get(topic)
         .partitions()
         .getFirst();
   }
