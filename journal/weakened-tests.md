@@ -4,9 +4,9 @@ An independent review of the history listed these changes. Someone who had writt
 
 | change | finding | now |
 | --- | --- | --- |
-| The simulation's deadline grew with a job's replay limit (f261ec8, d129f95). | Some extension is unavoidable: 40,000 rows at 100 a second take over 5 minutes. But it counted every row ever stored. | [The limit now yields to the 5 minutes](slow-recovery-under-replay-limit.md). |
-| `DelayChecker` had no deadline for final versions. | A window could become final at any time before the run's last timeout. | 5 minutes from the end of the lateness or the last repair; only `DelayCheckerTest` has exercised it. Earlier revisions have a deadline only in the simulation. |
-| Five seeds that had failed were in no test. | All pass, but a seed's faults change with the code, so that proves no fix. The cause of 6210734 remains untraced. | Four are in `SimulationTest`. 6210734 has 1,000 workers and took 94 s, so it is run by hand. |
+| The simulation's deadline grew with a job's replay limit (f261ec8, d129f95). | Some extension is unavoidable: 40,000 rows at 100 a second take over 5 minutes. But it counted every row ever stored. | [The limit now yields to the 5 minutes](slow-recovery-under-replay-limit.md), and the extension is removed. 2,500 new seeds passed without it. |
+| `DelayChecker` had no deadline for final versions. | A window could become final at any time before the run's last timeout. | 5 minutes from the end of the lateness or the last repair, checked in `FaultsIT`. [Earlier revisions](fault-test-gaps.md) have a deadline too. |
+| Five seeds that had failed were in no test. | All pass, but a seed's faults change with the code, so that proves no fix. The cause of 6210734 remains untraced. | All are in `SimulationTest`. 6210734 has 1,000 workers, and takes 47 s. |
 | Jobs with calendar windows got no future rows (a363565). | The check was wrong, since it waited for a daily window to close before its end. Removing the rows was needless. | The rows are back, and only windows that cannot close are exempt. 4,000 ordinary seeds passed, and 400 in which every job had calendar windows and future rows enabled. |
 | `AvailabilityBenchmarkTest` allowed larger backups (1c8d6d7). | Weaker. Backups exceed the earlier limits by up to 6%, and by 14% where values are omitted. | The earlier limits are an expected failure. No fix was tried. |
 | `ClusterCommandIT` allowed the warm-up in request durations (dc593a0). | That commit changed the behaviour on purpose, and the manual says so. | It asserts the documented behaviour. |

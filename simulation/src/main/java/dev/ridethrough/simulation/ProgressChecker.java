@@ -14,7 +14,6 @@ import dev.ridethrough.simulation.environment.StoredPartition;
 import dev.ridethrough.simulation.fault.BrokerFleet;
 import dev.ridethrough.simulation.fault.Fleet;
 import dev.ridethrough.simulation.fault.Machine;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -28,21 +27,14 @@ record ProgressChecker(
   /** The time that P3 allows from a recovery to the exact results. */
   private static final long TIMEOUT_MILLIS = 300_000;
 
-  /**
-   * What a job gets beyond one pass over its untrimmed input, if its replay limit rules out the
-   * timeout.
-   */
-  private static final long THROTTLE_MARGIN_MILLIS = 60_000;
-
   private static final long CHECK_INTERVAL_MILLIS = 200;
 
   /** Waiting for the placement and the trim as well lengthens a seed, so only some seeds do. */
   private static final double CLEANUP_CHECK_PROBABILITY = 0.2;
 
   void checkProgress() {
-    List<Long> jobDeadlines = jobs.stream().map(this::computeDeadlineMillis).toList();
-    long deadlineMillis = Collections.max(jobDeadlines);
-    waitUntilDone(() -> continueShutdown(jobDeadlines), deadlineMillis);
+    long deadlineMillis = cluster.getScheduler().getElapsedMillis() + TIMEOUT_MILLIS;
+    waitUntilDone(this::continueShutdown, deadlineMillis);
     waitUntilDone(this::findAbsentMember, deadlineMillis);
     waitUntilDone(brokers::findIncompleteBroker, deadlineMillis);
     boolean checksCleanup = cluster.getScheduler().drawBoolean(CLEANUP_CHECK_PROBABILITY);
@@ -53,11 +45,6 @@ record ProgressChecker(
         waitUntilDone(() -> findUntrimmedInput(job), deadlineMillis);
       }
     }
-  }
-
-  private long computeDeadlineMillis(JobDriver job) {
-    return cluster.getScheduler().getElapsedMillis()
-        + Math.max(TIMEOUT_MILLIS, job.getThrottledReplayMillis() + THROTTLE_MARGIN_MILLIS);
   }
 
   /** {@code taskFinder} describes what is outstanding, or returns null. */
@@ -76,13 +63,11 @@ record ProgressChecker(
         task);
   }
 
-  /** Holds each job to its own deadline, so that one job's replay limit extends no other's. */
-  private @Nullable String continueShutdown(List<Long> jobDeadlines) {
+  private @Nullable String continueShutdown() {
     String task = null;
-    for (int index = 0; index < jobs.size(); index++) {
-      String jobTask = jobs.get(index).continueShutdown();
+    for (JobDriver job : jobs) {
+      String jobTask = job.continueShutdown();
       if (jobTask != null) {
-        checkDeadline(jobTask, jobDeadlines.get(index));
         task = jobTask;
       }
     }

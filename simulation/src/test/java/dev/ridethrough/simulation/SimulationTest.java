@@ -32,7 +32,7 @@ class SimulationTest {
 
   /** The journal describes how each of these seeds failed. */
   @ParameterizedTest
-  @ValueSource(longs = {132_085, 19_005_935, 81_204_657, 91_100_560})
+  @ValueSource(longs = {132_085, 6_210_734, 19_005_935, 81_204_657, 91_100_560})
   void keepsPromisesInRegressionSeed(long seed) {
     assertPassed(Simulation.runSeed(seed, null, null));
   }

@@ -132,20 +132,6 @@ public final class CountedRows {
     return countedPositions.getOrDefault((int) row.rowId(), LatePosition.ZERO);
   }
 
-  /** Returns the rows of all blocks that are not trimmed, duplicates included. */
-  public long countRetainedRows() {
-    long rowCount = 0;
-    for (StoredPartition partition : partitions) {
-      var range = partition.getOffsetRange();
-      for (long offset = range.startOffset(); offset < range.endOffset(); offset++) {
-        if (codec.decodeRecord(partition.getRecord(offset).value()) instanceof Block block) {
-          rowCount += block.getRowCount();
-        }
-      }
-    }
-    return rowCount;
-  }
-
   /**
    * Returns the largest event time or arrival pane of a stored row, sealed or not, or 0 if there is
    * none.

@@ -72,16 +72,6 @@ public final class JobDriver {
     return session.continueShutdown();
   }
 
-  /**
-   * Returns the time that the job's own replay limit imposes on one pass over its untrimmed input.
-   */
-  public long getThrottledReplayMillis() {
-    Long rowsPerSecond = plan.recovery().maxReplayRowsPerSecond();
-    return session == null || rowsPerSecond == null
-        ? 0
-        : session.countRetainedRows() * 1_000 / rowsPerSecond;
-  }
-
   private ClientContext createContext() {
     return new ClientContext(setup.cluster().getScheduler(), setup.fleet(), setup.report());
   }

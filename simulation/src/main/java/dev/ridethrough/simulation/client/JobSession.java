@@ -112,10 +112,6 @@ final class JobSession {
         : "these window ends of each query are not final: " + missingEnds;
   }
 
-  long countRetainedRows() {
-    return countedRows.countRetainedRows();
-  }
-
   private void addQuery(JobVersion version, JobPlan plan, String name, long firstStartMillis) {
     int index = subscribers.size();
     QueryScope scope =
