@@ -238,6 +238,22 @@ class SourceWatermarkTest {
     assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "an unknown clock that is fast by the pause looks like a producer without a backlog",
+      withExceptions = AssertionError.class)
+  void keepsABacklogOnTimeThatStartsWithTheFirstMessageOfAFastClock() {
+    topic = new SourceTopicModel(readerCount, 1, "");
+    topic.runProducers(6_000, 100);
+    long pauseMillis = topic.getClockMillis();
+    topic.runProducers(20_000);
+    topic.runProducers(100, 100);
+    topic.readTopic();
+    topic.writeMessages(0, pauseMillis, topic.getClockMillis(), 100);
+    topic.readTopic();
+    assertThat(topic.getLateCount()).isZero();
+  }
+
   /** No two messages of the fast meter are adjacent until the backlog puts them in one read. */
   @ParameterizedTest
   @CsvSource({"10, 45000", "100, 5000"})
