@@ -222,8 +222,10 @@ public final class BlockStore implements Agent {
         latestOffset = Math.max(latestOffset, entry.header().offset());
       }
     }
-    offsetClock.advanceTo(latestOffset);
-    writer.appendEntries(entries, offsetClock.readOffset(), handler);
+    // A reader's position may come from a clock that was ahead, which only the disk remembers.
+    offsetClock.advanceTo(Math.max(latestOffset, index.getMaxOffset()));
+    long arrivalOffset = segments.isLoaded() ? offsetClock.readOffset() : Long.MAX_VALUE;
+    writer.appendEntries(entries, arrivalOffset, handler);
   }
 
   /**

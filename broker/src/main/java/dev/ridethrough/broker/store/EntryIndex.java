@@ -23,6 +23,7 @@ final class EntryIndex {
   private final MemoryPool.Reservation reservation;
   private Listener listener = (_, _) -> {};
   private long corruptEntryCount;
+  private long maxOffset;
 
   EntryIndex(MemoryPool memory) {
     reservation = memory.createReservation("store index", MEMORY_SHARE);
@@ -44,6 +45,11 @@ final class EntryIndex {
 
   long getStoredBytes() {
     return partitions.values().stream().mapToLong(PartitionIndex::getStoredBytes).sum();
+  }
+
+  /** Returns the highest offset of any entry that it has held. */
+  long getMaxOffset() {
+    return maxOffset;
   }
 
   long getCorruptEntryCount() {
@@ -70,6 +76,7 @@ final class EntryIndex {
   /** Does nothing if it holds another copy. */
   void addEntry(StoredEntry entry) {
     if (!containsEntry(entry.header())) {
+      maxOffset = Math.max(maxOffset, entry.header().offset());
       changePartition(entry, PartitionIndex::addEntry);
       listener.handleChange(entry, true);
     }

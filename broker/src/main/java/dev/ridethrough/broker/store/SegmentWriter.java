@@ -114,7 +114,8 @@ final class SegmentWriter {
    * Stores the entries that the index lacks. {@code handler} learns whether all are synced; it runs
    * at once if there is no room.
    *
-   * @param arrivalOffset the store's {@link OffsetClock}, or 0 for copies from a peer
+   * @param arrivalOffset the store's {@link OffsetClock}, 0 for copies from a peer, or {@code
+   *     Long.MAX_VALUE} if every cursor must read the entries
    */
   void appendEntries(List<Entry> entries, long arrivalOffset, Consumer<Boolean> handler) {
     // Without manifests, no window finishes and frees space.

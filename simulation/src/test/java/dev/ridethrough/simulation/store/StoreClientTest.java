@@ -13,6 +13,7 @@ import dev.ridethrough.core.node.Transport.Channel;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.environment.SimulatedDisk;
 import dev.ridethrough.simulation.environment.SimulatedNetwork;
+import dev.ridethrough.simulation.store.StoreCluster.StoreNode;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -97,6 +98,27 @@ final class StoreClientTest {
   @ValueSource(longs = {0, 36, 93, 241})
   void resumesAtOffsetWhileLocalStoreLacksEntries(long seed) {
     assertResumesAtOffset(new StoreCluster(seed, 3), 100);
+  }
+
+  /** Each start draws a new error of the wall clock, so in some seeds all clocks are then lower. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7})
+  void resumesAtOffsetAfterAllStoresAndWritersHaveRestarted(long seed) {
+    StoreCluster restarted = new StoreCluster(seed, 3);
+    RecordWriter writer = new RecordWriter(restarted, "s1");
+    RecordReader reader = new RecordReader(restarted, "s0");
+    restarted.scheduler.runFor(1_000);
+    reader.awaitRecords(writer.finishAppends(), 1_000);
+    InputPosition position = new InputPosition(reader.getNextOffset(), 0);
+
+    restarted.stores.forEach(StoreNode::cutPower);
+    restarted.stores.forEach(StoreNode::restartProcess);
+    RecordWriter laterWriter = new RecordWriter(restarted, "s1");
+    restarted.scheduler.runFor(5_000);
+
+    Set<Long> recordIds = laterWriter.finishAppends();
+    assertThat(recordIds).isNotEmpty();
+    new RecordReader(restarted, "s2", position, 0).awaitRecords(recordIds, 1_000);
   }
 
   private static void assertResumesAtOffset(StoreCluster cluster, long timeoutMillis) {
