@@ -23,8 +23,11 @@ final class ResultIndex {
   /** Bounds the time for which one barrier occupies the event loop. */
   private static final int MAX_EXPIRED_COUNT_PER_BARRIER = 100_000;
 
-  /** Version 1 has the same layout, but no open window. */
-  private static final int SNAPSHOT_VERSION = 2;
+  /** Longer than the interval between an idle job's barriers. */
+  private static final long MIN_CLOCK_STEP_MILLIS = 120_000;
+
+  /** Version 2 adds open windows, and version 3 the fields on the log's clock. */
+  private static final int SNAPSHOT_VERSION = 3;
 
   private final boolean allowsLateness;
   private final List<QueryIndex> queries;
@@ -33,6 +36,12 @@ final class ResultIndex {
 
   /** Never decreases, so that a broker whose clock is behind cannot shorten the retention. */
   private long maxAppendTimeMillis;
+
+  /** Whether the latest barrier's append time was far behind its writer's clock. */
+  private boolean isLogClockBehind;
+
+  /** No result expires before this time. */
+  private long expiryStartMillis;
 
   /** {@code plan} is the submitted version. Only the records tell the index of updates. */
   ResultIndex(JobPlan plan) {
@@ -51,13 +60,17 @@ final class ResultIndex {
 
   static ResultIndex decodeSnapshot(JobPlan plan, byte[] snapshot) {
     ByteReader reader = new ByteReader(snapshot);
-    reader.readVersion("result snapshot", SNAPSHOT_VERSION);
+    int version = reader.readVersion("result snapshot", SNAPSHOT_VERSION);
     ResultIndex resultIndex =
         new ResultIndex(
             plan,
             reader.readList(() -> QueryIndex.readFrom(reader, plan.source().allowsLateness())));
     resultIndex.nextOffset = reader.readVarLong();
     resultIndex.maxAppendTimeMillis = reader.readVarLong();
+    if (version >= 3) {
+      resultIndex.isLogClockBehind = reader.readBoolean();
+      resultIndex.expiryStartMillis = reader.readVarLong();
+    }
     resultIndex.applyRetention(ResultRecord.Retention.readFrom(reader));
     return resultIndex;
   }
@@ -68,11 +81,14 @@ final class ResultIndex {
         queries.stream().map(QueryIndex::captureState).toList();
     long capturedOffset = nextOffset;
     long capturedTimeMillis = maxAppendTimeMillis;
+    boolean wasLogClockBehind = isLogClockBehind;
+    long capturedExpiryStartMillis = expiryStartMillis;
     ResultRecord.Retention capturedRetention = retention;
     return () -> {
       ByteWriter writer = new ByteWriter().writeByte(SNAPSHOT_VERSION);
       writer.writeList(queryWriters, queryWriter -> queryWriter.accept(writer));
       writer.writeVarLong(capturedOffset).writeVarLong(capturedTimeMillis);
+      writer.writeBoolean(wasLogClockBehind).writeVarLong(capturedExpiryStartMillis);
       return capturedRetention.writeTo(writer).toByteArray();
     };
   }
@@ -151,6 +167,11 @@ final class ResultIndex {
   /** Applies the record at {@link #getNextOffset}. */
   void applyRecord(long appendTimeMillis, ResultRecord record) {
     long offset = nextOffset++;
+    long stepMillis = appendTimeMillis - maxAppendTimeMillis;
+    if (isLogClockBehind && stepMillis > MIN_CLOCK_STEP_MILLIS) {
+      // The correction of a clock does not age the results that it has stamped.
+      expiryStartMillis = appendTimeMillis + Math.min(stepMillis, retention.millis());
+    }
     maxAppendTimeMillis = Math.max(maxAppendTimeMillis, appendTimeMillis);
     switch (record) {
       case ResultRecord.Candidate candidate ->
@@ -172,11 +193,15 @@ final class ResultIndex {
               long writerTimeMillis,
               var writerRetention) -> {
         applyRetention(writerRetention);
+        isLogClockBehind = writerTimeMillis - appendTimeMillis > MIN_CLOCK_STEP_MILLIS;
         long cutoffMillis =
             Math.min(
                 sinkTimeMillis, Math.min(appendTimeMillis, writerTimeMillis) - retention.millis());
 
-        queries.forEach(query -> query.expireVersions(cutoffMillis, MAX_EXPIRED_COUNT_PER_BARRIER));
+        if (appendTimeMillis >= expiryStartMillis) {
+          queries.forEach(
+              query -> query.expireVersions(cutoffMillis, MAX_EXPIRED_COUNT_PER_BARRIER));
+        }
       }
       case ResultRecord.Snapshot _ -> {}
     }

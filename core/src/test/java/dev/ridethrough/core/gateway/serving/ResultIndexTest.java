@@ -175,6 +175,23 @@ class ResultIndexTest {
   }
 
   @Test
+  void retainsAResultAfterTheClockThatStampedItIsCorrected() {
+    long lagMillis = 100 * RETENTION_MILLIS;
+    appendCandidate(createResult(EXACT, EXACT));
+    appendRecord(codec.encodeBarrier(appendTimeMillis + lagMillis));
+
+    for (long stepMillis : new long[] {lagMillis, RETENTION_MILLIS - 1}) {
+      resultIndex = ResultIndex.decodeSnapshot(PLAN, resultIndex.captureSnapshot().get());
+      appendTimeMillis += stepMillis;
+      appendRecord(codec.encodeBarrier(appendTimeMillis));
+      assertThat(getVersion()).isNotNull();
+    }
+
+    appendRecord(codec.encodeBarrier(++appendTimeMillis));
+    assertThat(getVersion()).isNull();
+  }
+
+  @Test
   void expiresNothingWhenOneClockIsAhead() {
     appendCandidate(createResult(EXACT, EXACT));
     long trueTimeMillis = appendTimeMillis;
