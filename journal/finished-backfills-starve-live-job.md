@@ -10,3 +10,14 @@
 In the tester's script the results now take 0.6 to 1.3 s. The idle jobs still use 0.6 cores of each worker.
 
 **Test.** `WorkSchedulerTest.leavesTimeToLiveTaskBesideManyIdleTasks`.
+
+## Idle live jobs
+
+**Found by** an independent tester of the core. Beside 300 idle live jobs, another job's results took 6.6 to over 100 s.
+
+**Cause.** A worker ran the timers of all jobs before each single step, and applied each control record to all jobs. A close gives every job steps and records, so the cost was quadratic.
+
+**Fix.** After the timers, steps run for four times as long, at most 20 ms and one for each job. The pause between two applications of the cluster state grows with the jobs. A worker with one job behaves as before.
+In one run of the tester's script, the results took 1.0 to 1.8 s. The cost of a close is still linear in the jobs.
+
+**Test.** `WorkSchedulerTest.leavesMostTimeToStepsThatAreShorterThanTheTimersOfAllJobs` covers the batching. The simulation charges no time for timers, so it cannot show the bug.

@@ -4,6 +4,7 @@ import dev.ridethrough.core.node.Clock;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
@@ -58,6 +59,11 @@ final class WorkScheduler {
   /** Bounds what one poll adds to a cycle, since it may include a garbage collection. */
   private static final long MAX_POLL_NANOS = 500_000;
 
+  private static final int WORK_TO_OVERHEAD_RATIO = 4;
+
+  /** Keeps a worker's answers to probes well within their timeout. */
+  private static final long MAX_BATCH_NANOS = 20_000_000;
+
   private static final Comparator<Task> ORDER =
       Comparator.<Task>comparingLong(task -> task.virtualDelayNanos)
           .thenComparing(task -> task.priority.get());
@@ -77,6 +83,22 @@ final class WorkScheduler {
     Task task = new Task(priority, step);
     tasks.add(task);
     return task;
+  }
+
+  /**
+   * Runs one step, and more while {@code mayContinue}, so that the caller's {@code overheadNanos}
+   * for each call, which grow with the number of jobs, stay a small share of the time.
+   */
+  int runSteps(long overheadNanos, BooleanSupplier mayContinue) {
+    long endNanos =
+        clock.getNanos() + Math.min(MAX_BATCH_NANOS, WORK_TO_OVERHEAD_RATIO * overheadNanos);
+    int workCount = 0;
+    int stepWorkCount;
+    do {
+      stepWorkCount = runNextStep();
+      workCount += stepWorkCount;
+    } while (stepWorkCount > 0 && clock.getNanos() - endNanos < 0 && mayContinue.getAsBoolean());
+    return workCount;
   }
 
   /** Runs one step of the first task that has work, and returns its work count, or 0. */

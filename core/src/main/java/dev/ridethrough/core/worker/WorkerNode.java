@@ -6,6 +6,7 @@ import dev.ridethrough.core.control.ControlClient;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.FailureLatch;
+import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.core.status.StatusRelay;
@@ -28,6 +29,9 @@ public final class WorkerNode implements Agent {
 
   /** Applying a change takes time linear in the fleet, so a burst of them is applied together. */
   private static final long APPLY_PAUSE_NANOS_PER_WORKER = 20_000;
+
+  /** It also takes time linear in the number of jobs. */
+  private static final long APPLY_PAUSE_NANOS_PER_FURTHER_JOB = 300_000;
 
   private final NodeEnvironment environment;
   private final ClusterMember member;
@@ -88,6 +92,7 @@ public final class WorkerNode implements Agent {
       applyClusterState(controlClient);
     }
 
+    long timersStartNanos = environment.clock().getNanos();
     boolean isInputStalled = false;
     long overdueMillis = 0;
     boolean isQuiet = member.isReady();
@@ -98,8 +103,18 @@ public final class WorkerNode implements Agent {
       isQuiet &= runner == null || runner.isQuiet();
       overdueMillis = Math.max(overdueMillis, runner == null ? 0 : runner.getOverdueMillis());
     }
-    workCount += context.scheduler().runNextStep();
-    MemoryReclaimer.reclaimMemory(environment.memory(), jobs.values());
+    MemoryPool pool = environment.memory();
+    long timersNanos = environment.clock().getNanos() - timersStartNanos;
+    int[] remainingStepCount = {jobs.size()};
+    workCount +=
+        context
+            .scheduler()
+            .runSteps(
+                timersNanos,
+                () ->
+                    --remainingStepCount[0] > 0
+                        && pool.getReservedBytes() <= pool.getCapacityBytes());
+    MemoryReclaimer.reclaimMemory(pool, jobs.values());
     loadReporter.reportChange();
     idleIntervalMillis =
         member.limitIdleInterval(isQuiet ? QUIET_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS);
@@ -121,7 +136,9 @@ public final class WorkerNode implements Agent {
     ClusterState state = controlClient.getState();
     appliedVersion = state.getVersion();
     nextApplyNanos =
-        environment.clock().getNanos() + APPLY_PAUSE_NANOS_PER_WORKER * state.getWorkerCount();
+        environment.clock().getNanos()
+            + APPLY_PAUSE_NANOS_PER_WORKER * state.getWorkerCount()
+            + APPLY_PAUSE_NANOS_PER_FURTHER_JOB * Math.max(0, jobs.size() - 1);
     for (UUID jobId : List.copyOf(jobs.keySet())) {
       if (state.findJob(jobId) == null) {
         Objects.requireNonNull(jobs.remove(jobId)).close();

@@ -68,6 +68,18 @@ class WorkSchedulerTest {
   }
 
   @Test
+  void leavesMostTimeToStepsThatAreShorterThanTheTimersOfAllJobs() {
+    TimedTask live = new TimedTask(Priority.LIVE, 1);
+
+    while (nowMillis < 10_000) {
+      nowMillis += 4;
+      scheduler.runSteps(4_000_000, () -> true);
+    }
+
+    assertThat(live.busyMillis).isGreaterThan(7_500);
+  }
+
+  @Test
   void doesNotRunClosedTask() {
     new TimedTask(Priority.LIVE, 1).task.close();
     assertThat(scheduler.runNextStep()).isZero();
