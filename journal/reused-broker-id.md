@@ -8,3 +8,6 @@
 then is it ready. A removed broker that restarts on its disk stays removed.
 
 **Test.** `VoterChangeTest.removedBrokerBecomesActiveOnlyOnANewDisk`.
+
+The same tester then kept the removed broker's directory, and the added broker stayed removed again. `cluster start` and `cluster join` now refuse to add a broker on such a directory
+(`ClusterLayoutTest.refusesANewBrokerOnTheDirectoryOfARemovedOne`).

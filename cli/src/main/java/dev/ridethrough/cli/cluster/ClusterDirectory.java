@@ -66,7 +66,28 @@ public final class ClusterDirectory {
   ClusterDescriptor prepareDescriptor(
       UnaryOperator<ClusterDescriptor> resumer, Supplier<ClusterDescriptor> creator) {
     return updateDescriptor(
-        stored -> stored.filter(ClusterDescriptor::hasEverStarted).map(resumer).orElseGet(creator));
+        stored ->
+            stored
+                .filter(ClusterDescriptor::hasEverStarted)
+                .map(cluster -> requireEmptyNewBrokers(cluster, resumer.apply(cluster)))
+                .orElseGet(creator));
+  }
+
+  /**
+   * Returns {@code resumed}. On the directory of a removed broker, a new one would stay removed.
+   */
+  private ClusterDescriptor requireEmptyNewBrokers(
+      ClusterDescriptor stored, ClusterDescriptor resumed) {
+    for (NodeEntry broker : resumed.listNodes(NodeRole.BROKER)) {
+      Path dataDirectory = directory.resolve(broker.id());
+      if (stored.nodes().stream().noneMatch(node -> node.id().equals(broker.id()))
+          && Files.exists(dataDirectory.resolve("ordered"))) {
+        throw new ConfigurationException(
+            "%s holds the data of a removed broker; delete it to add %s"
+                .formatted(dataDirectory, broker.id()));
+      }
+    }
+    return resumed;
   }
 
   /**

@@ -53,6 +53,34 @@ class ClusterLayoutTest {
   }
 
   @Test
+  void refusesANewBrokerOnTheDirectoryOfARemovedOne(@TempDir Path path) throws Exception {
+    ClusterDirectory directory = ClusterDirectory.createDirectory(path);
+    directory.updateDescriptor(
+        _ ->
+            createCluster(3, 1)
+                .mapNodes(
+                    node ->
+                        new NodeEntry(
+                            node.id(),
+                            node.role(),
+                            node.rack(),
+                            Long.MAX_VALUE,
+                            node.url(),
+                            node.dataDir())));
+    Files.createDirectories(path.resolve("broker-0", "ordered"));
+    Files.createDirectories(path.resolve("broker-3", "ordered"));
+
+    assertThatThrownBy(
+            () ->
+                directory.prepareDescriptor(
+                    stored ->
+                        new ClusterLayout(stored).growRole(NodeRole.BROKER, 4).buildDescriptor(),
+                    () -> createCluster(3, 1)))
+        .hasMessageContaining("delete it to add broker-3");
+    assertThat(directory.readDescriptor().listNodes(NodeRole.BROKER)).hasSize(3);
+  }
+
+  @Test
   void sizesHeapsToMachineAndNodeCount() {
     ClusterDescriptor crowded = createCluster(3, 200);
     List<String> options =
