@@ -12,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConfirmedClockTest {
   private static final long START_MILLIS = 1_700_000_000_000L;
@@ -62,6 +63,18 @@ class ConfirmedClockTest {
     nodes.set(1, nodes.get(1).withStatus(NodeState.Status.FAILED));
     assertThat(readClockAfter(clock, ConfirmedClock.PEER_TIMEOUT_MILLIS - 1_000)).isZero();
     assertThat(readClockAfter(clock, 1_000)).isEqualTo(START_MILLIS + elapsedMillis);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a starting gateway waits 10 minutes for another rack's clock",
+      withExceptions = AssertionError.class)
+  void hasATimeWithin15SecondsWhileTheOnlyOtherRackIsDown() {
+    ConfirmedClock clock = addNode("a", "host-a:1", 0);
+    addNode("b", "host-b:1", 0);
+    nodes.set(1, nodes.get(1).withStatus(NodeState.Status.FAILED));
+
+    assertThat(readClockAfter(clock, 15_000)).isEqualTo(START_MILLIS + elapsedMillis);
   }
 
   private long readClockAfter(ConfirmedClock clock, long durationMillis) {
