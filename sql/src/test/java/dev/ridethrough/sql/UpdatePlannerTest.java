@@ -125,14 +125,14 @@ class UpdatePlannerTest {
   @Test
   void computesOldExpressionsAndReadsAddedColumnOnlyFromTheBoundary() {
     applyUpdate(
-        JobFiles.formatJobFile(SUMS, FILTERED, SUMS.replace("amount", "amount / tax"))
+        JobFiles.formatJobFile(SUMS, FILTERED, SUMS.replace("amount", "tax * 9000000000000000000"))
             .replace("tag: VARCHAR", "tax: INT, tag: VARCHAR"),
         20_000);
     RowBatch rows =
         RowBatch.fromRows(
             plan,
             LongStream.of(19_999, 20_000)
-                .mapToObj(time -> List.of(1L, time, "a", 5L, 0L, 0L, 0L))
+                .mapToObj(time -> List.of(1L, time, "a", 5L, 0L, 0L, 2L))
                 .toList());
 
     new DerivedColumnEvaluator(plan).addDerivedColumns(rows);

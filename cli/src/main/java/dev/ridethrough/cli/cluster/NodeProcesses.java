@@ -86,8 +86,9 @@ final class NodeProcesses {
         .findFirst();
   }
 
+  /** {@link ProcessHandle.Info} has no arguments if the command line exceeds 4,096 bytes. */
   private static List<String> listArguments(ProcessHandle process) {
-    return process.info().arguments().map(List::of).orElse(List.of());
+    return List.of(readProcessFile(process, "cmdline").split("\0"));
   }
 
   /** A copy of a directory does not own the original's nodes, but a renamed directory does. */
@@ -130,18 +131,18 @@ final class NodeProcesses {
 
   /** Returns whether a signal has stopped the process. Only Linux tells. */
   static boolean isPaused(ProcessHandle process) {
-    return readStatus(process).contains("State:\tT");
+    return readProcessFile(process, "status").contains("State:\tT");
   }
 
   /** Returns whether the process has released its ports, also if no parent ever collects it. */
   static boolean hasExited(ProcessHandle process) {
-    String status = readStatus(process);
+    String status = readProcessFile(process, "status");
     return !process.isAlive() || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
   }
 
-  private static String readStatus(ProcessHandle process) {
+  private static String readProcessFile(ProcessHandle process, String fileName) {
     try {
-      return Files.readString(Path.of("/proc", Long.toString(process.pid()), "status"));
+      return Files.readString(Path.of("/proc", Long.toString(process.pid()), fileName));
     } catch (IOException _) {
       return "";
     }

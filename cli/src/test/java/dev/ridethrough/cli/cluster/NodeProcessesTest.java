@@ -33,6 +33,7 @@ class NodeProcessesTest {
                 "sh",
                 "--data-dir=" + original.resolve("worker-0"),
                 "--id=worker-0",
+                "--bootstrap-servers=" + "127.0.0.1:1,".repeat(400),
                 "--advertise=127.0.0.1:8113")
             .redirectOutput(original.resolve("logs", "worker-0.out").toFile())
             .start();
