@@ -14,7 +14,10 @@
 
 ## Still open
 
-This was reproduced, and has a test in `JobUpdateTest` that is expected to fail. No fix was built.
+This was reproduced, and has a test in `JobUpdateTest` that is expected to fail.
 
 - **A stored record far ahead moves the boundary past it.** Its block lacks the added query's columns and has the old pane size, so its window cannot be exact in that query.
   Starting earlier needs queries with gaps in their windows, in the plan, the workers and the results.
+
+An attempt gave an added query the windows in up to eight gaps without rows before the boundary: a list of ranges in `QueryLifetime`, and two epochs for each gap.
+Its tests did not finish, so it is unverified and was not merged. It also made added columns start at the first gap in every job with such gaps, and a second update still started after the far record.

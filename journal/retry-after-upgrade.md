@@ -15,3 +15,6 @@ batch's producer, sequence and record text. It answers 409 if the list has been 
 and is then trusted for the later rows. Refusing all such repeats would fail producers whose list is complete.
 
 **Cost:** the first repeat of each batch of an earlier release reads the rejected list.
+
+An attempt used the rejection counts of ledger format 2 to tell whether a list is complete. Both cases of `KnownUpgradeBugsTest` then passed. It was not merged: snapshots lack those counts,
+so does 0.1.0, and its other tests had not finished.
