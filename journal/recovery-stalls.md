@@ -11,3 +11,6 @@
 **Cost.** After a move, backup traffic can exceed the cap by one dictionary.
 
 **No stall.** The 12.9 s during a replay of ten minutes belong to a 5-minute window that itself needed the replay. In `RecoveryStallTest`, every 10-second window finishes within 2 s while replay saturates the workers.
+
+**On real processes,** an independent tester ran `benchmarks/run second-rack --workers 6 --rate 600000 --meters 4000000 --rounds 2 --warm-up 10s` once for each version, on a shared machine.
+The worst delay was 1.1 s, against 2.0 s at commit 37541fa. The standbys needed 20 and 27 s to hold 90% of their former bytes, against 24 and 26 s.

@@ -16,3 +16,14 @@ The doubling had also bounded three tables, so each needed another bound:
 **Test.** `RevisionIntervalTest`, which failed before. No seed of the simulation runs long enough to reach a step. With a temporary change that starts steps at once, 1,000 seeds checked 83,950 revisions without a violation.
 
 **Cost.** Once steps are in use, each revision copies the late state of that millisecond.
+
+## An upgraded ledger whose positions had run out
+
+**Found by** an independent tester of the fix. Each window that becomes final also uses a position, so commit 37541fa could reach the pane's last millisecond, for example after an update had removed a query of 1 s windows.
+Such a job got no revision until its next close, and the upgrade did not change that.
+
+**Cause.** Steps started only on entering the last millisecond.
+
+**Fix.** From version 3 on, that position and its unsealed arrivals count as step 1. Their blocks keep step 0, which precedes every step.
+
+**Test.** `LateInputTableTest`, which failed before.

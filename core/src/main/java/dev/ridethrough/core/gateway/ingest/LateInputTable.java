@@ -165,9 +165,8 @@ final class LateInputTable {
 
   /** Returns whether an entry would advance the position even if it closed no window. */
   boolean isPositionDue(long clockMillis, long appendTimeMillis) {
-    return (computeAdmittedFromMillis(clockMillis) > current.fromMillis
-            || isIntervalOver(appendTimeMillis, false))
-        && (current.position.step() > 0 || !isLastMillisOfPane(current.position));
+    return computeAdmittedFromMillis(clockMillis) > current.fromMillis
+        || isIntervalOver(appendTimeMillis, false);
   }
 
   void advancePosition(long closingMillis, long clockMillis, long appendTimeMillis, int version) {
@@ -175,15 +174,19 @@ final class LateInputTable {
     intervalEndMillis =
         Math.min(intervalEndMillis, appendTimeMillis + computeIntervalMillis(version));
     boolean closes = closingMillis > current.position.timeMillis();
-    if (!closes && !isPositionDue(clockMillis, appendTimeMillis)) {
+    if (version >= STEP_VERSION) {
+      assignStepsToArrivals();
+    }
+    boolean isExhausted = version < STEP_VERSION && isLastMillisOfPane(current.position);
+    if (!closes && (isExhausted || !isPositionDue(clockMillis, appendTimeMillis))) {
       return;
     }
     LatePosition position =
-        closes ? LatePosition.fromTime(closingMillis) : current.position.getSuccessor();
+        closes ? LatePosition.fromTime(closingMillis) : assignStep(current.position).getSuccessor();
     if (position.step() > 0) {
       mergeOldStep();
-    } else if (version >= STEP_VERSION && isLastMillisOfPane(position)) {
-      position = new LatePosition(position.timeMillis(), 1);
+    } else if (version >= STEP_VERSION) {
+      position = assignStep(position);
     }
     current =
         new Boundary(
@@ -208,6 +211,26 @@ final class LateInputTable {
       duePosition = boundary.endsInterval ? boundary.position : duePosition;
     }
     sealedPosition = sealedPosition.selectLater(LatePosition.fromTime(closedMillis));
+  }
+
+  /**
+   * Before {@link #STEP_VERSION}, rows arrived in a pane's last millisecond without a step. A round
+   * at the successor of that position would wait for the pane's close.
+   */
+  private void assignStepsToArrivals() {
+    for (LateArrival arrival : List.copyOf(arrivals.tailMap(sealedPosition).values())) {
+      LatePosition position = assignStep(arrival.position());
+      if (!position.equals(arrival.position())) {
+        arrivals.remove(arrival.position());
+        putArrival(new LateArrival(position, arrival.panes()));
+      }
+    }
+  }
+
+  private LatePosition assignStep(LatePosition position) {
+    return position.step() == 0 && isLastMillisOfPane(position)
+        ? new LatePosition(position.timeMillis(), 1)
+        : position;
   }
 
   private boolean isLastMillisOfPane(LatePosition position) {
