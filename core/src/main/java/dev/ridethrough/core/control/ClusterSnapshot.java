@@ -25,7 +25,8 @@ record ClusterSnapshot(
     List<NodeState> nodes,
     List<JobSnapshot> jobs,
     List<UUID> retiredJobIds,
-    RebalanceSchedule.Snapshot schedule) {
+    RebalanceSchedule.Snapshot schedule,
+    @Nullable DepartureExpiry departureExpiry) {
   private static final int FORMAT_VERSION = 3;
 
   /** The first byte of a zlib stream. Version 1 is not compressed. */

@@ -51,6 +51,7 @@ public final class ClusterState {
   private final RebalanceSchedule schedule = new RebalanceSchedule();
   private Membership membership = new Membership(List.of());
   private List<JobState> jobList = List.of();
+  private DepartureExpiry departureExpiry = DepartureExpiry.INITIAL;
   private long version;
   private long membershipVersion;
   private long lastTickOffset;
@@ -64,6 +65,11 @@ public final class ClusterState {
   /** Returns the members and the recently departed nodes, ordered by ID. */
   public List<NodeState> listNodes() {
     return membership.listNodes();
+  }
+
+  /** Omits the nodes without which the cluster has run for 10 to 20 minutes. */
+  public List<NodeState> listUnexpiredNodes() {
+    return listNodes().stream().filter(node -> !departureExpiry.hasExpired(node)).toList();
   }
 
   public List<NodeIdentity> listMembers(NodeIdentity.Role role) {
@@ -230,7 +236,8 @@ public final class ClusterState {
         listNodes(),
         jobList.stream().map(JobState::createSnapshot).toList(),
         List.copyOf(retiredJobIds),
-        schedule.createSnapshot());
+        schedule.createSnapshot(),
+        departureExpiry);
   }
 
   /** Returns whether this node has seen a job named {@code name} deleted. Nodes may differ. */
@@ -246,6 +253,8 @@ public final class ClusterState {
     falseSuspicionCount = snapshot.falseSuspicionCount();
     membership = new Membership(snapshot.nodes());
     schedule.restoreSnapshot(snapshot.schedule());
+    departureExpiry =
+        Objects.requireNonNullElse(snapshot.departureExpiry(), DepartureExpiry.INITIAL);
     for (JobState job : jobList) {
       if (snapshot.jobs().stream()
           .noneMatch(each -> each.submission().jobId().equals(job.getId()))) {
@@ -360,6 +369,7 @@ public final class ClusterState {
       return false;
     }
     lastTickOffset = offset;
+    departureExpiry = departureExpiry.applyTick(offset);
     schedule.recordWorkerCount(membership.getWorkerCount());
     boolean due = schedule.pollRebalance();
     if (due) {

@@ -5,6 +5,7 @@ import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.node.Clock;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * of one rack, other hosts. A gateway needs it if the log's append time is one broker's clock,
  * because that broker may run on the gateway's machine. Until {@link #requireConfirmation}, it is
  * the local clock, and only answers other nodes.
+ *
+ * <p>Nodes in a gateway's own domain retain its time on their monotonic clocks, so that it can
+ * continue after a restart while the other domains are down.
  */
 public final class ConfirmedClock implements Clock {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConfirmedClock.class);
@@ -32,7 +36,16 @@ public final class ConfirmedClock implements Clock {
   private static final long FIRST_PROBE_INTERVAL_MILLIS = 50;
   private static final long SAMPLE_RETENTION_MILLIS = 10_000;
   private static final int MAX_PROBED_DOMAIN_COUNT = 4;
+  private static final int MAX_RETAINING_NODE_COUNT = 4;
   private static final int FORMAT_VERSION = 1;
+
+  private static final int READING_REQUEST = 0;
+  private static final int READING_RESPONSE = 1;
+
+  /** Has the sender's time, or 0 to ask for the retained one. */
+  private static final int RETENTION_REQUEST = 2;
+
+  private static final int RETENTION_RESPONSE = 3;
 
   /** A peer's clock read {@code epochMillis} between two times of this node's monotonic clock. */
   private record Sample(long epochMillis, long requestMillis, long responseMillis) {}
@@ -54,6 +67,9 @@ public final class ConfirmedClock implements Clock {
   private volatile boolean isRequired;
   private volatile boolean isAlone;
 
+  /** The time of a gateway in this domain, as an offset from the monotonic clock. */
+  private volatile long retainedOffsetMillis = Long.MIN_VALUE;
+
   public ConfirmedClock(NodeIdentity identity, Clock localClock, Transport transport) {
     this.identity = identity;
     this.localClock = localClock;
@@ -72,7 +88,9 @@ public final class ConfirmedClock implements Clock {
   public long getEpochMillis() {
     Limits current = limits;
     if (current == null) {
-      return isRequired && !isAlone ? 0 : localClock.getEpochMillis();
+      return isRequired && !isAlone
+          ? Math.min(getRetainedMillis(), localClock.getEpochMillis())
+          : localClock.getEpochMillis();
     }
     long nowMillis = getMonotonicMillis();
     return nowMillis
@@ -104,7 +122,7 @@ public final class ConfirmedClock implements Clock {
     return localClock.getNanos();
   }
 
-  /** {@code nodeSupplier} lists the members and the departed nodes. */
+  /** {@code nodeSupplier} lists the members and the recently departed nodes. */
   public void probeIfDue(Supplier<List<NodeState>> nodeSupplier) {
     long nowMillis = getMonotonicMillis();
     if (nowMillis < nextProbeMillis) {
@@ -138,8 +156,26 @@ public final class ConfirmedClock implements Clock {
           ownDomain,
           PEER_TIMEOUT_MILLIS);
     }
+    if (!peers.isEmpty()) {
+      // A retained time is not sent back, since each transfer loses its network delay.
+      long epochMillis = limits != null || isAlone ? getEpochMillis() : 0;
+      nodes.stream()
+          .filter(NodeState::hasMembership)
+          .sorted(Comparator.comparingLong(NodeState::sinceOffset))
+          .map(NodeState::identity)
+          .filter(node -> domains.apply(node).equals(ownDomain) && !node.id().equals(identity.id()))
+          .limit(MAX_RETAINING_NODE_COUNT)
+          .forEach(
+              node ->
+                  sendTime(node.address(), RETENTION_REQUEST, nowMillis, epochMillis));
+    }
     nextProbeMillis =
         nowMillis + (getEpochMillis() == 0 ? FIRST_PROBE_INTERVAL_MILLIS : PROBE_INTERVAL_MILLIS);
+  }
+
+  private long getRetainedMillis() {
+    long offsetMillis = retainedOffsetMillis;
+    return offsetMillis == Long.MIN_VALUE ? 0 : getMonotonicMillis() + offsetMillis;
   }
 
   /** Successive rounds ask different members of a domain, since one may be unreachable. */
@@ -153,28 +189,47 @@ public final class ConfirmedClock implements Clock {
         .limit(MAX_PROBED_DOMAIN_COUNT)
         .forEach(
             members ->
-                sendReading(
+                sendTime(
                     members.get(Math.floorMod(roundCount, members.size())).address(),
-                    false,
-                    nowMillis));
+                    READING_REQUEST,
+                    nowMillis,
+                    0));
   }
 
-  private void sendReading(String address, boolean isResponse, long requestMillis) {
-    ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION).writeBoolean(isResponse);
-    writer.writeLong(requestMillis).writeLong(localClock.getEpochMillis());
+  private void sendTime(String address, int messageType, long requestMillis, long epochMillis) {
+    ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION).writeByte(messageType);
+    writer.writeLong(requestMillis).writeLong(epochMillis);
     transport.sendMessage(address, Transport.Channel.CLOCK, writer.toByteArray());
   }
 
   private void handleMessage(String senderAddress, byte[] message) {
     ByteReader reader = new ByteReader(message);
     reader.checkVersion("clock reading", FORMAT_VERSION);
-    boolean isResponse = reader.readBoolean();
+    int messageType = reader.readByte();
     long requestMillis = reader.readLong();
-    String domain = domainsByAddress.get(senderAddress);
-    if (!isResponse) {
-      sendReading(senderAddress, true, requestMillis);
-    } else if (domain != null) {
-      addSample(domain, new Sample(reader.readLong(), requestMillis, getMonotonicMillis()));
+    long epochMillis = reader.readLong();
+    long nowMillis = getMonotonicMillis();
+    switch (messageType) {
+      case READING_REQUEST ->
+          sendTime(senderAddress, READING_RESPONSE, requestMillis, localClock.getEpochMillis());
+      case READING_RESPONSE -> {
+        String domain = domainsByAddress.get(senderAddress);
+        if (domain != null) {
+          addSample(domain, new Sample(epochMillis, requestMillis, nowMillis));
+        }
+      }
+      case RETENTION_REQUEST -> {
+        if (epochMillis != 0) {
+          retainedOffsetMillis = epochMillis - nowMillis;
+        } else if (getRetainedMillis() != 0) {
+          sendTime(senderAddress, RETENTION_RESPONSE, requestMillis, getRetainedMillis());
+        }
+      }
+      case RETENTION_RESPONSE -> {
+        long previousOffsetMillis = retainedOffsetMillis;
+        retainedOffsetMillis = Math.max(previousOffsetMillis, epochMillis - nowMillis);
+      }
+      default -> LOGGER.warn("Ignoring a clock message with unknown type={}", messageType);
     }
   }
 

@@ -65,6 +65,54 @@ class ConfirmedClockTest {
     assertThat(readClockAfter(clock, 1_000)).isEqualTo(START_MILLIS + elapsedMillis);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, DAY_MILLIS})
+  void continuesAfterARestartWithTheTimeThatItsRackRetained(long errorMillis) {
+    addNode("b", "host-b:1", 0);
+    addNode("a", "host-a:2", errorMillis);
+    readClockAfter(addNode("a", "host-a:1", errorMillis), 1_000);
+    nodes.set(0, nodes.get(0).withStatus(NodeState.Status.LEFT));
+    nodes.removeLast();
+    elapsedMillis += 60_000;
+
+    ConfirmedClock restarted = addNode("a", "host-a:1", errorMillis);
+
+    assertThat(readClockAfter(restarted, 50)).isEqualTo(START_MILLIS + elapsedMillis);
+    assertThat(readClockAfter(restarted, 5_000)).isEqualTo(START_MILLIS + elapsedMillis);
+  }
+
+  @Test
+  void takesNoTimeFromAnUnconfirmedGatewayInItsRack() {
+    addNode("b", "host-b:1", 0);
+    nodes.set(0, nodes.get(0).withStatus(NodeState.Status.LEFT));
+    ConfirmedClock first = addNode("a", "host-a:1", DAY_MILLIS);
+    ConfirmedClock second = addNode("a", "host-a:2", DAY_MILLIS);
+
+    for (ConfirmedClock clock : List.of(first, second, first, second)) {
+      assertThat(readClockAfter(clock, 1_000)).isZero();
+    }
+  }
+
+  @Test
+  void ignoresADepartedRackAfterEnoughTicksButNotAfterAClockStep() {
+    addNode("b", "host-b:1", 0);
+    NodeIdentity departed = nodes.getFirst().identity();
+    ClusterState state = new ClusterState();
+    state.applyRecord(new ControlRecord.NodeJoined(departed, 1), 1, START_MILLIS);
+    state.applyRecord(new ControlRecord.NodeLeft(departed), 2, START_MILLIS);
+    for (int offset = 3; offset < 3 + 2 * DepartureExpiry.TICKS_PER_PERIOD; offset++) {
+      assertThat(state.listUnexpiredNodes()).hasSize(1);
+      state.applyRecord(new ControlRecord.Tick(offset), offset, START_MILLIS + offset * DAY_MILLIS);
+    }
+    ClusterState restored = new ClusterState();
+    restored.restoreSnapshot(state.createSnapshot());
+    ConfirmedClock clock = addNode("a", "host-a:1", 0);
+
+    clock.probeIfDue(restored::listUnexpiredNodes);
+
+    assertThat(clock.getEpochMillis()).isEqualTo(START_MILLIS);
+  }
+
   @Test
   @ExpectedToFail(
       value = "a starting gateway waits 10 minutes for another rack's clock",

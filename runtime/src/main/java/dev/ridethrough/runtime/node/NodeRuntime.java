@@ -97,7 +97,7 @@ public final class NodeRuntime implements AutoCloseable {
   private void confirmClock(ControlClient control) {
     clock.requireConfirmation();
     if (control.isReady()) {
-      clock.probeIfDue(control.getState()::listNodes);
+      clock.probeIfDue(control.getState()::listUnexpiredNodes);
     }
   }
 
