@@ -1,10 +1,18 @@
-# On Kafka, a gateway that starts without another rack closes no window for 10 minutes (open)
+# On Kafka, a gateway that starts without another rack closes no window for 10 minutes (partly open)
 
 **Found by** an independent tester of the operator's tools. With one of two racks down or removed, the other rack's gateway restarted, and results stopped.
 
-**Cause.** [The fix for one wrong clock](one-kafka-clock.md) makes a starting gateway wait for the clock of another rack.
+**Cause.** [The fix for one wrong clock](one-kafka-clock.md) makes a starting gateway wait for the clock of another rack. Only the gateway's process knew the confirmed time,
+and a departed node counted as another rack for good.
 
-**Why it stays.** That start is also what a machine does that has booted with a wrong clock and holds the ledger's leader. A shorter wait would let it close future windows and expire results, which is worse
-than late results. The time of the other rack's departure bounds the clock's error only for a start soon after it. No fix was built.
+**Fix.** A gateway sends its time to four nodes of its own rack, which advance it by their monotonic clocks. A starting gateway uses the earlier of that time and its own.
+A departed node stops counting after 600 to 1,200 ticks of the control topic (`DepartureExpiry`), which no clock step shortens.
 
-**Test.** `ConfirmedClockTest.hasATimeWithin15SecondsWhileTheOnlyOtherRackIsDown`, expected to fail.
+**Rejected.** Ignoring nodes that left at their own request: after `cluster stop` all have, and the first machine to boot may have a wrong clock. Ageing departures by append times: those may be that machine's.
+
+**Test.** `ConfirmedClockTest.continuesAfterARestartWithTheTimeThatItsRackRetained` and `ignoresADepartedRackAfterEnoughTicksButNotAfterAClockStep`. With the rack removed, the tester's script
+had no result before the fix, and has one after 1.7 s with it.
+
+**Open.** If all nodes of the last rack restart before the departure expires, the gateway still waits. A machine that has booted with a wrong clock and holds the ledger's leader looks the same,
+and would close future windows and expire results, which is worse than late results. `hasATimeWithin15SecondsWhileTheOnlyOtherRackIsDown` is expected to fail.
+Earlier releases' snapshots have no tick count, so departures before an upgrade count as recent.

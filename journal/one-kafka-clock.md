@@ -10,7 +10,7 @@ is `future` only if it is so by that clock too. Its records in a results topic c
 
 **Test.** `ConfirmedClockTest`, `ConfirmedClockIngestTest` and `KafkaLogTest`.
 
-**Cost.** A gateway that starts while all other racks are down closes nothing until one returns, or for 10 minutes. With two racks, a clock that is behind delays closes, and one that
+**Cost.** A gateway that starts while all other racks are down [may wait for 10 minutes](gateway-without-a-second-clock.md). With two racks, a clock that is behind delays closes, and one that
 is ahead lets future records in.
 
 **A ledger's leader that is behind** still delayed closes by its error. An entry now tells whether its writer's clock is confirmed, and that time replaces an append time that is over 500 ms behind it

@@ -165,9 +165,7 @@ public final class ConfirmedClock implements Clock {
           .map(NodeState::identity)
           .filter(node -> domains.apply(node).equals(ownDomain) && !node.id().equals(identity.id()))
           .limit(MAX_RETAINING_NODE_COUNT)
-          .forEach(
-              node ->
-                  sendTime(node.address(), RETENTION_REQUEST, nowMillis, epochMillis));
+          .forEach(node -> sendTime(node.address(), RETENTION_REQUEST, nowMillis, epochMillis));
     }
     nextProbeMillis =
         nowMillis + (getEpochMillis() == 0 ? FIRST_PROBE_INTERVAL_MILLIS : PROBE_INTERVAL_MILLIS);

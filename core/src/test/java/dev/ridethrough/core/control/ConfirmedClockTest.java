@@ -115,7 +115,7 @@ class ConfirmedClockTest {
 
   @Test
   @ExpectedToFail(
-      value = "a starting gateway waits 10 minutes for another rack's clock",
+      value = "a rack that restarts as a whole waits 10 minutes for another rack's clock",
       withExceptions = AssertionError.class)
   void hasATimeWithin15SecondsWhileTheOnlyOtherRackIsDown() {
     ConfirmedClock clock = addNode("a", "host-a:1", 0);
