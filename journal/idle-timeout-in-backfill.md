@@ -16,4 +16,5 @@ A paused load and a finished one look the same, so any timeout loses some load's
 that sets `idle_timeout`. By default the last windows stay open, as in a backfill over HTTP, and the status shows `topic_silent`
 (`SourceIngestTest.keepsTheLastWindowsOfAPausedBackfillOpenByDefault`).
 
-**Cost.** With the default, a finished backfill's last windows need `POST /watermark`.
+**Cost.** With the default, a finished backfill's last windows need `POST /watermark`, although the manual of 37541fa says that they close.
+`SourceIngestTest.closesTheLastWindowsOfAFinishedBackfillByDefault` is expected to fail.

@@ -17,4 +17,14 @@ adjacent ID restarts the timeout (`takesAForbiddenAdjacentIdToExist`).
 offset (`rejectsNoMessageWhileTheRegistryLagsByTenMinutes`, `rejectsNoMessageWhileTheRegistryLagsByNineSchemas`). A stray message with such an ID holds results until the registry has that ID or one of
 the next 8, or the message is deleted. An unknown ID takes up to 74 requests, three times, and then once a minute.
 
-**Limit.** A lag of more than 64 schemas for 10 s still rejects messages. Such a registry answers exactly as for a stray ID, whose messages the manual promises to reject.
+**Two regressions.** An independent tester of the Kafka source showed both. Commit 37541fa continued within 11 s.
+
+- One stray message, the number 500,000,000 as 8 bytes, has the ID 29 and stalled the job without a timeout. The 10 minutes are restored (`rejectsANewIdAfterItsTimeout`).
+  `rejectsNoMessageWhileTheRegistryLagsByTenMinutes` is expected to fail again, and so is `rejectsAStrayIdAboveTheLastOneAfterTenSeconds`.
+- With two stray IDs a second and 20 ms for a request, the probes took longer than the messages took to arrive. For a minute after an unknown ID,
+  one over 10,000 above every cached ID is not probed (`probesNoAdjacentIdsForFurtherStrayIds`).
+
+**Failed attempt.** With 16 concurrent probes, distant stray IDs counted as new. The likely cause is that one failed probe marks an ID as new until its timeout.
+With serial probes and 100 ms for a request, a stray ID holds results for 18 s.
+
+**Limit.** A lag of 10 minutes, or of more than 64 schemas for 10 s still rejects messages. Such a registry answers exactly as for a stray ID, whose messages the manual promises to reject.

@@ -11,4 +11,8 @@ would not suffice, since the CLI repeats the request after 15 s and takes the 40
 
 **Cost.** A submission with an unreachable topic takes 10 s.
 
-**Limit.** After 10 s, the start depends on the messages' Kafka timestamps.
+**Found afterwards.** An independent tester showed that one earlier message with a future Kafka timestamp moved the start back to it: 1,100 messages counted instead of 100.
+Such a topic now starts at its ends if they precede the answer (`startsAtTheEndsInSpiteOfAFutureTimestamp`).
+
+**Limit.** After 10 s, the start depends on the messages' Kafka timestamps. With historic ones and a round-trip time of 1.2 s, 91 of 100 counted.
+`readsAHistoricTimestampThatFollowsTheAnswer` is expected to fail.

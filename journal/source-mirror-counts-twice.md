@@ -1,6 +1,8 @@
 # A failover to a mirror of the source topic counts messages twice (open)
 
-**Found by** an independent tester of the Kafka connectors, by reading the code. It was not reproduced.
+**Found by** an independent tester of the Kafka connectors, by reading the code. Another tester reproduced it with a second Kafka at the same address: 210 of 110 messages counted.
+
+**Test.** `SourceWatermarkTest.countsEachMessageOnceAfterAFailoverToAMirror`, expected to fail.
 
 **Cause.** The mirror has another topic ID, so the job takes it for a recreated topic and reads it from its start. Copies in closed windows are `late`, and those in open windows count again.
 

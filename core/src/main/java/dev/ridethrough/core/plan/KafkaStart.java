@@ -32,4 +32,9 @@ public record KafkaStart(
         ? submissionMillis
         : timeMillis;
   }
+
+  /** Returns whether a submission still waits for the partitions' ends at {@code clockMillis}. */
+  public boolean isAnswerPending(long clockMillis) {
+    return submissionMillis != null && clockMillis - submissionMillis < ANSWER_TIMEOUT_MILLIS;
+  }
 }

@@ -33,9 +33,15 @@ final class SchemaRegistry implements SchemaResolver {
 
   /**
    * A registry assigns ascending IDs. One that is at most this far above its last ID may be on its
-   * way to a lagging replica, and has no timeout.
+   * way to a lagging replica.
    */
   private static final int MAX_LAG_ID_COUNT = 64;
+
+  /** Applies to such an ID instead of {@link #REPLICATION_TIMEOUT}. */
+  private static final Duration NEW_ID_TIMEOUT = Duration.ofMinutes(10);
+
+  /** While unknown IDs are rejected, one this far above every cached ID is not probed. */
+  private static final int MAX_PROBED_ID_DISTANCE = 10_000;
 
   /** This many IDs above an absent one show whether the registry has passed it. */
   private static final int ADJACENT_ID_COUNT = 8;
@@ -150,17 +156,25 @@ final class SchemaRegistry implements SchemaResolver {
   private Absence extendAbsence(int schemaId, @Nullable Absence previous, long nowNanos) {
     boolean isContinued =
         previous != null
-            && !previous.isNew
-            && (previous.isFinal || nowNanos - previous.lastNanos <= REPLICATION_TIMEOUT.toNanos());
-    long firstNanos = previous != null && isContinued ? previous.firstNanos : nowNanos;
+            && (previous.isFinal
+                || nowNanos - previous.lastNanos <= getTimeout(previous.isNew).toNanos());
     // A probe for an ID that is not new takes many requests.
     boolean isProbeCurrent =
         previous != null
             && isContinued
+            && !previous.isNew
             && nowNanos - previous.probeNanos
                 < (previous.isFinal ? UNKNOWN_ID_PERIOD : REPLICATION_TIMEOUT).toNanos();
-    boolean isNew = !isProbeCurrent && followsLastId(schemaId, previous != null && previous.isNew);
-    boolean hasExpired = !isNew && nowNanos - firstNanos >= REPLICATION_TIMEOUT.toNanos();
+    boolean wasNew = previous != null && previous.isNew;
+    boolean isNew =
+        !isProbeCurrent
+            && (wasNew || nowNanos - rejectionEndNanos >= 0 || isNearCachedIds(schemaId))
+            && followsLastId(schemaId, wasNew);
+    long firstNanos =
+        previous != null && isContinued && (previous.isFinal || isNew == wasNew)
+            ? previous.firstNanos
+            : nowNanos;
+    boolean hasExpired = nowNanos - firstNanos >= getTimeout(isNew).toNanos();
     if (hasExpired) {
       rejectionEndNanos = nowNanos + UNKNOWN_ID_PERIOD.toNanos();
     }
@@ -169,7 +183,16 @@ final class SchemaRegistry implements SchemaResolver {
         nanoClock.getAsLong(),
         previous != null && isProbeCurrent ? previous.probeNanos : nowNanos,
         isNew,
-        !isNew && nowNanos - rejectionEndNanos < 0);
+        hasExpired || (!isNew && nowNanos - rejectionEndNanos < 0));
+  }
+
+  private static Duration getTimeout(boolean isNew) {
+    return isNew ? NEW_ID_TIMEOUT : REPLICATION_TIMEOUT;
+  }
+
+  private boolean isNearCachedIds(int schemaId) {
+    long maxCachedId = schemas.keySet().stream().mapToInt(id -> id).max().orElse(0);
+    return schemaId <= maxCachedId + MAX_PROBED_ID_DISTANCE;
   }
 
   private boolean followsLastId(int schemaId, boolean hasLowerId) {
@@ -206,14 +229,10 @@ final class SchemaRegistry implements SchemaResolver {
     if (absence.isFinal) {
       return null;
     }
-    String consequence =
-        !absence.isNew
-            ? "its messages are rejected after %d s".formatted(REPLICATION_TIMEOUT.toSeconds())
-            : "unless the registry lags, import a schema with that ID, or delete the partition's"
-                + " records up to that message";
     throw new SchemaUnavailableException(
-        "schema_registry=%s has no schema with id=%d; %s"
-            .formatted(urls.get(preferredUrlIndex), schemaId, consequence));
+        "schema_registry=%s has no schema with id=%d; its messages are rejected after %d s"
+            .formatted(
+                urls.get(preferredUrlIndex), schemaId, getTimeout(absence.isNew).toSeconds()));
   }
 
   private Definition fetchDefinition(int schemaId, JsonNode response) throws IOException {

@@ -207,6 +207,40 @@ class SchemaRegistryTest {
   }
 
   @Test
+  void rejectsANewIdAfterItsTimeout() {
+    SchemaRegistry registry = createRegistry(url, Map.of());
+    for (int minute = 0; minute < 10; minute += 2) {
+      assertThatThrownBy(() -> registry.findSchema(2)).hasMessageContaining("rejected after 600 s");
+      nowNanos += Duration.ofMinutes(2).toNanos();
+    }
+    assertThat(registry.findSchema(2)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A stray ID up to 64 above the registry's last holds results for 10 minutes",
+      withExceptions = SchemaUnavailableException.class)
+  void rejectsAStrayIdAboveTheLastOneAfterTenSeconds() {
+    SchemaRegistry registry = createRegistry(url, Map.of());
+    assertUnavailableFor(registry, 29, 10);
+    assertThat(registry.findSchema(29)).isNull();
+  }
+
+  @Test
+  void probesNoAdjacentIdsForFurtherStrayIds() {
+    SchemaRegistry registry = createRegistry(url, Map.of());
+    assertUnavailableFor(registry, -1, 10);
+    assertThat(registry.findSchema(-1)).isNull();
+    authorizations.clear();
+
+    assertThat(registry.findSchema(306_116)).isNull();
+    assertThat(authorizations).as("requests").hasSizeLessThanOrEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A registry that lags by 10 minutes rejects messages",
+      withExceptions = AssertionError.class)
   void rejectsNoMessageWhileTheRegistryLagsByTenMinutes() {
     assertWaitsForSchema(2, 120);
   }

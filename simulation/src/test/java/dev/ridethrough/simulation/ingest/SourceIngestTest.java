@@ -16,6 +16,7 @@ import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The effect of a reader's reports on a job. */
 class SourceIngestTest {
@@ -38,6 +39,20 @@ class SourceIngestTest {
     assertThat(fixture.runAndGetSealed(2_000)).isEqualTo(HISTORY_MILLIS + 10_000);
     assertThat(fixture.getStatus(0).kafkaSource().holdReason()).isEqualTo(HoldReason.TOPIC_SILENT);
     assertThat(fixture.postHistory(null, 13, 25)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the default idle_timeout does not close a backfill's last windows",
+      withExceptions = AssertionError.class)
+  void closesTheLastWindowsOfAFinishedBackfillByDefault() {
+    openTopic("kafka: {topic: input}");
+    fixture.postHistory(null, 1, 12, 12);
+    IdleTime clock = new IdleTime(getSource().startCycle(null).clockMillis(), true);
+    submitReport(0, 12, clock);
+    submitReport(1, 12, clock);
+
+    assertThat(fixture.runAndGetSealed(2_000)).isEqualTo(HISTORY_MILLIS + 30_000);
   }
 
   @Test

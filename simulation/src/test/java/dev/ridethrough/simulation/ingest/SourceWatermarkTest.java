@@ -380,6 +380,44 @@ class SourceWatermarkTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a periodic sender that has stopped holds windows for idle_timeout",
+      withExceptions = AssertionError.class)
+  void closesOnTimeAfterAPeriodicSenderStops() {
+    topic.runProducers(60_000, 100, 10_000);
+    topic.runProducers(30_000, 100);
+    assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a new reader does not know a partition's schedule",
+      withExceptions = AssertionError.class)
+  void holdsForAnOverdueMessageThroughATakeover() {
+    topic.runProducers(65_000, 100, 10_000);
+    topic.runProducers(10_000, 100);
+    topic.restartReader(0);
+    topic.runProducers(3_000, 100);
+    topic.writeMessages(1, START_EPOCH_MILLIS + 70_000, topic.getClockMillis(), 10_000);
+    topic.readTopic();
+    assertThat(topic.getLateCount()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a mirror has another topic ID, so it is read from its start",
+      withExceptions = AssertionError.class)
+  void countsEachMessageOnceAfterAFailoverToAMirror() {
+    topic.startBackfill();
+    topic.writeMessages(0, HISTORY_MILLIS, HISTORY_MILLIS + 100, 1);
+    topic.readTopic();
+    topic.recreateTopic();
+    topic.writeMessages(0, HISTORY_MILLIS, HISTORY_MILLIS + 110, 1);
+    topic.readTopic();
+    assertThat(topic.getAcceptedCount()).isEqualTo(110);
+  }
+
+  @Test
   void stopsHoldingForAnOverdueMessageAtTheIdleTimeout() {
     topic.runProducers(60_000, 100, 10_000);
     topic.runProducers(601_000, 100);
