@@ -12,3 +12,6 @@ A faster 503 was rejected, because requests would no longer outlast a broker's f
 **Test:** `ProducerHoldTest.keepsHoldWhileIdleGatewayOfProducerCannotReachTheLedger`.
 
 **Cost:** those entries. Detection takes time, so a fault in about the last 2 s of a timeout does not extend it.
+
+**Still open:** an independent tester of the ingest fixes showed that case on real processes with a producer that sends every 9 s (`KnownIngestBugsTest.keepsHoldWhenGatewayFailsJustBeforeProducerTimeout`).
+A timeout would have to wait for a later entry of every gateway in use. That changes the ledger's rules, and was not attempted for lack of time.

@@ -20,4 +20,4 @@ row acknowledged. That case is now 409.
 A gateway of the previous release halts on format 3, so the upgrade needs a full stop. A negotiation of the format passed a rolling restart, and was removed because other fixes need that stop too.
 
 **A stall of the fix.** An independent tester repeated a batch with 3.3M rejections after an update, and its gateway stalled for 6 s: the answer was rebuilt in sorted maps on the event loop.
-It is now merged from two sorted lists, on the node's second thread. `FirstAnswerTest` and `StoredAnswerTest` cover the answers; no test measures the time.
+It is now merged from two sorted lists, on the node's second thread. `FirstAnswerTest` and `StoredAnswerTest` cover the answers, and `FirstAnswerTest.restoresAnswerOffTheEventLoop` the thread.

@@ -49,6 +49,7 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
   private boolean alive = true;
   private boolean stepScheduled;
   private long resumeMicros;
+  private long backgroundTaskCount;
   private long inputRecordNanos = MESSAGE_NANOS;
   private long heapBytes = Long.MAX_VALUE;
 
@@ -167,8 +168,14 @@ public final class SimulatedProcess<A extends Agent> implements Transport, TaskR
     return heapBytes;
   }
 
+  /** Returns the number of calls of {@link #runTask}. */
+  public long getBackgroundTaskCount() {
+    return backgroundTaskCount;
+  }
+
   @Override
   public <T> void runTask(Supplier<T> task, Consumer<T> resultHandler) {
+    backgroundTaskCount++;
     scheduler.scheduleMillis(
         TASK_DURATION_MILLIS, () -> submitTask(() -> resultHandler.accept(task.get())));
   }

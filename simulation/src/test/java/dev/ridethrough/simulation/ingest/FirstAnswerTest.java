@@ -8,6 +8,7 @@ import dev.ridethrough.core.gateway.ingest.IngestRefusedException;
 import dev.ridethrough.core.gateway.ingest.IngestReply;
 import dev.ridethrough.core.gateway.ingest.RejectedPage;
 import dev.ridethrough.simulation.ingest.IngestFixture.Batch;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -119,5 +120,32 @@ class FirstAnswerTest {
                 (gateway, callback) ->
                     gateway.service().readRejectedPage(IngestFixture.JOB_ID, 1, callback)));
     assertThat(laterPage.records()).isEmpty();
+  }
+
+  @Test
+  void restoresAnswerOffTheEventLoop() {
+    Batch batch = fixture.createBatch(createHeaders("a", 0), -1);
+    IngestReply reply = fixture.postBatch(0, batch);
+    long previousTaskCount = fixture.getGateway(0).getBackgroundTaskCount();
+
+    assertThat(fixture.postBatch(0, replaceTimes(batch, HISTORY_MILLIS))).isEqualTo(reply);
+    assertThat(fixture.getGateway(0).getBackgroundTaskCount()).isEqualTo(previousTaskCount + 1);
+  }
+
+  @Test
+  void restoresAnswerWithManyRejectionsWithinOneSecond() {
+    fixture.postHistory(null, 11, 12);
+    long[] times = new long[100_000];
+    Arrays.fill(times, HISTORY_MILLIS);
+    times[0] = -1;
+    Batch batch = fixture.createBatch(createHeaders("a", 0), times);
+    IngestReply reply = fixture.postBatch(0, batch);
+    Long[] validTimes = batch.times().toArray(Long[]::new);
+    validTimes[0] = HISTORY_MILLIS + 13_000;
+    long startMillis = fixture.scheduler.getEpochMillis();
+
+    assertThat(reply.rejections()).hasSize(times.length);
+    assertThat(fixture.postBatch(0, replaceTimes(batch, validTimes))).isEqualTo(reply);
+    assertThat(fixture.scheduler.getEpochMillis() - startMillis).isLessThan(1_000);
   }
 }

@@ -23,6 +23,9 @@ final class RejectedLog {
   /** Longer than a broker takes to delete trimmed segments, so that a trim is not repeated. */
   private static final long SIZE_CHECK_INTERVAL_MILLIS = 5_000;
 
+  /** Each page waits for a new cursor, so a scan reads larger pages than a client does. */
+  private static final int MIN_SCAN_PAGE_BYTES = 512 << 10;
+
   private static final int TARGET_PAGE_ROW_COUNT = 1_000;
   private static final int MAX_READ_COUNT = 16;
 
@@ -66,6 +69,7 @@ final class RejectedLog {
                   readRange(
                       Math.min(pageOffset, duplicateIndex.getNextOffset()),
                       range.endOffset(),
+                      0,
                       record -> duplicateIndex.addRecord(record) && record.offset() >= pageOffset,
                       callback);
                 },
@@ -106,7 +110,12 @@ final class RejectedLog {
             scanRange(page.nextOffset(), endOffset, isTrimmed, visitor, callback);
           }
         };
-    readRange(startOffset, endOffset, _ -> true, Callback.of(pageHandler, callback::handleFailure));
+    readRange(
+        startOffset,
+        endOffset,
+        MIN_SCAN_PAGE_BYTES,
+        _ -> true,
+        Callback.of(pageHandler, callback::handleFailure));
   }
 
   private void trimIfLarge(long topicBytes) {
@@ -127,6 +136,7 @@ final class RejectedLog {
   private void readRange(
       long startOffset,
       long endOffset,
+      int minPageBytes,
       Predicate<LogRecord> filter,
       Callback<RejectedPage> callback) {
     if (startOffset >= endOffset) {
@@ -140,7 +150,7 @@ final class RejectedLog {
               "%d reads of the rejected list are in progress".formatted(MAX_READ_COUNT)));
       return;
     }
-    PageRead read = new PageRead(startOffset, endOffset, filter);
+    PageRead read = new PageRead(startOffset, endOffset, minPageBytes, filter);
     conditions.awaitCondition(
         "the rejected topic",
         read::pollRecords,
@@ -157,8 +167,10 @@ final class RejectedLog {
     private final Predicate<LogRecord> filter;
     private final List<RejectedRecord> rows = new ArrayList<>();
     private long nextOffset;
+    private long missingBytes;
 
-    PageRead(long startOffset, long endOffset, Predicate<LogRecord> filter) {
+    PageRead(long startOffset, long endOffset, int minPageBytes, Predicate<LogRecord> filter) {
+      this.missingBytes = minPageBytes;
       this.filter = filter;
       this.cursor = environment.log().openCursor(partition, startOffset, Log.ReadClass.REPLAY);
       this.endOffset = endOffset;
@@ -168,7 +180,7 @@ final class RejectedLog {
 
     /** Returns whether the page is complete. */
     boolean pollRecords() {
-      while (nextOffset < endOffset && rows.size() < TARGET_PAGE_ROW_COUNT) {
+      while (nextOffset < endOffset && (rows.size() < TARGET_PAGE_ROW_COUNT || missingBytes > 0)) {
         LogRecord record = cursor.pollRecord();
         if (record == null) {
           return false;
@@ -176,6 +188,7 @@ final class RejectedLog {
         if (filter.test(record)) {
           rows.addAll(RejectedCodec.decodeRecord(record));
         }
+        missingBytes -= record.value().length;
         nextOffset = record.offset() + 1;
       }
       return true;
