@@ -27,3 +27,9 @@ An independent tester of the clients found that an unquoted `+00`, as PostgreSQL
 `[' MESZ']['Z']`, because the text contains a Z. A literal is now any run of literal characters, and a text is in UTC if it no longer parses once the UTC literals are made unmatchable.
 The same tester found that `yyyy-dd-MM HH:mm:ssXXX` lost against the ISO 8601 scanner for days up to 12; such a pattern now comes first. `MisreadInputTest` has the cases.
 A pattern with a literal of 9,000 characters made ingest answer 500, so patterns now have at most 1,000 (`QueryTextTest.refusesAnOverlongTimestampPattern`).
+
+## A regression of that fix
+
+An independent tester of the fix found that `HH:mm:ss.999'Z'`, `'T'000000'Z'` and `HH:mm/'UTC'` were now read as local time, because the run of literal characters no longer
+named only UTC. A quoted name now counts beside any literal text that is no offset or second zone. Under a year-day-month pattern, an ISO time that is invalid
+in that order had been rejected, and is accepted again. `MisreadInputTest` has the cases.

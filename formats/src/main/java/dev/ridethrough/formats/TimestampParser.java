@@ -56,6 +56,10 @@ final class TimestampParser {
   private static final Pattern UTC_LITERAL =
       Pattern.compile("([ 0.:,_(\\[-]*(Z|(ETC/)?(UTC|GMT)|\\+0| -00:?00))+[ 0.:,_)\\]-]*");
 
+  /** Finds a quoted name of UTC beside other literal text that is no offset or second zone. */
+  private static final Pattern QUOTED_UTC_NAME =
+      Pattern.compile("[\\d'] ?(Z|UTC|GMT)'(?![' (]*[+-]'?\\d|'?/'?\\p{L})");
+
   private static final DateTimeFormatter ISO_FORMATTER =
       new DateTimeFormatterBuilder()
           .parseCaseInsensitive()
@@ -106,15 +110,20 @@ final class TimestampParser {
   }
 
   private static boolean namesUtc(String literal) {
-    return UTC_LITERAL.matcher(literal.replace("'", "").toUpperCase(Locale.ROOT)).matches();
+    return UTC_LITERAL.matcher(literal.replace("'", "").toUpperCase(Locale.ROOT)).matches() || QUOTED_UTC_NAME.matcher(literal).find();
   }
 
   /** Returns whether the pattern gives an ISO 8601 text another meaning. */
   boolean overridesIsoText(byte[] bytes, int start, int end) {
-    return isYearDayFormat
-        && patternFormatter != null
-        && matchesText(
-            patternFormatter, new String(bytes, start, end - start, StandardCharsets.US_ASCII));
+    if (!isYearDayFormat) {
+      return false;
+    }
+    try {
+      TemporalAccessor _ = parseFields(new String(bytes, start, end - start, StandardCharsets.US_ASCII));
+      return true;
+    } catch (DateTimeException _) {
+      return false;
+    }
   }
 
   private static boolean matchesText(DateTimeFormatter formatter, String text) {

@@ -30,6 +30,12 @@ class MisreadInputTest {
         "yyyyMMdd'T'HHmmss['Z'], 20260701T120000Z",
         "yyyyMMdd'T'HHmmss['Z'], 20260701T140000",
         "dd/MM/yyyy HH:mm:ss+00, 01/07/2026 12:00:00+00",
+        "dd/MM/yyyy HH:mm/'UTC', 01/07/2026 12:00/UTC",
+        "HH:mm 'UTC' 'on' dd/MM/yyyy, 12:00 UTC on 01/07/2026",
+        "HHmm'Z'/dd/MM/yyyy, 1200Z/01/07/2026",
+        "dd/MM/yyyy HH:mm:ss.999'Z', 01/07/2026 12:00:00.999Z",
+        "yyyyMMdd'T'HHmm'59Z', 20260701T120059Z",
+        "dd/MM/yyyy HH:mm 'GMT'/'BST', 01/07/2026 14:00 GMT/BST",
         "dd/MM/yyyy HH:mm -0000, 01/07/2026 12:00 -0000",
         "dd/MM/yyyy HH-00, 01/07/2026 14-00",
         "dd/MM/yyyy-00:00 HH, 01/07/2026-00:00 14",
@@ -146,5 +152,13 @@ class MisreadInputTest {
     new ValueParser(column, format).appendText(vector, text.getBytes(UTF_8), 0, text.length());
 
     assertThat(Instant.ofEpochMilli(vector.getLong(0))).isEqualTo("2026-07-01T12:00:00Z");
+  }
+
+  @Test
+  void acceptsAnIsoTimeThatIsInvalidInTheDeclaredOrder() {
+    byte[] text = "2026-07-15 12:00:00Z".getBytes(UTF_8);
+
+    assertThat(createParser("yyyy-dd-MM HH:mm:ssXXX", null).overridesIsoText(text, 0, text.length))
+        .isFalse();
   }
 }
