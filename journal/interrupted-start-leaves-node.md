@@ -10,3 +10,6 @@ Found by an independent tester of the operator's tools.
 A shutdown hook would not cover SIGKILL.
 
 **Test.** `NodeProcessesTest.findsANodeWhoseProcessIdWasNotStored`.
+
+**A regression.** An independent tester of the fix found that it scanned all processes once for each dead node: `cluster status` took 42 s instead of 3 s for 605 stopped nodes.
+`start`, `stop` and `status` now scan once.

@@ -134,7 +134,7 @@ public final class ClusterCommand {
     System.out.printf(rowFormat, "ID", "RACK", "PID", "STATE", "URL");
     boolean allReady = true;
     try (ReadinessProbe probe = new ReadinessProbe(cluster)) {
-      for (NodeEntry node : cluster.nodes()) {
+      for (NodeEntry node : NodeProcesses.resolveProcessIds(cluster.nodes())) {
         Optional<ProcessHandle> process = NodeProcesses.findProcess(node);
         String state = process.isEmpty() ? "dead" : describeState(node, process.get(), probe);
         allReady &= state.equals(READY);

@@ -54,14 +54,10 @@ public final class ClusterLauncher {
    */
   public void startNodes(List<NodeEntry> nodes) throws InterruptedException {
     directory.updateDescriptor(
-        stored ->
-            stored
-                .orElseThrow()
-                .mapNodes(
-                    node ->
-                        NodeProcesses.findProcess(node)
-                            .map(process -> node.withPid(process.pid()))
-                            .orElse(node)));
+        stored -> {
+          ClusterDescriptor cluster = stored.orElseThrow();
+          return cluster.withNodes(NodeProcesses.resolveProcessIds(cluster.nodes()));
+        });
     List<NodeEntry> deadNodes =
         refreshNodes(nodes).stream()
             .filter(node -> NodeProcesses.findProcess(node).isEmpty())
@@ -262,7 +258,7 @@ public final class ClusterLauncher {
   }
 
   private List<ProcessHandle> findProcesses(List<NodeEntry> nodes) {
-    return refreshNodes(nodes).stream()
+    return NodeProcesses.resolveProcessIds(refreshNodes(nodes)).stream()
         .flatMap(node -> NodeProcesses.findProcess(node).stream())
         .toList();
   }

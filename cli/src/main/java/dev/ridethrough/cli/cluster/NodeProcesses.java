@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the operating system process of a node, and finds it again. */
@@ -73,17 +74,33 @@ final class NodeProcesses {
   static Optional<ProcessHandle> findProcess(NodeEntry node) {
     return Optional.ofNullable(node.pid())
         .flatMap(ProcessHandle::of)
-        .filter(process -> isNodeProcess(process, node))
-        .or(() -> findUnrecordedProcess(node));
+        .filter(process -> isNodeProcess(process, node));
   }
 
-  /** A command may be killed after it has started a node, and before it has stored its ID. */
-  private static Optional<ProcessHandle> findUnrecordedProcess(NodeEntry node) {
-    return ProcessHandle.allProcesses()
-        .filter(process -> listArguments(process).contains(formatDataOption(node)))
-        .filter(
-            process -> writesOutputBelow(process, Path.of(node.dataDir()).resolveSibling("logs")))
-        .findFirst();
+  /**
+   * Returns {@code nodes} with the IDs of their running processes, from one scan of all processes.
+   * A command may be killed after it has started a node, and before it has stored its ID.
+   */
+  static List<NodeEntry> resolveProcessIds(List<NodeEntry> nodes) {
+    Map<String, List<ProcessHandle>> processesByDataOption =
+        ProcessHandle.allProcesses()
+            .collect(Collectors.groupingBy(process -> findDataOption(listArguments(process)).orElse("")));
+    return nodes.stream()
+        .map(node -> resolveProcessId(node, processesByDataOption.getOrDefault(formatDataOption(node), List.of())))
+        .toList();
+  }
+
+  private static NodeEntry resolveProcessId(NodeEntry node, List<ProcessHandle> candidates) {
+    return candidates.stream()
+        .filter(process -> writesOutputBelow(process, Path.of(node.dataDir()).resolveSibling("logs")))
+        .findFirst()
+        .filter(_ -> findProcess(node).isEmpty())
+        .map(process -> node.withPid(process.pid()))
+        .orElse(node);
+  }
+
+  private static Optional<String> findDataOption(List<String> arguments) {
+    return arguments.stream().filter(argument -> argument.startsWith(DATA_OPTION)).findFirst();
   }
 
   /** {@link ProcessHandle.Info} has no arguments if the command line exceeds 4,096 bytes. */
@@ -98,10 +115,7 @@ final class NodeProcesses {
       return true;
     }
     Optional<Path> startDirectory =
-        arguments.stream()
-            .filter(argument -> argument.startsWith(DATA_OPTION))
-            .map(argument -> Path.of(argument.substring(DATA_OPTION.length())))
-            .findFirst();
+        findDataOption(arguments).map(argument -> Path.of(argument.substring(DATA_OPTION.length())));
     if (startDirectory.isEmpty()
         || !arguments.containsAll(
             List.of("--id=" + node.id(), "--advertise=" + node.getEndpoint()))) {

@@ -58,7 +58,10 @@ class NodeProcessesTest {
         new NodeEntry(
             "worker-0", NodeRole.WORKER, "rack-0", null, "http://127.0.0.1:8113", dataDirectory);
 
-    assertThat(NodeProcesses.findProcess(node)).contains(process.toHandle());
+    // Commands call findProcess for each node, so it must not scan all processes.
+    assertThat(NodeProcesses.findProcess(node)).isEmpty();
+    assertThat(NodeProcesses.findProcess(NodeProcesses.resolveProcessIds(List.of(node)).getFirst()))
+        .contains(process.toHandle());
   }
 
   @Test
