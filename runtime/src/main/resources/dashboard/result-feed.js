@@ -3,6 +3,9 @@ import { parseResultJson, sleep } from "./gateway-client.js";
 export const HISTORY_WINDOW_COUNT = 36;
 const RECONNECT_DELAY_MILLIS = 500;
 
+/** A gateway accepts request lines of 4 kB, and a cursor repeats the filter in Base64. */
+const MAX_KEY_FILTER_LENGTH = 2000;
+
 /** Compares values as text, which is how a URL holds them. */
 export const getGroupId = (key) => key && JSON.stringify(Object.values(key).map((value) => value?.toString()));
 
@@ -143,6 +146,10 @@ export class ResultFeed {
     const key = this.selectedKey;
     if (key === null) return;
     const parameters = new URLSearchParams(Object.entries(key).map(([name, value]) => [`key.${name}`, value ?? ""]));
+    // A partial filter suffices, because #addToHistory selects the group.
+    for (const [name] of [...parameters].sort((first, second) => second[1].length - first[1].length)) {
+      if (parameters.toString().length > MAX_KEY_FILTER_LENGTH) parameters.delete(name);
+    }
     const latest = await this.#fetchResults(`/latest?${parameters}`).catch((error) => {
       // A key from the URL may have the wrong type (400), or precede the first result (404).
       if (error.status !== 400 && error.status !== 404) throw error;

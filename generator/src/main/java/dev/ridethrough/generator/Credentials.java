@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 public record Credentials(@Nullable String token, @Nullable Path caFile) {
   public static final Credentials NONE = new Credentials(null, null);
 
+  /** Returns the text of a token file without its byte order mark and surrounding whitespace. */
+  public static String parseToken(String fileText) {
+    return fileText.replaceFirst("^\\x{FEFF}", "").strip();
+  }
+
   /** Creates an HTTP/1.1 client that trusts {@code caFile}, or the JDK's trust store without it. */
   public HttpClient createHttpClient() {
     return HttpClients.createBuilder(caFile)

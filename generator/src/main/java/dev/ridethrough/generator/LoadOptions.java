@@ -102,7 +102,7 @@ public final class LoadOptions {
 
   public Delivery createDelivery() {
     try {
-      String token = tokenFile == null ? null : Files.readString(tokenFile).strip();
+      String token = tokenFile == null ? null : Credentials.parseToken(Files.readString(tokenFile));
       return new Delivery(
           gatewayUrls,
           new Credentials(token, caFile),

@@ -166,7 +166,7 @@ final class ClusterWarmUp {
       return Credentials.NONE;
     }
     String token = Files.readString(Path.of(directory, AccessRight.ADMIN.getTokenFileName()));
-    return new Credentials(token.strip(), Path.of(directory, CA_CERTIFICATE_FILE));
+    return new Credentials(Credentials.parseToken(token), Path.of(directory, CA_CERTIFICATE_FILE));
   }
 
   private static List<URI> listNodeUrls(JsonNode cluster, NodeRole role) {

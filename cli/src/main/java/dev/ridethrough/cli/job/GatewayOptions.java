@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.ridethrough.client.ClientOptions;
 import dev.ridethrough.client.RidethroughClient;
+import dev.ridethrough.generator.Credentials;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -51,7 +52,7 @@ final class GatewayOptions {
     try {
       ClientOptions options = new ClientOptions(urls);
       if (tokenFile != null) {
-        options.setToken(readTextFile(tokenFile).strip());
+        options.setToken(Credentials.parseToken(readTextFile(tokenFile)));
       }
       if (caFile != null) {
         options.setCaFile(caFile);

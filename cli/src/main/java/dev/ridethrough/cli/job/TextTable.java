@@ -17,6 +17,12 @@ final class TextTable {
   private static final Pattern CONTROL_CHARACTER =
       Pattern.compile("\\p{Cc}|\\\\(?=x\\p{XDigit}{2})");
 
+  /** Line separators, and the bidirectional controls that reorder the rest of a line. */
+  private static final Pattern LAYOUT_CHARACTER =
+      Pattern.compile("[\\x{2028}-\\x{202e}\\x{2066}-\\x{2069}]");
+
+  private static final Pattern LAYOUT_ESCAPE_START = Pattern.compile("\\\\(?=u\\p{XDigit}{4})");
+
   private static final Pattern NUMBER = Pattern.compile("-?[\\d.,]+");
 
   private final PrintWriter output;
@@ -39,6 +45,12 @@ final class TextTable {
 
   /** Replaces control characters, so that data cannot break a row or drive the terminal. */
   static String escapeText(String text) {
+    return LAYOUT_CHARACTER
+        .matcher(LAYOUT_ESCAPE_START.matcher(escapeControlCharacters(text)).replaceAll("\\\\x5c"))
+        .replaceAll(match -> "\\\\u%04x".formatted((int) match.group().charAt(0)));
+  }
+
+  static String escapeControlCharacters(String text) {
     return CONTROL_CHARACTER
         .matcher(text)
         .replaceAll(match -> "\\\\x%02x".formatted((int) match.group().charAt(0)));

@@ -125,4 +125,14 @@ class RowResultPrinterTest {
   private static JsonNode parseJson(String text) {
     return MAPPER.readTree(text.replace('\'', '"'));
   }
+
+  @Test
+  void escapesLineSeparatorsAndBidirectionalControlsForATerminal() {
+    for (int codePoint : new int[] {0x2028, 0x2029, 0x202e, 0x2067}) {
+      String suffix = "u%04x".formatted(codePoint);
+
+      assertThat(TextTable.escapeText(Character.toString(codePoint))).isEqualTo("\\" + suffix);
+      assertThat(TextTable.escapeText("\\" + suffix)).isEqualTo("\\x5c" + suffix);
+    }
+  }
 }

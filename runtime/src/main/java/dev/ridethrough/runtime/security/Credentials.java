@@ -80,7 +80,7 @@ public final class Credentials {
   }
 
   private static String readToken(Path file) throws IOException {
-    String token = Files.readString(file).strip();
+    String token = Files.readString(file).replaceFirst("^\\x{FEFF}", "").strip();
     if (token.length() < MIN_TOKEN_LENGTH) {
       throw new ConfigurationException(
           "the token in %s is shorter than %d characters".formatted(file, MIN_TOKEN_LENGTH));

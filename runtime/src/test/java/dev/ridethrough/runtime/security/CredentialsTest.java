@@ -72,4 +72,15 @@ class CredentialsTest {
   private static String readHeader(String right) throws Exception {
     return "Bearer " + Files.readString(directory.resolve(right + ".token")).strip();
   }
+
+  @Test
+  void readsATokenAfterAByteOrderMark() throws Exception {
+    Path editedDirectory = parentDirectory.resolve("edited");
+    CredentialsGenerator.createCredentials(editedDirectory, List.of());
+    String token = "a".repeat(32);
+    Files.writeString(editedDirectory.resolve("read.token"), Character.toString(0xFEFF) + token + "\r\n");
+
+    assertThat(Credentials.loadCredentials(editedDirectory).resolveRights("Bearer " + token))
+        .containsExactly(AccessRight.READ);
+  }
 }

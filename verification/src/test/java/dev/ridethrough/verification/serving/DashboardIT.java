@@ -80,6 +80,26 @@ class DashboardIT {
   }
 
   @Test
+  void showsTheHistoryOfAKeyThatExceedsTheUrlLimit() {
+    ApiClient gateway = SharedCluster.getCluster().getGateway(0);
+    try (SalesJob job = SalesJob.submitJob(gateway, SharedCluster.createJobName("long-key"), "")) {
+      for (int windowIndex = 0; windowIndex < 3; windowIndex++) {
+        job.postLines("ж".repeat(1_000) + ",1," + SalesJob.getStartMillis(windowIndex) + ",1\n");
+        job.finishWindow(windowIndex);
+      }
+      try (Browser browser = new Browser(gateway.getBaseUrl() + "/#job=" + job.name())) {
+        browser.waitForText("#group-count", "1 group");
+        browser.findElement("#group-rows .table-row").click();
+
+        Waits.waitUntil(
+            "three points in the chart",
+            Duration.ofSeconds(30),
+            () -> browser.countElements("#chart .point.exact") == 3);
+      }
+    }
+  }
+
+  @Test
   void showsRevisionAndFinality() {
     ApiClient gateway = SharedCluster.getCluster().getGateway(0);
     String name = SharedCluster.createJobName("revision");
