@@ -16,6 +16,6 @@ class TokenFileTest {
     GatewayOptions options =
         CommandLine.populateCommand(new GatewayOptions(), "--url=http://127.0.0.1:1", "--token-file=" + file);
 
-    assertThatCode(() -> options.createClient().close()).doesNotThrowAnyException();
+    assertThatCode(options::createClient).doesNotThrowAnyException();
   }
 }
