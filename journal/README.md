@@ -138,6 +138,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 
 - [Each election restarted the 2-minute absence timer](absence-timer.md)
 - [An absolute budget made every average unavailable](absolute-budget-makes-average-unavailable.md)
+- [An added query's division by zero took the record from all queries](added-expression-rejects-records.md)
 - [An added query paused revisions and replay](added-query-pauses-revisions.md)
 - [The root kept the input of served approximations](approximate-input-at-root.md)
 - [A recovery ended while the open pane was approximate](approximate-open-pane.md)
@@ -151,6 +152,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [`results` timed out on a steady slow link](client-slow-link.md)
 - [Concurrent attempts at one batch got different answers](concurrent-attempts-future-limit.md)
 - [Two concurrent drains took the last brokers of a rack](concurrent-drains.md)
+- [An alias in a configuration file became its own name](config-file-aliases.md)
 - [A backup that was restored at other addresses joined the original](copy-joins-original.md)
 - [A corrupt Kafka leader stalls ingest once its followers are out of sync (open)](corrupt-leader-without-followers.md)
 - [One flipped bit in a ledger on Kafka kept the gateways unready](corrupt-ledger-blocks-gateways.md)
@@ -159,11 +161,14 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [A counted record stayed in the rejected list as future](counted-record-listed-as-future.md)
 - [CSV output was ambiguous, and passed formulas and control characters on](csv-output.md)
 - [An unclosed CSV quote took in later records](csv-quote-encloses-records.md)
+- [The dashboard showed no history for a long key](dashboard-long-key.md)
 - [The dashboard misordered and cut off values, and had misleading texts](dashboard-misleading-values.md)
 - [An old selected window left wrong values on the dashboard](dashboard-old-window.md)
+- [A token with typographic quotes locked the dashboard](dashboard-pasted-token.md)
 - [After a power loss, three voters waited for a broker without a vote](dead-learner.md)
 - [An abandoned attempt brings back a deleted producer (open)](deleted-producer-returns.md)
 - [One request's expressions ended each gateway](derived-columns-exhaust-gateway.md)
+- [A disk from before a restore overwrote the restored log](disk-from-before-restore.md)
 - [`ingest --dry-run` passed records that the load rejects](dry-run-expressions.md)
 - [Two tests on an embedded Kafka failed now and then](embedded-kafka-test-failures.md)
 - [A window without records was published as `unavailable`](empty-window-unavailable.md)
@@ -171,7 +176,9 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Keys of finished windows stayed until the job's longest window ended](expired-keys.md)
 - [`EXTRACT` of an approximate timestamp ended every worker](extract-of-approximate-timestamp.md)
 - [The messages of a failing expression exhausted a gateway's heap](failing-expression-exhausts-gateway.md)
+- [The status reported missing input after restarts that had lost nothing](false-missing-input.md)
 - [A few fast meter clocks made a Kafka source reject the backlog of an outage](fast-clocks-in-a-source.md)
+- [Fault tests that could not fail](fault-test-gaps.md)
 - [The later of two fields that differ in letter case filled the column](fields-that-differ-in-case.md)
 - [`final_until` passed windows that were not final](final-until-ahead.md)
 - [Finished backfills starved a live job](finished-backfills-starve-live-job.md)
@@ -185,38 +192,49 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [One broker on another cluster's directory deleted all input](foreign-directory.md)
 - [One full disk stopped ingest and results for good](full-disk-holds-windows.md)
 - [A former leader with a full disk blocked every election](full-leader-blocks-election.md)
+- [On Kafka, a gateway that starts without another rack closes no window for 10 minutes (partly open)](gateway-without-a-second-clock.md)
 - [`ingest` dropped the rest of a gzip file](gzip-members.md)
 - [A held window had no version](held-window-has-no-version.md)
 - [Late rows left a hopping window without backups](hopping-late-rows-have-no-backup.md)
+- [An idle live job closed no window after the log's clock was corrected](idle-job-after-clock-correction.md)
 - [`idle_timeout` never closed the last windows of a backfill](idle-timeout-in-backfill.md)
 - [After an added column, `ingest` counted input twice or could not resume](ingest-after-added-column.md)
+- [After a restore, `ingest` skipped a file that the job had lost](ingest-after-restore.md)
 - [`ingest` can report counted records as late](ingest-counted-as-late.md)
 - [The order of `ingest`'s files changed the input's identity](ingest-file-order.md)
 - [Records that `ingest` reported as invalid were counted](ingest-invalid-counted.md)
 - [A grown file counted twice after an interrupted load](ingest-overlap.md)
+- [An interrupted `cluster start` left a node that `cluster stop` missed](interrupted-start-leaves-node.md)
+- [A producer timed out while its request waited in a gateway without brokers](isolated-gateway-loses-hold.md)
 - [A broker that was cut off from the others stopped ingest](isolated-store-usage.md)
 - [A JAAS syntax error published the Kafka password](jaas-password-in-status.md)
 - [One job's exception ended every worker](job-exception-ends-workers.md)
+- [A job file in Windows-1252 gave a wrong exact result](job-file-encoding.md)
 - [A restart during fsync errors deleted the only durable Raft journal](journal-after-failed-sync.md)
 - [A step of the wall clock could stall Kafka's clients again](kafka-clients-and-clock-steps.md)
+- [A Kafka properties file could reorder a sink, or lose its first key](kafka-properties-file.md)
 - [Topics that were created while Kafka brokers were missing kept too few replicas](kafka-topics-with-few-replicas.md)
 - [A schema registry that lagged for 10 s made the source reject valid messages](lagging-registry.md)
 - [An idle producer's reordered batch was late](late-after-idle.md)
 - [A late backlog was rejected more slowly than new records arose](late-backlog-never-drains.md)
+- [`start: latest` skipped messages of a distant Kafka](latest-skips-after-slow-start.md)
 - [`start: latest` skipped a topic that was created during a restart](latest-skips-new-topic.md)
 - [One partition filled the log while another was blocked, and the source never read again](leading-partition-fills-log.md)
+- [An HTTP producer that ran ahead filled the log for good](leading-producer-fills-log.md)
 - [One request's commit exceeded a log record](ledger-commit-overflow.md)
 - [A lost block stops trimming (open)](lost-block-stops-trimming.md)
-- [A commit that Kafka loses goes undetected if all gateways restart (open)](lost-commit-on-kafka.md)
+- [A commit that Kafka lost went undetected if all gateways restarted](lost-commit-on-kafka.md)
 - [A 400 discarded a declared watermark](malformed-request-drops-watermark.md)
 - [A full store could refuse the manifests that would free it](manifests-on-full-disk.md)
 - [A request with millions of panes exhausted the workers' heaps](many-panes-in-one-request.md)
 - [A broker whose directory had disappeared stopped all ingest](missing-data-directory.md)
+- [Workers that waited for a missing manifest were evicted](missing-manifest-evicts-workers.md)
 - [A broker at a new address was ready without a vote](moved-brokers.md)
 - [No node could start while Kafka moved a replica of the control topic](node-exits-during-reassignment.md)
 - [Late records in non-adjacent windows stalled every job](non-adjacent-late-records.md)
 - [Producer IDs that differed only outside ASCII were one producer](non-ascii-producer-ids.md)
 - [A NULL guard did not protect an expression](null-guard.md)
+- [Offsets went back after a restart, and revisions stopped](offsets-decrease-after-restart.md)
 - [With Kafka as the log, one machine's clock deleted results or rejected current records](one-kafka-clock.md)
 - [After Kafka restarted its offsets, a paused gateway's old trim could delete new blocks](outdated-trim-on-kafka.md)
 - [A round's progress exceeded one log record](oversized-progress-record.md)
@@ -234,8 +252,10 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [A replacement broker was ready before it had copied its input](ready-before-assignment.md)
 - [A broker was ready before it had checked its disk](ready-on-corrupt-disk.md)
 - [A broker on an old disk was ready with no input](ready-on-old-metadata.md)
-- [A few records with the current time ended a backfill](records-stamped-on-arrival.md)
+- [A few records with a wrong later time ended a backfill](records-stamped-on-arrival.md)
+- [Three stalls in recoveries](recovery-stalls.md)
 - [A topic that was created again held no window](recreated-topic-closes-windows.md)
+- [During a job update, a stored batch was answered with 429](refused-batch-was-stored.md)
 - [A registry outage counted towards the timeout of an unknown schema ID](registry-outage-rejects-messages.md)
 - [A rejected record moved an update's boundary](rejected-record-moves-boundary.md)
 - [`cluster remove-node` let the operator delete a needed broker](remove-node-of-member.md)
@@ -247,6 +267,8 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [After a restore, an old manifest sealed a reopened window](restored-manifests.md)
 - [Text keys and shared aggregations exhausted the root's heap](result-build-estimate.md)
 - [`results` omitted windows that start before 1970](results-before-1970.md)
+- [Results expired at once when the log's clock was corrected](results-expire-after-clock-correction.md)
+- [A live job's results expired early, or filled the gateway's heap](results-expire-early.md)
 - [Results filled the brokers' disks and stopped Raft](results-fill-disk.md)
 - [A repeated `--key` selected only the last value](results-repeated-key.md)
 - [`results` exited with 0 after a write error](results-write-error.md)
@@ -257,34 +279,47 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [A broker with a removed broker's ID was ready and never used](reused-broker-id.md)
 - [A recreated topic's messages were decoded with the old registry's schema](reused-schema-id.md)
 - [A backlog of revision rounds saturated the workers](revision-backlog-stalls-workers.md)
-- [The revision interval doubles while the watermark does not advance](revision-interval-doubles.md)
+- [The revision interval doubled while the watermark did not advance](revision-interval-doubles.md)
 - [Steady late records halted every gateway](revision-manifest-overflow.md)
+- [The documented rollback did not start](rollback-does-not-start.md)
 - [`cluster restart` would have mixed incompatible builds](rolling-upgrade-refused.md)
 - [Epoch seconds that a spreadsheet had rounded were accepted](rounded-epoch-seconds.md)
 - [Scale hints exhausted the root's heap](scale-hint-memory.md)
 - [Founders with new disks founded a second cluster](second-founding.md)
 - [A store acknowledged entries that a failed sync had left in the page cache](segment-after-failed-sync.md)
+- [After a restore, a sink skipped new results](sink-after-restore.md)
+- [A sink outage beyond the retention lost results](sink-outage-beyond-retention.md)
 - [The sink repeated its results after Kafka had expired its position](sink-position-expiry.md)
 - [A result that took over 30 s never reached the sink](sink-slow-result.md)
 - [A sink on a TLS or HTTP port ended every gateway](sink-wrong-protocol.md)
+- [A differing repeat waited over 40 s for its answer](slow-differing-repeat.md)
 - [Slow recoveries under a replay limit](slow-recovery-under-replay-limit.md)
 - [A producer lost its hold during an upload](slow-upload-loses-hold.md)
 - [Small slices and empty partitions were uncounted, and slow to count](small-state-accounting.md)
+- [A Kafka source's derived text was not reserved](source-derived-text.md)
+- [A failover to a mirror of the source topic counts messages twice (open)](source-mirror-counts-twice.md)
 - [A test of the Kafka source failed now and then](source-test-kills-before-commit.md)
 - [With Kafka as the log, a backlog stopped for good if the partitions' rates differed](sparse-partition-pins-log.md)
 - [A delayed batch was counted in the next job of that name](stale-batch.md)
 - [A delayed cancel deleted the next job of that name](stale-cancel.md)
+- [A gateway could serve counts that lacked answered rejections](stale-rejection-counts.md)
 - [An open transaction moved a source's start back](start-before-open-transaction.md)
 - [A restarted gateway answered the status with old state](status-after-restart.md)
+- [A stalled job showed `running`, and an idle one its last input rate](status-shows-running.md)
 - [`cluster stop` stopped nothing after its directory was renamed](stop-after-rename.md)
+- [`cluster stop` missed a node with a long command line](stop-with-long-command-line.md)
 - [Four unread records in a test of the store](store-unread-records.md)
+- [An older record keeps the windows before a gap open (open)](straggler-after-gap.md)
 - [An interrupted `takeResult` skipped results](subscriber-interrupt.md)
 - [A subscriber dropped the results of a resubmitted job](subscriber-resubmitted-job.md)
+- [Text could reorder or break a row of a terminal table](table-bidirectional-controls.md)
+- [A token file with a byte order mark gave 401](token-file-byte-order-mark.md)
 - [On Kafka, trimmed input counted towards `max_log_size` for up to 5 minutes](trimmed-input-counts-towards-limit.md)
 - [Two unclean leader elections made a source count messages twice](truncation-counts-twice.md)
 - [With one broker down, one wrong clock closed windows and deleted results](two-clocks.md)
 - [What two voters cannot know](two-voter-limits.md)
 - [Unlisted SQL was accepted with another meaning](unlisted-sql.md)
+- [A new data directory, and a blob of a crashed process, were not synced](unsynced-directories-and-blobs.md)
 - [One record of a later window kept its whole batch in the log](untrimmed-entries.md)
 - [A second upgrade deleted the log of 0.1.0 without copying it](upgrade-after-rollback.md)
 - [The upgrade never finished behind a port mapping](upgrade-behind-port-mapping.md)

@@ -18,3 +18,15 @@ The median rate is 3% lower, which is inside the range of 37541fa. The backfill 
 | worst delay after a loss, ms | 851, 1000, 947 | 886, 791, 878 |
 | slowest acknowledgement, ms | 322, 282, 275 | 277, 326, 248 |
 | workers' time on backups, % | 13.5, 12.5, 13.0 | 16.9, 17.6, 12.7 |
+
+The first command again, after the further fixes up to 1d5d5bf. No run had a violation. The median CPU time is 3% higher, which is inside the range of 37541fa.
+
+| | 37541fa | 1d5d5bf |
+| --- | --- | --- |
+| CPU-seconds of the whole run | 420, 394, 382 | 403, 408, 404 |
+| delay without a fault, p99, ms | 719, 672, 653 | 703, 741, 700 |
+| delay after the rack's loss, ms | 615, 603, 600 | 673, 594, 695 |
+| time to the exact result, ms | 719, 672, 653 | 1588, 741, 1586 |
+| acknowledgement p99, ms | 38, 32, 30 | 34, 33, 35 |
+
+Two of the later commit's runs served the long windows as approximate first, and none of 37541fa's did. That was not traced.

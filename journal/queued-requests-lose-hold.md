@@ -18,3 +18,5 @@ The tester's script passed 3 of 4 runs. The other came first, at a load average 
 sent nothing for 16 s. In a passing run, requests still waited up to 24 s before the first 429, so the probe's delay is far below a request's whole wait.
 
 **Cost:** a dead producer holds windows for as long as any gateway is that overloaded.
+
+In a later run at a load average near 150, 3 of 4,000 producers got `late` after answers of 503, although they had retried within 10 s. That was not traced. The same commit passed on an idle machine.

@@ -110,7 +110,8 @@ final class TimestampParser {
   }
 
   private static boolean namesUtc(String literal) {
-    return UTC_LITERAL.matcher(literal.replace("'", "").toUpperCase(Locale.ROOT)).matches() || QUOTED_UTC_NAME.matcher(literal).find();
+    return UTC_LITERAL.matcher(literal.replace("'", "").toUpperCase(Locale.ROOT)).matches()
+        || QUOTED_UTC_NAME.matcher(literal).find();
   }
 
   /** Returns whether the pattern gives an ISO 8601 text another meaning. */
@@ -119,7 +120,8 @@ final class TimestampParser {
       return false;
     }
     try {
-      TemporalAccessor _ = parseFields(new String(bytes, start, end - start, StandardCharsets.US_ASCII));
+      TemporalAccessor _ =
+          parseFields(new String(bytes, start, end - start, StandardCharsets.US_ASCII));
       return true;
     } catch (DateTimeException _) {
       return false;

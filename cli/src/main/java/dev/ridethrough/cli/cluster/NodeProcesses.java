@@ -84,15 +84,21 @@ final class NodeProcesses {
   static List<NodeEntry> resolveProcessIds(List<NodeEntry> nodes) {
     Map<String, List<ProcessHandle>> processesByDataOption =
         ProcessHandle.allProcesses()
-            .collect(Collectors.groupingBy(process -> findDataOption(listArguments(process)).orElse("")));
+            .collect(
+                Collectors.groupingBy(
+                    process -> findDataOption(listArguments(process)).orElse("")));
     return nodes.stream()
-        .map(node -> resolveProcessId(node, processesByDataOption.getOrDefault(formatDataOption(node), List.of())))
+        .map(
+            node ->
+                resolveProcessId(
+                    node, processesByDataOption.getOrDefault(formatDataOption(node), List.of())))
         .toList();
   }
 
   private static NodeEntry resolveProcessId(NodeEntry node, List<ProcessHandle> candidates) {
     return candidates.stream()
-        .filter(process -> writesOutputBelow(process, Path.of(node.dataDir()).resolveSibling("logs")))
+        .filter(
+            process -> writesOutputBelow(process, Path.of(node.dataDir()).resolveSibling("logs")))
         .findFirst()
         .filter(_ -> findProcess(node).isEmpty())
         .map(process -> node.withPid(process.pid()))
@@ -115,7 +121,8 @@ final class NodeProcesses {
       return true;
     }
     Optional<Path> startDirectory =
-        findDataOption(arguments).map(argument -> Path.of(argument.substring(DATA_OPTION.length())));
+        findDataOption(arguments)
+            .map(argument -> Path.of(argument.substring(DATA_OPTION.length())));
     if (startDirectory.isEmpty()
         || !arguments.containsAll(
             List.of("--id=" + node.id(), "--advertise=" + node.getEndpoint()))) {

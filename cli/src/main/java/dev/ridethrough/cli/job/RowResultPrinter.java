@@ -165,7 +165,9 @@ final class RowResultPrinter implements ResultPrinter {
     String escaped =
         NON_LAYOUT_CHARACTERS
             .matcher(text)
-            .replaceAll(match -> Matcher.quoteReplacement(TextTable.escapeControlCharacters(match.group())));
+            .replaceAll(
+                match ->
+                    Matcher.quoteReplacement(TextTable.escapeControlCharacters(match.group())));
     return quoteField(FORMULA_START.matcher(escaped).lookingAt() ? "'" + escaped : escaped);
   }
 

@@ -12,9 +12,11 @@ import picocli.CommandLine;
 class TokenFileTest {
   @Test
   void acceptsAByteOrderMark(@TempDir Path directory) throws IOException {
-    Path file = Files.writeString(directory.resolve("read.token"), Character.toString(0xFEFF) + "abc\r\n");
+    Path file =
+        Files.writeString(directory.resolve("read.token"), Character.toString(0xFEFF) + "abc\r\n");
     GatewayOptions options =
-        CommandLine.populateCommand(new GatewayOptions(), "--url=http://127.0.0.1:1", "--token-file=" + file);
+        CommandLine.populateCommand(
+            new GatewayOptions(), "--url=http://127.0.0.1:1", "--token-file=" + file);
 
     assertThatCode(options::createClient).doesNotThrowAnyException();
   }

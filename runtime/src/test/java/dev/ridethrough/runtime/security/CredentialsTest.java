@@ -78,7 +78,8 @@ class CredentialsTest {
     Path editedDirectory = parentDirectory.resolve("edited");
     CredentialsGenerator.createCredentials(editedDirectory, List.of());
     String token = "a".repeat(32);
-    Files.writeString(editedDirectory.resolve("read.token"), Character.toString(0xFEFF) + token + "\r\n");
+    Files.writeString(
+        editedDirectory.resolve("read.token"), Character.toString(0xFEFF) + token + "\r\n");
 
     assertThat(Credentials.loadCredentials(editedDirectory).resolveRights("Bearer " + token))
         .containsExactly(AccessRight.READ);
