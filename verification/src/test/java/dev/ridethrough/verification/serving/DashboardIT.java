@@ -92,9 +92,9 @@ class DashboardIT {
         browser.findElement("#group-rows .table-row").click();
 
         Waits.waitUntil(
-            "three points in the chart",
+            "three points in each of the two plots",
             Duration.ofSeconds(30),
-            () -> browser.countElements("#chart .point.exact") == 3);
+            () -> browser.countElements("#chart .point.exact") == 6);
       }
     }
   }
