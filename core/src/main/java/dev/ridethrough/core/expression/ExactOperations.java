@@ -44,7 +44,7 @@ final class ExactOperations {
       case SQRT_OF_QUOTIENT ->
           computeQuotientRoot((BigDecimal) left, checkDivisor(right), call.type().scale());
       case MODULO -> ((BigDecimal) left).remainder(checkDivisor(right));
-      case LIKE -> matchesPattern((String) left, (String) right);
+      case LIKE -> LikeMatcher.matchesPattern((String) left, (String) right);
       case SUBSTRING ->
           ((String) left)
               .substring(findCharIndex((String) left, ((BigDecimal) right).intValueExact() - 1));
@@ -118,36 +118,5 @@ final class ExactOperations {
       throw new ArithmeticException(number.toPlainString() + " is outside the range of " + type);
     }
     return rounded;
-  }
-
-  /** Matches a LIKE pattern in O(text length x pattern length), which a regex does not promise. */
-  private static boolean matchesPattern(String text, String pattern) {
-    int textIndex = 0;
-    int patternIndex = 0;
-    int retryTextIndex = 0;
-    int retryPatternIndex = 0;
-    while (textIndex < text.length()) {
-      boolean hasPattern = patternIndex < pattern.length();
-      if (hasPattern && pattern.charAt(patternIndex) == '%') {
-        retryPatternIndex = ++patternIndex;
-        retryTextIndex = textIndex;
-      } else if (hasPattern && pattern.charAt(patternIndex) == '_') {
-        patternIndex++;
-        textIndex = text.offsetByCodePoints(textIndex, 1);
-      } else if (hasPattern && pattern.charAt(patternIndex) == text.charAt(textIndex)) {
-        patternIndex++;
-        textIndex++;
-      } else if (retryPatternIndex > 0) {
-        retryTextIndex = text.offsetByCodePoints(retryTextIndex, 1);
-        textIndex = retryTextIndex;
-        patternIndex = retryPatternIndex;
-      } else {
-        return false;
-      }
-    }
-    while (patternIndex < pattern.length() && pattern.charAt(patternIndex) == '%') {
-      patternIndex++;
-    }
-    return patternIndex == pattern.length();
   }
 }

@@ -1,5 +1,7 @@
 package dev.ridethrough.core.expression;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.expression.Uncertain.Range;
@@ -61,16 +63,55 @@ class ExpressionCompilerTest {
         .isEqualTo(Uncertain.UNKNOWN);
   }
 
-  @Test
-  void matchesLikePatternAsRegularExpressionDoes() {
+  private CompiledExpression<Object[]> compileLike() {
     ColumnType text = ColumnType.of(Kind.VARCHAR);
-    CompiledExpression<Object[]> like =
-        compiler.compileExpression(
-            createCall(
-                Operator.LIKE,
-                BOOLEAN,
+    return compiler.compileExpression(createCall(Operator.LIKE, BOOLEAN,
                 new Expression.ColumnReference(0, text),
                 new Expression.ColumnReference(1, text)));
+  }
+
+  @Test
+  void matchesALongRepetitiveLikePatternWithinOneCpuSecond() {
+    CompiledExpression<Object[]> like = compileLike();
+    Object[] row = {"я".repeat(65_000) + "b", "%" + "я_".repeat(16_000) + "b%"};
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long startNanos = threads.getCurrentThreadCpuTime();
+
+    assertThat(like.evaluateRow(row)).isEqualTo(true);
+    assertThat(threads.getCurrentThreadCpuTime() - startNanos).isLessThan(1_000_000_000L);
+  }
+
+  @Test
+  void matchesLongLikePatternAsRegularExpressionDoes() {
+    CompiledExpression<Object[]> like = compileLike();
+    String[] symbols = {"a", "b", "😀", "\uF600"};
+    int matchCount = 0;
+    for (int trial = 0; trial < 2_000; trial++) {
+      StringBuilder value = new StringBuilder();
+      StringBuilder pattern = new StringBuilder();
+      for (int remaining = random.nextInt(200); remaining > 0; remaining--) {
+        String symbol = symbols[random.nextInt(symbols.length)];
+        value.append(symbol);
+        pattern.append(switch (random.nextInt(150)) {
+          case 0 -> "%";
+          case 1 -> "😀";
+          case 2, 3, 4 -> "_";
+          default -> symbol;
+        });
+      }
+      boolean expected = value.toString().matches(pattern.toString().replace("%", ".*").replace('_', '.'));
+      matchCount += expected ? 1 : 0;
+
+      assertThat(like.evaluateRow(new Object[] {value.toString(), pattern.toString()}))
+          .as("%s LIKE %s", value, pattern)
+          .isEqualTo(expected);
+    }
+    assertThat(matchCount).isBetween(500, 1_500);
+  }
+
+  @Test
+  void matchesLikePatternAsRegularExpressionDoes() {
+    CompiledExpression<Object[]> like = compileLike();
     for (int trial = 0; trial < 20_000; trial++) {
       String value = generateText("a", "b", "😀", "😁", "%");
       String pattern = generateText("a", "😀", "%", "_");
