@@ -44,7 +44,9 @@ final class LikeMatcher {
 
     Chunk(String pattern, int startIndex) {
       endIndex = startIndex;
-      for (long bit = 1; bit != 0 && endIndex < pattern.length() && pattern.charAt(endIndex) != '%'; bit <<= 1) {
+      for (long bit = 1;
+          bit != 0 && endIndex < pattern.length() && pattern.charAt(endIndex) != '%';
+          bit <<= 1) {
         int codePoint = pattern.codePointAt(endIndex);
         endIndex += Character.charCount(codePoint);
         lastBit = bit;
@@ -63,7 +65,8 @@ final class LikeMatcher {
       int index = starts.nextSetBit(0);
       while (index < text.length() && (partialMatches != 0 || index < startLimit)) {
         int codePoint = text.codePointAt(index);
-        partialMatches = ((partialMatches << 1) | (starts.get(index) ? 1 : 0)) & computeMask(codePoint);
+        partialMatches =
+            ((partialMatches << 1) | (starts.get(index) ? 1 : 0)) & computeMask(codePoint);
         index += Character.charCount(codePoint);
         if ((partialMatches & lastBit) != 0) {
           ends.set(index);

@@ -1,7 +1,5 @@
 package dev.ridethrough.core.expression;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.expression.Uncertain.Range;
@@ -9,6 +7,8 @@ import dev.ridethrough.core.plan.ColumnType;
 import dev.ridethrough.core.plan.ColumnType.Kind;
 import dev.ridethrough.core.plan.Expression;
 import dev.ridethrough.core.plan.Expression.Operator;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Random;
@@ -65,9 +65,12 @@ class ExpressionCompilerTest {
 
   private CompiledExpression<Object[]> compileLike() {
     ColumnType text = ColumnType.of(Kind.VARCHAR);
-    return compiler.compileExpression(createCall(Operator.LIKE, BOOLEAN,
-                new Expression.ColumnReference(0, text),
-                new Expression.ColumnReference(1, text)));
+    return compiler.compileExpression(
+        createCall(
+            Operator.LIKE,
+            BOOLEAN,
+            new Expression.ColumnReference(0, text),
+            new Expression.ColumnReference(1, text)));
   }
 
   @Test
@@ -92,14 +95,16 @@ class ExpressionCompilerTest {
       for (int remaining = random.nextInt(200); remaining > 0; remaining--) {
         String symbol = symbols[random.nextInt(symbols.length)];
         value.append(symbol);
-        pattern.append(switch (random.nextInt(150)) {
-          case 0 -> "%";
-          case 1 -> "😀";
-          case 2, 3, 4 -> "_";
-          default -> symbol;
-        });
+        pattern.append(
+            switch (random.nextInt(150)) {
+              case 0 -> "%";
+              case 1 -> "😀";
+              case 2, 3, 4 -> "_";
+              default -> symbol;
+            });
       }
-      boolean expected = value.toString().matches(pattern.toString().replace("%", ".*").replace('_', '.'));
+      boolean expected =
+          value.toString().matches(pattern.toString().replace("%", ".*").replace('_', '.'));
       matchCount += expected ? 1 : 0;
 
       assertThat(like.evaluateRow(new Object[] {value.toString(), pattern.toString()}))
