@@ -1,6 +1,6 @@
 # Three stalls in recoveries
 
-**Found by** benchmarks and fleet runs, whose misses nobody had traced. Each stall was then reproduced in the simulation, which charges a set time for each input record. The original runs were not repeated.
+**Found by** benchmarks and fleet runs, whose misses nobody had traced. Each stall was then reproduced in the simulation, which charges a set time for each input record. The fleet runs were not repeated.
 
 | symptom | cause | fix | test, which failed before |
 | --- | --- | --- | --- |
@@ -14,3 +14,25 @@
 
 **On real processes,** an independent tester ran `benchmarks/run second-rack --workers 6 --rate 600000 --meters 4000000 --rounds 2 --warm-up 10s` once for each version, on a shared machine.
 The worst delay was 1.1 s, against 2.0 s at commit 37541fa. The standbys needed 20 and 27 s to hold 90% of their former bytes, against 24 and 26 s.
+
+## The surge, against commit 37541fa
+
+`surge --modes adaptive --long-window 90s --warm-up 20s` ran three times for each commit, alternately, on 16 cores of an idle machine.
+`rack-loss-all-roles --long-window 20s --warm-up 20s --losses 3 --data-dir /dev/shm` ran on the other 16. No run had a violation.
+
+| | 37541fa | 175e897 |
+| --- | --- | --- |
+| surge: worst delay, s | 4.9, 3.5, 3.7 | 0.77, 0.95, 0.76 |
+| surge: time to exact, s | 6.7, 4.7, 4.7 | 5.4, 5.9, 5.5 |
+| surge: slowest acknowledgement, ms | 185, 137, 151 | 116, 161, 121 |
+| surge: backups in the busiest 10 s, MB | 25, 24, 24 | 116, 110, 99 |
+| rack loss: worst delay, s | 1.1, 1.8, 0.78 | 0.76, 0.84, 0.78 |
+| rack loss: cores of all nodes | 3.7, 3.9, 3.2 | 3.5, 3.6, 3.3 |
+
+So the wait for the eviction is gone. The peak backup traffic rose from 9% of the log's to 35 to 41%, which misses its target of 10%.
+The keys that bypass the cap are the probable cause; no run isolated them.
+
+An earlier surge on eight slower cores gave a result 12 s late, with acknowledgements of 10.6 s. Neither commit repeated that on 16 cores, so its cause remains unknown.
+
+`long-replay --rate 200000 --meters 900000 --warm-up 20s`, a tenth of the default load, ran once at 175e897 on four shared cores, without a violation.
+Every window that ended after the workers' return was on time. None of them was a 5-minute window.
