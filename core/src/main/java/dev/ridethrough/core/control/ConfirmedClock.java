@@ -47,6 +47,9 @@ public final class ConfirmedClock implements Clock {
 
   private static final int RETENTION_RESPONSE = 3;
 
+  /** Has a retained time. Only a node without one accepts it, as each transfer loses its delay. */
+  private static final int RETENTION_OFFER = 4;
+
   /** A peer's clock read {@code epochMillis} between two times of this node's monotonic clock. */
   private record Sample(long epochMillis, long requestMillis, long responseMillis) {}
 
@@ -157,18 +160,24 @@ public final class ConfirmedClock implements Clock {
           PEER_TIMEOUT_MILLIS);
     }
     if (!peers.isEmpty()) {
-      // A retained time is not sent back, since each transfer loses its network delay.
-      long epochMillis = limits != null || isAlone ? getEpochMillis() : 0;
       nodes.stream()
           .filter(NodeState::hasMembership)
           .sorted(Comparator.comparingLong(NodeState::sinceOffset))
           .map(NodeState::identity)
           .filter(node -> domains.apply(node).equals(ownDomain) && !node.id().equals(identity.id()))
           .limit(MAX_RETAINING_NODE_COUNT)
-          .forEach(node -> sendTime(node.address(), RETENTION_REQUEST, nowMillis, epochMillis));
+          .forEach(node -> exchangeTime(node.address(), nowMillis));
     }
     nextProbeMillis =
         nowMillis + (getEpochMillis() == 0 ? FIRST_PROBE_INTERVAL_MILLIS : PROBE_INTERVAL_MILLIS);
+  }
+
+  private void exchangeTime(String address, long nowMillis) {
+    long epochMillis = limits != null || isAlone ? getEpochMillis() : 0;
+    sendTime(address, RETENTION_REQUEST, nowMillis, epochMillis);
+    if (epochMillis == 0 && getRetainedMillis() != 0) {
+      sendTime(address, RETENTION_OFFER, nowMillis, getRetainedMillis());
+    }
   }
 
   private long getRetainedMillis() {
@@ -226,6 +235,11 @@ public final class ConfirmedClock implements Clock {
       case RETENTION_RESPONSE -> {
         long previousOffsetMillis = retainedOffsetMillis;
         retainedOffsetMillis = Math.max(previousOffsetMillis, epochMillis - nowMillis);
+      }
+      case RETENTION_OFFER -> {
+        if (getRetainedMillis() == 0) {
+          retainedOffsetMillis = epochMillis - nowMillis;
+        }
       }
       default -> LOGGER.warn("Ignoring a clock message with unknown type={}", messageType);
     }

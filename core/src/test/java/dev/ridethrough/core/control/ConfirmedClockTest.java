@@ -81,6 +81,36 @@ class ConfirmedClockTest {
     assertThat(readClockAfter(restarted, 5_000)).isEqualTo(START_MILLIS + elapsedMillis);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, DAY_MILLIS})
+  void keepsItsTimeThroughRepeatedRollingRestarts(long errorMillis) {
+    addNode("b", "host-b:1", 0);
+    ConfirmedClock gateway = addNode("a", "host-a:1", errorMillis);
+    addNode("a", "host-a:2", errorMillis);
+    readClockAfter(gateway, 1_000);
+    nodes.set(0, nodes.get(0).withStatus(NodeState.Status.LEFT));
+
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      nodes.remove(1);
+      gateway = addNode("a", "host-a:1", errorMillis);
+      assertThat(readClockAfter(gateway, 50)).isEqualTo(START_MILLIS + elapsedMillis);
+      nodes.remove(1);
+      addNode("a", "host-a:2", errorMillis);
+      assertThat(readClockAfter(gateway, 1_000)).isEqualTo(START_MILLIS + elapsedMillis);
+    }
+  }
+
+  @Test
+  void usesAnUnconfirmedLocalClockAfterAllNodesOfASingleHostRestart() {
+    addNode("a", "host-a:2", 0);
+    nodes.set(0, nodes.get(0).withStatus(NodeState.Status.FAILED));
+    addNode("a", "host-a:3", 0);
+    ConfirmedClock clock = addNode("a", "host-a:1", 0);
+
+    assertThat(readClockAfter(clock, 50)).isEqualTo(START_MILLIS + elapsedMillis);
+    assertThat(clock.isConfirmed()).isFalse();
+  }
+
   @Test
   void takesNoTimeFromAnUnconfirmedGatewayInItsRack() {
     addNode("b", "host-b:1", 0);
