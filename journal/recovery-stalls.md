@@ -36,3 +36,19 @@ An earlier surge on eight slower cores gave a result 12 s late, with acknowledge
 
 `long-replay --rate 200000 --meters 900000 --warm-up 20s`, a tenth of the default load, ran once at 175e897 on four shared cores, without a violation.
 Every window that ended after the workers' return was on time. None of them was a 5-minute window.
+
+## The main job and new jobs, against commit 37541fa
+
+`gridwell --long-window 30s --warm-up 20s` and `new-job --warm-up 0s --restarted-racks 0,3 --data-dir /dev/shm` shared the machine in the same way. No run had a violation.
+
+| | 37541fa | 175e897 |
+| --- | --- | --- |
+| main job: readings per CPU-second | 1.13M, 1.22M, 1.15M | 1.21M, 1.17M, 1.20M |
+| main job: worst delay, ms | 714, 729, 739 | 709, 712, 712 |
+| main job: time to exact, ms | 1716, 1662, 1638 | 1630, 1679, 1586 |
+| new job on restarted workers: first window, ms | 989, 979, 967 | 1073, 1105, 1091 |
+
+**A wrong guess.** An earlier comparison suggested a new stall: two of three runs were exact only after 1.6 s, against 0.7 s at 37541fa.
+Here all six runs were approximate first, and exact equally soon.
+
+The first window on restarted workers takes 0.1 s longer. That was not traced.
