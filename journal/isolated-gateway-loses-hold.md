@@ -6,12 +6,13 @@
 
 **Cause:** the renewals went through the unreachable ledger. The other gateways restarted the timeouts only after the eviction, about 7 s later, when the producer had timed out.
 
-**Fix:** in the last 3.5 s before a timeout, the gateways in use write an entry about every 500 ms. If one is silent for 1.5 s, another restarts the timeouts, once (`ProducerTimeoutGuard`).
+**First attempt:** gateways in use wrote entries in the last 3.5 s before a timeout, and 1.5 s of silence restarted the timeouts. A fault in the last 2 s was detected too late,
+which an independent tester of the ingest fixes showed with a producer that sends every 9 s.
+
+**Fix:** only the command `ExpireProducers` ends a timeout. A gateway submits it once every gateway in use has created an entry after the deadline (`ProducerTimeoutGuard`).
+If one is silent for 1.5 s, or leaves the cluster, the timeouts restart, once. A gateway is in use for the timeout plus a minute after a request.
 A faster 503 was rejected, because requests would no longer outlast a broker's failover.
 
-**Test:** `ProducerHoldTest.keepsHoldWhileIdleGatewayOfProducerCannotReachTheLedger`.
+**Tests:** `ProducerHoldTest.keepsHoldWhileIdleGatewayOfProducerCannotReachTheLedger` and `keepsHoldWhenGatewayFailsJustBeforeProducerTimeout`.
 
-**Cost:** those entries. Detection takes time, so a fault in about the last 2 s of a timeout does not extend it.
-
-**Still open:** an independent tester of the ingest fixes showed that case on real processes with a producer that sends every 9 s (`KnownIngestBugsTest.keepsHoldWhenGatewayFailsJustBeforeProducerTimeout`).
-A timeout would have to wait for a later entry of every gateway in use. That changes the ledger's rules, and was not attempted for lack of time.
+**Cost:** a timeout takes two entries of each gateway in use, and the command. A stopped producer holds windows for one more timeout if such a gateway fails.

@@ -76,22 +76,6 @@ class KnownIngestBugsTest {
 
   @Test
   @ExpectedToFail(
-      value = "a gateway's fault just before a producer's timeout is detected after it",
-      withExceptions = AssertionError.class)
-  void keepsHoldWhenGatewayFailsJustBeforeProducerTimeout() {
-    fixture.postBatch(
-        1,
-        fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS + 1_000, HISTORY_MILLIS + 2_000));
-    fixture.postHistory(null, 41, 42);
-    fixture.scheduler.runFor(9_000);
-    fixture.getGateway(1).pauseProcess(20_000);
-    fixture.scheduler.runFor(10_000);
-
-    assertThat(fixture.postHistory(createHeaders("a", 1), 3, 4)).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "an older record after a gap equals correct input after a batch with wrong times",
       withExceptions = AssertionError.class)
   void closesWindowsBeforeGapWhenOlderRecordFollowsLastBatch() {

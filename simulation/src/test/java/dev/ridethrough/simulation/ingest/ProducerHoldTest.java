@@ -192,4 +192,17 @@ class ProducerHoldTest {
     assertThat(fixture.postHistory(createHeaders("a", 1), 3, 4)).isEmpty();
     assertThat(fixture.runAndGetSealed(11_500)).isEqualTo(HISTORY_MILLIS + 40_000);
   }
+
+  @Test
+  void keepsHoldWhenGatewayFailsJustBeforeProducerTimeout() {
+    fixture.postBatch(
+        1,
+        fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS + 1_000, HISTORY_MILLIS + 2_000));
+    fixture.postHistory(null, 41, 42);
+    fixture.scheduler.runFor(9_000);
+    fixture.getGateway(1).pauseProcess(20_000);
+    fixture.scheduler.runFor(10_000);
+
+    assertThat(fixture.postHistory(createHeaders("a", 1), 3, 4)).isEmpty();
+  }
 }

@@ -345,7 +345,7 @@ public final class IngestService implements Agent {
     while (!departures.isEmpty() && departures.getFirst().confirmationMillis <= nowMillis) {
       NodeIdentity gateway = departures.removeFirst().gateway;
       if (!memberGateways.contains(gateway)) {
-        jobs.values().forEach(job -> job.removeWriter(gateway.incarnation()));
+        jobs.values().forEach(job -> job.handleDeparture(gateway.incarnation()));
       }
     }
   }

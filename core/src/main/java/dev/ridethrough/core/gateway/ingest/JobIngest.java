@@ -69,6 +69,8 @@ final class JobIngest implements LedgerReader.Listener {
 
   private long workTimeMillis;
   private long slowCheckTimeMillis;
+  private boolean isTimeoutCheckDue;
+  private boolean hasUnappliedTimeoutCommand;
 
   JobIngest(
       NodeEnvironment environment, ControlClient controlClient, PeerMonitor peers, JobState job) {
@@ -125,11 +127,10 @@ final class JobIngest implements LedgerReader.Listener {
       slowCheckTimeMillis = nowMillis + SLOW_CHECK_INTERVAL_MILLIS;
       admissions.checkSlowAttempts();
       rejectedLog.trimIfDue();
-      if (isCaughtUp() && timeoutGuard.checkGateways(getState(), gateways)) {
-        renewAllProducers();
-      }
+      isTimeoutCheckDue = true;
     }
     if (isCaughtUp()) {
+      checkProducerTimeouts(gateways);
       bypassSilentGateways(gateways);
       updatePublisher.publishIfDue(getState());
       sealer.sealIfDue(getState());
@@ -150,6 +151,19 @@ final class JobIngest implements LedgerReader.Listener {
     }
     reader.setDelayTolerant(!isEntryAwaited(nowMillis));
     return workCount;
+  }
+
+  private void checkProducerTimeouts(List<NodeIdentity> gateways) {
+    LedgerCommand command =
+        isTimeoutCheckDue ? timeoutGuard.checkGateways(getState(), gateways) : null;
+    isTimeoutCheckDue = false;
+    if (command != null && !hasUnappliedTimeoutCommand) {
+      hasUnappliedTimeoutCommand = true;
+      submitCommand(
+          command,
+          _ -> hasUnappliedTimeoutCommand = false,
+          _ -> hasUnappliedTimeoutCommand = false);
+    }
   }
 
   private boolean isHeartbeatDue() {
@@ -187,6 +201,7 @@ final class JobIngest implements LedgerReader.Listener {
         sealer.takeOwnership(getState().getClosedMillis());
       }
       reader.writeSnapshotIfDue();
+      isTimeoutCheckDue |= timeoutGuard.isTimeoutDue(getState().getTime().getActiveMillis());
     }
   }
 
@@ -316,6 +331,14 @@ final class JobIngest implements LedgerReader.Listener {
 
   void readRejectedPage(long startOffset, Callback<RejectedPage> callback) {
     rejectedLog.readPage(startOffset, callback);
+  }
+
+  /** A gateway that has left the cluster may still have requests, which it cannot answer. */
+  void handleDeparture(long writerId) {
+    removeWriter(writerId);
+    if (writerId != writer.getWriterId() && timeoutGuard.removeWriter(writerId)) {
+      renewAllProducers();
+    }
   }
 
   /** Stops closes from waiting for a gateway, until it writes another entry. */

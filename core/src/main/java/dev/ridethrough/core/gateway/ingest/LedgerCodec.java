@@ -39,6 +39,7 @@ final class LedgerCodec {
   private static final int COUNT_REJECTIONS_TAG = 9;
   private static final int REPORT_REFUSAL_TAG = 10;
   private static final int RENEW_ALL_PRODUCERS_TAG = 11;
+  private static final int EXPIRE_PRODUCERS_TAG = 12;
   private static final int RELEASE_PANES_TAG = 16;
   private static final int ADOPT_BLOCKS_TAG = 17;
   private static final int REPORT_OFFSETS_TAG = 18;
@@ -141,6 +142,8 @@ final class LedgerCodec {
           blocks.writeTo(writer.writeByte(VERIFY_HISTORY_TAG).writeVarLong(closedMillis));
       case LedgerCommand.ConfirmClock() -> writer.writeByte(CONFIRM_CLOCK_TAG);
       case LedgerCommand.RenewAllProducers() -> writer.writeByte(RENEW_ALL_PRODUCERS_TAG);
+      case LedgerCommand.ExpireProducers(long activeMillis) ->
+          writer.writeByte(EXPIRE_PRODUCERS_TAG).writeVarLong(activeMillis);
       case RenewProducer(String id) -> writer.writeByte(RENEW_PRODUCER_TAG).writeString(id);
       case AnnounceSequence(String id, long sequence) ->
           writer.writeByte(ANNOUNCE_SEQUENCE_TAG).writeString(id).writeVarLong(sequence);
@@ -223,6 +226,7 @@ final class LedgerCodec {
           new LedgerCommand.VerifyHistory(reader.readVarLong(), BlockRanges.readFrom(reader));
       case CONFIRM_CLOCK_TAG -> new LedgerCommand.ConfirmClock();
       case RENEW_ALL_PRODUCERS_TAG -> new LedgerCommand.RenewAllProducers();
+      case EXPIRE_PRODUCERS_TAG -> new LedgerCommand.ExpireProducers(reader.readVarLong());
       case RENEW_PRODUCER_TAG -> new RenewProducer(reader.readString());
       case ANNOUNCE_SEQUENCE_TAG -> new AnnounceSequence(reader.readString(), reader.readVarLong());
       case COUNT_REJECTIONS_TAG ->

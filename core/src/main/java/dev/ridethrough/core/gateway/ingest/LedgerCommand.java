@@ -97,6 +97,12 @@ sealed interface LedgerCommand {
    */
   record RenewAllProducers() implements LedgerCommand {}
 
+  /**
+   * Ends the timeouts that were due at {@code activeMillis}. From format version 3 on, nothing else
+   * does; see {@link ProducerTimeoutGuard}.
+   */
+  record ExpireProducers(long activeMillis) implements LedgerCommand {}
+
   /** Reports a request in flight whose sequence may be the lowest of a producer's first run. */
   record AnnounceSequence(String producerId, long sequence) implements LedgerCommand {}
 

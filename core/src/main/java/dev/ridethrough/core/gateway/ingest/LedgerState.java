@@ -323,6 +323,7 @@ final class LedgerState {
         }
       }
       case LedgerCommand.RenewAllProducers() -> producers.restartTimeouts();
+      case LedgerCommand.ExpireProducers(long activeMillis) -> producers.allowExpiry(activeMillis);
       case AnnounceSequence(String id, long sequence) -> {
         ProducerState producer = producers.registerProducer(id, closingMillis);
         if (producer != null) {

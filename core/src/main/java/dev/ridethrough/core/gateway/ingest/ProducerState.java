@@ -206,8 +206,11 @@ final class ProducerState {
   }
 
   /** At the timeout, the sequences that never came are skipped as of the producer's last commit. */
-  void checkTimeout(SourcePlan source, LedgerTime time, int formatVersion) {
-    long expiryMillis = time.getActiveMillis() - source.producerTimeoutMillis();
+  void checkTimeout(
+      SourcePlan source, LedgerTime time, int formatVersion, long expiryActiveMillis) {
+    long expiryMillis =
+        (formatVersion < 3 || isTimedOut ? time.getActiveMillis() : expiryActiveMillis)
+            - source.producerTimeoutMillis();
     // The watermark cannot move before the run starts, so the run starts before the producer times
     // out.
     boolean isExpiring = formatVersion >= 3 && renewalActiveMillis <= expiryMillis;

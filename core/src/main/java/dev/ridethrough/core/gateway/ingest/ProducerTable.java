@@ -22,6 +22,9 @@ final class ProducerTable {
   private int activeCount;
   private boolean hasUndecidedRunStart;
 
+  /** The active time up to which the current entry ends timeouts; 0 between entries. */
+  private long expiryActiveMillis;
+
   ProducerTable(SourcePlan source, LedgerTime time) {
     this.source = source;
     this.time = time;
@@ -77,10 +80,18 @@ final class ProducerTable {
     }
   }
 
+  /** Takes effect in {@link #checkTimeouts}, after the renewals and commits of the same entry. */
+  void allowExpiry(long activeMillis) {
+    expiryActiveMillis = activeMillis;
+  }
+
   void checkTimeouts(int formatVersion) {
     long removalMillis = time.getActiveMillis() - BatchTable.RETENTION_MILLIS;
 
-    producers.values().forEach(producer -> producer.checkTimeout(source, time, formatVersion));
+    for (ProducerState producer : producers.values()) {
+      producer.checkTimeout(source, time, formatVersion, expiryActiveMillis);
+    }
+    expiryActiveMillis = 0;
     producers
         .values()
         .removeIf(
