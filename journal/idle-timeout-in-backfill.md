@@ -16,5 +16,11 @@ A paused load and a finished one look the same, so any timeout loses some load's
 that sets `idle_timeout`. By default the last windows stay open, as in a backfill over HTTP, and the status shows `topic_silent`
 (`SourceIngestTest.keepsTheLastWindowsOfAPausedBackfillOpenByDefault`).
 
+**Why no default satisfies both.** The manual of 37541fa promises that "while the whole topic is silent, windows stay open for `idle_timeout`, whatever its rate was, and then close by the clock",
+and that a producer can "pause for that long". Its page on ingest says to close "the last windows of a backfill" with `POST /watermark`, and its code never closed them by a timeout.
+Take two topics with the same messages, of which one is finished and the other gets one more message in its last window after a pause. Until that message, a reader gets the same responses from both.
+A rule that closes the first after a time T therefore closes the second if its pause exceeds T. With `allowed_lateness` of 0 that result is final, so the message is `late`.
+The default keeps the behaviour of 37541fa, which loses nothing.
+
 **Cost.** With the default, a finished backfill's last windows need `POST /watermark`, although the manual of 37541fa says that they close.
 `SourceIngestTest.closesTheLastWindowsOfAFinishedBackfillByDefault` is expected to fail.
