@@ -27,4 +27,7 @@ the next 8, or the message is deleted. An unknown ID takes up to 74 requests, th
 **Failed attempt.** With 16 concurrent probes, distant stray IDs counted as new. The likely cause is that one failed probe marks an ID as new until its timeout.
 With serial probes and 100 ms for a request, a stray ID holds results for 18 s.
 
+**One failed probe.** A test confirmed that cause: one status 503 for a lower ID gave a distant stray ID the 10 minutes, because the lower IDs were never probed again. They are now probed
+until one is found or all are absent (`repeatsAFailedProbeOfTheIdsBelowAStrayId`).
+
 **Limit.** A lag of 10 minutes, or of more than 64 schemas for 10 s still rejects messages. Such a registry answers exactly as for a stray ID, whose messages the manual promises to reject.

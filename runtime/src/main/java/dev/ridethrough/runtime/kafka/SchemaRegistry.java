@@ -88,6 +88,9 @@ final class SchemaRegistry implements SchemaResolver {
   private String failure = "";
   private long retryNanos;
 
+  /** The last ID that a probe has found, or 0. A failed probe does not change it. */
+  private int lastFoundId;
+
   SchemaRegistry(List<String> urls, RegistryConnection connection, LongSupplier nanoClock) {
     this.urls = urls;
     this.connection = connection;
@@ -195,7 +198,7 @@ final class SchemaRegistry implements SchemaResolver {
     return schemaId <= maxCachedId + MAX_PROBED_ID_DISTANCE;
   }
 
-  private boolean followsLastId(int schemaId, boolean hasLowerId) {
+  private boolean followsLastId(int schemaId, boolean wasNew) {
     if (schemaId <= 0 || schemaId > MAX_NEW_ID) {
       return false;
     }
@@ -205,6 +208,8 @@ final class SchemaRegistry implements SchemaResolver {
             IntStream.rangeClosed(schemaId + 1, schemaId + ADJACENT_ID_COUNT));
     IntStream lowerIds =
         IntStream.rangeClosed(1, MAX_LAG_ID_COUNT).map(distance -> schemaId - distance);
+    boolean hasLowerId =
+        wasNew && lastFoundId < schemaId && schemaId - lastFoundId <= MAX_LAG_ID_COUNT;
     return !hasAnySchema(higherIds, false)
         && (hasLowerId || schemaId <= MAX_LAG_ID_COUNT || hasAnySchema(lowerIds, true));
   }
@@ -213,9 +218,11 @@ final class SchemaRegistry implements SchemaResolver {
     for (int schemaId : schemaIds.toArray()) {
       try {
         if (fetchJson("/schemas/ids/" + schemaId) != null) {
+          lastFoundId = schemaId;
           return true;
         }
       } catch (ForbiddenException _) {
+        lastFoundId = schemaId;
         return true;
       } catch (IOException _) {
         return resultWithoutAnswer;

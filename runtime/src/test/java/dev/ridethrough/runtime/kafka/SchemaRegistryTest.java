@@ -198,6 +198,23 @@ class SchemaRegistryTest {
   }
 
   @Test
+  void repeatsAFailedProbeOfTheIdsBelowAStrayId() {
+    HttpServer server = servers.getFirst();
+    server.createContext(
+        "/schemas/ids/199",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(503, -1);
+          }
+        });
+    SchemaRegistry registry = createRegistry(url, Map.of());
+    assertUnavailableFor(registry, 200, 2);
+    server.removeContext("/schemas/ids/199");
+    assertUnavailableFor(registry, 200, 10);
+    assertThat(registry.findSchema(200)).isNull();
+  }
+
+  @Test
   void rejectsANewIdOnceTheRegistryHasPassedIt() {
     SchemaRegistry registry = createRegistry(url, Map.of());
     assertUnavailableFor(registry, 2, 14);
