@@ -148,6 +148,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [A backfill's recomputation ignored the replay limit](backfill-ignores-replay-limit.md)
 - [Input that was misread with a warning or none](binary-time-without-zone.md)
 - [A malformed Avro decimal was read as text](bytes-read-as-digits.md)
+- [Changed tests, compared with 37541fa](changed-fault-tests.md)
 - [After a network outage, the Java client stayed silent until its backlog was late](client-silent-outage.md)
 - [`results` timed out on a steady slow link](client-slow-link.md)
 - [Concurrent attempts at one batch got different answers](concurrent-attempts-future-limit.md)
@@ -217,11 +218,13 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [A schema registry that lagged for 10 s made the source reject valid messages](lagging-registry.md)
 - [An idle producer's reordered batch was late](late-after-idle.md)
 - [A late backlog was rejected more slowly than new records arose](late-backlog-never-drains.md)
+- [A repeated submission returns before the source has started (open)](latest-after-repeated-submission.md)
 - [`start: latest` skipped messages of a distant Kafka](latest-skips-after-slow-start.md)
 - [`start: latest` skipped a topic that was created during a restart](latest-skips-new-topic.md)
 - [One partition filled the log while another was blocked, and the source never read again](leading-partition-fills-log.md)
 - [An HTTP producer that ran ahead filled the log for good](leading-producer-fills-log.md)
 - [One request's commit exceeded a log record](ledger-commit-overflow.md)
+- [A long LIKE pattern took seconds for one record](long-like-pattern.md)
 - [A lost block stops trimming (open)](lost-block-stops-trimming.md)
 - [A commit that Kafka lost went undetected if all gateways restarted](lost-commit-on-kafka.md)
 - [A 400 discarded a declared watermark](malformed-request-drops-watermark.md)
@@ -236,6 +239,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [A NULL guard did not protect an expression](null-guard.md)
 - [Offsets went back after a restart, and revisions stopped](offsets-decrease-after-restart.md)
 - [With Kafka as the log, one machine's clock deleted results or rejected current records](one-kafka-clock.md)
+- [A drain gives up the only copy of a grown cluster's input (open)](only-copy-during-growth.md)
 - [After Kafka restarted its offsets, a paused gateway's old trim could delete new blocks](outdated-trim-on-kafka.md)
 - [A round's progress exceeded one log record](oversized-progress-record.md)
 - [A window too large for the root blocked later ones, and a revision was dropped silently](oversized-window-blocks-job.md)
@@ -258,6 +262,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [During a job update, a stored batch was answered with 429](refused-batch-was-stored.md)
 - [A registry outage counted towards the timeout of an unknown schema ID](registry-outage-rejects-messages.md)
 - [A rejected record moved an update's boundary](rejected-record-moves-boundary.md)
+- [Three releases printed the same version](release-version.md)
 - [`cluster remove-node` let the operator delete a needed broker](remove-node-of-member.md)
 - [A repeat with a corrected Content-Type was acknowledged and not stored](repeat-with-corrected-content-type.md)
 - [A paused voter repeated a drain that had been undone](repeated-drain.md)
@@ -284,6 +289,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [The documented rollback did not start](rollback-does-not-start.md)
 - [`cluster restart` would have mixed incompatible builds](rolling-upgrade-refused.md)
 - [Epoch seconds that a spreadsheet had rounded were accepted](rounded-epoch-seconds.md)
+- [A SASL source waits for one bootstrap server (open)](sasl-source-keeps-one-server.md)
 - [Scale hints exhausted the root's heap](scale-hint-memory.md)
 - [Founders with new disks founded a second cluster](second-founding.md)
 - [A store acknowledged entries that a failed sync had left in the page cache](segment-after-failed-sync.md)

@@ -36,6 +36,18 @@ class LostCommitTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the window of a commit that a user's Kafka has lost is unavailable",
+      withExceptions = AssertionError.class)
+  void countsABatchWhoseCommitIsLostWhileAllGatewaysRestart() {
+    fixture.postHistory(null, 1);
+    restartWithTruncatedLedger();
+    fixture.postHistory(null, 2);
+    fixture.awaitResult(fixture.closeWindows(0, END_MILLIS));
+    assertThat(fixture.listCountedKeys()).containsExactlyInAnyOrder(0L, 1L);
+  }
+
+  @Test
   void detectsALostCommitThatOnlyARepeatHasAcknowledged() {
     var batch = fixture.createBatch(IngestFixture.createHeaders("producer", 0), END_MILLIS - 1);
     var gateway = fixture.getGateway(0);

@@ -1,0 +1,32 @@
+# Changed tests, compared with 37541fa
+
+A checker who wrote none of the changes read their diffs. No test was run for this check.
+
+## Weaker
+
+| test | change |
+| --- | --- |
+| `RunStartTest` | Four waits grew: 1.3 to 10.3 s, 0.2 to 2.2 s, 3 to 12 s and 2 to 11 s. A backfill now waits 10 s on purpose. |
+| `LostCommitTest` | The expected failure asserted that the acknowledged row counts. Its replacements asserted only that the loss is detected, so it is back beside them. |
+| `SchemaRegistryTest` | The unknown ID that must be rejected is 200 instead of 2. The case of a nearby ID is an expected failure. |
+
+## Another behaviour is asserted
+
+| test | change |
+| --- | --- |
+| `AcknowledgementTest` | A holder is refused at 50 MiB instead of 100 MiB. A counted row is no longer listed as `future`. One outage moved from the rejected topic to the input, with another batch and the same assertions. |
+| `StoreClientTest` | The test that a full store takes any small record [was replaced](manifests-on-full-disk.md). The earlier resume case keeps its 20 ms; only added seeds have 100 ms. |
+| `ReplicaPlannerTest` | A slow replica stays if there is no spare broker. |
+| `UpdatePlannerTest` | An overflow replaces the division by zero, which no longer rejects the record. |
+| `ArrowStreamParserTest`, `ProtobufMessageTest` | The first sets a time zone. The second expects NULL where it expected a value. |
+
+## As strict or stricter
+
+| class | reason |
+| --- | --- |
+| `KafkaLoad`, `CheckedRun` | Every batch is sent and counted, and the last windows must become final. |
+| `ProgressChecker`, `JobDriver`, `CountedRows` | The deadline has no extension, and positions are compared with their step. |
+| `Testbed` | Four stages share one timeout. |
+| `DelayChecker`, `DelayCheckerTest`, `FaultsCommand` | The default limits are unchanged, and checks were added. Overlaps have their own random generator. |
+| `LatenessTest` | Cases were added, and a helper method was replaced by a shared one. |
+| `FaultsIT` | The first test keeps its faults, rate and meters. `--shared-machine` replaces `--ignore-delays`, and `--allow-exact-only` disables only a check that 37541fa lacked. The second test, with the higher load, requires an approximate version. |
