@@ -4,15 +4,13 @@
 
 **Cause.** The submission was answered after 5 s, or at the reader's first error. The reader took the partitions' ends whenever it got that far.
 
-**Fix.** The plan has the time of the submission. A reader that learns the ends over 5 s later starts at that Kafka timestamp. The answer waits up to 10 s, whatever errors the reader has. A longer wait
-would not suffice, since the CLI repeats the request after 15 s and takes the 409 for success.
+**Failed attempt.** The plan had the time of the submission, and a reader that learned the ends over 5 s later started at that Kafka timestamp. The answer waited up to 10 s.
+That made the start depend on the messages' timestamps, as independent testers showed. One earlier message with a future timestamp moved the start back to it, and 1,100 messages counted instead of 100.
+With historic timestamps and a round-trip time of 1.2 s, 91 of 100 counted.
 
-**Test.** `SourceTopicTest`.
+**Fix.** The job always starts at the ends, and no submission succeeds before the ledger has them. After 10 s it gets 503, and [so does its retry](latest-after-repeated-submission.md).
 
-**Cost.** A submission with an unreachable topic takes 10 s.
+**Test.** `KafkaMessagesIT.confirmsNoSubmissionBeforeTheLatestOffsetsAreStored`, with a future timestamp before the answer and a historic one after it. On real processes, with Kafka
+unreachable for 10 s and historic timestamps, 0 of 100 messages counted before the fix, and 100 after it.
 
-**Found afterwards.** An independent tester showed that one earlier message with a future Kafka timestamp moved the start back to it: 1,100 messages counted instead of 100.
-Such a topic now starts at its ends if they precede the answer (`startsAtTheEndsInSpiteOfAFutureTimestamp`).
-
-**Limit.** After 10 s, the start depends on the messages' Kafka timestamps. With historic ones and a round-trip time of 1.2 s, 91 of 100 counted.
-`readsAHistoricTimestampThatFollowsTheAnswer` is expected to fail.
+**Cost.** A job with `start: latest` cannot be submitted successfully while its Kafka is unreachable. `job submit` gives up after about 20 s, and the job remains.

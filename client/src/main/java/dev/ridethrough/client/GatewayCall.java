@@ -8,6 +8,7 @@ import java.net.http.HttpResponse.BodySubscribers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends one request, on the calling thread, until a gateway answers it definitively. */
@@ -20,9 +21,9 @@ final class GatewayCall {
 
   private final GatewayPool pool;
   private final HedgePolicy hedges;
-  private final ApiRequest request;
   private final RetrySchedule schedule;
   private final List<Attempt<Response>> openAttempts = new ArrayList<>();
+  private ApiRequest request;
   private boolean hasUnknownAttempt;
   private boolean isRetryDue = true;
   private long nextAttemptDelayMillis;
@@ -146,6 +147,11 @@ final class GatewayCall {
                 response.statusCode(), response.headers(), response.body(), followsUnknownAttempt));
       }
       hasUnknownAttempt |= response.statusCode() != 429;
+      // A submission has created this job. Its retry must not create another after a deletion.
+      response
+          .headers()
+          .firstValue("Job-Id")
+          .ifPresent(jobId -> request = request.withJobId(UUID.fromString(jobId)));
       nextAttemptDelayMillis = schedule.recordRefusal(attempt.getGatewayIndex(), response);
     } catch (IOException cause) {
       hasUnknownAttempt |= !(cause instanceof ConnectException);

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -190,6 +191,23 @@ class RidethroughClientTest {
       gateway.createClient().submitJob("job", "text");
       assertThatThrownBy(() -> gateway.createClient().submitJob("job", "text"))
           .hasMessage("HTTP 409");
+    }
+  }
+
+  @Test
+  void repeatsASubmissionOnlyForTheJobThatItCreated() throws Exception {
+    String jobId = new UUID(1, 2).toString();
+    List<String> sentJobIds = new CopyOnWriteArrayList<>();
+    try (FakeGateway gateway =
+        new FakeGateway(
+            (request, exchange) -> {
+              sentJobIds.add(String.valueOf(exchange.getRequestHeaders().getFirst("Job-Id")));
+              exchange.getResponseHeaders().add("Job-Id", jobId);
+              FakeGateway.sendText(exchange, sentJobIds.size() == 1 ? 503 : 404, "{}");
+            })) {
+      assertThatThrownBy(() -> gateway.createClient().submitJob("job", "text"))
+          .hasMessage("HTTP 404");
+      assertThat(sentJobIds).containsExactly("null", jobId);
     }
   }
 

@@ -41,11 +41,6 @@ public record KafkaEndpoint(
     this(topic, bootstrapServers, null, null, null);
   }
 
-  public KafkaEndpoint withStart(KafkaStart newStart) {
-    return new KafkaEndpoint(
-        topic, bootstrapServers, idleTimeoutMillis, newStart, schemaRegistry, requiresTimeZone);
-  }
-
   public boolean isSameTopic(@Nullable KafkaEndpoint other) {
     return other != null
         && topic.equals(other.topic)

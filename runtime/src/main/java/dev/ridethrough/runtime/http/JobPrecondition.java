@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param expectedId the value of {@code Job-Id}, or null if the request has none
  */
 public record JobPrecondition(ServerRequest request, @Nullable UUID expectedId) {
-  private static final HeaderName JOB_ID = HeaderNames.create("Job-Id");
+  static final HeaderName JOB_ID = HeaderNames.create("Job-Id");
   private static final Field CHANNEL_FIELD = findField(NioSocket.class.getName(), "delegate");
 
   public static JobPrecondition fromRequest(ServerRequest request) {

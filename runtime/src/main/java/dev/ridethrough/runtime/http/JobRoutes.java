@@ -7,6 +7,7 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.gateway.ingest.RejectionTable;
 import dev.ridethrough.core.gateway.ingest.SourceIngest;
+import dev.ridethrough.core.gateway.serving.ServingException;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeIdentity;
@@ -40,6 +41,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Submits, updates, lists, describes and deletes jobs, under {@code /v1/jobs}. */
 final class JobRoutes implements HttpService {
@@ -55,6 +57,11 @@ final class JobRoutes implements HttpService {
           job.getPlan().listCurrentQueryNames());
     }
   }
+
+  private static final Duration SOURCE_START_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Below the Java client's default request timeout, so that it receives the reason for a 503. */
+  private static final Duration REPEATED_SOURCE_START_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -104,17 +111,24 @@ final class JobRoutes implements HttpService {
 
   private void submitJob(ServerRequest request, ServerResponse response) throws IOException {
     String sourceText = readJobFile(request, response);
-    JobPlan plan = addSubmissionTime(planJob(sourceText));
-    new JobPrecondition(request, null)
-        .checkConnection(
-            caller.callAndRead(
-                gateway::readClusterState,
-                (ClusterState state) -> state.hasDeletedJob(plan.name())));
-    UUID jobId =
-        caller.callAgent(
-            TOPIC_CHANGE_TIMEOUT, callback -> gateway.submitJob(sourceText, plan, callback));
-    if (plan.source().kafka() != null && plan.source().kafka().start() != null) {
-      waitForSourceStart(jobId, plan.source().kafka().start());
+    JobPlan plan = planJob(sourceText);
+    JobPrecondition precondition = JobPrecondition.fromRequest(request);
+    UUID jobId;
+    if (precondition.expectedId() == null) {
+      precondition.checkConnection(
+          caller.callAndRead(
+              gateway::readClusterState, (ClusterState state) -> state.hasDeletedJob(plan.name())));
+      jobId = createJob(sourceText, plan, response);
+    } else {
+      // The retry of a submission must not create its job again after a deletion.
+      jobId = findSubmittedJobId(plan, sourceText);
+      if (!precondition.expectedId().equals(jobId)) {
+        throw new ProblemException(
+            Status.NOT_FOUND_404,
+            "job=%s with Job-Id=%s and this job file does not exist; omit Job-Id to create a job"
+                .formatted(plan.name(), precondition.expectedId()));
+      }
+      waitForSourceStart(jobId, plan, REPEATED_SOURCE_START_TIMEOUT, response);
     }
     response.header(HeaderNames.LOCATION, "/v1/jobs/" + plan.name());
     JsonResponses.sendJson(response, Status.CREATED_201, Map.of("name", plan.name(), "id", jobId));
@@ -134,28 +148,67 @@ final class JobRoutes implements HttpService {
     }
   }
 
-  private static JobPlan addSubmissionTime(JobPlan plan) {
-    KafkaEndpoint endpoint = plan.source().kafka();
-    if (endpoint == null || !KafkaStart.LATEST.equals(endpoint.start())) {
-      return plan;
+  private UUID createJob(String sourceText, JobPlan plan, ServerResponse response) {
+    UUID jobId;
+    try {
+      jobId =
+          caller.callAgent(
+              TOPIC_CHANGE_TIMEOUT, callback -> gateway.submitJob(sourceText, plan, callback));
+    } catch (ServingException e) {
+      // A client that repeats an unanswered submission treats the conflict as success.
+      if (e.getKind() == ServingException.Kind.CONFLICT
+          && findSubmittedJobId(plan, sourceText) instanceof UUID existingId) {
+        waitForSourceStart(existingId, plan, REPEATED_SOURCE_START_TIMEOUT, response);
+      }
+      throw e;
     }
-    KafkaStart start = new KafkaStart(null, System.currentTimeMillis());
-    return plan.withSource(plan.source().withKafka(endpoint.withStart(start)));
+    waitForSourceStart(jobId, plan, SOURCE_START_TIMEOUT, response);
+    return jobId;
   }
 
-  /** With {@code start: latest}, a message that is produced after the response must be read. */
-  private void waitForSourceStart(UUID jobId, KafkaStart start) {
-    waitUntil(
-        Duration.ofMillis(KafkaStart.ANSWER_TIMEOUT_MILLIS),
+  /** Returns null unless the job of that name was submitted or updated with {@code sourceText}. */
+  private @Nullable UUID findSubmittedJobId(JobPlan plan, String sourceText) {
+    return caller
+        .callAndRead(
+            gateway::readClusterState,
+            (ClusterState state) ->
+                Optional.ofNullable(state.findJob(plan.name()))
+                    .filter(
+                        job ->
+                            sourceText.equals(job.getSubmittedText())
+                                || sourceText.equals(job.getSourceText()))
+                    .map(JobState::getId))
+        .orElse(null);
+  }
+
+  /**
+   * With {@code start: latest}, a message that is produced after a 201 or a 409 must be read. So
+   * this throws a 503 unless the ledger has the start offsets within {@code timeout}.
+   */
+  private void waitForSourceStart(
+      UUID jobId, JobPlan plan, Duration timeout, ServerResponse response) {
+    KafkaEndpoint endpoint = plan.source().kafka();
+    if (endpoint == null || endpoint.start() == null) {
+      return;
+    }
+    boolean isLatest = KafkaStart.LATEST.equals(endpoint.start());
+    Supplier<Boolean> isStartedOrDeleted =
         () ->
-            gateway
-                .getIngestService()
-                .findSource(jobId)
-                .filter(
-                    start.timeMillis() == null
-                        ? SourceIngest::hasStarted
-                        : SourceIngest::hasStartedOrFailed)
-                .isPresent());
+            gateway.getMember().getControlClient().getState().findJob(jobId) == null
+                || gateway
+                    .getIngestService()
+                    .findSource(jobId)
+                    .filter(isLatest ? SourceIngest::hasStarted : SourceIngest::hasStartedOrFailed)
+                    .isPresent();
+    if (!waitUntil(timeout, isStartedOrDeleted) && isLatest) {
+      response.header(JobPrecondition.JOB_ID, jobId.toString());
+      throw new ProblemException(
+          Status.SERVICE_UNAVAILABLE_503,
+          ("job=%s exists, but has not fetched the end offsets of topic=%s, so start: latest may"
+                  + " skip messages that are produced now; see source_error in its status, and"
+                  + " repeat the submission or cancel the job")
+              .formatted(plan.name(), endpoint.topic()));
+    }
   }
 
   /** Evaluates {@code condition} on the event loop, and returns false after the timeout. */

@@ -54,18 +54,11 @@ final class SourceTopic implements AutoCloseable {
     }
     // The ends come first, so that a message that arrives between the requests is not skipped.
     List<Long> offsets = new ArrayList<>(fetchOffsets(indexes, OffsetSpec.latest()));
-    long clockMillis = System.currentTimeMillis();
-    Long timeMillis = start.selectTimeMillis(clockMillis);
+    Long timeMillis = start.timeMillis();
     if (timeMillis == null) {
       return offsets;
     }
     List<ListOffsetsResultInfo> newest = fetchNewestMessages(indexes);
-    // One earlier message with a future timestamp would match, and so add all that follow it.
-    long futureMillis = System.currentTimeMillis() + KafkaStart.ANSWER_TIMEOUT_MILLIS;
-    if (start.isAnswerPending(clockMillis)
-        && newest.stream().anyMatch(message -> message.timestamp() > futureMillis)) {
-      return offsets;
-    }
     List<Long> matches = fetchOffsets(indexes, OffsetSpec.forTimestamp(timeMillis));
     for (int index : indexes) {
       if (matches.get(index) >= 0) {

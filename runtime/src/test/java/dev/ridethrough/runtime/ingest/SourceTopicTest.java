@@ -14,37 +14,21 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class SourceTopicTest {
   @Test
   void startsAtTheEndsInSpiteOfAFutureTimestamp(@TempDir Path directory) throws Exception {
-    assertThat(fetchLatestOffset(directory, 5_001, 1_800_000)).isEqualTo(1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "ends that follow the answer make start: latest depend on Kafka timestamps",
-      withExceptions = AssertionError.class)
-  void readsAHistoricTimestampThatFollowsTheAnswer(@TempDir Path directory) throws Exception {
-    assertThat(fetchLatestOffset(directory, 600_000, -1_800_000)).isZero();
-  }
-
-  /** Returns the offset for {@code start: latest} in a topic with one message. */
-  private static long fetchLatestOffset(
-      Path directory, long submissionAgeMillis, long timestampLeadMillis) throws Exception {
     try (EmbeddedKafka kafka = new EmbeddedKafka(directory);
         var producer =
             new KafkaProducer<byte[], byte[]>(
                 kafka.createSettings().createProducerProperties(Map.of()));
         SourceTopic topic = new SourceTopic(kafka.createSettings(), "input")) {
       kafka.createTopic("input", 0);
-      long timestamp = System.currentTimeMillis() + timestampLeadMillis;
+      long timestamp = System.currentTimeMillis() + 1_800_000;
       producer.send(new ProducerRecord<>("input", 0, timestamp, null, new byte[1])).get();
+
       assertThat(topic.fetchStartOffsets(1, KafkaStart.LATEST)).containsExactly(1L);
-      var start = new KafkaStart(null, System.currentTimeMillis() - submissionAgeMillis);
-      return topic.fetchStartOffsets(1, start).getFirst();
     }
   }
 
@@ -81,9 +65,6 @@ class SourceTopicTest {
         assertThat(topic.fetchStartOffsets(1, null)).containsExactly(4L);
         assertThat(topic.fetchStartOffsets(1, new KafkaStart(null))).containsExactly(11L);
         assertThat(topic.fetchStartOffsets(1, new KafkaStart(startMillis - 3))).containsExactly(8L);
-        assertThat(topic.fetchStartOffsets(1, new KafkaStart(null, startMillis - 60_000)))
-            .as("start: latest, a minute after the submission")
-            .containsExactly(4L);
       }
     }
   }

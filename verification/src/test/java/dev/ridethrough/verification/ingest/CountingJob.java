@@ -37,10 +37,12 @@ record CountingJob(ApiClient gateway, String name) implements AutoCloseable {
 
   /** Each of {@code sourceSettings} is a line of the job file's source section. */
   static CountingJob submitJob(ApiClient gateway, String name, String... sourceSettings) {
-    gateway
-        .submitJob(TEMPLATE.formatted(name, String.join("\n  ", sourceSettings)))
-        .requireStatus(201);
+    gateway.submitJob(formatJobFile(name, sourceSettings)).requireStatus(201);
     return new CountingJob(gateway, name);
+  }
+
+  static String formatJobFile(String name, String... sourceSettings) {
+    return TEMPLATE.formatted(name, String.join("\n  ", sourceSettings));
   }
 
   /** Updates the job. {@code sourceSettings} are those of its submission. */

@@ -11,12 +11,15 @@ import dev.ridethrough.verification.cluster.LocalCluster;
 import dev.ridethrough.verification.cluster.MockRegistry;
 import dev.ridethrough.verification.cluster.Node;
 import dev.ridethrough.verification.cluster.Role;
+import dev.ridethrough.verification.http.ApiClient;
+import dev.ridethrough.verification.http.ApiResponse;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -85,6 +88,42 @@ class KafkaMessagesIT {
       sendMessage("latest", 2, HISTORY_MILLIS, formatJson(100));
 
       assertThat(readAllAndSumAmounts(job, 3)).isEqualTo(110);
+    }
+  }
+
+  @Test
+  void confirmsNoSubmissionBeforeTheLatestOffsetsAreStored() throws Exception {
+    createTopic("delayed");
+    sendMessage("delayed", 0, System.currentTimeMillis() + 1_800_000, formatJson(1));
+    int brokerPort = Integer.parseInt(cluster.getKafkaServers().replaceAll(".*:", ""));
+    try (ThrottledKafkaProxy proxy = new ThrottledKafkaProxy(brokerPort, 100_000_000)) {
+      proxy.setAcceptsConnections(false);
+      String jobFile =
+          CountingJob.formatJobFile(
+              "delayed",
+              "kafka: {topic: delayed, start: latest, bootstrap_servers: '%s'}"
+                  .formatted(proxy.getAddress()));
+      ApiClient gateway = cluster.getGateway(1);
+      ApiResponse first = cluster.getGateway(0).submitJob(jobFile);
+      Supplier<ApiResponse> retry =
+          () ->
+              gateway.sendPost(
+                  "/v1/jobs", "application/yaml", jobFile, "Job-Id", first.getHeader("Job-Id"));
+      try (CountingJob job = new CountingJob(gateway, "delayed")) {
+        assertThat(List.of(first, gateway.submitJob(jobFile)))
+            .map(ApiResponse::status)
+            .containsExactly(503, 503);
+        assertThat(first.body()).contains("start: latest");
+        gateway.submitJob(jobFile + "# another file\n").requireStatus(409);
+
+        proxy.setAcceptsConnections(true);
+        Waits.waitUntil("status=201", TIMEOUT, () -> retry.get().status() == 201);
+        sendMessage("delayed", 1, HISTORY_MILLIS, formatJson(10));
+
+        gateway.submitJob(jobFile).requireStatus(409);
+        assertThat(readAllAndSumAmounts(job, 2)).isEqualTo(10);
+      }
+      assertThat(retry.get().status()).as("a retry after the job's deletion").isEqualTo(404);
     }
   }
 

@@ -31,6 +31,7 @@ final class ThrottledKafkaProxy implements AutoCloseable {
   private final int brokerPort;
   private final boolean throttlesRequests;
   private final long bytesPerSecond;
+  private volatile boolean acceptsConnections = true;
 
   ThrottledKafkaProxy(int brokerPort, long bytesPerSecond) throws IOException {
     this(brokerPort, bytesPerSecond, false);
@@ -49,6 +50,11 @@ final class ThrottledKafkaProxy implements AutoCloseable {
     return HOST + ":" + listener.getLocalPort();
   }
 
+  /** While {@code acceptsConnections} is false, each new connection is closed at once. */
+  void setAcceptsConnections(boolean acceptsConnections) {
+    this.acceptsConnections = acceptsConnections;
+  }
+
   @Override
   public void close() throws IOException {
     executor.shutdownNow();
@@ -58,7 +64,11 @@ final class ThrottledKafkaProxy implements AutoCloseable {
   private Void acceptConnections() throws IOException {
     while (true) {
       Socket client = listener.accept();
-      Future<?> _ = executor.submit(() -> relayConnection(client));
+      if (acceptsConnections) {
+        Future<?> _ = executor.submit(() -> relayConnection(client));
+      } else {
+        client.close();
+      }
     }
   }
 
