@@ -1,19 +1,24 @@
 package dev.ridethrough.runtime.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.ridethrough.core.codec.FormatException;
 import dev.ridethrough.runtime.transport.WireFormat.Handshake;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The receiving side of a connection. It stops reading while the agent is behind, so the sender's
- * queue fills instead of this node's heap. It moves to the thread of its channel's agent, and is
- * confined to its current thread except for the synchronized methods.
+ * The receiving side of a connection. It stops reading while the agent is behind or the {@link
+ * ReceiveBudget} is exhausted, so the sender's queue fills instead of this node's heap. It moves to
+ * the thread of its channel's agent, and is confined to its current thread except for the
+ * synchronized methods.
  */
 final class InboundConnection extends ChannelInboundHandlerAdapter
     implements IoLoop.TimedConnection {
@@ -21,7 +26,14 @@ final class InboundConnection extends ChannelInboundHandlerAdapter
       Math.min(WireFormat.MAX_MESSAGE_BYTES, Runtime.getRuntime().maxMemory() / 2);
   private static final long KEEPALIVE_NANOS = WireFormat.KEEPALIVE_INTERVAL.toNanos();
 
+  /** The timer checks without data, 1 s in all, after which a frame yields its reservation. */
+  private static final int MAX_SILENT_CHECKS = 4;
+
+  /** The most that is read beyond the current frame while any connection waits for the budget. */
+  private static final int READ_AHEAD_BYTES = 8 << 10;
+
   private final Channel socket;
+  private final ReceiveBudget budget;
   private final MessageDispatcher dispatcher;
   private final long abandonedNanos;
   private final int unhandledLimitBytes;
@@ -36,6 +48,19 @@ final class InboundConnection extends ChannelInboundHandlerAdapter
   /** The bytes of {@link #frame}, or without one of {@link #header}, that have been received. */
   private int receivedBytes;
 
+  /** The reservation of {@link #frame}, or without one of the frame that {@link #header} starts. */
+  private ReceiveBudget.@Nullable Reservation reservation;
+
+  /** Whether the connection waits for {@link #reservation}. Written only under the lock. */
+  private boolean isWaiting;
+
+  /** The buffers that have been read but not parsed, because the connection waits. */
+  private final Queue<ByteBuf> unparsedInputs = new ArrayDeque<>(2);
+
+  /** The bytes of a discarded frame that have not been received yet. */
+  private int skipBytes;
+
+  private int silentCheckCount;
   private boolean hasReadSinceCheck;
   private long readNanos = System.nanoTime();
   private long keepaliveNanos;
@@ -43,7 +68,12 @@ final class InboundConnection extends ChannelInboundHandlerAdapter
   private boolean closeExpected;
 
   InboundConnection(
-      Channel socket, MessageDispatcher dispatcher, IoLoop ioLoop, TransportLimits limits) {
+      Channel socket,
+      MessageDispatcher dispatcher,
+      IoLoop ioLoop,
+      TransportLimits limits,
+      ReceiveBudget budget) {
+    this.budget = budget;
     this.socket = socket;
     this.dispatcher = dispatcher;
     this.ioLoop = ioLoop;
@@ -54,7 +84,7 @@ final class InboundConnection extends ChannelInboundHandlerAdapter
     socket
         .config()
         .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(2_048, 2_048, readBytes)
+            new CappedReadAllocator(readBytes, this::getReadCapBytes)
                 .maxMessagesPerRead(unhandledLimitBytes / readBytes));
   }
 
@@ -65,14 +95,27 @@ final class InboundConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    ByteBuf input = (ByteBuf) message;
     hasReadSinceCheck = true;
-    try {
-      while (input.isReadable() && !closeExpected) {
+    unparsedInputs.add((ByteBuf) message);
+    parseInputs();
+  }
+
+  /** Limits the direct memory that waiting connections hold in {@link #unparsedInputs}. */
+  private int getReadCapBytes() {
+    if (!budget.hasWaitingReservations()) {
+      return Integer.MAX_VALUE;
+    }
+    return READ_AHEAD_BYTES + (frame == null ? skipBytes : frame.length - receivedBytes);
+  }
+
+  private void parseInputs() {
+    while (!isWaiting && !unparsedInputs.isEmpty()) {
+      ByteBuf input = unparsedInputs.element();
+      if (input.isReadable() && !closeExpected) {
         readFrame(input);
+      } else {
+        unparsedInputs.remove().release();
       }
-    } finally {
-      input.release();
     }
   }
 
@@ -84,15 +127,18 @@ final class InboundConnection extends ChannelInboundHandlerAdapter
   }
 
   private void readFrame(ByteBuf input) {
-    while (frame == null && input.isReadable() && !closeExpected) {
+    byte[] currentFrame = frame;
+    if (skipBytes > 0) {
+      int chunkBytes = Math.min(input.readableBytes(), skipBytes);
+      input.skipBytes(chunkBytes);
+      skipBytes -= chunkBytes;
+    } else if (currentFrame == null) {
       header = header << Byte.SIZE | input.readUnsignedByte();
       if (++receivedBytes == Integer.BYTES) {
         receivedBytes = 0;
         handleHeader();
       }
-    }
-    byte[] currentFrame = frame;
-    if (currentFrame != null) {
+    } else {
       int chunkBytes = Math.min(input.readableBytes(), currentFrame.length - receivedBytes);
       input.readBytes(currentFrame, receivedBytes, chunkBytes);
       receivedBytes += chunkBytes;
@@ -118,7 +164,67 @@ final class InboundConnection extends ChannelInboundHandlerAdapter
       if (header < 0 || header > limitBytes) {
         throw new FormatException("length=%d is outside 0..%d".formatted(header, limitBytes));
       }
+      if (handshake != null) {
+        reservation = budget.reserveMessage(handshake.channel(), header, this::scheduleResume);
+      }
+      if (reservation == null || reservation.isGranted()) {
+        allocateFrame();
+      } else {
+        setWaiting(true);
+      }
+    }
+  }
+
+  private void allocateFrame() {
+    silentCheckCount = 0;
+    if (header == 0) {
+      handleFrame(new byte[0]);
+    } else {
       frame = new byte[header];
+    }
+  }
+
+  /** Callable from any thread. During a move, {@link #finishMove} repeats it. */
+  private synchronized void scheduleResume() {
+    try {
+      ioLoop.submitTask(this::resumeParsing);
+    } catch (RejectedExecutionException _) {
+      // The loop has closed, and so has this connection.
+    }
+  }
+
+  private void resumeParsing() {
+    if (!isOnOwnLoop() || !isWaiting || reservation == null || !reservation.isGranted()) {
+      return;
+    }
+    try {
+      setWaiting(false);
+      allocateFrame();
+      parseInputs();
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      socket.pipeline().fireExceptionCaught(failure);
+    }
+  }
+
+  private synchronized boolean isOnOwnLoop() {
+    return !isMoving && ioLoop.executor.inEventLoop();
+  }
+
+  private synchronized void setWaiting(boolean waiting) {
+    isWaiting = waiting;
+    addUnhandledBytes(0);
+  }
+
+  /** Drops the current frame. Its remaining bytes are skipped, and the connection stays open. */
+  private void discardFrame() {
+    if (frame != null) {
+      skipBytes = frame.length - receivedBytes;
+      frame = null;
+      receivedBytes = 0;
+    }
+    if (reservation != null) {
+      reservation.releaseBytes();
+      reservation = null;
     }
   }
 
@@ -128,18 +234,23 @@ final class InboundConnection extends ChannelInboundHandlerAdapter
       return;
     }
     long messageBytes = WireFormat.measureMessage(bytes.length);
+    ReceiveBudget.Reservation messageReservation = requireNonNull(reservation);
+    reservation = null;
     addUnhandledBytes(messageBytes);
     dispatcher.dispatchMessage(
         handshake.channel(),
         handshake.senderAddress(),
         bytes,
-        () -> addUnhandledBytes(-messageBytes));
+        () -> {
+          messageReservation.releaseBytes();
+          addUnhandledBytes(-messageBytes);
+        });
   }
 
   private synchronized void addUnhandledBytes(long byteCount) {
     unhandledBytes += byteCount;
     if (!isMoving) {
-      socket.config().setAutoRead(unhandledBytes < unhandledLimitBytes);
+      socket.config().setAutoRead(!isWaiting && unhandledBytes < unhandledLimitBytes);
     }
   }
 
@@ -154,12 +265,15 @@ final class InboundConnection extends ChannelInboundHandlerAdapter
         .addListener(_ -> target.executor.register(socket).addListener(_ -> finishMove(target)));
   }
 
-  private synchronized void finishMove(IoLoop target) {
-    isMoving = false;
-    ioLoop = target;
+  private void finishMove(IoLoop target) {
+    synchronized (this) {
+      isMoving = false;
+      ioLoop = target;
+    }
     if (socket.isActive()) {
       target.timedConnections.add(this);
       addUnhandledBytes(0);
+      scheduleResume();
     } else {
       reportClose();
     }
@@ -174,6 +288,15 @@ final class InboundConnection extends ChannelInboundHandlerAdapter
       long phaseNanos = handshake == null ? 0 : handshake.senderAddress().hashCode() * 0x9E3779B1L;
       keepaliveNanos =
           nowNanos + KEEPALIVE_NANOS - Math.floorMod(nowNanos + phaseNanos, KEEPALIVE_NANOS);
+    }
+    // A frozen or unreachable peer would otherwise hold its reservation until it is abandoned.
+    silentCheckCount =
+        hasReadSinceCheck || !socket.config().isAutoRead() ? 0 : silentCheckCount + 1;
+    if (silentCheckCount >= MAX_SILENT_CHECKS
+        && frame != null
+        && reservation != null
+        && reservation.isQueueBlocked()) {
+      discardFrame();
     }
     hasReadSinceCheck = false;
     if (nowNanos - readNanos >= abandonedNanos) {
@@ -192,6 +315,9 @@ final class InboundConnection extends ChannelInboundHandlerAdapter
   }
 
   private void reportClose() {
+    discardFrame();
+    unparsedInputs.forEach(ByteBuf::release);
+    unparsedInputs.clear();
     if (handshake != null && !closeExpected) {
       closeExpected = true;
       dispatcher.dispatchDisconnect(handshake.channel(), handshake.senderAddress());

@@ -180,6 +180,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   /** Returns the bound port. */
   private int bindServer(Endpoint listen) {
+    ReceiveBudget budget = new ReceiveBudget(limits.getTotalReceivedBytes());
     ChannelFuture binding =
         new ServerBootstrap()
             .group(ioLoop.executor)
@@ -187,7 +188,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             .childHandler(
                 createInitializer(
                     () -> createEngine(false),
-                    socket -> new InboundConnection(socket, dispatcher, ioLoop, limits)))
+                    socket -> new InboundConnection(socket, dispatcher, ioLoop, limits, budget)))
             .bind(listen.resolveAddress())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {

@@ -24,4 +24,9 @@ record TransportLimits(
   int getUnhandledBytes() {
     return Math.clamp(connectionQueueBytes / 32, 1 << 20, 4 << 20);
   }
+
+  /** Returns the limit of the {@link ReceiveBudget}, which all connections share. */
+  long getTotalReceivedBytes() {
+    return totalQueueBytes / 2;
+  }
 }
