@@ -121,12 +121,12 @@ final class JobRoutes implements HttpService {
       jobId = createJob(sourceText, plan, response);
     } else {
       // The retry of a submission must not create its job again after a deletion.
-      jobId = findSubmittedJobId(plan, sourceText);
-      if (!precondition.expectedId().equals(jobId)) {
+      jobId = precondition.expectedId();
+      if (!jobId.equals(findSubmittedJobId(plan, sourceText))) {
         throw new ProblemException(
             Status.NOT_FOUND_404,
             "job=%s with Job-Id=%s and this job file does not exist; omit Job-Id to create a job"
-                .formatted(plan.name(), precondition.expectedId()));
+                .formatted(plan.name(), jobId));
       }
       waitForSourceStart(jobId, plan, REPEATED_SOURCE_START_TIMEOUT, response);
     }
