@@ -215,6 +215,21 @@ public final class ClusterState {
     return membership;
   }
 
+  /**
+   * Returns the append time from the start of {@code recovery} to the latest record. It omits the
+   * time before the first of the current workers joined, in which nothing may have been replayed.
+   */
+  public long computeRecoveryAgeMillis(Recovery recovery) {
+    long maxTenureMillis =
+        listNodes().stream()
+            .filter(
+                node -> node.hasMembership() && node.identity().role() == NodeIdentity.Role.WORKER)
+            .mapToLong(this::getTenureMillis)
+            .max()
+            .orElse(0);
+    return Math.min(maxTenureMillis, schedule.getAppendTimeMillis() - recovery.startMillis());
+  }
+
   /** Returns the append time from the node's last join or departure to the latest record. */
   long getTenureMillis(NodeState node) {
     return schedule.getAppendTimeMillis() - node.sinceMillis();

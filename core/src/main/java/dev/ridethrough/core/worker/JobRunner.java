@@ -121,7 +121,13 @@ final class JobRunner {
         new BackupScheduler(environment, job, mergeService, speed, context.backupSessionNumbers());
     lossReporter = new LossReporter(environment, controlClient);
     live = new LiveReader(environment, job, codec);
-    replay = new ReplayScheduler(environment, job, codec, speed);
+    replay =
+        new ReplayScheduler(
+            environment,
+            recovery -> controlClient.getState().computeRecoveryAgeMillis(recovery),
+            job,
+            codec,
+            speed);
     host = new PartitionHost(environment, mergeService, standbyStore, backups, live, replay);
     readinessReporter = new ReadinessReporter(environment, controlClient, host);
     replayPolicy = new ReplayPolicy(environment.clock(), plan, host, live, replay);

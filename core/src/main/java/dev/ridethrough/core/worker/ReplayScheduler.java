@@ -2,6 +2,7 @@ package dev.ridethrough.core.worker;
 
 import dev.ridethrough.core.block.InputRecordCodec;
 import dev.ridethrough.core.control.JobState;
+import dev.ridethrough.core.control.Recovery;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.StepDeadline;
@@ -23,6 +24,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,9 @@ final class ReplayScheduler {
   /** The replay limit ends for a backlog of this age, which must be exact within five minutes. */
   private static final long MAX_LIMITED_MILLIS = 210_000;
 
+  /** For this long after its start, a recovery that has ended may have left revisions to replay. */
+  private static final long REVISION_DEADLINE_MILLIS = 300_000;
+
   private record Task(
       int logPartition, boolean urgent, TimeRange range, Map<PartitionState, TimeRanges> panes) {}
 
@@ -77,6 +82,7 @@ final class ReplayScheduler {
   }
 
   private final NodeEnvironment environment;
+  private final ToLongFunction<Recovery> recoveryAgeMillis;
   private final JobState job;
   private final PartitionLayout layout;
   private final InputRecordCodec codec;
@@ -94,7 +100,12 @@ final class ReplayScheduler {
   private int runIndex;
 
   ReplayScheduler(
-      NodeEnvironment environment, JobState job, InputRecordCodec codec, WorkerSpeed speed) {
+      NodeEnvironment environment,
+      ToLongFunction<Recovery> recoveryAgeMillis,
+      JobState job,
+      InputRecordCodec codec,
+      WorkerSpeed speed) {
+    this.recoveryAgeMillis = recoveryAgeMillis;
     this.environment = environment;
     this.codec = codec;
     this.speed = speed;
@@ -181,6 +192,9 @@ final class ReplayScheduler {
       stopRuns(run -> run.revises);
     }
     idleAtMillis = tasks.isEmpty() && countRuns(true) == 0 ? nowMillis : idleAtMillis;
+    if (rowLimit != null && !tasks.isEmpty()) {
+      idleAtMillis = Math.min(idleAtMillis, nowMillis - computeRecoveryAgeMillis(revises));
+    }
     if (tasks.isEmpty() && runs.isEmpty() && nowMillis - lastRunMillis >= lostPaneDelayMillis) {
       tasks = listTasks(partitions.get(), PartitionState::findLostPanes, false);
       lostPaneDelayMillis =
@@ -203,6 +217,19 @@ final class ReplayScheduler {
     if ((tasks.isEmpty() || revises) && pauseTimeMillis == Long.MAX_VALUE) {
       startRebuilds(partitions.get());
     }
+  }
+
+  /** Returns the age of the recovery that caused the backlog, perhaps on another worker, or 0. */
+  private long computeRecoveryAgeMillis(boolean revises) {
+    List<Recovery> recoveries = job.listRecoveries();
+    if (recoveries.isEmpty()) {
+      return 0;
+    }
+    Recovery last = recoveries.getLast();
+    long ageMillis = recoveryAgeMillis.applyAsLong(last);
+    return last.endMillis() == null || (revises && ageMillis < REVISION_DEADLINE_MILLIS)
+        ? ageMillis
+        : 0;
   }
 
   /** Rebuilds have their own limit, because one that lacks a block waits for the pane's seal. */

@@ -108,7 +108,7 @@ class PartitionHostTest {
               job,
               operators);
       live = new LiveReader(environment, job, codec);
-      replay = new ReplayScheduler(environment, job, codec, speed);
+      replay = new ReplayScheduler(environment, _ -> 0, job, codec, speed);
       BackupScheduler backups = new BackupScheduler(environment, job, merges, speed, () -> 0);
       host = new PartitionHost(environment, merges, store, backups, live, replay);
       passedDeadline = new StepDeadline(base.clock(), base.clock().getNanos());

@@ -43,6 +43,12 @@ final class BackupCap {
   /** The input rate keeps this share at each sample, so that a stall does not end a surge. */
   private static final double PEAK_DECAY = 0.9;
 
+  /** A new partition's catch-up and the change of the job share can inflate this many samples. */
+  private static final int CATCH_UP_SAMPLE_COUNT = 2;
+
+  /** Repeated catch-ups hide a surge for at most this many samples. */
+  private static final int MAX_IGNORED_SAMPLE_COUNT = 3;
+
   private static final long SAMPLE_MILLIS = 5_000;
   private static final int MAX_SAMPLE_COUNT = 120;
   private static final int MIN_LATE_SAMPLE_COUNT = 24;
@@ -62,6 +68,9 @@ final class BackupCap {
   private double jobKeyCount;
   private long sampleStartMillis;
   private long sampleStartBytes;
+  private double lastJobShare;
+  private int catchUpSampleCount;
+  private int ignoredSampleCount;
 
   /**
    * Creates a cap without a history.
@@ -84,10 +93,14 @@ final class BackupCap {
     return replayLimited ? STEADY_FACTOR * CPU_FRACTION : CPU_FRACTION;
   }
 
-  private double getJobBytesPerSecond() {
+  private double getBaseBytesPerSecond() {
     double minBytesPerSecond =
         Math.max(MIN_JOB_BYTES_PER_SECOND, MIN_BYTES_PER_KEY_SECOND * jobKeyCount);
-    double base = Math.max(minBytesPerSecond, INPUT_FRACTION * baselineBytesPerSecond);
+    return Math.max(minBytesPerSecond, INPUT_FRACTION * baselineBytesPerSecond);
+  }
+
+  private double getJobBytesPerSecond() {
+    double base = getBaseBytesPerSecond();
     if (latestBytesPerSecond == 0 && joinedLate && !replayLimited) {
       return base;
     }
@@ -125,6 +138,10 @@ final class BackupCap {
    */
   void updateCap(long inputBytes, long keyCount, double jobShare, double utilization) {
     jobKeyCount = jobShare > 0 ? keyCount / jobShare : 0;
+    if (jobShare != lastJobShare) {
+      lastJobShare = jobShare;
+      recordCatchUp();
+    }
     cpuSeconds.setRate(
         getMinCpuFraction() + IDLE_CPU_FRACTION * StrictMath.pow(1 - utilization, 3));
     long elapsedMillis = clock.getMonotonicMillis() - sampleStartMillis;
@@ -138,9 +155,19 @@ final class BackupCap {
     bytes.setRate(Math.max(MIN_WORKER_BYTES_PER_SECOND, getJobBytesPerSecond() * jobShare));
   }
 
+  /** Keeps the next samples, which include a new partition's earlier input, from being a surge. */
+  void recordCatchUp() {
+    catchUpSampleCount = latestBytesPerSecond > 0 ? CATCH_UP_SAMPLE_COUNT : 0;
+  }
+
+  /** Returns whether the bytes of {@code task} are not limited or counted. None are in a surge. */
+  boolean exemptsBytes(BackupTask task) {
+    return task.isUncapped() && getJobBytesPerSecond() > getBaseBytesPerSecond();
+  }
+
   boolean admitsTask(BackupTask task) {
     double reservedFraction = task.isDue() ? 0 : RESERVED_FRACTION;
-    return (task.isUncapped() || bytes.exceedsFraction(reservedFraction))
+    return (exemptsBytes(task) || bytes.exceedsFraction(reservedFraction))
         && cpuSeconds.exceedsFraction(reservedFraction);
   }
 
@@ -151,7 +178,14 @@ final class BackupCap {
   }
 
   private void addSample(double jobInputBytesPerSecond) {
-    latestBytesPerSecond = Math.max(jobInputBytesPerSecond, PEAK_DECAY * latestBytesPerSecond);
+    if (catchUpSampleCount > 0 && ignoredSampleCount < MAX_IGNORED_SAMPLE_COUNT) {
+      catchUpSampleCount--;
+      ignoredSampleCount++;
+    } else {
+      catchUpSampleCount = 0;
+      ignoredSampleCount = 0;
+      latestBytesPerSecond = Math.max(jobInputBytesPerSecond, PEAK_DECAY * latestBytesPerSecond);
+    }
     samples.addLast(jobInputBytesPerSecond);
     if (samples.size() > MAX_SAMPLE_COUNT) {
       samples.removeFirst();

@@ -79,6 +79,7 @@ public final class BackupScheduler {
   }
 
   public void addPartition(JobState job, PartitionState state) {
+    cap.recordCatchUp();
     partitions.put(
         state.getPartition(),
         new PartitionBackups(
@@ -167,7 +168,7 @@ public final class BackupScheduler {
       long startNanos = clock.getNanos();
       int byteCount = preparedTask.sender().getAsInt();
       cap.recordCost(
-          preparedTask.isUncapped() ? 0 : byteCount,
+          cap.exemptsBytes(preparedTask) ? 0 : byteCount,
           clock.getNanos() - startNanos,
           preparedTask.isDue());
       sentBytes += byteCount;

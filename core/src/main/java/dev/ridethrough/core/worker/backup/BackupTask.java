@@ -8,17 +8,19 @@ import java.util.function.IntSupplier;
  * @param risk orders the tasks under the cap; below 1, the task is for spare capacity only
  * @param preparation aggregates the buffered rows that the message will cover, which is live work
  * @param sender sends the message if it is still valid, and returns its size
+ * @param isUncapped whether only the CPU cap limits it, except in a surge
  */
-record BackupTask(double risk, Runnable preparation, IntSupplier sender) {
-  /** The risk of a task that only the CPU cap limits, and whose bytes are not counted. */
-  static final double UNCAPPED_RISK = Double.POSITIVE_INFINITY;
+record BackupTask(double risk, Runnable preparation, IntSupplier sender, boolean isUncapped) {
+  BackupTask(double risk, Runnable preparation, IntSupplier sender) {
+    this(risk, preparation, sender, false);
+  }
 
   BackupTask(double risk, IntSupplier sender) {
     this(risk, () -> {}, sender);
   }
 
-  boolean isUncapped() {
-    return risk == UNCAPPED_RISK;
+  BackupTask withUncapped(boolean uncapped) {
+    return new BackupTask(risk, preparation, sender, uncapped);
   }
 
   boolean isDue() {

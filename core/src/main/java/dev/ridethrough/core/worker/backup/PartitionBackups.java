@@ -39,7 +39,7 @@ final class PartitionBackups {
   /** A result waits for every partition, so one's keys precede the others' repeated backups. */
   private static final double NEEDED_KEYS_RISK = Double.MAX_VALUE;
 
-  /** A new standby has no backup without the keys, so for this long needed ones are uncapped. */
+  /** After a move there is no backup without the keys, so needed ones are uncapped this long. */
   private static final long NEW_STANDBY_MILLIS = 60_000;
 
   /** How long the checkpoint of a sealed pane is kept while that pane's results are pending. */
@@ -60,7 +60,7 @@ final class PartitionBackups {
   private OpenPaneEncoder paneEncoder;
   private @Nullable BackupStream stream;
   private @Nullable NodeIdentity standby;
-  private long standbySinceMillis;
+  private long uncappedUntilMillis = Long.MIN_VALUE;
   private long sealedTimeMillis;
   private long sealedAtMillis;
   private long backedTimeMillis;
@@ -230,7 +230,9 @@ final class PartitionBackups {
     }
     if (!assignment.standby().equals(standby)) {
       standby = assignment.standby();
-      standbySinceMillis = environment.clock().getMonotonicMillis();
+      if (job.getClosedTimeMillis() > 0) {
+        uncappedUntilMillis = environment.clock().getMonotonicMillis() + NEW_STANDBY_MILLIS;
+      }
     }
     BackupSession session = new BackupSession(assignment.epoch(), sessionNumbers.getAsInt());
     return new BackupStream(environment, job, state, assignment.standby(), session);
@@ -262,8 +264,9 @@ final class PartitionBackups {
       }
       if (unheldCount > MAX_UNHELD_KEYS / 4 && (needsKeys || operator.expectsBackups())) {
         BackupTask task =
-            createTask(
-                needsKeys ? getNeededKeysRisk() : 0, target, () -> addKeys(target, operator));
+            createTask(needsKeys ? NEEDED_KEYS_RISK : 0, target, () -> addKeys(target, operator))
+                .withUncapped(
+                    needsKeys && environment.clock().getMonotonicMillis() < uncappedUntilMillis);
         tasks.addAll(
             Collections.nCopies(Math.ceilDiv(unheldCount, BackupStream.KEYS_PER_MESSAGE), task));
       }
@@ -274,11 +277,6 @@ final class PartitionBackups {
               .withPreparation(this::aggregateOpenPanes));
     }
     return tasks;
-  }
-
-  private double getNeededKeysRisk() {
-    long ageMillis = environment.clock().getMonotonicMillis() - standbySinceMillis;
-    return ageMillis < NEW_STANDBY_MILLIS ? BackupTask.UNCAPPED_RISK : NEEDED_KEYS_RISK;
   }
 
   private BackupTask createTask(double risk, BackupStream target, Runnable encoder) {

@@ -78,6 +78,36 @@ class BackupCapTest {
   }
 
   @Test
+  void limitsBackupOfInfiniteRisk() {
+    cap.recordCost(100_000_000, 0, true);
+
+    assertThat(cap.admitsTask(new BackupTask(Double.POSITIVE_INFINITY, () -> 0))).isFalse();
+  }
+
+  @Test
+  void exemptsKeysOfMovedPartitionDuringItsCatchUp() {
+    sendForSeconds(60, 100e6);
+
+    cap.recordCatchUp();
+    sendForSeconds(5, 200e6);
+    sendForSeconds(5, 100e6);
+
+    assertThat(cap.exemptsBytes(DUE_TASK.withUncapped(true))).isTrue();
+  }
+
+  @Test
+  void detectsSurgeDespiteRepeatedCatchUps() {
+    sendForSeconds(60, 100e6);
+
+    for (int round = 0; round < 4; round++) {
+      cap.recordCatchUp();
+      sendForSeconds(5, 400e6);
+    }
+
+    assertThat(cap.exemptsBytes(DUE_TASK.withUncapped(true))).isFalse();
+  }
+
+  @Test
   void reservesBurstForDueBackups() {
     cap.updateCap(0, 0, 1, 1);
     cap.recordCost(2_000_000, 0, true);
