@@ -113,12 +113,16 @@ public final class IngestCommand implements Callable<Integer> {
     JobPlan plan = plans.current();
     try (PreparedInput input =
         new PreparedInput(plans.submitted(), plan, temporaryDirectory, dryRun)) {
-      input.readFiles(files, progressDirectory::hasProgress);
+      if (dryRun) {
+        input.readFiles(files);
+      } else {
+        input.readFiles(files, progressDirectory);
+      }
       input
           .listWarnings()
           .forEach(warning -> System.err.println(TextTable.escapeText("Warning: " + warning)));
       if (dryRun) {
-        output.printf(Locale.ROOT, "%,d records are valid.%n", input.getEventTimes().getCount());
+        output.printf(Locale.ROOT, "%,d records are valid.%n", input.checkBatches());
         return printRejections(input.getInvalidSummary(), files);
       }
       RidethroughClient client = gateways.createClient(_ -> {}).withJobId(jobId);

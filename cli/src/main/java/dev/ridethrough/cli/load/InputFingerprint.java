@@ -1,13 +1,15 @@
 package dev.ridethrough.cli.load;
 
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 
 /**
  * Recognizes input whose content ID differs from that of an earlier load.
  *
  * @param fileDigests of each file's uncompressed bytes, in the order of the command line
- * @param sampleHashes of a few records of each file; see {@link FileContent#streamSampleHashes}
+ * @param sampleHashes of a few records of each file; see {@link FileContent#streamSampleHashes}.
+ *     Every record that is a sample of an earlier load is one too.
  */
 public record InputFingerprint(List<String> fileDigests, List<Long> sampleHashes) {
   boolean hasSameFiles(InputFingerprint other) {
@@ -18,6 +20,6 @@ public record InputFingerprint(List<String> fileDigests, List<Long> sampleHashes
   }
 
   boolean sharesRecord(InputFingerprint other) {
-    return !Collections.disjoint(sampleHashes, other.sampleHashes);
+    return !Collections.disjoint(new HashSet<>(sampleHashes), other.sampleHashes);
   }
 }

@@ -1,5 +1,6 @@
 package dev.ridethrough.cli.load;
 
+import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.InputEpoch;
 import dev.ridethrough.core.plan.JobPlan;
@@ -7,6 +8,7 @@ import dev.ridethrough.core.plan.PaneLayout;
 import dev.ridethrough.formats.InputFormat;
 import dev.ridethrough.formats.MalformedBatchException;
 import dev.ridethrough.runtime.config.ConfigurationException;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,6 +22,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -55,6 +59,8 @@ public final class PreparedInput implements Closeable {
   private final RejectionSummary invalidSummary = RejectionSummary.createEmpty();
   private final RecordList invalidSamples = new RecordList();
   private final LongSummaryStatistics eventTimes = new LongSummaryStatistics();
+  private final Set<Long> sharedSampleHashes = new TreeSet<>();
+  private LongSet earlierSampleHashes = LongSet.of();
   private InputFormat format = InputFormat.NDJSON;
   private byte[] header = new byte[0];
   private Consumer<FileRecord> recordConsumer;
@@ -84,8 +90,14 @@ public final class PreparedInput implements Closeable {
     readFiles(files, _ -> false);
   }
 
+  /** Also compares every record with the samples of the loads in {@code directory}. */
+  public void readFiles(List<InputFile> files, ProgressDirectory directory) throws IOException {
+    earlierSampleHashes = directory.readSampleHashes();
+    readFiles(files, directory::hasProgress);
+  }
+
   /** {@code hasProgress} tells whether a load with a content ID has begun. */
-  public void readFiles(List<InputFile> files, Predicate<String> hasProgress) {
+  void readFiles(List<InputFile> files, Predicate<String> hasProgress) {
     try (InputStreams streams =
         new InputStreams(temporaryDirectory, findLastColumnEpochIndex() > 0)) {
       readFiles(files, hasProgress, streams);
@@ -175,6 +187,24 @@ public final class PreparedInput implements Closeable {
     return warnings;
   }
 
+  /**
+   * Applies the rules for a whole batch to the sorted batches, as the gateway will, and adds the
+   * rejections to the invalid summary. Returns the count of the remaining valid records.
+   */
+  public long checkBatches() throws IOException {
+    long validCount = 0;
+    for (RecordSorter.SortedRecords sorted = sorter.iterateSorted(); sorted.hasNext(); ) {
+      Batch batch = readBatch(sorted);
+      RowBatch rows = validator.checkText(format, batch.body()).versions().getFirst();
+      validCount += rows.getRowCount() - rows.getRejectedCount();
+      for (Rejection rejection : rows.listRejections()) {
+        invalidSummary.addRejection(
+            batch.records().get(rejection.index()), RejectionSummary.INVALID, rejection.message());
+      }
+    }
+    return validCount;
+  }
+
   public RejectionSummary getInvalidSummary() {
     return invalidSummary;
   }
@@ -200,7 +230,12 @@ public final class PreparedInput implements Closeable {
 
   InputFingerprint getFingerprint() {
     return new InputFingerprint(
-        fileDigests, contents.stream().flatMap(FileContent::streamSampleHashes).toList());
+        fileDigests,
+        Stream.concat(
+                contents.stream().flatMap(FileContent::streamSampleHashes),
+                sharedSampleHashes.stream())
+            .distinct()
+            .toList());
   }
 
   String getContentType() {
@@ -264,6 +299,10 @@ public final class PreparedInput implements Closeable {
     if (error == null) {
       eventTimes.accept(record.timeMillis());
       order.addRecord(record);
+      long hash = FileContent.hashRecord(record);
+      if (earlierSampleHashes.contains(hash)) {
+        sharedSampleHashes.add(hash);
+      }
       return;
     }
     invalidSummary.addRejection(record, RejectionSummary.INVALID, error);

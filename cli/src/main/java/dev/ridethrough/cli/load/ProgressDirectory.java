@@ -1,6 +1,8 @@
 package dev.ridethrough.cli.load;
 
 import dev.ridethrough.runtime.config.JsonFiles;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -16,7 +18,7 @@ public record ProgressDirectory(Path path) {
   private static final String PREFIX = "file-";
   private static final String SUFFIX = ".json";
 
-  public boolean hasProgress(String contentId) {
+  boolean hasProgress(String contentId) {
     return Files.exists(getFile(contentId));
   }
 
@@ -43,6 +45,16 @@ public record ProgressDirectory(Path path) {
       }
     }
     return progressById;
+  }
+
+  LongSet readSampleHashes() throws IOException {
+    LongSet hashes = new LongOpenHashSet();
+    for (LoadProgress progress : readAllProgress().values()) {
+      if (progress.fingerprint() != null) {
+        hashes.addAll(progress.fingerprint().sampleHashes());
+      }
+    }
+    return hashes;
   }
 
   FileChannel openLockFile(String contentId) throws IOException {

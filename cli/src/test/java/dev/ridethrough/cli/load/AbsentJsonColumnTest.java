@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +101,22 @@ class AbsentJsonColumnTest {
     try (PreparedInput input = readFile(plan, records)) {
       assertThat(input.getEventTimes().getCount()).isEqualTo(201);
       assertThat(input.listWarnings()).isEmpty();
+    }
+  }
+
+  @Test
+  void reportsRecordsThatAreInvalidOnlyInTheirSortedBatch() throws IOException {
+    List<String> records =
+        IntStream.range(0, 600)
+            .mapToObj(
+                pane ->
+                    "{\"id\":1,\"ts\":%d,\"site\":1%s}"
+                        .formatted(pane * 10_000, pane < 200 || pane >= 550 ? ",\"wh\":1" : ""))
+            .toList();
+    try (PreparedInput input = readFile(planJob("wh", "SUM(wh)"), records)) {
+      assertThat(input.checkBatches()).isEqualTo(600 - 256);
+      assertThat(input.getInvalidSummary().counts()).containsEntry("invalid", 256L);
+      assertThat(input.getInvalidSummary().examples().getFirst().line()).isEqualTo(257);
     }
   }
 

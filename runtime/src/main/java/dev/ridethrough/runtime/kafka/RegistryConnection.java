@@ -8,6 +8,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
@@ -33,6 +34,7 @@ final class RegistryConnection {
   private static final String BASIC_KEY = "basic.auth.user.info";
   private static final String BEARER_KEY = "bearer.auth.token";
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_ATTEMPT_COUNT = 4;
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
 
   private final List<String> urls;
@@ -69,8 +71,29 @@ final class RegistryConnection {
     return urls.containsAll(jobUrls);
   }
 
-  /** Follows no redirect, so the credentials go to {@code uri} alone. */
+  /**
+   * Repeats a request that has a 5xx status or a broken connection, so that an isolated failure is
+   * not taken for an outage. A timeout is not repeated.
+   */
   HttpResponse<byte[]> sendRequest(URI uri) throws IOException {
+    for (int attemptCount = 1; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
+      try {
+        HttpResponse<byte[]> response = sendAttempt(uri);
+        if (response.statusCode() < 500) {
+          return response;
+        }
+      } catch (IOException e) {
+        if (!(e.getCause() instanceof ExecutionException failure)
+            || failure.getCause() instanceof HttpTimeoutException) {
+          throw e;
+        }
+      }
+    }
+    return sendAttempt(uri);
+  }
+
+  /** Follows no redirect, so the credentials go to {@code uri} alone. */
+  private HttpResponse<byte[]> sendAttempt(URI uri) throws IOException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(uri)
             .header("Accept", "application/vnd.schemaregistry.v1+json, application/json");

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
@@ -195,6 +196,25 @@ class SchemaRegistryTest {
     SchemaRegistry registry = createRegistry(url, Map.of());
     assertUnavailableFor(registry, 2, 10);
     assertThat(registry.findSchema(2)).isNull();
+  }
+
+  @Test
+  void rejectsAStrayIdAlthoughEveryTenthRequestFails() {
+    AtomicInteger requestCount = new AtomicInteger();
+    servers
+        .getFirst()
+        .createContext(
+            "/schemas/ids/",
+            exchange -> {
+              try (exchange) {
+                exchange.sendResponseHeaders(
+                    requestCount.incrementAndGet() % 10 == 0 ? 503 : 404, 0);
+                exchange.getResponseBody().write(NOT_FOUND.getBytes(UTF_8));
+              }
+            });
+    SchemaRegistry registry = createRegistry(url, Map.of());
+    assertUnavailableFor(registry, 200, 10);
+    assertThat(registry.findSchema(200)).isNull();
   }
 
   @Test
