@@ -63,6 +63,11 @@ public final class StoreServer implements Agent {
     return store.getStatus();
   }
 
+  /** See {@link BlockStore#mayHoldOnlyCopy}. */
+  public boolean mayHoldOnlyCopy() {
+    return store.mayHoldOnlyCopy();
+  }
+
   @Override
   public int doWork() {
     coordinator.confirmMetadata();

@@ -25,6 +25,7 @@ record BrokerReport(
    *
    * @param id is random
    * @param hasNewDisk whether it started on an empty disk, and no leader has accepted it since
+   * @param mayHoldOnlyCopy whether its block store may hold the only copy of acknowledged input
    * @param acceptedIds from the leader: the registered processes to which no vote is due to move
    * @param agreedEpochMillis the time of its {@link MedianClock}, if two clocks have confirmed it
    */
@@ -32,6 +33,7 @@ record BrokerReport(
       long id,
       boolean hasNewDisk,
       boolean isJournalHealthy,
+      boolean mayHoldOnlyCopy,
       List<Long> acceptedIds,
       List<Silence> silences,
       Optional<Long> agreedEpochMillis) {}

@@ -170,6 +170,9 @@ final class LeaderDuties {
     Set<String> writable = new HashSet<>(reports.keySet());
     writable.removeIf(
         address -> !Objects.requireNonNull(reports.get(address)).process().isJournalHealthy());
+    Set<String> redundant = new HashSet<>(reports.keySet());
+    redundant.removeIf(
+        address -> Objects.requireNonNull(reports.get(address)).process().mayHoldOnlyCopy());
     return new VoterPlanner(
         members,
         context.state().getMetadata().brokers(),
@@ -177,7 +180,8 @@ final class LeaderDuties {
         reports.keySet(),
         writable,
         current,
-        complete);
+        complete,
+        redundant);
   }
 
   private void acceptProcesses(Map<String, BrokerReport> reports, VoterPlanner planner) {
@@ -256,16 +260,19 @@ final class LeaderDuties {
   /** A former voter still counts as one until the present voters have copied all its blobs. */
   private static void updateVoters(VoterPlanner planner, List<Command> commands) {
     List<String> voters = planner.members().voters();
-    boolean isCopied =
-        voters.size() == Members.MAX_VOTER_COUNT && planner.completeAddresses().containsAll(voters);
+    boolean isCopied = planner.completeAddresses().containsAll(voters);
+    boolean isReplaced = isCopied && voters.size() == Members.MAX_VOTER_COUNT;
     List<Broker> expected =
         planner.brokers().stream()
             .filter(
                 broker ->
                     voters.contains(broker.address())
                         || (broker.isVoter()
-                            && broker.state() == BrokerState.DRAINING
-                            && !isCopied))
+                            && switch (broker.state()) {
+                              case ACTIVE -> !isCopied;
+                              case DRAINING -> !isReplaced;
+                              case REMOVED -> false;
+                            }))
             .toList();
     if (!expected.equals(planner.brokers().stream().filter(Broker::isVoter).toList())) {
       commands.add(new Command.SetVoters(expected.stream().map(Broker::address).toList()));

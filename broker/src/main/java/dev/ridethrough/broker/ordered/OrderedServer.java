@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +40,14 @@ public final class OrderedServer implements Agent {
    *
    * @param witness a directory in volatile memory, which must survive neither a reboot nor a
    *     restore of the disk. With it, a voter whose process crashed needs no confirmation.
+   * @param mayHoldOnlyCopy tells, on the server's event loop, whether the broker's block store may
+   *     hold the only copy of acknowledged input
    */
-  public record Storage(DiskQueue journal, DiskQueue blobs, @Nullable Disk witness) {}
+  public record Storage(
+      DiskQueue journal,
+      DiskQueue blobs,
+      @Nullable Disk witness,
+      BooleanSupplier mayHoldOnlyCopy) {}
 
   /**
    * The state of a server.
@@ -74,6 +81,7 @@ public final class OrderedServer implements Agent {
   private final RequestRouter router;
   private final LeaderDuties duties;
   private final ClientFilter clientFilter;
+  private final BooleanSupplier mayHoldOnlyCopy;
   private final long processId;
   private final Map<String, BrokerReport> peerReports = new HashMap<>();
 
@@ -89,6 +97,7 @@ public final class OrderedServer implements Agent {
       Config config, Clock clock, RandomGenerator random, Transport transport, Storage storage) {
     this.config = config;
     this.clock = clock;
+    mayHoldOnlyCopy = storage.mayHoldOnlyCopy();
     stepMillis = clock.getMonotonicMillis();
     processId = random.nextLong();
     link = new MessageLink(transport, this::createOrigin);
@@ -244,6 +253,7 @@ public final class OrderedServer implements Agent {
             processId,
             raft.hasNewDisk() && !wasAccepted,
             raft.isJournalHealthy(),
+            mayHoldOnlyCopy.getAsBoolean(),
             duties.listAcceptedProcessIds(),
             duties.listSilences(),
             appendClock.findAgreedEpochMillis()));

@@ -20,6 +20,7 @@ import java.util.Set;
  * @param writableAddresses those that can write their journal
  * @param currentAddresses the live ones whose log has reached the present configuration
  * @param completeAddresses those that also hold every blob
+ * @param redundantAddresses the live ones that hold no only copy of any input
  */
 record VoterPlanner(
     Members members,
@@ -28,7 +29,8 @@ record VoterPlanner(
     Set<String> liveAddresses,
     Set<String> writableAddresses,
     Set<String> currentAddresses,
-    Set<String> completeAddresses) {
+    Set<String> completeAddresses,
+    Set<String> redundantAddresses) {
   record Step(String address, MembershipChangeMode mode) {}
 
   Optional<Step> planStep() {
@@ -64,7 +66,7 @@ record VoterPlanner(
     }
     boolean isPromotable =
         hasVacancy
-            ? currentAddresses.contains(candidate)
+            ? currentAddresses.contains(candidate) && canAddVoter()
             : canReplace && completeAddresses.contains(candidate);
     return isPromotable
         ? Optional.of(new Step(candidate, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER))
@@ -76,6 +78,14 @@ record VoterPlanner(
     return members.voters().size() == 1
         ? findBroker(address).filter(this::isCandidate).isPresent()
         : findSuccessor().filter(address::equals).isPresent();
+  }
+
+  /**
+   * A third voter lets the cluster go on without either of the others, and give up its input. So it
+   * waits until that input has a second copy. The second voter does not, since it protects the log.
+   */
+  private boolean canAddVoter() {
+    return members.voters().size() == 1 || redundantAddresses.containsAll(members.voters());
   }
 
   private List<String> listStayingVoters() {

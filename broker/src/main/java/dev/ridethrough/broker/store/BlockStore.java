@@ -74,6 +74,7 @@ public final class BlockStore implements Agent {
   private final PeerInventories inventories;
   private final ReplicaRepair repair;
   private final CatchUpMonitor catchUp;
+  private final SecondCopyMonitor secondCopies;
   private final StoreCoordinator coordinator;
   private final SequencedSet<PartitionKey> untrimmedPartitions = new LinkedHashSet<>();
   private long nextTrimMillis = Long.MIN_VALUE;
@@ -110,6 +111,7 @@ public final class BlockStore implements Agent {
         new PeerInventories(config.brokerId(), metadata, index, writer, outbox, coordinator);
     catchUp =
         new CatchUpMonitor(config.brokerId(), metadata, inventories, writer, index, coordinator);
+    secondCopies = new SecondCopyMonitor(config.brokerId(), metadata, index);
     repair = new ReplicaRepair(environment, metadata, index, writer, replayQueue, outbox);
     index.setListener(subscriptions);
     for (Channel channel :
@@ -128,6 +130,11 @@ public final class BlockStore implements Agent {
         index.getCorruptEntryCount());
   }
 
+  /** Returns true until another store is known to have synced what this one acknowledged alone. */
+  public boolean mayHoldOnlyCopy() {
+    return secondCopies.mayHoldOnlyCopy();
+  }
+
   @Override
   public int doWork() {
     long nowMillis = clock.getMonotonicMillis();
@@ -142,6 +149,7 @@ public final class BlockStore implements Agent {
     if (segments.isLoaded()) {
       trimPartitions(nowMillis);
       inventories.doWork(nowMillis);
+      secondCopies.doWork();
       repair.doWork(inventories, nowMillis);
       scrubber.doWork(nowMillis);
       cleaner.doWork(nowMillis);
@@ -186,6 +194,7 @@ public final class BlockStore implements Agent {
       case Subscribe request -> subscriptions.handleSubscribe(address, request, nowMillis);
       case Unsubscribe request -> subscriptions.removeSubscription(request.cursorId());
       case Inventory inventory -> {
+        secondCopies.handleInventory(inventory);
         if (inventories.addInventory(address, inventory, nowMillis)) {
           repair.requestRepair();
         }
@@ -210,10 +219,7 @@ public final class BlockStore implements Agent {
     for (Entry entry : append.entries()) {
       PartitionKey partition = entry.header().partition();
       boolean isTrimmed = entry.header().timestampMillis() < metadata.getTrimTimeMillis(partition);
-      boolean isMisdirected =
-          append.metadataVersion() < metadata.getVersion()
-              && !metadata.getStoreSet(partition).currentStores().contains(config.brokerId());
-      if (!entry.isIntact() || (isMisdirected && !isTrimmed)) {
+      if (!entry.isIntact() || (isMisdirected(append, partition) && !isTrimmed)) {
         handler.accept(false);
         return;
       }
@@ -226,6 +232,15 @@ public final class BlockStore implements Agent {
     offsetClock.advanceTo(Math.max(latestOffset, index.getMaxOffset()));
     long arrivalOffset = segments.isLoaded() ? offsetClock.readOffset() : Long.MAX_VALUE;
     writer.appendEntries(entries, arrivalOffset, handler);
+  }
+
+  /** A store without metadata cannot tell whether it is still the partition's only one. */
+  private boolean isMisdirected(Append append, PartitionKey partition) {
+    if (append.metadataVersion() >= metadata.getVersion()) {
+      return append.isSingleCopy() && metadata.getVersion() == 0;
+    }
+    List<String> storeIds = metadata.getStoreSet(partition).currentStores();
+    return !storeIds.contains(config.brokerId()) || (append.isSingleCopy() && storeIds.size() > 1);
   }
 
   /**

@@ -102,12 +102,19 @@ final class CatchUpMonitor {
     }
   }
 
-  /** A store that is not caught up needs every live peer, since another one may be empty too. */
+  /**
+   * A store that is not caught up needs every live peer, since another one may be empty too. It
+   * also needs each of fewer than three voters, which may hold the only copy.
+   */
   private boolean holdsAllEntries(long nowMillis) {
     boolean isCaughtUp = isCaughtUp(nowMillis);
     List<String> liveIds = coordinator.listLiveBrokers();
     if (liveIds.isEmpty() || metadata.findBrokers(List.of(storeId)).isEmpty()) {
       return false;
+    }
+    Set<String> requiredIds = new HashSet<>(liveIds);
+    if (!metadata.hasAllVoters()) {
+      requiredIds.addAll(metadata.listVoterIds());
     }
     creationMillisByPartition
         .values()
@@ -128,7 +135,7 @@ final class CatchUpMonitor {
               || creationMillisByPartition.containsKey(partition);
       if (!hasPeer
           || (!isCaughtUp
-              && !liveIds.stream().filter(stores::hasStore).allMatch(comparedIds::contains))) {
+              && !requiredIds.stream().filter(stores::hasStore).allMatch(comparedIds::contains))) {
         return false;
       }
     }

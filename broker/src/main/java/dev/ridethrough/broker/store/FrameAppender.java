@@ -192,7 +192,8 @@ final class FrameAppender {
     long frameId = nextFrameId++;
     long offset = offsetClock.readOffset();
     MessageParts message =
-        MessageCodec.startAppend(frameId, metadata.getVersion(), draft.byteCount);
+        MessageCodec.startAppend(
+            frameId, metadata.getVersion(), storeIds.size() == 1, draft.byteCount);
     for (EntryDraft entry : draft.entries) {
       long sequence = entryCounts.merge(entry.key.partition(), 1L, Long::sum) - 1;
       Entry.writeEntry(

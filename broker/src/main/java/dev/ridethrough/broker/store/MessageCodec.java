@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 final class MessageCodec {
   private static final Logger LOGGER = LoggerFactory.getLogger(MessageCodec.class);
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int APPEND = 0;
   private static final int APPEND_REPLY = 1;
   private static final int SUBSCRIBE = 2;
@@ -46,10 +46,11 @@ final class MessageCodec {
   private int entryBytes;
 
   /** Returns an {@link Append} whose remaining {@code entryBytes} the caller adds as entries. */
-  static MessageParts startAppend(long frameId, long metadataVersion, int entryBytes) {
+  static MessageParts startAppend(
+      long frameId, long metadataVersion, boolean isSingleCopy, int entryBytes) {
     MessageCodec codec = new MessageCodec();
     codec.entryBytes = entryBytes;
-    codec.addMessage(new Append(frameId, metadataVersion, List.of()));
+    codec.addMessage(new Append(frameId, metadataVersion, isSingleCopy, List.of()));
     return codec.encodeMessages();
   }
 
@@ -83,6 +84,7 @@ final class MessageCodec {
     switch (message) {
       case Append append -> {
         fields.writeByte(APPEND).writeLong(append.frameId()).writeVarLong(append.metadataVersion());
+        fields.writeBoolean(append.isSingleCopy());
         addEntries(append.entries());
       }
       case AppendReply reply ->
@@ -162,7 +164,8 @@ final class MessageCodec {
   private static StoreMessage readMessage(ByteReader reader, Supplier<List<Entry>> entries) {
     int type = reader.readByte();
     return switch (type) {
-      case APPEND -> new Append(reader.readLong(), reader.readVarLong(), entries.get());
+      case APPEND ->
+          new Append(reader.readLong(), reader.readVarLong(), reader.readBoolean(), entries.get());
       case APPEND_REPLY ->
           new AppendReply(reader.readLong(), reader.readBoolean(), reader.readLong());
       case SUBSCRIBE ->

@@ -4,6 +4,7 @@ import dev.ridethrough.broker.ordered.BrokerMetadata;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Topic;
+import dev.ridethrough.broker.raft.Members;
 import dev.ridethrough.core.log.LogPartition;
 import java.util.Collection;
 import java.util.HashMap;
@@ -94,6 +95,18 @@ final class MetadataView {
 
   List<Broker> listBrokers() {
     return metadata.brokers();
+  }
+
+  /**
+   * Returns whether the cluster has three voters. Only then does every acknowledged entry have a
+   * second copy; see {@link SecondCopyMonitor}.
+   */
+  boolean hasAllVoters() {
+    return listVoterIds().size() >= Members.MAX_VOTER_COUNT;
+  }
+
+  List<String> listVoterIds() {
+    return metadata.brokers().stream().filter(Broker::isVoter).map(Broker::id).toList();
   }
 
   List<Broker> findBrokers(List<String> ids) {

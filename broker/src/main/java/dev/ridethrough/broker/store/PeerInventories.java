@@ -183,7 +183,11 @@ final class PeerInventories {
     if (ids.isEmpty() && !isCurrentStore(partition) && !stores.earlierStores().contains(storeId)) {
       return;
     }
-    for (Broker peer : metadata.findBrokers(stores.currentStores())) {
+    List<String> peerIds = new ArrayList<>(stores.currentStores());
+    if (isCurrentStore(partition)) {
+      peerIds.addAll(stores.earlierStores());
+    }
+    for (Broker peer : metadata.findBrokers(peerIds)) {
       if (!peer.id().equals(storeId)) {
         outbox.addMessage(
             peer.address(),
@@ -195,8 +199,8 @@ final class PeerInventories {
 
   /**
    * Returns whether every current store has synced all that any store held at the change. One
-   * earlier store may stay silent if the partition has three stores, as each entry has a second
-   * copy.
+   * earlier store may stay silent if the partition has three stores and the cluster three voters,
+   * as each entry then has a second copy.
    */
   private boolean isHandoverComplete(PartitionKey partition, EntryIds ownIds, long nowMillis) {
     StoreSet stores = metadata.getStoreSet(partition);
@@ -217,7 +221,9 @@ final class PeerInventories {
                     broker.state() != BrokerState.REMOVED && !idsByStore.containsKey(broker.id()))
             .count();
     boolean toleratesSilence =
-        stores.currentStores().size() >= 3 && nowMillis - handover.startMillis >= EXPIRY_MILLIS;
+        stores.currentStores().size() >= 3
+            && metadata.hasAllVoters()
+            && nowMillis - handover.startMillis >= EXPIRY_MILLIS;
     if (!idsByStore.keySet().containsAll(stores.currentStores())
         || silentCount > (toleratesSilence ? 1 : 0)) {
       return false;

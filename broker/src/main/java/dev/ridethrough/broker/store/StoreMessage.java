@@ -5,8 +5,13 @@ import java.util.List;
 
 /** The protocol of the block store. Every message may be lost, repeated or reordered. */
 sealed interface StoreMessage {
-  /** One frame of a client. */
-  record Append(long frameId, long metadataVersion, List<Entry> entries) implements StoreMessage {}
+  /**
+   * One frame of a client.
+   *
+   * @param isSingleCopy whether the client knows of one store only, so that its reply suffices
+   */
+  record Append(long frameId, long metadataVersion, boolean isSingleCopy, List<Entry> entries)
+      implements StoreMessage {}
 
   /** Tells that a frame is synced, or refused for now, and the store's {@link OffsetClock}. */
   record AppendReply(long frameId, boolean isSynced, long offset) implements StoreMessage {}

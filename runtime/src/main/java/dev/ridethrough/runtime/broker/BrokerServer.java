@@ -50,6 +50,7 @@ public final class BrokerServer {
   private final FileChannel lockFile;
 
   private volatile BrokerMetadata metadata = BrokerMetadata.EMPTY;
+  private volatile boolean mayHoldOnlyCopy = true;
 
   /** Locks the data directory, and binds the transport's port. */
   public BrokerServer(NodeConfig config, BrokerFiles files) throws IOException {
@@ -91,6 +92,7 @@ public final class BrokerServer {
     storeLoop.startAgent(
         () -> {
           metadata = store.getMetadata();
+          mayHoldOnlyCopy = store.mayHoldOnlyCopy();
           return store.doWork();
         });
 
@@ -125,7 +127,8 @@ public final class BrokerServer {
         new OrderedServer.Storage(
             new ThreadDiskQueue("raft-journal", disk, raftLoop),
             new ThreadDiskQueue("raft-blobs", disk, raftLoop),
-            witness == null ? null : new FileDisk(witness)));
+            witness == null ? null : new FileDisk(witness),
+            () -> mayHoldOnlyCopy));
   }
 
   private StoreServer createStore(Transport storeTransport, OrderedServer orderedServer)

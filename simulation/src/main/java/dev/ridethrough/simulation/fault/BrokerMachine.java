@@ -130,7 +130,8 @@ final class BrokerMachine {
             new OrderedServer.Storage(
                 disks.ordered().createQueue(owner),
                 disks.ordered().createQueue(owner),
-                volatileMemory));
+                volatileMemory,
+                () -> process.getAgent().store().mayHoldOnlyCopy()));
     return new Servers(
         ordered,
         new StoreServer(

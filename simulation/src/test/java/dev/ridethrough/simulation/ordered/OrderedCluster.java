@@ -132,7 +132,8 @@ final class OrderedCluster {
                     environment.clock(),
                     environment.random(),
                     addLinkDelays(environment),
-                    new OrderedServer.Storage(queues.get(), queues.get(), machine.memory)));
+                    new OrderedServer.Storage(
+                        queues.get(), queues.get(), machine.memory, () -> false)));
     owner.add(machine.process);
   }
 

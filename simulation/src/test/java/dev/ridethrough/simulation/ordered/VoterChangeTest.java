@@ -2,6 +2,7 @@ package dev.ridethrough.simulation.ordered;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.simulation.environment.SimulatedDisk;
@@ -55,6 +56,34 @@ class VoterChangeTest extends OrderedScenario {
         .filter(follower -> follower != draining)
         .forEach(cluster::cutPower);
     assertThat(tryAppend()).isFalse();
+  }
+
+  @Test
+  void absentFirstBrokerIsNotDrainedWhileItHasTheOnlyCopyOfABlob() {
+    startCluster(1, 1);
+    for (int index = 0; index < 100; index++) {
+      writer.getAgent().appendValue(100_000);
+      appendRecord();
+    }
+    for (int index = 0; index < 3; index++) {
+      cluster.addBroker().disk.setExtraLatencyMillis(50);
+    }
+    cluster.waitUntil(
+        "three voters",
+        () -> getClient().getMetadata().brokers().stream().filter(Broker::isVoter).count() == 3);
+    Machine first = getMachine(0);
+    first.process.killProcess();
+    cluster.scheduler.runFor(130_000);
+    assertThat(getMachine(1).getStatus().missingBlobCount()).isPositive();
+    setState(first, BrokerState.DRAINING);
+    cluster.scheduler.runFor(5_000);
+    assertThat(getClient().getMetadata().isDrained(first.id)).isFalse();
+
+    cluster.startBroker(first);
+    cluster.waitUntil("a drained broker", () -> getClient().getMetadata().isDrained(first.id));
+    cluster.cutPower(first);
+    cluster.setBootstrapCount(4);
+    cluster.readHistory(history);
   }
 
   @Test

@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.broker.ordered.BrokerMetadata;
 import dev.ridethrough.broker.ordered.BrokerMetadata.Broker;
 import dev.ridethrough.broker.ordered.BrokerMetadata.BrokerState;
+import dev.ridethrough.broker.ordered.BrokerMetadata.StoreSet;
 import dev.ridethrough.broker.store.BlockClient;
 import dev.ridethrough.core.log.InputPosition;
+import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.Log;
 import dev.ridethrough.core.node.Transport.Channel;
 import dev.ridethrough.simulation.environment.Scheduler;
 import dev.ridethrough.simulation.environment.SimulatedDisk;
 import dev.ridethrough.simulation.environment.SimulatedNetwork;
+import dev.ridethrough.simulation.environment.SimulatedProcess;
 import dev.ridethrough.simulation.store.StoreCluster.StoreNode;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -36,6 +39,33 @@ final class StoreClientTest {
     RecordWriter writer = new RecordWriter(cluster, "s0");
     assertThat(writer.finishAppends()).isEmpty();
     assertThat(writer.getFailureCount()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void failsAppendsOfAClientThatKnowsOnlyTheFirstStore(boolean hasStoreMetadata) {
+    StoreSet grownStores = cluster.listStoreSets().getFirst();
+    cluster.setStores(0, new StoreSet(List.of("s0"), List.of()));
+    BrokerMetadata staleMetadata = cluster.getMetadata();
+    cluster.setStores(0, grownStores);
+    StoreNode store = cluster.stores.getFirst();
+    store.process.killProcess();
+    store.hasLeaderContact = hasStoreMetadata;
+    scheduler.runFor(500);
+    store.restartProcess();
+    SimulatedProcess<BlockClient> client = cluster.startClient("s0", () -> staleMetadata);
+    CompletableFuture<Long> outcome = new CompletableFuture<>();
+    client.submitTask(
+        () ->
+            client
+                .getAgent()
+                .appendRecord(
+                    new LogPartition(StoreCluster.TOPIC, 0),
+                    1,
+                    new byte[8],
+                    Callback.of(outcome::complete, outcome::completeExceptionally)));
+    scheduler.runFor(11_000);
+    assertThat(outcome).isCompletedExceptionally();
   }
 
   @Test

@@ -234,7 +234,7 @@ final class StoreCluster {
     }
   }
 
-  private SimulatedProcess<BlockClient> startClient(String rack, Supplier<BrokerMetadata> view) {
+  SimulatedProcess<BlockClient> startClient(String rack, Supplier<BrokerMetadata> view) {
     return simulation.startProcess(
         "client" + processCount++,
         NodeIdentity.Role.GATEWAY,
