@@ -13,4 +13,14 @@ Two fixes were considered, and neither was built:
 A second review considered giving up the window only when the log is nearly full. But a loss is reported after read timeouts, so also in an outage, and the report stands while the workers are down, which is
 when the log fills. That would delete intact input, whereas 429 deletes nothing.
 
+A third attempt built the variant that waits for `results.retention`. Once a loss had been reported for that long and a later window had finished, a gateway
+marked the window as finished in the control topic only. In the simulation, with a retention of 2 minutes, the log was trimmed and the window stayed `unavailable`. It was not kept:
+
+- When a replica returned in time but the worker was down, the report stood, and the gateway deleted the complete input of the window.
+- When a replica returned later, no exact result followed. One broker that is down and one corrupt copy are within the fault model, and a backfill's retention may be minutes.
+- `missing_input` no longer named the window, and its `reason` still promised an exact result.
+
+A safe decision needs proof that every replica has answered and lacks the block. The `Log` interface has none: a cursor that is idle looks the same.
+On a log that is trimmed as a prefix, the test also contradicts `LostInputTest`, which requires the window's first block to stay at its offset in the same situation.
+
 The job's state is `degraded`, and `missing_input` names the window.
