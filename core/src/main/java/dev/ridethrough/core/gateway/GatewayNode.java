@@ -247,6 +247,8 @@ public final class GatewayNode implements Agent {
     for (JobState job : controlClient.getState().listJobs()) {
       ingestService.setResultRefusal(
           job.getId(), resultService.findInputRefusal(job.getId(), job.isLive()).orElse(null));
+      ingestService.setIndexLimit(
+          job.getId(), input -> resultService.findIndexRefusal(job.getId(), job.isLive(), input));
       if (job.getPlan().source().allowsLateness()) {
         resultService.publishFinalWindows(
             job.getId(),

@@ -6,17 +6,31 @@ import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.gateway.ingest.BatchRequest;
 import dev.ridethrough.core.gateway.ingest.IngestReply;
 import dev.ridethrough.core.gateway.ingest.IngestService;
+import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
+import dev.ridethrough.core.gateway.serving.ResultService;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.worker.WorkerNode;
+import dev.ridethrough.simulation.environment.SimulatedProcess;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultIndexMemoryTest extends GatewayFixture {
   private static final long POOL_BYTES = 100_000;
+  private static final String HOLDER = "holder";
+
+  private SimulatedProcess<WorkerNode> worker;
+  private JobPlan heldPlan;
+  private UUID heldJobId;
+  private long startMillis;
 
   @Test
   void pausesALiveJobWhoseIndexFillsThePoolUntilResultsExpire() {
@@ -40,6 +54,163 @@ class ResultIndexMemoryTest extends GatewayFixture {
     assertThat(first.getAgent().getIngestService().registerRequest(jobId, null, true).orElseThrow())
         .contains("results.retention", "heap");
     assertThat(sendOneRowEachSecond(jobId, plan, 300)).isGreaterThan(50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void boundsTheIndexOfALiveJobThatReceivesAnUnpacedBacklog(boolean isWorkerPaused) {
+    startHeldJob();
+    cluster.getScheduler().runFor(800_000);
+    if (isWorkerPaused) {
+      worker.pauseProcess(30_000);
+    }
+
+    int sentSeconds = sendBacklog(HOLDER, 0, 800);
+    cluster.getScheduler().runFor(60_000);
+
+    assertThat(findJob(first).isLive()).isTrue();
+    assertThat(getIndexBytes()).isLessThanOrEqualTo(POOL_BYTES);
+    assertThat(sentSeconds).isGreaterThan(100);
+    // Open versions, which cannot expire, must not block the backlog that would finish them.
+    for (int minute = 0; minute < 60 && sentSeconds < 800; minute++) {
+      sentSeconds = sendBacklog(HOLDER, sentSeconds, 800);
+      cluster.getScheduler().runFor(60_000);
+      assertThat(getIndexBytes()).isLessThanOrEqualTo(POOL_BYTES);
+    }
+    assertThat(sentSeconds).isEqualTo(800);
+  }
+
+  @Test
+  void refusesALeadingProducerButNotTheOneThatHoldsItsWindows() {
+    startHeldJob();
+    cluster.getScheduler().runFor(800_000);
+
+    assertThat(sendBacklog("leader", 100, 800)).isBetween(250, 330);
+    cluster.getScheduler().runFor(15_000);
+
+    assertThat(summarizeQuery().inexactWindowCount()).isGreaterThan(150);
+    assertThat(sendBacklog(HOLDER, 0, 40)).isEqualTo(40);
+  }
+
+  @Test
+  void acceptsASparseBacklogThatSpansMoreWindowsThanTheIndexHolds() {
+    startHeldJob();
+    cluster.getScheduler().runFor(800_000);
+
+    assertThat(postRows("leader", IntStream.range(1, 40).map(index -> 20 * index), 0)).isTrue();
+
+    assertThat(postRows("leader", IntStream.of(790), 0)).isTrue();
+  }
+
+  @Test
+  void publishesAHeldWindowWithRowsWhileTheIndexIsFull() {
+    long endMillis = fillIndexWithCurrentRows();
+
+    cluster.getScheduler().runFor(endMillis + 15_000 - cluster.getScheduler().getEpochMillis());
+
+    assertThat(summarizeQuery().latest().windowEndMillis()).isEqualTo(endMillis);
+    assertThat(summarizeQuery().latest().status()).isEqualTo(ResultStatus.UNAVAILABLE);
+  }
+
+  @Test
+  @ExpectedToFail("a version for each second of a refusal would grow the index without a bound")
+  void publishesAHeldWindowWhoseRowsWereAllRefused() {
+    long endMillis = fillIndexWithCurrentRows() + 1_000;
+
+    cluster.getScheduler().runFor(endMillis + 15_000 - cluster.getScheduler().getEpochMillis());
+
+    assertThat(summarizeQuery().latest().windowEndMillis()).isEqualTo(endMillis);
+  }
+
+  @Test
+  @ExpectedToFail("the holding producer is not refused for windows that it has not released")
+  void boundsTheIndexWhenOneBatchReleasesMoreWindowsThanItHolds() {
+    startHeldJob();
+    cluster.getScheduler().runFor(800_000);
+
+    postRows(HOLDER, IntStream.range(0, 800), 800);
+    cluster.getScheduler().runFor(60_000);
+
+    assertThat(getIndexBytes()).isLessThanOrEqualTo(POOL_BYTES);
+  }
+
+  /** Starts a live job whose windows {@link #HOLDER} holds from {@link #startMillis} on. */
+  private void startHeldJob() {
+    second.killProcess();
+    worker = cluster.startProcess("worker", Role.WORKER, "rack", WorkerNode::new);
+    String text =
+        SOURCE_TEXT.replace("event_time: ts", "event_time: ts, producer_timeout: 1h")
+            + "results: {retention: 5m}\n";
+    heldPlan = JobPlanner.planJob(text, new ClusterSize(1, 1));
+    heldJobId =
+        awaitOutcome(
+            this.<UUID>startCall(
+                first, (gateway, callback) -> gateway.submitJob(text, heldPlan, callback)));
+    first.getMemoryPool().setCapacityBytes(POOL_BYTES);
+    startMillis = cluster.getScheduler().getEpochMillis() / 1_000 * 1_000;
+    for (int second = 0; second < 3; second++) {
+      assertThat(postRows(HOLDER, IntStream.of(second), second)).isTrue();
+      cluster.getScheduler().runFor(1_000);
+    }
+    startMillis += 3_000;
+  }
+
+  /** Sends a row each second until one is refused, and returns the last accepted row's window. */
+  private long fillIndexWithCurrentRows() {
+    startHeldJob();
+    int second = 0;
+    while (postRows(HOLDER, IntStream.of(second), second)) {
+      second++;
+      assertThat(second).isLessThan(290);
+      long dueMillis = startMillis + second * 1_000L;
+      cluster
+          .getScheduler()
+          .runFor(Math.max(0, dueMillis - cluster.getScheduler().getEpochMillis()));
+    }
+    return startMillis + second * 1_000L;
+  }
+
+  /** Sends batches of 20 windows without a pause, and returns the first second that is not sent. */
+  private int sendBacklog(String producerId, int fromSecond, int toSecond) {
+    int second = fromSecond;
+    while (second < toSecond
+        && postRows(producerId, IntStream.range(second, second + 20), second + 20)) {
+      second += 20;
+    }
+    return second;
+  }
+
+  /** Returns false if the gateway refuses the batch. Times count from {@link #startMillis}. */
+  private boolean postRows(String producerId, IntStream seconds, int watermarkSecond) {
+    IngestService ingest = first.getAgent().getIngestService();
+    var producer = new ProducerHeaders(producerId, null, startMillis + watermarkSecond * 1_000L);
+    if (ingest.registerRequest(heldJobId, producer, true).isPresent()) {
+      return false;
+    }
+    RowBatch rows =
+        RowBatch.fromRows(
+            heldPlan,
+            seconds.mapToObj(second -> List.of(1L, startMillis + second * 1_000L)).toList());
+    IngestReply reply =
+        awaitOutcome(
+            this.<IngestReply>startCall(
+                first,
+                (_, callback) ->
+                    ingest.ingestBatch(heldJobId, new BatchRequest(producer, 0), rows, callback)));
+    assertThat(reply.acceptedCount()).isEqualTo(rows.getRowCount());
+    return true;
+  }
+
+  /** Omits the result cache, which keeps 12 MiB however small the pool is. */
+  private long getIndexBytes() {
+    return first
+        .getMemoryPool()
+        .getReservedBytesByOwner()
+        .getOrDefault("result index of job=clicks", 0L);
+  }
+
+  private ResultService.QuerySummary summarizeQuery() {
+    return first.getAgent().getResultService().summarizeQueries(heldJobId).getFirst();
   }
 
   /** Returns the number of rows that the gateway did not refuse. */

@@ -39,6 +39,12 @@ final class CapacityGuard {
   private long nextPollTimeMillis = Long.MIN_VALUE;
   private int unfinishedPollCount;
   private @Nullable String resultRefusal;
+  private ResultIndexLimit indexLimit = _ -> null;
+
+  // The latest answer of indexLimit, and the state for which it was computed.
+  private ResultIndexLimit.@Nullable Refusal indexRefusal;
+  private @Nullable TimeRanges checkedPanes;
+  private long checkedClosingMillis;
 
   // The released time and the log's size when a Kafka source last began to exceed the limit.
   private long excessReleasedMillis = -1;
@@ -57,6 +63,12 @@ final class CapacityGuard {
 
   void setResultRefusal(@Nullable String message) {
     resultRefusal = message;
+  }
+
+  /** The limit's answer is cached until the next call, a close, or rows in a new pane. */
+  void setIndexLimit(ResultIndexLimit limit) {
+    indexLimit = limit;
+    checkedPanes = null;
   }
 
   /** Returns whether a Kafka source should read only the partitions that hold the watermark. */
@@ -99,7 +111,21 @@ final class CapacityGuard {
               + " lateness; send larger batches")
           .formatted(BatchTable.MAX_BATCH_COUNT);
     }
-    return resultRefusal;
+    return resultRefusal != null ? resultRefusal : findIndexRefusal(state, producerId, clockMillis);
+  }
+
+  private @Nullable String findIndexRefusal(
+      LedgerState state, @Nullable String producerId, long clockMillis) {
+    TimeRanges panes = state.getClosedInput().populatedTimes();
+    if (!panes.equals(checkedPanes) || state.getClosingMillis() != checkedClosingMillis) {
+      checkedPanes = panes;
+      checkedClosingMillis = state.getClosingMillis();
+      indexRefusal = indexLimit.findRefusal(UnreleasedInput.fromState(state));
+    }
+    return indexRefusal == null
+            || (indexRefusal.exemptsHolder() && holdsOldestWindow(state, producerId, clockMillis))
+        ? null
+        : indexRefusal.message();
   }
 
   /**

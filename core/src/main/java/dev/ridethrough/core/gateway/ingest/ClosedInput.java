@@ -3,6 +3,7 @@ package dev.ridethrough.core.gateway.ingest;
 import dev.ridethrough.core.block.Seal;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
+import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +36,17 @@ public record ClosedInput(
     throw new IllegalArgumentException(
         "windowEndMillis=%d exceeds closedTimeMillis=%d"
             .formatted(windowEndMillis, closedTimeMillis));
+  }
+
+  /**
+   * Returns a superset of the panes with rows from {@code fromMillis} on, dropped ones included.
+   */
+  TimeRanges findPossiblePanes(long fromMillis) {
+    List<TimeRange> ranges = populatedTimes.ranges();
+    TimeRanges panes = populatedTimes.subtractRanges(TimeRanges.of(0, fromMillis));
+    return ranges.size() < MAX_HISTORY_LENGTH
+        ? panes
+        : panes.addRanges(TimeRanges.of(fromMillis, ranges.getFirst().startMillis()));
   }
 
   static ClosedInput readFrom(ByteReader reader, int version) {

@@ -243,6 +243,11 @@ public final class IngestService implements Agent {
     findJob(jobId).ifPresent(job -> job.setResultRefusal(message));
   }
 
+  /** Must be repeated a few times a second, since the limit's answer is cached until then. */
+  public void setIndexLimit(UUID jobId, ResultIndexLimit limit) {
+    findJob(jobId).ifPresent(job -> job.setIndexLimit(limit));
+  }
+
   public void readRejectedPage(UUID jobId, long startOffset, Callback<RejectedPage> callback) {
     callJob(jobId, callback, job -> job.readRejectedPage(startOffset, callback));
   }

@@ -357,6 +357,10 @@ final class JobIngest implements LedgerReader.Listener {
     capacity.setResultRefusal(message);
   }
 
+  void setIndexLimit(ResultIndexLimit limit) {
+    capacity.setIndexLimit(limit);
+  }
+
   void setEndpointError(EndpointRole role, @Nullable String message) {
     if (!Objects.equals(message, getState().findEndpointError(role)) && unappliedErrors.add(role)) {
       submitCommand(

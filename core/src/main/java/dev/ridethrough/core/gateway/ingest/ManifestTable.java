@@ -52,6 +52,7 @@ final class ManifestTable {
 
   private long releasedMillis;
   private int entryCount;
+  private long blockCount;
 
   ManifestTable(int logPartitionCount) {
     endOffsets = new long[logPartitionCount];
@@ -69,8 +70,9 @@ final class ManifestTable {
     for (int seriesCount = reader.readVarInt(); seriesCount > 0; seriesCount--) {
       Series series = Series.readFrom(reader);
       for (int count = reader.readVarInt(); count > 0; count--) {
-        openEntry(series, reader.readVarInt(), reader.readVarLong())
-            .addAll(SequenceRanges.readFrom(reader));
+        SequenceRanges sequences = openEntry(series, reader.readVarInt(), reader.readVarLong());
+        sequences.addAll(SequenceRanges.readFrom(reader));
+        blockCount += sequences.countSequences();
       }
     }
   }
@@ -143,8 +145,11 @@ final class ManifestTable {
             (series, ranges) ->
                 ranges.forEach(
                     (logPartition, range) -> {
-                      openEntry(series, logPartition, range.firstOffset())
-                          .addRange(range.firstSequence(), range.endSequence());
+                      SequenceRanges sequences =
+                          openEntry(series, logPartition, range.firstOffset());
+                      blockCount -= sequences.countSequences();
+                      sequences.addRange(range.firstSequence(), range.endSequence());
+                      blockCount += sequences.countSequences();
                       // A log that reports one offset for all appends never reaches a later one.
                       endOffsets[logPartition] =
                           Math.max(endOffsets[logPartition], range.endOffset() - 1);
@@ -177,6 +182,11 @@ final class ManifestTable {
     SortedMap<Series, SortedMap<Integer, Entry>> released =
         entries.headMap(Series.createBoundary(releasedMillis));
     entryCount -= released.values().stream().mapToInt(Map::size).sum();
+    blockCount -=
+        released.values().stream()
+            .flatMap(byLogPartition -> byLogPartition.values().stream())
+            .mapToLong(entry -> entry.sequences.countSequences())
+            .sum();
     released.clear();
     manifestOffsets.removeBefore(releasedMillis);
     List<Long> offsets = computeStartOffsets(releasedMillis);
@@ -320,6 +330,11 @@ final class ManifestTable {
 
   long estimateHeapBytes() {
     return SERIES_BYTES * entries.size() + ENTRY_BYTES * entryCount;
+  }
+
+  /** Returns the number of committed blocks that have not been released. */
+  long getBlockCount() {
+    return blockCount;
   }
 
   int getEntryCount() {

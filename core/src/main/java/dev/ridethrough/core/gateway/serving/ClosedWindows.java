@@ -17,4 +17,18 @@ public record ClosedWindows(
     TimeRanges populatedTimes,
     TimeRanges lostPanes,
     LongUnaryOperator closedAtMillisByEnd,
-    OpenInput openInput) {}
+    OpenInput openInput) {
+
+  /** Returns a copy without the open windows that expect rows, but have none yet. */
+  ClosedWindows omitExpectedWindows() {
+    return new ClosedWindows(
+        closedTimeMillis,
+        populatedTimes,
+        lostPanes,
+        closedAtMillisByEnd,
+        new OpenInput(
+            openInput.times().intersectRanges(populatedTimes),
+            openInput.ledgerTimeMillis(),
+            openInput.holderName()));
+  }
+}

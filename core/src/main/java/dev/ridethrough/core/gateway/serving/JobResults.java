@@ -1,11 +1,15 @@
 package dev.ridethrough.core.gateway.serving;
 
+import dev.ridethrough.core.gateway.ingest.UnreleasedInput;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
+import dev.ridethrough.core.plan.WindowEnds;
+import dev.ridethrough.core.plan.WindowSpec;
+import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,6 +43,9 @@ final class JobResults {
   private static final long WINDOW_INDEX_BYTES = 256;
 
   private static final double INDEX_POOL_SHARE = 0.4;
+
+  /** {@code closedBytes} is the part for closed windows, which expire without further input. */
+  record IndexForecast(long totalBytes, long closedBytes) {}
 
   private record Poll(
       Subscription subscription, long deadlineMillis, Callback<Subscription.Batch> callback) {}
@@ -90,8 +97,38 @@ final class JobResults {
     return indexMemory.getSizeBytes();
   }
 
-  boolean exceedsMemoryLimit() {
-    return indexMemory.getSizeBytes() > indexMemory.getLimitBytes();
+  long getInexactBytes() {
+    long windowCount = 0;
+    for (int queryIndex = 0; queryIndex < plan.queries().size(); queryIndex++) {
+      windowCount += getQuery(queryIndex).getInexactWindowCount();
+    }
+    return windowCount * WINDOW_INDEX_BYTES;
+  }
+
+  long getIndexLimitBytes() {
+    return indexMemory.getLimitBytes();
+  }
+
+  /** Estimates the index's size once {@code input} has its results, from above. */
+  IndexForecast forecastIndex(UnreleasedInput input) {
+    long totalCount = 0;
+    long closedCount = 0;
+    for (int queryIndex = 0; queryIndex < plan.queries().size(); queryIndex++) {
+      WindowSpec window = plan.queries().get(queryIndex).window();
+      QueryIndex query = getQuery(queryIndex);
+      TimeRanges ends =
+          WindowEnds.findOverlappingEnds(window, input.panes())
+              .subtractRanges(query.getFinishedEnds())
+              .intersectRanges(plan.getActiveEnds(queryIndex));
+      TimeRanges closedEnds = ends.intersectRanges(TimeRanges.of(0, input.closingMillis() + 1));
+      // The panes of a sparse batch are only known by their span.
+      long maxCount = input.blockCount() * window.getSliceCount();
+      long unfinishedCount = Math.min(maxCount, WindowEnds.countWindows(window, ends));
+      long exactCount = query.getWindowCount() - query.getInexactWindowCount();
+      totalCount += exactCount + Math.max(query.getInexactWindowCount(), unfinishedCount);
+      closedCount += exactCount + Math.min(maxCount, WindowEnds.countWindows(window, closedEnds));
+    }
+    return new IndexForecast(totalCount * WINDOW_INDEX_BYTES, closedCount * WINDOW_INDEX_BYTES);
   }
 
   JobPlan getPlan() {

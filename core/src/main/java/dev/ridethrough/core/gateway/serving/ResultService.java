@@ -1,5 +1,7 @@
 package dev.ridethrough.core.gateway.serving;
 
+import dev.ridethrough.core.gateway.ingest.ResultIndexLimit;
+import dev.ridethrough.core.gateway.ingest.UnreleasedInput;
 import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.core.node.Agent;
 import dev.ridethrough.core.node.Callback;
@@ -31,6 +33,20 @@ public final class ResultService implements Agent {
 
   /** Below it, a short peak of other owners in the memory pool does not pause a live job. */
   private static final double MIN_LIVE_INDEX_POOL_SHARE = 0.5;
+
+  /**
+   * Open windows cannot expire, so their holder may exceed the index's limit while closed windows
+   * take at most this share of it.
+   */
+  private static final double HOLDER_INDEX_SHARE = 0.25;
+
+  /**
+   * Windows that only expect rows are published while inexact ones take this share of the limit.
+   */
+  private static final double EXPECTED_INDEX_SHARE = 0.25;
+
+  /** From this multiple of its limit on, an index gets no {@code unavailable} version at all. */
+  private static final double MAX_OVERDUE_INDEX_FACTOR = 1.5;
 
   private static final int MAX_LISTED_INEXACT_WINDOW_COUNT = 5;
 
@@ -162,13 +178,21 @@ public final class ResultService implements Agent {
 
   /**
    * Publishes as unavailable the windows of a live job that have rows and no result in time. A full
-   * index gets none, since the windows that its refusal holds would take the room that expiry
+   * index gets none for windows that only expect rows, since those would take the room that expiry
    * frees.
    */
   public void publishOverdueWindows(UUID jobId, ClosedWindows closedWindows) {
     UnavailablePublisher publisher = publishers.get(jobId);
-    if (publisher != null && !isLiveIndexFull(Objects.requireNonNull(jobs.get(jobId)))) {
+    JobResults job = jobs.get(jobId);
+    if (publisher == null || job == null) {
+      return;
+    }
+    long limitBytes = computeIndexLimitBytes(job, true);
+    if (job.getIndexBytes() <= limitBytes
+        && job.getInexactBytes() <= limitBytes * EXPECTED_INDEX_SHARE) {
       publisher.publishOverdueWindows(closedWindows);
+    } else if (job.getIndexBytes() <= limitBytes * MAX_OVERDUE_INDEX_FACTOR) {
+      publisher.publishOverdueWindows(closedWindows.omitExpectedWindows());
     }
   }
 
@@ -180,18 +204,10 @@ public final class ResultService implements Agent {
     }
   }
 
-  /** Returns why the job's input must pause: its retained results would fill the heap. */
+  /** Returns why the job's input must pause: it is a backfill with too many retained results. */
   public Optional<String> findInputRefusal(UUID jobId, boolean isLive) {
     JobResults job = jobs.get(jobId);
-    if (job == null) {
-      return Optional.empty();
-    }
-    if (isLive ? isLiveIndexFull(job) : job.exceedsMemoryLimit()) {
-      return Optional.of(
-          "the job's retained result windows fill the gateway's heap; it continues as they expire,"
-              + " so shorten results.retention, repair a failing sink, or raise the heap");
-    }
-    if (!isLive && job.countWindows() >= MAX_BACKFILL_WINDOW_COUNT) {
+    if (job != null && !isLive && job.countWindows() >= MAX_BACKFILL_WINDOW_COUNT) {
       return Optional.of(
           ("the job retains %d or more result windows, which is the limit of a backfill; it"
                + " continues as they expire, so use a shorter results.retention or longer windows")
@@ -200,10 +216,32 @@ public final class ResultService implements Agent {
     return Optional.empty();
   }
 
-  private boolean isLiveIndexFull(JobResults job) {
-    return job.exceedsMemoryLimit()
-        && jobs.values().stream().mapToLong(JobResults::getIndexBytes).sum()
-            > environment.memory().getCapacityBytes() * MIN_LIVE_INDEX_POOL_SHARE;
+  /** Returns null unless the job's retained results and those of {@code input} fill the heap. */
+  public ResultIndexLimit.@Nullable Refusal findIndexRefusal(
+      UUID jobId, boolean isLive, UnreleasedInput input) {
+    JobResults job = jobs.get(jobId);
+    if (job == null) {
+      return null;
+    }
+    JobResults.IndexForecast forecast = job.forecastIndex(input);
+    long limitBytes = computeIndexLimitBytes(job, isLive);
+    return forecast.totalBytes() <= limitBytes
+        ? null
+        : new ResultIndexLimit.Refusal(
+            "the job's retained and pending result windows fill the gateway's heap; it continues as"
+                + " they expire, so shorten results.retention, repair a failing sink, or raise the"
+                + " heap",
+            forecast.closedBytes() <= limitBytes * HOLDER_INDEX_SHARE);
+  }
+
+  private long computeIndexLimitBytes(JobResults job, boolean isLive) {
+    if (!isLive) {
+      return job.getIndexLimitBytes();
+    }
+    long otherIndexBytes =
+        jobs.values().stream().mapToLong(JobResults::getIndexBytes).sum() - job.getIndexBytes();
+    long minBytes = (long) (environment.memory().getCapacityBytes() * MIN_LIVE_INDEX_POOL_SHARE);
+    return Math.max(job.getIndexLimitBytes(), minBytes - otherIndexBytes);
   }
 
   /** Returns the window ends whose results this gateway serves as final, with allowed lateness. */
