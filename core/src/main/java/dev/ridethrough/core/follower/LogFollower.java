@@ -88,6 +88,11 @@ public final class LogFollower<S> {
     return snapshotWriter.isWriting();
   }
 
+  /** Returns whether the log did not take the latest snapshot that this follower has finished. */
+  public boolean hasSnapshotFailed() {
+    return snapshotWriter.hasFailed();
+  }
+
   /**
    * Appends a snapshot of the current state, and once it is durable trims the records before {@code
    * trimOffset}. A failure is not retried.

@@ -16,6 +16,7 @@ final class SnapshotWriter {
   private final LogPartition partition;
   private final StateMachine<?> machine;
   private boolean writing;
+  private boolean hasFailed;
 
   SnapshotWriter(NodeEnvironment environment, LogPartition partition, StateMachine<?> machine) {
     this.environment = environment;
@@ -25,6 +26,10 @@ final class SnapshotWriter {
 
   boolean isWriting() {
     return writing;
+  }
+
+  boolean hasFailed() {
+    return hasFailed;
   }
 
   void writeSnapshot(long baseOffset, long trimOffset) {
@@ -51,6 +56,11 @@ final class SnapshotWriter {
     return fragments;
   }
 
+  private void finishSnapshot(boolean isDurable) {
+    writing = false;
+    hasFailed = !isDurable;
+  }
+
   /** Appends one fragment at a time, so that a large snapshot does not delay other records. */
   private void appendFragments(Iterator<SnapshotFragment> fragments, long trimOffset) {
     Log log = environment.log();
@@ -60,9 +70,9 @@ final class SnapshotWriter {
           Math.max(0, environment.clock().getEpochMillis()),
           machine.encodeFragment(fragments.next()),
           Log.AppendMode.IMMEDIATE,
-          Callback.of(_ -> appendFragments(fragments, trimOffset), _ -> writing = false));
+          Callback.of(_ -> appendFragments(fragments, trimOffset), _ -> finishSnapshot(false)));
     } else {
-      writing = false;
+      finishSnapshot(true);
       log.trimBefore(partition, trimOffset, Callback.ignoreOutcome());
     }
   }

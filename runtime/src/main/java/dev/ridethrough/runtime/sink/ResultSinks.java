@@ -172,7 +172,11 @@ public final class ResultSinks {
   private void reportFailure(UUID jobId, JobPlan plan, @Nullable String cause) {
     failures.labelValues(plan.name()).inc();
     String topic = Objects.requireNonNull(plan.resultSink()).topic();
-    reportError(jobId, "cannot write topic=%s: %.500s".formatted(topic, cause));
+    reportError(
+        jobId,
+        ("cannot write topic=%s: %.500s; unwritten results do not expire, so repair the sink before"
+                + " they fill the gateways' heap or the brokers' disks")
+            .formatted(topic, cause));
   }
 
   private void reportError(UUID jobId, @Nullable String message) {

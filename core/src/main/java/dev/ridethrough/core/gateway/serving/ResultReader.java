@@ -6,6 +6,7 @@ import dev.ridethrough.core.follower.SnapshotFragment;
 import dev.ridethrough.core.follower.StateMachine;
 import dev.ridethrough.core.log.LogPartition;
 import dev.ridethrough.core.log.LogRecord;
+import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.plan.JobPlan;
 import java.util.function.Supplier;
@@ -14,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** Applies one results topic to a {@link ResultIndex}. */
 final class ResultReader implements StateMachine<ResultIndex> {
   private static final int MAX_RECORDS_PER_CYCLE = 256;
+  private static final long FALLBACK_TRIM_INTERVAL_MILLIS = 10_000;
 
+  private final NodeEnvironment environment;
   private final LogPartition partition;
   private final JobPlan plan;
   private final FragmentStore fragmentStore;
@@ -23,11 +26,17 @@ final class ResultReader implements StateMachine<ResultIndex> {
   private final LogFollower<ResultIndex> follower;
   private ResultIndex resultIndex;
 
+  /** The highest base offset of a snapshot whose last fragment has been applied. */
+  private long snapshotBaseOffset;
+
+  private long nextFallbackTrimMillis = Long.MIN_VALUE;
+
   ResultReader(
       NodeEnvironment environment,
       LogPartition partition,
       JobPlan plan,
       FragmentStore fragmentStore) {
+    this.environment = environment;
     this.partition = partition;
     this.plan = plan;
     this.fragmentStore = fragmentStore;
@@ -65,6 +74,23 @@ final class ResultReader implements StateMachine<ResultIndex> {
     if (snapshotSchedule.isDue() && !follower.isWritingSnapshot()) {
       snapshotSchedule.restartInterval();
       follower.writeSnapshot(resultIndex.findFirstRequiredOffset());
+    }
+    if (record instanceof ResultRecord.Snapshot(long baseOffset, ResultRecord.Fragment part)
+        && part.index() == part.count() - 1) {
+      // A writer appends a fragment only once the previous one is durable.
+      snapshotBaseOffset = Math.max(snapshotBaseOffset, baseOffset);
+    } else if (record instanceof ResultRecord.Barrier && follower.hasSnapshotFailed()) {
+      trimToEarlierSnapshot();
+    }
+  }
+
+  /** A full disk refuses new snapshots, so only an existing one lets expired results free it. */
+  private void trimToEarlierSnapshot() {
+    long nowMillis = environment.clock().getMonotonicMillis();
+    if (snapshotBaseOffset > 0 && nowMillis >= nextFallbackTrimMillis) {
+      nextFallbackTrimMillis = nowMillis + FALLBACK_TRIM_INTERVAL_MILLIS;
+      long trimOffset = Math.min(snapshotBaseOffset, resultIndex.findFirstRequiredOffset());
+      environment.log().trimBefore(partition, trimOffset, Callback.ignoreOutcome());
     }
   }
 
