@@ -259,7 +259,7 @@ public final class RidethroughClient {
     return Stream.iterate(
             getJson(selection.formatPath("", parameters)),
             page -> !page.isNull(),
-            page -> getNextPage(selection, parameters, page.path("next")))
+            page -> getNextPage(selection, page.path("next")))
         .flatMap(page -> page.path("results").valueStream())
         .map(QueryResult::fromJson);
   }
@@ -275,13 +275,14 @@ public final class RidethroughClient {
     return Optional.of(QueryResult.fromJson(Json.parseResponse(response.requireSuccess().body())));
   }
 
-  private JsonNode getNextPage(
-      ResultSelection selection, Map<String, String> parameters, JsonNode cursor) {
+  private JsonNode getNextPage(ResultSelection selection, JsonNode cursor) {
     if (!cursor.isString()) {
       return Json.MAPPER.nullNode();
     }
-    parameters.put("cursor", cursor.asString());
-    return getJson(selection.formatPath("", parameters));
+    // The cursor includes the other parameters, and both together may exceed the request line.
+    return getJson(
+        new ResultSelection(selection.job(), selection.query())
+            .formatPath("", Map.of("cursor", cursor.asString())));
   }
 
   private Response sendRequest(ApiRequest request) {

@@ -173,6 +173,7 @@ class RidethroughClientTest {
       assertThat(results).hasSize(2);
       assertThat(results.get(0).formatJson()).isEqualTo(formatResult(1));
       assertThat(gateway.requests.get(0).uri().getRawQuery()).contains("key.name=a%26b%20c");
+      assertThat(gateway.requests.get(1).uri().getRawQuery()).matches("cursor=[^&]+");
     }
   }
 

@@ -18,6 +18,9 @@ final class QueryText {
 
   private static final Pattern NUMBER = Pattern.compile("\\d++([eE][+-]?\\d++)?(?![\\p{L}\\w$])");
 
+  private static final Pattern NUMBER_WITH_FINAL_POINT = Pattern.compile("\\d++\\.(?![\\deE])");
+  private static final Pattern SUBMILLISECOND_TIME = Pattern.compile("'.*\\.\\d{3}0*[1-9]\\d*'");
+
   private QueryText() {}
 
   /**
@@ -61,6 +64,21 @@ final class QueryText {
         problem =
             "the number %s is not supported; write only digits, and a space before a name"
                 .formatted(token);
+      } else if (NUMBER_WITH_FINAL_POINT
+          .matcher(sql)
+          .region(match.start(), sql.length())
+          .lookingAt()) {
+        problem =
+            "the number %1$s. is not supported; write the integer %1$s or the decimal %1$s.0"
+                .formatted(token);
+      } else if (previousToken.equalsIgnoreCase("timestamp")
+          && SUBMILLISECOND_TIME.matcher(token).matches()) {
+        problem = "a fraction of a millisecond, as in %s, is not supported".formatted(token);
+      } else if (previousToken.equalsIgnoreCase("like")
+          && (token.contains("\\_") || token.contains("\\%"))) {
+        problem =
+            "LIKE has no escape character, so \\_ and \\% are not supported; compare a SUBSTRING"
+                + ", or write '\\' || '%'";
       }
       if (!problem.isEmpty()) {
         throw new QueryException(findLineIndex(sql, match), problem);

@@ -123,6 +123,15 @@ public final class UpdatePlanner {
                       name,
                       hasSameText ? " (an earlier release kept a line break in a literal)" : ""));
     }
+    if (index >= 0 && !mayReplace && current.resultSink() != null) {
+      throw file.getChild("queries")
+          .getChild(name)
+          .createError(
+              ("a removed query has this name, and the Kafka sink may not have written all its"
+                      + " results; use a new name, or delete those results with --discard %1$s"
+                      + " (?discard=%1$s)")
+                  .formatted(name));
+    }
     if (index >= 0) {
       discardQuery(index);
     }

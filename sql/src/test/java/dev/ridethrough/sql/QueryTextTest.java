@@ -68,6 +68,9 @@ class QueryTextTest {
     "SUM(amount) // 1000 AS n, //",
     "SUM(amount) / 1_000, 1_000",
     "SUM(amount) * 0x10, 0x10",
+    "100. * SUM(amount) / COUNT(*) AS n, 100.0",
+    "COUNT(*) FILTER (WHERE ts >= TIMESTAMP '2027-01-01 10:20:30.5001') AS n, millisecond",
+    "COUNT(*) FILTER (WHERE tag NOT LIKE 'a\\_b') AS n, escape character",
     "SUM(amount) / 1.5k, 5k",
     "SUM(amount) / 1e, 1e"
   })
@@ -75,6 +78,13 @@ class QueryTextTest {
     assertThatThrownBy(() -> planFile(formatSelect(item)))
         .isInstanceOf(JobFileException.class)
         .hasMessageContainingAll("not supported", expected);
+  }
+
+  @Test
+  void acceptsUnambiguousFormsOfRefusedTokens() {
+    String condition =
+        "tag LIKE 'C:\\' || '%' AND ts < TIMESTAMP '2027-01-01 10:20:30.500000' AND amount > 1.e3";
+    assertThat(planFile(formatFilter(condition)).queries()).hasSize(1);
   }
 
   @Test

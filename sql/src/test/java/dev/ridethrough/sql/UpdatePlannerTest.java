@@ -177,6 +177,41 @@ class UpdatePlannerTest {
         .hasMessageContaining("cannot discard 'q0'");
   }
 
+  @Test
+  void reusesTheNameOfARemovedQueryWithASinkOnlyIfItIsDiscarded() {
+    String original = text + "\nresults: {kafka: {topic: output}}\n";
+    text = original;
+    plan = JobFiles.planFile(text);
+    applyUpdate(original.replace("q1:", "renamed:"), 20_000);
+
+    assertThatThrownBy(() -> applyUpdate(original, 40_000)).hasMessageContaining("--discard q1");
+    assertThat(UpdatePlanner.planUpdate(text, plan, original, Set.of("q1")).changes())
+        .extracting(JobChange::kind)
+        .contains(JobChange.Kind.QUERY_DISCARDED, JobChange.Kind.QUERY_ADDED);
+  }
+
+  @Test
+  void endsTheWindowsOfAnEventTimeWithThoseThatAQueryPublishes() {
+    String original = text;
+    String week =
+        SUMS.replace("$WINDOW", "TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '7' DAY))");
+    long weekMillis = 7 * 86_400_000L;
+    long shortEndMillis = plan.findLastActiveEnd(weekMillis);
+    applyUpdate(JobFiles.formatJobFile(SUMS, FILTERED, week), 20_000);
+    assertThat(plan.findLastActiveEnd(30_000)).isLessThan(weekMillis);
+    assertThat(plan.findLastActiveEnd(weekMillis)).isEqualTo(2 * weekMillis);
+
+    applyUpdate(original, weekMillis + 20_000);
+    assertThat(plan.findLastActiveEnd(weekMillis + 30_000)).isEqualTo(2 * weekMillis);
+    assertThat(plan.findLastActiveEnd(2 * weekMillis)).isEqualTo(shortEndMillis + weekMillis);
+
+    plan =
+        UpdatePlanner.planUpdate(text, plan, text, Set.of("q2"))
+            .createPlan(
+                plan, new JobUpdate.Position(weekMillis + 40_000, weekMillis + 40_000, 0, 0));
+    assertThat(plan.findLastActiveEnd(weekMillis)).isEqualTo(shortEndMillis);
+  }
+
   private List<JobChange> applyUpdate(String yaml, long boundaryMillis) {
     JobUpdate update =
         JobUpdate.decodeUpdate(UpdatePlanner.planUpdate(text, plan, yaml, Set.of()).encodeUpdate());

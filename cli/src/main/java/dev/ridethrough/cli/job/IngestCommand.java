@@ -193,12 +193,7 @@ public final class IngestCommand implements Callable<Integer> {
 
   private void finishWindows(RidethroughClient client, JobPlan plan, long lastTimeMillis)
       throws InterruptedException {
-    Instant end =
-        Instant.ofEpochMilli(
-            plan.queries().stream()
-                .mapToLong(query -> query.window().getLastEnd(lastTimeMillis))
-                .max()
-                .orElseThrow());
+    Instant end = Instant.ofEpochMilli(plan.findLastActiveEnd(lastTimeMillis));
     if (!closeWindows) {
       output.printf(
           "Any window up to %s that is still open closes when later records arrive. If none"

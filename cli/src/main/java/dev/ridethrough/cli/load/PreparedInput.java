@@ -1,5 +1,7 @@
 package dev.ridethrough.cli.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.InputEpoch;
@@ -291,8 +293,16 @@ public final class PreparedInput implements Closeable {
     if (header.length == 0) {
       header = reader.getHeader();
     } else if (reader.getHeader().length > 0 && !Arrays.equals(header, reader.getHeader())) {
-      throw new MalformedBatchException("its header differs from that of the first file");
+      header = stripHeaderPrefix(header);
+      if (!Arrays.equals(header, stripHeaderPrefix(reader.getHeader()))) {
+        throw new MalformedBatchException("its header differs from that of the first file");
+      }
     }
+  }
+
+  /** Removes a byte-order mark and empty lines. */
+  private static byte[] stripHeaderPrefix(byte[] header) {
+    return new String(header, UTF_8).replaceFirst("^\\x{FEFF}?[\\r\\n]*", "").getBytes(UTF_8);
   }
 
   private void addRecord(FileRecord record, @Nullable String error, InputOrder order) {

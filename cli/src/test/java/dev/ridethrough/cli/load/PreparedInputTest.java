@@ -183,6 +183,17 @@ class PreparedInputTest {
   }
 
   @Test
+  void readsFilesWhoseHeadersDifferOnlyInByteOrderMarkOrEmptyLines() throws IOException {
+    Path marked = writeFile("a.csv", "\uFEFFid,ts,note\r\n1,5,a\r\n");
+    Path padded = writeFile("b.csv", "\nid,ts,note\n2,6,b\n");
+    try (PreparedInput input = readFiles(marked, padded);
+        PreparedInput reversed = readFiles(padded, marked)) {
+      assertThat(listBodies(input)).containsExactly("id,ts,note\n1,5,a\n2,6,b\n");
+      assertThat(reversed.getContentId()).isEqualTo(input.getContentId());
+    }
+  }
+
+  @Test
   void refusesFilesWithDifferentHeaders() {
     assertThatThrownBy(
             () -> readFiles(writeFile("a.csv", "id,ts,note\n"), writeFile("b.csv", "ts,id,note\n")))

@@ -147,6 +147,20 @@ public record JobPlan(
     return endMillis;
   }
 
+  /** Returns the time by which every published window that contains {@code timeMillis} ends. */
+  public long findLastActiveEnd(long timeMillis) {
+    long endMillis = timeMillis + 1;
+    for (int index = 0; index < queries.size(); index++) {
+      QueryLifetime query = history.lifetimes().get(index);
+      long lastMillis =
+          Math.min(queries.get(index).window().getLastEnd(timeMillis), query.lastEndMillis());
+      if (getActiveEnds(index).containsTime(lastMillis)) {
+        endMillis = Math.max(endMillis, lastMillis);
+      }
+    }
+    return endMillis;
+  }
+
   @JsonIgnore
   public long getLongestWindowMillis() {
     return findLongestWindow().sizeMillis();
