@@ -5,6 +5,7 @@ import dev.ridethrough.core.gateway.ingest.SourceState;
 import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.plan.KafkaStart;
+import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.SourceClient;
 import java.time.Duration;
 import java.util.Collections;
@@ -119,6 +120,12 @@ final class SourceReader implements AutoCloseable {
       }
     } else if (System.nanoTime() - metadataNanos > METADATA_TIMEOUT.toNanos()) {
       failure = "no broker responds; check the addresses, and the TLS and SASL settings";
+      if (resources.settings().usesSasl()) {
+        // A SASL client has one bootstrap server. If that is down, this throws, and the next
+        // reader selects another. A server that is only slow keeps its reader.
+        KafkaClientSettings _ = resources.settings().selectVerifiedServer();
+        metadataNanos = System.nanoTime();
+      }
     }
     return topic;
   }

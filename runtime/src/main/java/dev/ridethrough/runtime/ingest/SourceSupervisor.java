@@ -11,7 +11,6 @@ import dev.ridethrough.runtime.kafka.KafkaErrors;
 import dev.ridethrough.runtime.kafka.SourceClient;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -121,9 +120,7 @@ final class SourceSupervisor {
         () -> memoryPool.createReservation("Kafka sources", MEMORY_SHARE);
     KafkaClientSettings clientSettings =
         settings.chooseSettings(endpoint).raiseTimeouts(SourceFetchLimits.INITIAL_TIMEOUT);
-    if (String.valueOf(clientSettings.createAdminProperties().get("security.protocol"))
-        .toUpperCase(Locale.ROOT)
-        .startsWith("SASL_")) {
+    if (clientSettings.usesSasl()) {
       // The SASL handshake allocates whatever size a server's reply claims.
       clientSettings = clientSettings.selectVerifiedServer();
     }

@@ -123,6 +123,10 @@ final class FetchClient implements AutoCloseable {
     return records;
   }
 
+  boolean hasMetadata() {
+    return metadata.hasBrokers();
+  }
+
   boolean hasPendingRequests() {
     return client.hasInFlightRequests();
   }

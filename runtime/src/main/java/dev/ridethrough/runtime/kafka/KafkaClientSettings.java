@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
@@ -127,6 +128,13 @@ public final class KafkaClientSettings {
     Map<String, Object> properties = new HashMap<>(connectionProperties);
     properties.put("bootstrap.servers", ProtocolProbe.findServer(createAdminProperties()));
     return new KafkaClientSettings(properties);
+  }
+
+  public boolean usesSasl() {
+    return String.valueOf(connectionProperties.get("security.protocol"))
+        .strip()
+        .toUpperCase(Locale.ROOT)
+        .startsWith("SASL_");
   }
 
   int countBootstrapServers() {

@@ -24,6 +24,7 @@ final class LogFetcher implements AutoCloseable {
 
   private static final long FAILURE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long FULL_CURSOR_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long METADATA_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int MIN_FETCH_BYTES = 512 << 10;
 
   /** A cursor holds at most this and two more fetches. */
@@ -43,6 +44,10 @@ final class LogFetcher implements AutoCloseable {
   private final Thread thread;
   private volatile @Nullable FetchClient activeClient;
   private volatile boolean closed;
+
+  // Confined to the fetcher's thread.
+  private List<String> clientServers = List.of();
+  private long serverCheckNanos;
 
   LogFetcher(
       KafkaClientSettings settings,
@@ -112,7 +117,7 @@ final class LogFetcher implements AutoCloseable {
     while (!closed) {
       try (FetchClient client = createClient()) {
         activeClient = client;
-        while (!closed) {
+        while (!closed && !hasOutdatedServers(client)) {
           if (cursors.isEmpty() && !client.hasPendingRequests()) {
             LockSupport.park();
           } else {
@@ -133,8 +138,24 @@ final class LogFetcher implements AutoCloseable {
 
   private FetchClient createClient() {
     Map<String, Object> properties = settings.createConsumerProperties(fetchProperties);
-    properties.put("bootstrap.servers", bootstrapServers.get());
+    clientServers = parseServers(bootstrapServers.get());
+    serverCheckNanos = System.nanoTime() + METADATA_TIMEOUT_NANOS;
+    properties.put("bootstrap.servers", String.join(",", clientServers));
     return new FetchClient(new ConsumerConfig(properties));
+  }
+
+  /** A client bootstraps only from the servers that were live at its creation. */
+  private boolean hasOutdatedServers(FetchClient client) {
+    if (!client.hasMetadata() && System.nanoTime() - serverCheckNanos < 0) {
+      return false;
+    }
+    serverCheckNanos = System.nanoTime() + METADATA_TIMEOUT_NANOS;
+    return !client.hasMetadata()
+        && !clientServers.containsAll(parseServers(bootstrapServers.get()));
+  }
+
+  private static List<String> parseServers(String servers) {
+    return List.of(servers.split(","));
   }
 
   private void reportRecords(Map<KafkaCursor, List<LogRecord>> fetchedRecords) {

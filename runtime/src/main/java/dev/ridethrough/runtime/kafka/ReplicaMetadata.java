@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
@@ -30,6 +31,12 @@ final class ReplicaMetadata extends Metadata {
       requestUpdateForNewTopics();
     }
     topics = newTopics;
+  }
+
+  /** Returns false until a broker has responded, and again once all brokers were unreachable. */
+  boolean hasBrokers() {
+    Cluster cluster = fetch();
+    return !cluster.isBootstrapConfigured() && !cluster.nodes().isEmpty();
   }
 
   /** Returns the leader and then the followers on live brokers, or nothing without a leader. */

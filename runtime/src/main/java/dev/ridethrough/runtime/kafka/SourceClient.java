@@ -100,8 +100,7 @@ public final class SourceClient<T> implements AutoCloseable {
 
   /** Returns whether any broker has sent its metadata. */
   public boolean hasMetadata() {
-    Cluster cluster = metadata.fetch();
-    return !cluster.isBootstrapConfigured() && !cluster.nodes().isEmpty();
+    return metadata.hasBrokers();
   }
 
   /** Returns null if the metadata does not have the topic. */

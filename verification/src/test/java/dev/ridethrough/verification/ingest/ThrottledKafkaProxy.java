@@ -11,6 +11,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -27,6 +29,7 @@ final class ThrottledKafkaProxy implements AutoCloseable {
 
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final Lock linkLock = new ReentrantLock(true);
+  private final List<Future<?>> relays = new CopyOnWriteArrayList<>();
   private final ServerSocket listener;
   private final int brokerPort;
   private final boolean throttlesRequests;
@@ -55,6 +58,12 @@ final class ThrottledKafkaProxy implements AutoCloseable {
     this.acceptsConnections = acceptsConnections;
   }
 
+  /** Closes the open connections, and all later ones. */
+  void disconnectClients() {
+    acceptsConnections = false;
+    relays.forEach(relay -> relay.cancel(true));
+  }
+
   @Override
   public void close() throws IOException {
     executor.shutdownNow();
@@ -65,7 +74,7 @@ final class ThrottledKafkaProxy implements AutoCloseable {
     while (true) {
       Socket client = listener.accept();
       if (acceptsConnections) {
-        Future<?> _ = executor.submit(() -> relayConnection(client));
+        relays.add(executor.submit(() -> relayConnection(client)));
       } else {
         client.close();
       }
