@@ -30,6 +30,7 @@ final class SourceBatch {
 
   private final JobPlan plan;
   private final String topicId;
+  private final @Nullable String clusterId;
   private final @Nullable Long batchId;
   private final long version = ThreadLocalRandom.current().nextLong();
   private final List<SourceAdvance.Step> steps = new ArrayList<>();
@@ -41,9 +42,10 @@ final class SourceBatch {
   private int cursorRow = Integer.MAX_VALUE;
 
   /** {@code batchId} is null, except to repeat a batch of format version 1. */
-  SourceBatch(JobPlan plan, String topicId, @Nullable Long batchId) {
+  SourceBatch(JobPlan plan, String topicId, @Nullable String clusterId, @Nullable Long batchId) {
     this.plan = plan;
     this.topicId = topicId;
+    this.clusterId = clusterId;
     this.batchId = batchId;
   }
 
@@ -71,7 +73,8 @@ final class SourceBatch {
               partsByFirstRow.values().stream().map(Part::rows).toList(),
               row -> formatValue(cursor, row));
       BatchRequest request =
-          new BatchRequest(null, version, batchId, new SourceAdvance(topicId, gap, steps));
+          new BatchRequest(
+              null, version, batchId, new SourceAdvance(topicId, gap, steps, clusterId, 0));
       Admission admission = client.admitBatch(jobId, plan, request, BatchExtent.fromRows(rows));
       IntFunction<String> origins =
           row -> "%s-%d@%d".formatted(topic, seekMessage(cursor, row), cursor.getOffset());

@@ -1,5 +1,6 @@
 package dev.ridethrough.runtime.ingest;
 
+import dev.ridethrough.core.gateway.ingest.SourceOrigin;
 import dev.ridethrough.core.gateway.ingest.SourceProgress;
 import dev.ridethrough.core.gateway.ingest.SourceState;
 import dev.ridethrough.core.node.Callback;
@@ -8,6 +9,7 @@ import dev.ridethrough.core.plan.KafkaStart;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.SourceClient;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -66,7 +68,10 @@ final class SourceReader implements AutoCloseable {
     }
     SourceProgress progress = startCycle(client, resources.jobId(), endpoint, failure).orElse(null);
     SourceClient.Topic topic = findTopic();
-    if (progress == null || topic == null || !isOpen(topic, progress)) {
+    if (progress == null
+        || topic == null
+        || mayBeMirror(topic, progress)
+        || !isOpen(topic, progress)) {
       handleResponses(resources.kafka().pollResponses(PAUSE));
       return;
     }
@@ -136,6 +141,24 @@ final class SourceReader implements AutoCloseable {
     if (!hasReportedAbsence && (start == null || start.timeMillis() == null)) {
       hasReportedAbsence = openTopic("", List.of()).isPresent();
     }
+  }
+
+  /** Returns whether reading {@code topic} could count messages twice, and sets that failure. */
+  private boolean mayBeMirror(SourceClient.Topic topic, SourceProgress progress) {
+    SourceOrigin origin = progress.origin();
+    if (origin == null || !origin.mayHaveCopiesIn(topic.clusterId(), topic.id())) {
+      return false;
+    }
+    failure =
+        ("the servers have cluster_id=%s, so the topic may be a mirror of the one that the job read"
+                + " from cluster_id=%s; restore that cluster, submit the job again, or use POST"
+                + " /watermark to make the windows with messages up to time=%s final, so that"
+                + " their copies are late")
+            .formatted(
+                topic.clusterId(),
+                origin.clusterId(),
+                Instant.ofEpochMilli(origin.rowsEndMillis() - 1));
+    return true;
   }
 
   /** Returns whether the ledger has all partitions of {@code topic}, and otherwise adds them. */

@@ -124,7 +124,7 @@ final class SourceSession implements AutoCloseable {
     updateCursors(progress);
     Observation observation = watermark.observeTopic(progress);
     if (resources.committer.canStart(isBatchFull() || watermark.isCloseAwaitingCommit())) {
-      startCommit();
+      startCommit(topic.clusterId());
     }
     long intervalNanos = selectFetchInterval(progress).toNanos();
     if (!progress.isPaused() && !isBatchFull() && !resources.committer.isAwaitingRetry()) {
@@ -279,7 +279,7 @@ final class SourceSession implements AutoCloseable {
         : FETCH_INTERVAL;
   }
 
-  private void startCommit() {
+  private void startCommit(@Nullable String clusterId) {
     if (finishedCursors.size() < cursors.size() && format1Checkpoint != null) {
       return;
     }
@@ -292,7 +292,7 @@ final class SourceSession implements AutoCloseable {
     }
     Long batchId =
         format1Checkpoint == null ? null : format1Checkpoint.computeBatchId(resources.jobId);
-    SourceBatch batch = new SourceBatch(plan, topicId, batchId);
+    SourceBatch batch = new SourceBatch(plan, topicId, clusterId, batchId);
     for (SourceCursor cursor : changedCursors) {
       cursor.startCommit(batch, watermark.startCommit(cursor.getPartitionIndex()));
     }

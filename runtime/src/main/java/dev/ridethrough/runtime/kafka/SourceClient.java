@@ -51,7 +51,7 @@ public final class SourceClient<T> implements AutoCloseable {
   private static final int METADATA_MAX_AGE_MILLIS = 200;
 
   /** {@code id} distinguishes the topic from an earlier one of the same name. */
-  public record Topic(String id, int partitionCount, int leaderCount) {}
+  public record Topic(String id, int partitionCount, int leaderCount, @Nullable String clusterId) {}
 
   /** The outcome of a fetch. It has no partitions if {@code failure} is set. */
   public record Response<T>(
@@ -112,7 +112,8 @@ public final class SourceClient<T> implements AutoCloseable {
         : new Topic(
             cluster.topicId(topicName).toString(),
             partitions.stream().mapToInt(PartitionInfo::partition).max().orElseThrow() + 1,
-            (int) partitions.stream().map(PartitionInfo::leader).distinct().count());
+            (int) partitions.stream().map(PartitionInfo::leader).distinct().count(),
+            cluster.clusterResource().clusterId());
   }
 
   /** Returns the partition's leader, or null if it has none or the last connection failed. */

@@ -195,7 +195,8 @@ class SourceSessionTest {
             false,
             0,
             0,
-            System.currentTimeMillis());
+            System.currentTimeMillis(),
+            null);
     session =
         new SourceSession(
             new SourceSession.Resources(

@@ -29,13 +29,14 @@ class LogFetcherTest {
       var liveServers = new AtomicReference<>("127.0.0.1:" + frozenServer.getLocalPort());
       CountDownLatch recordLatch = new CountDownLatch(1);
       try (LogFetcher fetcher =
-              new LogFetcher(
-                  kafka.createSettings(),
-                  () -> liveServers.getAndSet(kafka.getBootstrapServers()),
-                  ReadClass.LIVE,
-                  recordLatch::countDown,
-                  _ -> {});
-          var _ = fetcher.openCursor(new TopicPartition("ledger", 0), new OrderedReader(0), 0)) {
+          new LogFetcher(
+              kafka.createSettings(),
+              () -> liveServers.getAndSet(kafka.getBootstrapServers()),
+              ReadClass.LIVE,
+              recordLatch::countDown,
+              _ -> {})) {
+        fetcher.openCursor(new TopicPartition("ledger", 0), new OrderedReader(0), 0);
+
         assertThat(recordLatch.await(45, TimeUnit.SECONDS)).isTrue();
       }
     }

@@ -187,7 +187,8 @@ final class SourceTopicModel {
         false,
         closingMillis,
         0,
-        clockMillis);
+        clockMillis,
+        null);
   }
 
   void advanceClock(long durationMillis) {

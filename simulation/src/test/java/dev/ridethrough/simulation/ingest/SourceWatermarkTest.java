@@ -239,9 +239,6 @@ class SourceWatermarkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an unknown clock that is fast by the pause looks like a producer without a backlog",
-      withExceptions = AssertionError.class)
   void keepsABacklogOnTimeThatStartsWithTheFirstMessageOfAFastClock() {
     topic = new SourceTopicModel(readerCount, 1, "");
     topic.runProducers(6_000, 100);
@@ -390,9 +387,6 @@ class SourceWatermarkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a new reader does not know a partition's schedule",
-      withExceptions = AssertionError.class)
   void holdsForAnOverdueMessageThroughATakeover() {
     topic.runProducers(65_000, 100, 10_000);
     topic.runProducers(10_000, 100);
@@ -405,7 +399,7 @@ class SourceWatermarkTest {
 
   @Test
   @ExpectedToFail(
-      value = "a mirror has another topic ID, so it is read from its start",
+      value = "a mirror with the same cluster ID looks like a recreated topic",
       withExceptions = AssertionError.class)
   void countsEachMessageOnceAfterAFailoverToAMirror() {
     topic.startBackfill();

@@ -176,7 +176,10 @@ final class BatchCommitter {
           admissions.removeAttempt(admission.attemptId());
           Commit commit = answerer.createCommit(batch, blocks);
           submitter.submitCommand(
-              advance == null ? commit : new LedgerCommand.CommitSource(advance, commit),
+              advance == null
+                  ? commit
+                  : new LedgerCommand.CommitSource(
+                      advance.withRowsEnd(commit.rowsEndMillis()), commit),
               submission -> {
                 if (advance != null && !submission.hasAdvancedSource()) {
                   callback.handleFailure(new SourceAdvance.ConflictException());

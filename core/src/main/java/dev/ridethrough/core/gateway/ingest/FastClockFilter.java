@@ -78,6 +78,13 @@ final class FastClockFilter {
     }
   }
 
+  /** Returns whether the interval since the last read with messages is unusually long. */
+  boolean followsPause(long clockMillis) {
+    return readClockMillis != 0
+        && clockMillis - readClockMillis
+            > disorderMillis + 2 * Arrays.stream(readIntervalsMillis).max().orElseThrow();
+  }
+
   long getFastMillis() {
     return fastMillis;
   }
@@ -153,12 +160,11 @@ final class FastClockFilter {
    * messages count as a backlog until they are half of the sample.
    */
   private void detectPause(long clockMillis) {
-    long intervalMillis = readClockMillis == 0 ? 0 : clockMillis - readClockMillis;
-    if (intervalMillis
-        > disorderMillis + 2 * Arrays.stream(readIntervalsMillis).max().orElseThrow()) {
+    if (followsPause(clockMillis)) {
       backlogSampleCount = SAMPLE_SIZE / 2;
     }
-    readIntervalsMillis[(int) (readCount++ % SAMPLE_SIZE)] = intervalMillis;
+    readIntervalsMillis[(int) (readCount++ % SAMPLE_SIZE)] =
+        readClockMillis == 0 ? 0 : clockMillis - readClockMillis;
     readClockMillis = clockMillis;
   }
 

@@ -1,6 +1,10 @@
 package dev.ridethrough.core.gateway.ingest;
 
+import dev.ridethrough.core.gateway.ingest.SourceReport.MessageCycle;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Predicts the event time of a stream's next message, if the intervals between them repeat. */
 final class MessageSchedule {
@@ -17,23 +21,47 @@ final class MessageSchedule {
 
   private long latestMillis;
 
+  /** Null unless the intervals repeat. */
+  private @Nullable MessageCycle cycle;
+
+  /** Continues the schedule that another reader has recognized. */
+  void restoreCycle(MessageCycle inheritedCycle) {
+    List<Long> intervals = inheritedCycle.intervalsMillis();
+    Arrays.setAll(intervalsMillis, index -> intervals.get(index % intervals.size()));
+    latestMillis = inheritedCycle.latestMillis();
+    cycle = inheritedCycle;
+  }
+
+  @Nullable MessageCycle findCycle() {
+    return cycle;
+  }
+
   void addMessage(long timeMillis) {
     if (timeMillis > latestMillis + MAX_JITTER_MILLIS) {
       System.arraycopy(intervalsMillis, 0, intervalsMillis, 1, intervalsMillis.length - 1);
       intervalsMillis[0] = latestMillis == 0 ? 0 : timeMillis - latestMillis;
       latestMillis = timeMillis;
+      cycle = detectCycle();
     }
   }
 
   /** Returns the earliest expected time of the next message, or Long.MAX_VALUE without a cycle. */
   long predictNextMillis() {
+    if (cycle == null) {
+      return Long.MAX_VALUE;
+    }
+    long intervalMillis = cycle.intervalsMillis().getLast();
+    return latestMillis + intervalMillis - computeJitterMillis(intervalMillis);
+  }
+
+  private @Nullable MessageCycle detectCycle() {
     for (int length = 1; length <= MAX_CYCLE_LENGTH; length++) {
       if (hasCycle(length)) {
-        long intervalMillis = intervalsMillis[length - 1];
-        return latestMillis + intervalMillis - computeJitterMillis(intervalMillis);
+        return new MessageCycle(
+            latestMillis, Arrays.stream(intervalsMillis, 0, length).boxed().toList());
       }
     }
-    return Long.MAX_VALUE;
+    return null;
   }
 
   /** One pair of equal intervals is too common among random arrivals. */

@@ -11,8 +11,22 @@ import org.jspecify.annotations.Nullable;
  * a partition, and each message is counted once.
  *
  * @param gap describes messages that the topic lost before they were read
+ * @param clusterId of the Kafka that has the topic; null if unknown, and before format version 3
+ * @param rowsEndMillis follows the event times of the batch; stored only with {@code clusterId}
  */
-public record SourceAdvance(String topicId, @Nullable String gap, List<Step> steps) {
+public record SourceAdvance(
+    String topicId,
+    @Nullable String gap,
+    List<Step> steps,
+    @Nullable String clusterId,
+    long rowsEndMillis) {
+  private static final int HAS_GAP_FLAG = 1;
+  private static final int HAS_CLUSTER_FLAG = 2;
+
+  public SourceAdvance(String topicId, @Nullable String gap, List<Step> steps) {
+    this(topicId, gap, steps, null, 0);
+  }
+
   /** Replaces the checkpoint of one partition. */
   public record Step(int partitionIndex, long previousVersion, SourceCheckpoint next) {}
 
@@ -23,18 +37,33 @@ public record SourceAdvance(String topicId, @Nullable String gap, List<Step> ste
     }
   }
 
+  SourceAdvance withRowsEnd(long endMillis) {
+    return clusterId == null ? this : new SourceAdvance(topicId, gap, steps, clusterId, endMillis);
+  }
+
   static SourceAdvance readFrom(ByteReader reader) {
-    return new SourceAdvance(
-        reader.readString(),
-        reader.readOptional(reader::readString),
+    String topicId = reader.readString();
+    int flags = reader.readByte();
+    String gap = (flags & HAS_GAP_FLAG) == 0 ? null : reader.readString();
+    String clusterId = (flags & HAS_CLUSTER_FLAG) == 0 ? null : reader.readString();
+    long rowsEndMillis = clusterId == null ? 0 : reader.readVarLong();
+    List<Step> steps =
         reader.readList(
             () ->
                 new Step(
-                    reader.readVarInt(), reader.readLong(), SourceCheckpoint.readFrom(reader))));
+                    reader.readVarInt(), reader.readLong(), SourceCheckpoint.readFrom(reader)));
+    return new SourceAdvance(topicId, gap, steps, clusterId, rowsEndMillis);
   }
 
   void writeTo(ByteWriter writer) {
-    writer.writeString(topicId).writeOptional(gap, writer::writeString);
+    writer.writeString(topicId);
+    writer.writeByte((gap == null ? 0 : HAS_GAP_FLAG) | (clusterId == null ? 0 : HAS_CLUSTER_FLAG));
+    if (gap != null) {
+      writer.writeString(gap);
+    }
+    if (clusterId != null) {
+      writer.writeString(clusterId).writeVarLong(rowsEndMillis);
+    }
     writer.writeList(
         steps,
         step ->

@@ -80,7 +80,8 @@ public final class SourceIngest {
         refusal != null,
         state.getClosingMillis(),
         job.findInputFloorMillis(),
-        Math.max(ingest.estimateClockMillis(), clock.getLatestEpochMillis()));
+        Math.max(ingest.estimateClockMillis(), clock.getLatestEpochMillis()),
+        source.findOriginOfOpenRows(state.getFinalMillis()));
   }
 
   /** Adds the topic's new partitions, and completes once the ledger has applied that. */

@@ -47,6 +47,9 @@ final class SourcePartition {
   /** The tracker's time, as far as {@link #fastClocks} has let it pass. */
   private long reachedMillis;
 
+  /** The time of the first read after a pause. It counts if no backlog follows that read. */
+  private long deferredMillis;
+
   /** The time for which the partition still awaits its producers' retries. */
   private long retryWaitMillis;
 
@@ -78,6 +81,9 @@ final class SourcePartition {
       if (progress.isLive()) {
         fastClocks.compareClocks(
             inheritedReport.times().leadingMillis(), inheritedReport.times().reachedMillis());
+      }
+      if (inheritedReport.cycle() != null) {
+        schedule.restoreCycle(inheritedReport.cycle());
       }
       pattern = inheritedReport.pattern();
       delayedMillis = inheritedReport.times().delayedMillis();
@@ -116,7 +122,8 @@ final class SourcePartition {
             pattern,
             idleTime,
             holdReason,
-            holdSinceMillis);
+            holdSinceMillis,
+            pattern == WritePattern.BUSY ? null : schedule.findCycle());
   }
 
   void addRead(RowBatch rows, SourceRead read, Observation observation) {
@@ -141,11 +148,20 @@ final class SourcePartition {
       scanRows(rows, read, observation, untilMillis);
       tracker.addSummary(summary, clockMillis);
       pattern = selectPattern();
+      deferredMillis = 0;
       if (observation.isLive()) {
         fastClocks.compareClocks(summary.leadingMillis(), clockMillis);
+        if (fastClocks.followsPause(clockMillis)) {
+          // These messages may come from an unknown clock that is fast by up to the pause.
+          deferredMillis = tracker.getReachedMillis();
+          tracker.resetReachedTime(previousMillis);
+        }
       }
     } else if (isCaughtUp) {
       silentMillis += SourceTopicTime.limitObservedInterval(intervalMillis);
+      if (silentMillis >= SourceTopicTime.PARTITION_SKEW_MILLIS) {
+        tracker.resetReachedTime(Math.max(previousMillis, deferredMillis));
+      }
     }
     fastClocks.addRead(rows, read, observation, previousMillis, tracker.getReachedMillis());
     reachedMillis =
@@ -226,7 +242,10 @@ final class SourcePartition {
     long delayedEndMillis =
         observation.clockMillis()
             - Math.max(source.watermarkDelayMillis(), SourceTopicTime.PARTITION_SKEW_MILLIS);
-    boolean isObserved = observation.isLive() && read.nextOffset() > firstObservedOffset;
+    // Earlier messages start no schedule, but they continue a known one.
+    boolean isObserved =
+        observation.isLive()
+            && (read.nextOffset() > firstObservedOffset || schedule.findCycle() != null);
     int validRowCount = 0;
     for (int row = read.fromRow(); row < read.toRow(); row++) {
       long timeMillis = rows.getEventTimeMillis(row);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param isPaused whether a limit of the job forbids reading
  * @param closingMillis no earlier row is admitted to its own windows
  * @param floorMillis every earlier row is late
+ * @param origin null unless a copy of a committed row could still be counted
  */
 public record SourceProgress(
     JobPlan plan,
@@ -25,7 +26,8 @@ public record SourceProgress(
     boolean isPaused,
     long closingMillis,
     long floorMillis,
-    long clockMillis) {
+    long clockMillis,
+    @Nullable SourceOrigin origin) {
   /**
    * One partition in the ledger.
    *

@@ -3,6 +3,7 @@ package dev.ridethrough.core.gateway.ingest;
 import dev.ridethrough.core.codec.ByteReader;
 import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.gateway.ingest.SourceStatus.HoldReason;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param silentMillis the time for which readers have seen no new valid message
  * @param idleTime null unless the partition is idle
  * @param holdSinceMillis the clock time at which {@code holdReason} began to apply
+ * @param cycle null unless the partition is rare and the intervals between its messages repeat
  */
 public record SourceReport(
     int partitionIndex,
@@ -25,7 +27,37 @@ public record SourceReport(
     WritePattern pattern,
     @Nullable IdleTime idleTime,
     HoldReason holdReason,
-    long holdSinceMillis) {
+    long holdSinceMillis,
+    @Nullable MessageCycle cycle) {
+  /** Added to the stored ordinal of the pattern, since format version 3. */
+  private static final int HAS_CYCLE_FLAG = 0x40;
+
+  public SourceReport(
+      int partitionIndex,
+      long nextOffset,
+      long endOffset,
+      EventTimes times,
+      long silentMillis,
+      WritePattern pattern,
+      @Nullable IdleTime idleTime,
+      HoldReason holdReason,
+      long holdSinceMillis) {
+    this(
+        partitionIndex,
+        nextOffset,
+        endOffset,
+        times,
+        silentMillis,
+        pattern,
+        idleTime,
+        holdReason,
+        holdSinceMillis,
+        null);
+  }
+
+  /** The event time of the last message, and the repeating intervals before it, latest first. */
+  public record MessageCycle(long latestMillis, List<Long> intervalsMillis) {}
+
   /** How a partition was written up to its last message. The ledger stores the ordinal. */
   public enum WritePattern {
     NEVER,
@@ -67,30 +99,48 @@ public record SourceReport(
         pattern,
         null,
         HoldReason.SILENT,
-        holdSinceMillis);
+        holdSinceMillis,
+        cycle);
   }
 
   static SourceReport readFrom(ByteReader reader) {
-    return new SourceReport(
-        reader.readVarInt(),
-        reader.readVarLong(),
-        reader.readVarLong(),
+    int partitionIndex = reader.readVarInt();
+    long nextOffset = reader.readVarLong();
+    long endOffset = reader.readVarLong();
+    EventTimes times =
         new EventTimes(
-            reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong()),
-        reader.readVarLong(),
-        WritePattern.values()[reader.readByte()],
+            reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+    long silentMillis = reader.readVarLong();
+    int patternByte = reader.readByte();
+    return new SourceReport(
+        partitionIndex,
+        nextOffset,
+        endOffset,
+        times,
+        silentMillis,
+        WritePattern.values()[patternByte & ~HAS_CYCLE_FLAG],
         reader.readOptional(() -> new IdleTime(reader.readVarLong(), reader.readBoolean())),
         HoldReason.values()[reader.readByte()],
-        reader.readVarLong());
+        reader.readVarLong(),
+        (patternByte & HAS_CYCLE_FLAG) == 0
+            ? null
+            : new MessageCycle(reader.readVarLong(), reader.readList(reader::readVarLong)));
   }
 
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(partitionIndex).writeVarLong(nextOffset).writeVarLong(endOffset);
     writer.writeVarLong(times.reachedMillis).writeVarLong(times.leadingMillis);
     writer.writeVarLong(times.delayedMillis).writeVarLong(times.uncommittedMillis);
-    writer.writeVarLong(silentMillis).writeByte(pattern.ordinal());
+    writer
+        .writeVarLong(silentMillis)
+        .writeByte(pattern.ordinal() | (cycle == null ? 0 : HAS_CYCLE_FLAG));
     writer.writeOptional(
         idleTime, time -> writer.writeVarLong(time.timeMillis).writeBoolean(time.isClock));
     writer.writeByte(holdReason.ordinal()).writeVarLong(holdSinceMillis);
+    if (cycle != null) {
+      writer
+          .writeVarLong(cycle.latestMillis)
+          .writeList(cycle.intervalsMillis, writer::writeVarLong);
+    }
   }
 }

@@ -23,6 +23,8 @@ public final class SourceState {
   public static final String UNKNOWN_TOPIC_ID = "AAAAAAAAAAAAAAAAAAAAAA";
 
   private static final int MAX_REPLACED_TOPIC_COUNT = 8;
+  private static final int WAS_TOPIC_MISSING_FLAG = 1;
+  private static final int HAS_ORIGIN_FLAG = 2;
 
   /** No partition is reported as holding while the event time is this close to the clock. */
   private static final long MIN_REPORTED_LAG_MILLIS = 2_000;
@@ -38,6 +40,9 @@ public final class SourceState {
 
   /** An entry keeps the effect that it had in the release that wrote it. */
   private int entryVersion = LedgerCodec.VERSION;
+
+  /** The cluster and the topic of the last commit, and the end of the rows of all commits. */
+  private @Nullable SourceOrigin origin;
 
   private boolean wasTopicMissing;
   private String topicId = "";
@@ -69,7 +74,9 @@ public final class SourceState {
       deletedTopicIds.addAll(reader.readList(reader::readString));
     }
     if (formatVersion > 2) {
-      wasTopicMissing = reader.readBoolean();
+      int flags = reader.readByte();
+      wasTopicMissing = (flags & WAS_TOPIC_MISSING_FLAG) != 0;
+      origin = (flags & HAS_ORIGIN_FLAG) == 0 ? null : SourceOrigin.readFrom(reader);
       for (int count = reader.readVarInt(); count > 0; count--) {
         replacedTopics.put(
             reader.readString(), reader.readList(() -> SourceCheckpoint.readFrom(reader)));
@@ -91,7 +98,12 @@ public final class SourceState {
     if (!partitions.isEmpty()) {
       writer.writeList(deletedTopicIds, writer::writeString);
     }
-    writer.writeBoolean(wasTopicMissing).writeVarLong(replacedTopics.size());
+    writer.writeByte(
+        (wasTopicMissing ? WAS_TOPIC_MISSING_FLAG : 0) | (origin == null ? 0 : HAS_ORIGIN_FLAG));
+    if (origin != null) {
+      origin.writeTo(writer);
+    }
+    writer.writeVarLong(replacedTopics.size());
     replacedTopics.forEach(
         (id, checkpoints) ->
             writer.writeString(id).writeList(checkpoints, each -> each.writeTo(writer)));
@@ -116,6 +128,11 @@ public final class SourceState {
 
   @Nullable Format1Checkpoint findFormat1Checkpoint() {
     return format1Checkpoint;
+  }
+
+  /** Returns null if every committed row precedes {@code finalMillis}, so that a copy is late. */
+  @Nullable SourceOrigin findOriginOfOpenRows(long finalMillis) {
+    return origin == null || origin.rowsEndMillis() <= finalMillis ? null : origin;
   }
 
   @Nullable String findLastGap() {
@@ -241,6 +258,11 @@ public final class SourceState {
       partitions.set(
           step.partitionIndex(),
           new Partition(step.next(), previous.report(), previous.reportActiveMillis()));
+    }
+    if (advance.clusterId() != null) {
+      long endMillis =
+          Math.max(advance.rowsEndMillis(), origin == null ? 0 : origin.rowsEndMillis());
+      origin = new SourceOrigin(advance.clusterId(), topicId, endMillis);
     }
     lastGap = advance.gap() == null ? lastGap : advance.gap();
     format1Checkpoint = null;

@@ -86,6 +86,45 @@ class SourceStateTest {
   }
 
   @Test
+  void storesTheOriginOfRowsUntilTheyAreFinal() {
+    for (long rowsEndMillis : List.of(9_000L, 5_000L)) {
+      var advance = new SourceAdvance("topic", "gap", List.of(), "cluster", rowsEndMillis);
+      ByteWriter writer = new ByteWriter();
+      advance.writeTo(writer);
+      assertThat(SourceAdvance.readFrom(new ByteReader(writer.toByteArray()))).isEqualTo(advance);
+      state.applyAdvance(advance);
+    }
+    restoreSnapshot();
+
+    SourceOrigin origin = state.findOriginOfOpenRows(8_999);
+    assertThat(origin).isEqualTo(new SourceOrigin("cluster", "topic", 9_000));
+    assertThat(origin.mayHaveCopiesIn("other", "mirror")).isTrue();
+    assertThat(origin.mayHaveCopiesIn("cluster", "recreated")).isFalse();
+    assertThat(origin.mayHaveCopiesIn("other", "topic")).isFalse();
+    assertThat(state.findOriginOfOpenRows(9_000)).isNull();
+  }
+
+  @Test
+  void storesTheCycleOfAReport() {
+    var report =
+        new SourceReport(
+            0,
+            1,
+            2,
+            new EventTimes(3, 4, 5, 6),
+            7,
+            SourceReport.WritePattern.RARE,
+            null,
+            SourceStatus.HoldReason.SILENT,
+            8,
+            new SourceReport.MessageCycle(9, List.of(10L, 11L)));
+    state.applyReports("topic", List.of(report), 0);
+    restoreSnapshot();
+
+    assertThat(state.listPartitions().getFirst().report()).isEqualTo(report);
+  }
+
+  @Test
   void storesTheTruncationsOfACheckpoint() {
     var next =
         new SourceCheckpoint(11, 100, null, 0, List.of(new SourceCheckpoint.Truncation(3, 200)));

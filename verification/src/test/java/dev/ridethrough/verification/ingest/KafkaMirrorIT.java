@@ -1,0 +1,82 @@
+package dev.ridethrough.verification.ingest;
+
+import static dev.ridethrough.verification.ingest.CountingJob.HISTORY_MILLIS;
+import static dev.ridethrough.verification.ingest.CountingJob.WINDOW_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.verification.Waits;
+import dev.ridethrough.verification.cluster.ClusterOptions;
+import dev.ridethrough.verification.cluster.LocalCluster;
+import dev.ridethrough.verification.cluster.PortRange;
+import dev.ridethrough.verification.cluster.StockKafka;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A source whose address fails over to another Kafka cluster with a copy of its topic. */
+class KafkaMirrorIT {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final long SECOND_WINDOW_MILLIS = HISTORY_MILLIS + WINDOW_MILLIS;
+
+  @Test
+  void readsAMirrorOnlyOnceItsCopiesAreLate(@TempDir Path directory) throws Exception {
+    try (PortRange ports = PortRange.reserveRange();
+        var original = new StockKafka(directory.resolve("a"), ports.getBasePort(), 1, Map.of());
+        var mirror = new StockKafka(directory.resolve("b"), ports.getBasePort(), 1, Map.of());
+        LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(1, 1, 1, 1))) {
+      startKafka(original, HISTORY_MILLIS);
+      CountingJob job =
+          CountingJob.submitJob(
+              cluster.getGateway(0),
+              "mirrored",
+              "kafka: {topic: input, bootstrap_servers: '%s'}"
+                  .formatted(original.getBootstrapServers()));
+      Waits.waitUntil("the first commit", TIMEOUT, () -> hasRead(job, "input-0@1"));
+
+      original.close();
+      startKafka(mirror, HISTORY_MILLIS, SECOND_WINDOW_MILLIS);
+      Waits.waitUntil(
+          "a source_error that names the mirror, or its commit",
+          TIMEOUT,
+          () ->
+              job.getStatus().path("source_error").toString().contains("mirror")
+                  || hasRead(job, "input-0@2"));
+      job.closeWindows(SECOND_WINDOW_MILLIS);
+      assertThat(job.waitForTotals(HISTORY_MILLIS).get("row_count").asLong()).isOne();
+
+      Waits.waitUntil("the mirror's commit", TIMEOUT, () -> hasRead(job, "input-0@2"));
+      job.closeWindows(SECOND_WINDOW_MILLIS + WINDOW_MILLIS);
+      assertThat(job.waitForTotals(SECOND_WINDOW_MILLIS).get("row_count").asLong()).isOne();
+    }
+  }
+
+  private static boolean hasRead(CountingJob job, String markerOrigin) {
+    return job.listRejected().stream()
+            .anyMatch(row -> row.get("origin").asString().equals(markerOrigin))
+        && job.getStatus().at("/kafka_source/lag_messages").asLong(-1) == 0;
+  }
+
+  /** The topic gets a record for each of {@code timesMillis}, and then an invalid marker. */
+  private static void startKafka(StockKafka kafka, long... timesMillis) throws Exception {
+    kafka.startAllBrokers();
+    Map<String, Object> properties = Map.of("bootstrap.servers", kafka.getBootstrapServers());
+    try (Admin admin = Admin.create(properties);
+        var producer =
+            new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
+      admin.createTopics(List.of(new NewTopic("input", 1, (short) 1))).all().get();
+      for (long timeMillis : timesMillis) {
+        String value = "{\"id\": 1, \"ts\": %d, \"amount\": 1}".formatted(timeMillis);
+        producer.send(new ProducerRecord<>("input", value)).get();
+      }
+      producer.send(new ProducerRecord<>("input", "marker")).get();
+    }
+  }
+}
