@@ -37,4 +37,4 @@ messages were `late`. Two messages now count only if neither is ahead of the clo
 
 **Cost.** With a fast clock, the first 16 messages after a pause close no window.
 
-**Limit.** A fast clock whose first message ever follows a pause of the same length looks like a producer that resumes without a backlog. So does a majority of such clocks.
+**Limit.** A majority of clocks that are fast by a pause looks like a producer that resumes without a backlog. [An unknown fast clock](unknown-fast-clock-after-pause.md) has its own entry.

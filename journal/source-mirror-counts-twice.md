@@ -1,10 +1,18 @@
-# A failover to a mirror of the source topic counts messages twice (open)
+# A failover to a mirror of the source topic counted messages twice
 
 **Found by** an independent tester of the Kafka connectors, by reading the code. Another tester reproduced it with a second Kafka at the same address: 210 of 110 messages counted.
 
-**Test.** `SourceWatermarkTest.countsEachMessageOnceAfterAFailoverToAMirror`, expected to fail.
+**Cause.** The mirror has another topic ID, so the job took it for a recreated topic and read it from its start. Copies in closed windows were `late`, and those in open windows counted again.
 
-**Cause.** The mirror has another topic ID, so the job takes it for a recreated topic and reads it from its start. Copies in closed windows are `late`, and those in open windows count again.
+**Fix.** Each commit stores the Kafka cluster ID and the end of its rows' event times (`SourceOrigin`). A reader that finds another topic on another cluster waits, with a `source_error`, until
+every committed row is in a final window. All copies are then late. A topic that is created again on the same cluster is read at once, as before.
 
-**Why it stays.** No fix was built. A mirror has other offsets, so the checkpoints do not apply. Storing each partition's last message and searching the mirror for it works only if the mirror has caught up.
-Skipping by Kafka timestamp would lose the messages of a recreated topic whose producers set old timestamps.
+**Rejected.** A mirror has other offsets, so the checkpoints do not apply. Searching it for each partition's last message works only if it has caught up, and an empty one may still get copies.
+Skipping or waiting by timestamp alone would lose or stall a recreated topic whose producers set old times.
+
+**Tests.** `KafkaMirrorIT`, with two real Kafka clusters at one address: a record counted twice before the fix. `SourceStateTest.storesTheOriginOfRowsUntilTheyAreFinal`.
+
+**Cost.** A failover, or a Kafka that is set up again from nothing, needs an operator. Closing the windows makes their unread messages late. A commit grows by about 29 bytes.
+
+**Limits.** A mirror with the same cluster ID cannot be told from a recreated topic, so `SourceWatermarkTest.countsEachMessageOnceAfterAFailoverToAMirror` is still expected to fail.
+An upgraded job knows its cluster only from its first commit in this release.
