@@ -95,6 +95,9 @@ final class LedgerState {
     if (reader.getRemainingBytes() > 0) {
       state.planState.readFrom(reader);
     }
+    if (reader.getRemainingBytes() > 0) {
+      state.watermark.listLiveStreamDetectors().forEach(detector -> detector.readFrom(reader));
+    }
     state.producers.updateHolder(state.closingMillis);
     return state;
   }
@@ -117,6 +120,7 @@ final class LedgerState {
       writer.writeOptional(error, writer::writeString);
     }
     planState.writeTo(writer.writeVarLong(closingMillis));
+    watermark.listLiveStreamDetectors().forEach(detector -> detector.writeTo(writer));
     return writer.toByteArray();
   }
 
