@@ -307,4 +307,15 @@ class BackfillClosingTest {
 
     assertThat(fixture.runAndGetSealed(200)).isGreaterThan(startMillis + 5 * 3_600_000);
   }
+
+  /** Up to the last request, this equals a finished backfill with a gap and one older record. */
+  @Test
+  void acceptsBackfillThatPausesOneRecordAfterBatchWithWrongPastTime() {
+    fixture.postHistory(null, 1, 2, 3, 4);
+    fixture.postHistory(null, 3_601, 3_602, 3_603, 3_604);
+    fixture.postHistory(null, 5);
+    fixture.scheduler.runFor(60_000);
+
+    assertThat(fixture.postHistory(null, 6)).isEmpty();
+  }
 }

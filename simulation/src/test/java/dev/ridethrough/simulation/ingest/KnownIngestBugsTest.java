@@ -28,14 +28,17 @@ class KnownIngestBugsTest {
 
   @Test
   @ExpectedToFail(
-      value = "a live producer's first batch is late if it arrives over 1 s after its second",
+      value = "a live producer's first batch is late if it follows its second and a due result",
       withExceptions = AssertionError.class)
-  void acceptsFirstLiveBatchThatArrivesSecondsAfterSecond() {
+  void acceptsFirstLiveBatchThatArrivesAfterWindowOfSecondIsDue() {
+    fixture.scheduler.runFor(19_000 - fixture.scheduler.getEpochMillis() % 10_000);
     long nowMillis = fixture.scheduler.getEpochMillis();
     fixture.postRows(createHeaders("a", 1), nowMillis, nowMillis, nowMillis, nowMillis);
-    fixture.scheduler.runFor(3_000);
+    fixture.scheduler.runFor(2_000);
+    fixture.postRows(createHeaders("a", 2), nowMillis + 2_000, nowMillis + 2_000);
+    fixture.scheduler.runFor(1_000);
 
-    assertThat(fixture.postRows(createHeaders("a", 0), nowMillis - 11_000)).isEmpty();
+    assertThat(fixture.postRows(createHeaders("a", 0), nowMillis - 1_000)).isEmpty();
   }
 
   @Test

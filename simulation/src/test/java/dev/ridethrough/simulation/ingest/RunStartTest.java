@@ -5,6 +5,7 @@ import static dev.ridethrough.simulation.ingest.IngestFixture.createHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.block.Rejection;
+import dev.ridethrough.core.gateway.ingest.IngestStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -101,5 +102,39 @@ class RunStartTest {
     fixture.scheduler.runFor(5_000);
 
     assertThat(fixture.postHistory(createHeaders("a", 3), 5, 6)).isEmpty();
+  }
+
+  @Test
+  void acceptsFirstLiveBatchThatArrivesSecondsAfterSecond() {
+    long nowMillis = fixture.scheduler.getEpochMillis();
+    fixture.postRows(createHeaders("a", 1), nowMillis, nowMillis, nowMillis, nowMillis);
+    fixture.scheduler.runFor(3_000);
+
+    assertThat(fixture.postRows(createHeaders("a", 0), nowMillis - 11_000)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {600, 3_000, 8_000})
+  void sealsFirstLiveWindowWithoutDelayIfSequenceZeroNeverArrives(long offsetMillis) {
+    fixture.scheduler.runFor(10_000 + offsetMillis - fixture.scheduler.getEpochMillis() % 10_000);
+    long endMillis = fixture.scheduler.getEpochMillis() / 10_000 * 10_000 + 10_000;
+    for (long sequence = 1; fixture.scheduler.getEpochMillis() < endMillis + 600; sequence++) {
+      long nowMillis = fixture.scheduler.getEpochMillis();
+      fixture.postRows(createHeaders("a", sequence), nowMillis, nowMillis);
+      fixture.scheduler.runFor(50);
+    }
+
+    assertThat(fixture.runAndGetSealed(100)).isEqualTo(endMillis);
+  }
+
+  @Test
+  void startsRunAfterTenSecondsIfFirstWindowIsLong() {
+    IngestFixture hourly =
+        new IngestFixture(1, IngestFixture.planJob("producer_timeout: 60s", 3_600));
+    long nowMillis = hourly.scheduler.getEpochMillis();
+    hourly.postRows(createHeaders("a", 1), nowMillis, nowMillis);
+    hourly.scheduler.runFor(10_500);
+
+    assertThat(hourly.getStatus(0).mode()).isEqualTo(IngestStatus.Mode.LIVE);
   }
 }

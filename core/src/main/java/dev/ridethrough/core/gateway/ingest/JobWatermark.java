@@ -15,6 +15,9 @@ final class JobWatermark {
   /** How close to the clock the watermark of a job with a long delay must come, beyond it. */
   private static final long LIVE_MARGIN_MILLIS = 30_000;
 
+  /** A result counts as due this much earlier, so that a hold has ended by its window's close. */
+  private static final long DUE_MARGIN_MILLIS = 500;
+
   private final PlanState planState;
   private final LedgerTime time;
   private final ProducerTable producers;
@@ -114,6 +117,14 @@ final class JobWatermark {
         Math.max(EventTimeSummary.CLOCK_TOLERANCE_MILLIS, delayMillis + LIVE_MARGIN_MILLIS);
     long unclampedMillis = Math.min(computeProgress(clockMillis), getHoldMillis());
     return Math.max(forcedMillis, unclampedMillis) >= timeMillis - liveLagMillis;
+  }
+
+  /** Returns whether the job has rows, and by the clock none of their windows is due yet. */
+  boolean precedesFirstResult(TimeRanges populatedTimes) {
+    long dueMillis = time.getAppendTimeMillis() + DUE_MARGIN_MILLIS - delayMillis;
+    return populatedTimes.hasAny()
+        && planState.getPlan().getLastWindowEnd(dueMillis)
+            <= populatedTimes.ranges().getFirst().startMillis();
   }
 
   boolean isAwaitingConfirmation() {

@@ -150,7 +150,7 @@ final class LedgerState {
     if (formatVersion >= 3) {
       watermark.confirmJumps();
     }
-    producers.checkTimeouts(formatVersion);
+    producers.checkTimeouts(formatVersion, formatVersion >= 3 && watermark.precedesFirstResult(closedInput.populatedTimes()));
     producers.updateHolder(closingMillis);
     watermark.updateMode(clockMillis);
     closingMillis = computeClosingMillis(clockMillis);

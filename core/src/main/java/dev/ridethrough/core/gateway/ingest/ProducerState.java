@@ -20,6 +20,9 @@ final class ProducerState {
   /** Replaces that delay for records far behind the clock, whose results have no deadline. */
   private static final long BACKFILL_RUN_START_DELAY_MILLIS = 10_000;
 
+  /** Extends the start delay while the hold delays no result. */
+  private static final long RUN_START_EXTENSION_MILLIS = 9_000;
+
   private final String id;
   private final SequenceRun run;
   private final LiveStreamDetector liveStreamDetector = new LiveStreamDetector();
@@ -220,16 +223,22 @@ final class ProducerState {
     }
   }
 
-  /** At the timeout, the sequences that never came are skipped as of the producer's last commit. */
+  /**
+   * At the timeout, the sequences that never came are skipped as of the producer's last commit.
+   *
+   * @param mayDeferRunStart whether no window with rows is due yet
+   */
   void checkTimeout(
-      SourcePlan source, LedgerTime time, int formatVersion, long expiryActiveMillis) {
+      SourcePlan source, LedgerTime time, int formatVersion, long expiryActiveMillis, boolean mayDeferRunStart) {
     long expiryMillis =
         (formatVersion < 3 || isTimedOut ? time.getActiveMillis() : expiryActiveMillis)
             - source.producerTimeoutMillis();
     // The watermark cannot move before the run starts, so the run starts before the producer times
     // out.
     boolean isExpiring = formatVersion >= 3 && renewalActiveMillis <= expiryMillis;
-    if (run.isStartUndecided() && (isExpiring || time.getActiveMillis() >= runStartActiveMillis)) {
+    boolean isDeferred = mayDeferRunStart && origin != Origin.DECLARED;
+    long startMillis = runStartActiveMillis + (isDeferred ? RUN_START_EXTENSION_MILLIS : 0);
+    if (run.isStartUndecided() && (isExpiring || time.getActiveMillis() >= startMillis)) {
       long activityMillis = Math.max(renewalActiveMillis, commitActiveMillis);
       run.startAtFirstSequence(time.getAppendTimeMillis());
       if (origin != Origin.DECLARED) {

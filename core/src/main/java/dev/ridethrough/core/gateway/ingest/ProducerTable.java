@@ -85,11 +85,11 @@ final class ProducerTable {
     expiryActiveMillis = activeMillis;
   }
 
-  void checkTimeouts(int formatVersion) {
+  void checkTimeouts(int formatVersion, boolean mayDeferRunStart) {
     long removalMillis = time.getActiveMillis() - BatchTable.RETENTION_MILLIS;
 
     for (ProducerState producer : producers.values()) {
-      producer.checkTimeout(source, time, formatVersion, expiryActiveMillis);
+      producer.checkTimeout(source, time, formatVersion, expiryActiveMillis, mayDeferRunStart);
     }
     expiryActiveMillis = 0;
     producers
