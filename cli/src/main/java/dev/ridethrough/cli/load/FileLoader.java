@@ -257,10 +257,11 @@ public final class FileLoader {
       directory.writeProgress(contentId, inFlight);
       Instant expiry = clock.instant().plus(ANSWER_RETENTION);
       List<BatchReply> replies = sendBatches(batches);
-      // After a suspension of this process, a retry may come too late for the first answer.
+      // The first answer may have expired since an earlier run, or a suspension of this process.
       boolean mayBeCounted =
-          clock.instant().isAfter(expiry)
-              && replies.stream().anyMatch(BatchReply::followsUnknownAttempt);
+          progress.nextSequence() < storedLoad.computeEndSequence()
+              || (clock.instant().isAfter(expiry)
+                  && replies.stream().anyMatch(BatchReply::followsUnknownAttempt));
       progress = (mayBeCounted ? inFlight : progress).addReplies(batches, replies);
       directory.writeProgress(contentId, progress);
     } finally {

@@ -158,7 +158,7 @@ public record LoadProgress(
       rejections.addRejection(
           record,
           RejectionSummary.UNCONFIRMED,
-          "it was in flight when the command was stopped, and its window has closed since;"
+          "an earlier attempt may have added it, and its window has closed;"
               + " it is counted at most once");
     } else {
       rejections.addRejection(record, rejection.reason(), rejection.message());

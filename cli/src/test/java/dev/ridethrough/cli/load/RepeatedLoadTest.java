@@ -147,6 +147,21 @@ class RepeatedLoadTest {
   }
 
   @Test
+  void reportsLateRecordAsUnconfirmedIfJobHasItsBatchFromAnotherStateDirectory()
+      throws IOException {
+    Path file = writeCsv("a", "1,5,");
+    loadFiles(file);
+    stateName = "other-state";
+    scriptedReplies.add(
+        new Reply(
+            422,
+            "{\"accepted\":0,\"rejected\":[{\"index\":0,\"reason\":\"late\",\"message\":\"\"}]}",
+            Duration.ZERO));
+
+    assertThat(loadFiles(file).rejections().counts()).containsOnlyKeys("unconfirmed");
+  }
+
+  @Test
   void acceptsBadValueOfAddedColumnBeforeItsBoundary() throws IOException {
     addPriceColumn(10_000);
 

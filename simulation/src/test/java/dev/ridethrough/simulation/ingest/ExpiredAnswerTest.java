@@ -1,46 +1,130 @@
 package dev.ridethrough.simulation.ingest;
 
+import static dev.ridethrough.core.block.Rejection.Reason.LATE;
 import static dev.ridethrough.simulation.ingest.IngestFixture.HISTORY_MILLIS;
 import static dev.ridethrough.simulation.ingest.IngestFixture.createHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.core.gateway.ingest.IngestRefusedException;
 import dev.ridethrough.core.gateway.ingest.IngestReply;
+import dev.ridethrough.core.log.Topics;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What `ridethrough ingest` sends when it repeats a load without its progress directory. */
+/** Batches that are repeated after the 10 minutes for which every answer is kept. */
 class ExpiredAnswerTest {
+  private static final long OPEN_MILLIS = HISTORY_MILLIS + 3_601_000;
+
   private final IngestFixture fixture = new IngestFixture();
 
   @Test
-  @ExpectedToFail(
-      value = "a counted batch is answered as late once its first answer has expired",
-      withExceptions = AssertionError.class)
   void repeatsAnswerOfCountedBatchAfterItsWindowHasClosed() {
     IngestFixture.Batch batch = fixture.createBatch(createHeaders("file-a", 0), HISTORY_MILLIS);
     IngestReply firstReply = fixture.postBatch(0, batch);
-    fixture.awaitResult(fixture.closeWindows(0, HISTORY_MILLIS + 3_600_000));
+    closeFirstHour();
     expireAnswers();
 
     assertThat(fixture.postBatch(0, batch)).isEqualTo(firstReply);
   }
 
   @Test
-  void countsBatchOfOpenWindowOnceAfterItsAnswerHasExpired() {
+  void repeatsPartlyLateAnswerOnGatewayThatStartsFromSnapshot() {
+    fixture.awaitResult(fixture.closeWindows(0, HISTORY_MILLIS + 10_000));
     IngestFixture.Batch batch =
-        fixture.createBatch(createHeaders("file-a", 0), HISTORY_MILLIS + 3_601_000);
+        fixture.createBatch(
+            createHeaders("a", 0), HISTORY_MILLIS, HISTORY_MILLIS + 10_000, OPEN_MILLIS);
     IngestReply firstReply = fixture.postBatch(0, batch);
+    closeFirstHour();
+    expireAnswers();
+    startGatewayFromSnapshot();
+
+    assertThat(firstReply.acceptedCount()).isEqualTo(2);
+    assertThat(fixture.postBatch(2, batch)).isEqualTo(firstReply);
+    assertThat(fixture.listCountedKeys()).doesNotContain(batch.firstKey()).doesNotHaveDuplicates();
+    assertThat(fixture.postHistory(createHeaders("a", 0), 1)).containsExactly(LATE);
+  }
+
+  @Test
+  void countsBatchOfOpenWindowOnceAfterItsAnswerHasExpired() {
+    IngestFixture.Batch batch = fixture.createBatch(createHeaders("file-a", 0), OPEN_MILLIS);
+    IngestReply firstReply = fixture.postBatch(0, batch);
+    closeFirstHour();
+    evictArchivedAnswers();
     expireAnswers();
 
     assertThat(fixture.postBatch(1, batch)).isEqualTo(firstReply);
     assertThat(fixture.listCountedKeys()).containsOnlyOnce(batch.firstKey());
   }
 
+  @Test
+  void refusesRepeatOfClosedWindowWhoseAnswerIsForgotten() {
+    IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 5), HISTORY_MILLIS + 1_000);
+    fixture.postBatch(0, batch);
+    closeFirstHour();
+    evictArchivedAnswers();
+    assertThat(fixture.postHistory(createHeaders("b", 7), 1)).containsExactly(LATE);
+    assertThat(fixture.postHistory(createHeaders("a", 5), 0)).containsExactly(LATE);
+    expireAnswers();
+    startGatewayFromSnapshot();
+
+    for (int gatewayIndex : new int[] {0, 2}) {
+      assertThatThrownBy(() -> fixture.postBatch(gatewayIndex, batch))
+          .cause()
+          .isInstanceOfSatisfying(
+              IngestRefusedException.class,
+              refusal ->
+                  assertThat(refusal.getReason())
+                      .isEqualTo(IngestRefusedException.Reason.ANSWER_UNAVAILABLE));
+    }
+    // Another sequence, later times, or a producer whose answers are all kept show a new batch.
+    assertThat(fixture.postHistory(createHeaders("a", 4), 1)).containsExactly(LATE);
+    assertThat(fixture.postHistory(createHeaders("a", 6), 1)).containsExactly(LATE);
+    assertThat(fixture.postHistory(createHeaders("a", 5), 2)).containsExactly(LATE);
+    assertThat(fixture.postHistory(createHeaders("b", 7), 1)).containsExactly(LATE);
+    assertThat(fixture.postHistory(createHeaders("a", 5), 1, 3_601)).containsExactly(LATE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a forgotten batch with a record of an open window is answered like a new body",
+      withExceptions = AssertionError.class)
+  void repeatsForgottenAnswerOfBatchThatSpansClosedAndOpenWindows() {
+    IngestFixture.Batch batch =
+        fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS, OPEN_MILLIS);
+    IngestReply firstReply = fixture.postBatch(0, batch);
+    closeFirstHour();
+    evictArchivedAnswers();
+    expireAnswers();
+
+    assertThat(fixture.postBatch(0, batch)).isEqualTo(firstReply);
+  }
+
+  private void closeFirstHour() {
+    fixture.awaitResult(fixture.closeWindows(0, HISTORY_MILLIS + 3_600_000));
+  }
+
+  private void evictArchivedAnswers() {
+    IntStream.range(0, 4_096)
+        .mapToObj(sequence -> fixture.createBatch(createHeaders("other", sequence), OPEN_MILLIS))
+        .map(batch -> fixture.sendBatch(0, batch))
+        .toList()
+        .forEach(fixture::awaitResult);
+  }
+
   private void expireAnswers() {
     // Only the time in which the ledger takes entries counts towards the 10 minutes.
-    for (int step = 0; step < 1_400; step++) {
+    for (int step = 0; step < 1_600; step++) {
       fixture.postHistory(null, 3_601);
       fixture.scheduler.runFor(500);
     }
+  }
+
+  private void startGatewayFromSnapshot() {
+    var ledger = fixture.cluster.getBroker().findPartition(Topics.getLedger(IngestFixture.JOB_ID));
+    assertThat(ledger.getOffsetRange().startOffset()).isPositive();
+    fixture.startGateway(2);
+    fixture.scheduler.runFor(2_000);
   }
 }

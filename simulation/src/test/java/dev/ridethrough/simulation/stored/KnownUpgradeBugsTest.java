@@ -2,11 +2,13 @@ package dev.ridethrough.simulation.stored;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.expression.DerivedColumnEvaluator;
 import dev.ridethrough.core.gateway.ingest.BatchRequest;
+import dev.ridethrough.core.gateway.ingest.IngestRefusedException;
 import dev.ridethrough.core.gateway.ingest.IngestReply;
 import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
 import java.io.IOException;
@@ -39,13 +41,18 @@ class KnownUpgradeBugsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "After 100 listed rejections, the new parse decides the answer",
-      withExceptions = AssertionError.class)
-  void repeatsAnswerForRowAfterOneHundredRejections() throws IOException {
-    IngestReply reply = postBatch(loadSample(), "large", 102, index -> index != 100);
+  void refusesRepeatWhoseListedRejectionsMayBeIncomplete() throws IOException {
+    SampleCluster sample = loadSample();
 
-    assertThat(reply.acceptedCount()).isEqualTo(2);
+    for (IntPredicate isInvalid : List.<IntPredicate>of(row -> row != 100, row -> row < 100)) {
+      assertThatThrownBy(() -> postBatch(sample, "large", 102, isInvalid))
+          .cause()
+          .isInstanceOfSatisfying(
+              IngestRefusedException.class,
+              refusal ->
+                  assertThat(refusal.getReason())
+                      .isEqualTo(IngestRefusedException.Reason.ANSWER_UNAVAILABLE));
+    }
   }
 
   private static SampleCluster loadSample() throws IOException {

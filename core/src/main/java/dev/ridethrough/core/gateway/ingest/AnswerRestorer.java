@@ -37,6 +37,10 @@ final class AnswerRestorer {
   /** Those that also have the text of the batch's row. */
   private final NavigableMap<Integer, Rejection> matchingEntries = new TreeMap<>();
 
+  /** The entries of the attempt that is being read, in ascending order of their indexes. */
+  private final List<RejectedRecord> listing = new ArrayList<>();
+
+  private boolean hasTruncatedListing;
   private boolean hasEarlierEntry;
 
   /**
@@ -76,6 +80,12 @@ final class AnswerRestorer {
         && entry.index() < rows.getRowCount()) {
       Rejection rejection = new Rejection(entry.index(), entry.reason(), entry.message());
       sequenceEntries.put(entry.index(), rejection);
+      if (expectedValidity == null) {
+        if (!listing.isEmpty() && entry.index() <= listing.getLast().index()) {
+          endListing();
+        }
+        listing.add(entry);
+      }
       if (entry.record().equals(rows.getRowText(entry.index()))) {
         matchingEntries.put(entry.index(), rejection);
       }
@@ -103,14 +113,23 @@ final class AnswerRestorer {
         return Optional.empty();
       }
     }
-    if (entries.size() < RejectedCodec.SAMPLE_ROW_COUNT) {
-      return buildReply(entries);
-    }
-    // The list may have only the first rejections. The parse must agree with all of those.
-    boolean agreesWithList =
-        IntStream.rangeClosed(0, entries.lastKey())
-            .allMatch(row -> isInvalid(entries.get(row)) == rows.isRejected(row));
-    return agreesWithList ? Optional.of(batch.reply()) : Optional.empty();
+    endListing();
+    // A row after a truncated listing may have been invalid, whatever this parse finds.
+    AcceptedRange range = batch.admission().range();
+    boolean hasUndecidedRow =
+        hasTruncatedListing
+            && IntStream.range(entries.isEmpty() ? 0 : entries.lastKey() + 1, rows.getRowCount())
+                .anyMatch(
+                    row ->
+                        rows.isRejected(row)
+                            || (rows.getEventTimeMillis(row) >= range.fromMillis()
+                                && rows.getEventTimeMillis(row) <= range.untilMillis()));
+    return hasUndecidedRow ? Optional.empty() : buildReply(entries);
+  }
+
+  private void endListing() {
+    hasTruncatedListing |= !listing.isEmpty() && RejectedCodec.mayBeTruncated(listing);
+    listing.clear();
   }
 
   /** Returns the reply in which exactly the invalid rows of {@code entries} are invalid. */

@@ -49,7 +49,7 @@ final class BatchAnswerer {
   }
 
   private @Nullable BatchAnswer findAnswer(@Nullable Long batchId) {
-    return batchId == null ? null : reader.getState().getBatches().findAnswer(batchId);
+    return batchId == null ? null : reader.getState().findAnswer(batchId);
   }
 
   /**

@@ -39,6 +39,7 @@ final class LedgerState {
   private final PlanState planState;
   private final LedgerTime time = new LedgerTime();
   private final BatchTable batches = new BatchTable();
+  private final AnswerArchive archive = new AnswerArchive(time);
   private final FirstCommitTable firstCommits = new FirstCommitTable(time);
   private final WriterTable writers = new WriterTable(time);
   private final RejectionTable rejections = new RejectionTable(time);
@@ -97,6 +98,7 @@ final class LedgerState {
     }
     if (reader.getRemainingBytes() > 0) {
       state.watermark.listLiveStreamDetectors().forEach(detector -> detector.readFrom(reader));
+      state.archive.readFrom(reader);
     }
     state.producers.updateHolder(state.closingMillis);
     return state;
@@ -121,6 +123,7 @@ final class LedgerState {
     }
     planState.writeTo(writer.writeVarLong(closingMillis));
     watermark.listLiveStreamDetectors().forEach(detector -> detector.writeTo(writer));
+    archive.writeTo(writer);
     return writer.toByteArray();
   }
 
@@ -266,6 +269,15 @@ final class LedgerState {
     return batches;
   }
 
+  AnswerArchive getArchive() {
+    return archive;
+  }
+
+  @Nullable BatchAnswer findAnswer(long batchId) {
+    BatchAnswer answer = batches.findAnswer(batchId);
+    return answer != null ? answer : archive.findAnswer(batchId);
+  }
+
   FirstCommitTable getFirstCommits() {
     return firstCommits;
   }
@@ -395,9 +407,12 @@ final class LedgerState {
     }
     if (commit.batchId() != null) {
       AcceptedRange range = commit.computeAcceptedRange(getClosedMillis());
+      BatchAnswer attempt =
+          new BatchAnswer(range, commit.claim() == null ? null : commit.claim().validity());
+      archive.addCommit(commit, attempt, firstCommits.isRepeat(commit));
       batches.addAttempt(
           commit.batchId(),
-          new BatchAnswer(range, commit.claim() == null ? null : commit.claim().validity()),
+          attempt,
           time.getActiveMillis(),
           computeDeduplicationEnd(commit.storedPanes()));
       if (commit.claim() == null) {

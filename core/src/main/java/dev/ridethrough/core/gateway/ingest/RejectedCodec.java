@@ -1,5 +1,7 @@
 package dev.ridethrough.core.gateway.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.codec.ByteReader;
@@ -22,10 +24,12 @@ final class RejectedCodec {
   private static final int MAX_ROWS_PER_RECORD = 1_000;
 
   /** Beyond the rate limit, this many rows of each batch are kept. */
-  static final int SAMPLE_ROW_COUNT = 100;
+  private static final int SAMPLE_ROW_COUNT = 100;
 
   private static final int TARGET_RECORD_BYTES = 256 << 10;
   private static final int MAX_MESSAGE_LENGTH = 4_096;
+  private static final int MAX_HEADER_BYTES = 1_024;
+  private static final int MAX_ROW_OVERHEAD_BYTES = 16;
 
   /** One batch's rejections are kept up to this size, which bounds a request's memory. */
   private static final int MAX_BATCH_BYTES = 32 << 20;
@@ -80,6 +84,20 @@ final class RejectedCodec {
               reader.readString()));
     }
     return rows;
+  }
+
+  /** Returns whether {@link #encodeRecords} may have omitted rejections after {@code entries}. */
+  static boolean mayBeTruncated(List<RejectedRecord> entries) {
+    long maxByteCount = MAX_HEADER_BYTES;
+    String previousMessage = "";
+    for (RejectedRecord entry : entries) {
+      String message = entry.message().equals(previousMessage) ? "" : entry.message();
+      maxByteCount += MAX_ROW_OVERHEAD_BYTES + (message + entry.record()).getBytes(UTF_8).length;
+      previousMessage = entry.message();
+    }
+    return entries.size() == SAMPLE_ROW_COUNT
+        || entries.size() % MAX_ROWS_PER_RECORD == 0
+        || maxByteCount >= TARGET_RECORD_BYTES;
   }
 
   static boolean hasSequence(LogRecord record) {
