@@ -153,7 +153,9 @@ final class LedgerState {
     if (formatVersion >= 3) {
       watermark.confirmJumps();
     }
-    producers.checkTimeouts(formatVersion, formatVersion >= 3 && watermark.precedesFirstResult(closedInput.populatedTimes()));
+    producers.checkTimeouts(
+        formatVersion,
+        formatVersion >= 3 && watermark.precedesFirstResult(closedInput.populatedTimes()));
     producers.updateHolder(closingMillis);
     watermark.updateMode(clockMillis);
     closingMillis = computeClosingMillis(clockMillis);

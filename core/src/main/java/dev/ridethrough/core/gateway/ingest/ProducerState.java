@@ -229,7 +229,11 @@ final class ProducerState {
    * @param mayDeferRunStart whether no window with rows is due yet
    */
   void checkTimeout(
-      SourcePlan source, LedgerTime time, int formatVersion, long expiryActiveMillis, boolean mayDeferRunStart) {
+      SourcePlan source,
+      LedgerTime time,
+      int formatVersion,
+      long expiryActiveMillis,
+      boolean mayDeferRunStart) {
     long expiryMillis =
         (formatVersion < 3 || isTimedOut ? time.getActiveMillis() : expiryActiveMillis)
             - source.producerTimeoutMillis();
