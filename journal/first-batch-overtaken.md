@@ -16,5 +16,14 @@ The independent tester of this fix found another: in a live job, new producers w
 
 **Cost:** the first windows of a backfill that starts above sequence 0 without `Producer-Watermark` close 9 s later.
 
-**Still open:** a live HTTP producer without `Producer-Watermark` (`KnownIngestBugsTest`). Until sequence 0 arrives, the gateways have seen the same requests as from a producer that starts at 1,
-whose window must be served within 2 s. No rule can keep both promises.
+## A new live job
+
+A job turned live 1 s after the second batch, and closed the empty windows before it, to which the first batch belonged. That gained nothing, because an empty window has no result.
+The run's start is now deferred by up to 9 s more, until 500 ms before the job's first window with records is due.
+
+**Test:** `RunStartTest.acceptsFirstLiveBatchThatArrivesSecondsAfterSecond` failed without the fix, and the case passed on real processes.
+
+**Cost:** a new job whose producer starts above sequence 0 shows `backfill` for up to 9 s longer. No result is later.
+
+**Still open:** once a result is due (`KnownIngestBugsTest`). Until sequence 0 arrives, the gateways have seen the same requests as from a producer that starts at 1,
+whose window must be served within 2 s (`RunStartTest`). No rule can keep both promises.

@@ -14,5 +14,6 @@ If one is silent for 1.5 s, or leaves the cluster, the timeouts restart, once. A
 A faster 503 was rejected, because requests would no longer outlast a broker's failover.
 
 **Tests:** `ProducerHoldTest.keepsHoldWhileIdleGatewayOfProducerCannotReachTheLedger` and `keepsHoldWhenGatewayFailsJustBeforeProducerTimeout`.
+The second was seen to fail at its last assertion with `core` as it was before `ExpireProducers`; the first passed there, because the first attempt covers it.
 
 **Cost:** a timeout takes two entries of each gateway in use, and the command. A stopped producer holds windows for one more timeout if such a gateway fails.
