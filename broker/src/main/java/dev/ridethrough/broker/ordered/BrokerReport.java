@@ -28,6 +28,7 @@ record BrokerReport(
    * @param mayHoldOnlyCopy whether its block store may hold the only copy of acknowledged input
    * @param acceptedIds from the leader: the registered processes to which no vote is due to move
    * @param agreedEpochMillis the time of its {@link MedianClock}, if two clocks have confirmed it
+   * @param restoredEpochMillis that time according to the record of an earlier process
    */
   record ProcessState(
       long id,
@@ -36,7 +37,8 @@ record BrokerReport(
       boolean mayHoldOnlyCopy,
       List<Long> acceptedIds,
       List<Silence> silences,
-      Optional<Long> agreedEpochMillis) {}
+      Optional<Long> agreedEpochMillis,
+      Optional<Long> restoredEpochMillis) {}
 
   /** How long no broker has heard from {@code address}. */
   record Silence(String address, long durationMillis) {}

@@ -24,6 +24,7 @@ final class MedianClock {
   private static final long MAX_DIFFERENCE_MILLIS = 20_000;
 
   private final Clock clock;
+  private final ClockWitness witness;
 
   /** The difference between each peer's time and this machine's monotonic clock. */
   private final Map<String, Long> offsetsMillis = new HashMap<>();
@@ -33,8 +34,9 @@ final class MedianClock {
 
   private boolean isUnconfirmed;
 
-  MedianClock(Clock clock) {
+  MedianClock(Clock clock, ClockWitness witness) {
     this.clock = clock;
+    this.witness = witness;
   }
 
   void recordPeerTime(String address, BrokerReport report, List<String> voters) {
@@ -46,6 +48,9 @@ final class MedianClock {
           .agreedEpochMillis()
           .ifPresent(agreedMillis -> confirmedOffsetMillis = agreedMillis - monotonicMillis);
     }
+    if (confirmedOffsetMillis == null && findEpochMillis(voters).isEmpty()) {
+      report.process().restoredEpochMillis().ifPresent(this::confirmRestoredTime);
+    }
     // A follower needs the confirmed offset too, once it leads.
     boolean wasUnconfirmed = isUnconfirmed;
     isUnconfirmed = findEpochMillis(voters).isEmpty() && !offsetsMillis.isEmpty();
@@ -56,6 +61,22 @@ final class MedianClock {
           offsetsMillis.keySet(),
           MAX_DIFFERENCE_MILLIS);
     }
+  }
+
+  /** One machine's record is not enough, since its monotonic clock may have been suspended. */
+  private void confirmRestoredTime(long peerEpochMillis) {
+    long peerOffsetMillis = peerEpochMillis - clock.getMonotonicMillis();
+    witness
+        .findRestoredOffsetMillis()
+        .filter(offsetMillis -> Math.abs(offsetMillis - peerOffsetMillis) <= MAX_DIFFERENCE_MILLIS)
+        .ifPresent(offsetMillis -> confirmedOffsetMillis = offsetMillis);
+  }
+
+  /** Returns the agreed time of an earlier process, advanced by the monotonic clock. */
+  Optional<Long> findRestoredEpochMillis() {
+    return witness
+        .findRestoredOffsetMillis()
+        .map(offsetMillis -> clock.getMonotonicMillis() + offsetMillis);
   }
 
   /** Returns whether two voters' clocks disagree, and nothing tells which one is right. */
@@ -83,6 +104,7 @@ final class MedianClock {
         Collections.sort(offsets);
       }
       confirmedOffsetMillis = offsets.get((offsets.size() - 1) / 2);
+      witness.writeOffset(confirmedOffsetMillis);
       return OptionalLong.of(monotonicMillis + confirmedOffsetMillis);
     }
     for (long offsetMillis : offsets) {

@@ -102,7 +102,7 @@ public final class OrderedServer implements Agent {
     processId = random.nextLong();
     link = new MessageLink(transport, this::createOrigin);
     state = new OrderedState(new StateListener());
-    appendClock = new MedianClock(clock);
+    appendClock = new MedianClock(clock, new ClockWitness(storage.witness()));
     RaftReplica.Config raftConfig =
         new RaftReplica.Config(
             config.address(),
@@ -256,7 +256,8 @@ public final class OrderedServer implements Agent {
             mayHoldOnlyCopy.getAsBoolean(),
             duties.listAcceptedProcessIds(),
             duties.listSilences(),
-            appendClock.findAgreedEpochMillis()));
+            appendClock.findAgreedEpochMillis(),
+            appendClock.findRestoredEpochMillis()));
   }
 
   private Map<String, BrokerReport> collectLiveReports() {

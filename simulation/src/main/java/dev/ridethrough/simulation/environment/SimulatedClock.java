@@ -12,7 +12,7 @@ public final class SimulatedClock implements Clock {
   private static final long READS_PER_STALL = 401;
 
   private final Scheduler scheduler;
-  private final long originNanos;
+  private long originNanos;
   private long skewMillis;
   private long readCount;
   private boolean isConfirmed;
@@ -23,6 +23,11 @@ public final class SimulatedClock implements Clock {
   SimulatedClock(Scheduler scheduler) {
     this.scheduler = scheduler;
     originNanos = scheduler.getRandom().nextLong(-MAX_ORIGIN_NANOS, MAX_ORIGIN_NANOS);
+  }
+
+  /** Continues the monotonic time of an earlier process on the same machine. */
+  public void copyOrigin(SimulatedClock earlier) {
+    originNanos = earlier.originNanos;
   }
 
   /** Sets how far the wall clock is ahead of the true time. */

@@ -2,6 +2,8 @@ package dev.ridethrough.simulation.ordered;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,6 +15,15 @@ class AppendTimeTest extends OrderedScenario {
   private void restartTwoVoters() {
     startCluster(1, 3);
     cluster.machines.forEach(machine -> machine.process.killProcess());
+    cluster.machines.subList(0, 2).forEach(cluster::startBroker);
+  }
+
+  /** Two voters resume after a reboot only once the third has lost its vote. */
+  private void rebootTwoVoters() {
+    startCluster(1, 3);
+    cluster.cutPower(getMachine(2));
+    cluster.scheduler.runFor(130_000);
+    cluster.machines.subList(0, 2).forEach(cluster::cutPower);
     cluster.machines.subList(0, 2).forEach(cluster::startBroker);
   }
 
@@ -64,7 +75,12 @@ class AppendTimeTest extends OrderedScenario {
   @ParameterizedTest
   @ValueSource(longs = {-3_600_000, 3_600_000})
   void waitsForAThirdClockIfTwoHaveNeverAgreed(long skewMillis) {
-    restartTwoVoters();
+    startCluster(1, 3);
+    for (OrderedCluster.Machine machine : cluster.machines) {
+      machine.process.killProcess();
+      machine.memory.deleteFile("clock-1");
+    }
+    cluster.machines.subList(0, 2).forEach(cluster::startBroker);
     getMachine(0).process.getClock().setSkewMillis(skewMillis);
     assertThat(tryAppend()).isFalse();
     assertThat(getMachine(1).getStatus().isReady()).isFalse();
@@ -73,12 +89,36 @@ class AppendTimeTest extends OrderedScenario {
     checkAppendTime();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0,3600000", "0,-3600000", "1,30000", "1,-30000"})
+  void appendsAfterBothLiveVotersRestartBesideAWrongClock(int wrongIndex, long skewMillis) {
+    restartTwoVoters();
+    getMachine(wrongIndex).process.getClock().setSkewMillis(skewMillis);
+    cluster.scheduler.runFor(15_000);
+    checkAppendTime();
+  }
+
+  /** A suspension stops both clocks of a machine, so its record confirms its wrong time. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void waitsIfTheRestoredTimesDisagree(int wrongIndex) throws IOException {
+    startCluster(1, 3);
+    cluster.machines.forEach(machine -> machine.process.killProcess());
+    ByteBuffer record = ByteBuffer.allocate(Long.BYTES);
+    getMachine(wrongIndex).memory.readBytes("clock-1", 0, record);
+    record.putLong(0, record.getLong(0) - 3_600_000);
+    getMachine(wrongIndex).memory.writeBytes("clock-1", 0, record.flip());
+    cluster.machines.subList(0, 2).forEach(cluster::startBroker);
+    getMachine(wrongIndex).process.getClock().setSkewMillis(-3_600_000);
+    assertThat(tryAppend()).isFalse();
+  }
+
   @Test
   @ExpectedToFail(
-      value = "after both restarts, nothing tells which of the two clocks is right",
+      value = "after a reboot, nothing tells which of the two clocks is right",
       withExceptions = AssertionError.class)
-  void appendsAfterBothLiveVotersRestartBesideAWrongClock() {
-    restartTwoVoters();
+  void appendsAfterBothLiveVotersRebootBesideAWrongClock() {
+    rebootTwoVoters();
     getMachine(0).process.getClock().setSkewMillis(3_600_000);
     cluster.scheduler.runFor(15_000);
     checkAppendTime();

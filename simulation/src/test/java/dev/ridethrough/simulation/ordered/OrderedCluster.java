@@ -13,6 +13,7 @@ import dev.ridethrough.core.node.NodeEnvironment;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.node.Transport;
 import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.environment.SimulatedClock;
 import dev.ridethrough.simulation.environment.SimulatedCluster;
 import dev.ridethrough.simulation.environment.SimulatedDisk;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
@@ -39,6 +40,9 @@ final class OrderedCluster {
     SimulatedDisk memory;
     SimulatedProcess<OrderedServer> process;
     boolean trustsDisk;
+
+    /** The clock of a process since the last reboot. */
+    Optional<SimulatedClock> bootClock = Optional.empty();
 
     Machine(String id) {
       this.id = id;
@@ -129,7 +133,7 @@ final class OrderedCluster {
                         getRack(machine.id),
                         bootstrapAddresses,
                         machine.trustsDisk),
-                    environment.clock(),
+                    continueClock(machine, (SimulatedClock) environment.clock()),
                     environment.random(),
                     addLinkDelays(environment),
                     new OrderedServer.Storage(
@@ -137,7 +141,14 @@ final class OrderedCluster {
     owner.add(machine.process);
   }
 
+  private static SimulatedClock continueClock(Machine machine, SimulatedClock clock) {
+    machine.bootClock.ifPresent(clock::copyOrigin);
+    machine.bootClock = Optional.of(clock);
+    return clock;
+  }
+
   void cutPower(Machine machine) {
+    machine.bootClock = Optional.empty();
     machine.process.cutPower();
     machine.disk.cutPower();
     machine.memory = new SimulatedDisk(scheduler);
