@@ -43,12 +43,16 @@ class KafkaMirrorIT {
 
       original.close();
       startKafka(mirror, HISTORY_MILLIS, SECOND_WINDOW_MILLIS);
+      waitForMirror(job);
+
+      mirror.close();
+      original.startAllBrokers();
       Waits.waitUntil(
-          "a source_error that names the mirror, or its commit",
-          TIMEOUT,
-          () ->
-              job.getStatus().path("source_error").toString().contains("mirror")
-                  || hasRead(job, "input-0@2"));
+          "no source_error", TIMEOUT, () -> !job.getStatus().hasNonNull("source_error"));
+
+      original.close();
+      mirror.startAllBrokers();
+      waitForMirror(job);
       job.closeWindows(SECOND_WINDOW_MILLIS);
       assertThat(job.waitForTotals(HISTORY_MILLIS).get("row_count").asLong()).isOne();
 
@@ -56,6 +60,15 @@ class KafkaMirrorIT {
       job.closeWindows(SECOND_WINDOW_MILLIS + WINDOW_MILLIS);
       assertThat(job.waitForTotals(SECOND_WINDOW_MILLIS).get("row_count").asLong()).isOne();
     }
+  }
+
+  private static void waitForMirror(CountingJob job) {
+    Waits.waitUntil(
+        "a source_error that names the mirror, or its commit",
+        TIMEOUT,
+        () ->
+            job.getStatus().path("source_error").toString().contains("may be a mirror")
+                || hasRead(job, "input-0@2"));
   }
 
   private static boolean hasRead(CountingJob job, String markerOrigin) {
