@@ -287,6 +287,7 @@ public final class FileLoader {
   /** Concurrent uploads share the link, so on a slow one they would all exceed their timeout. */
   private List<BatchReply> sendBatches(List<PreparedInput.Batch> batches) {
     long startNanos = System.nanoTime();
+    boolean isConcurrent = isLinkFast && input.isWithinOnePane(batches);
     List<BatchReply> replies =
         IntStream.range(0, batches.size())
             .mapToObj(
@@ -299,7 +300,7 @@ public final class FileLoader {
                         batches.get(index).body()))
             .gather(
                 Gatherers.mapConcurrent(
-                    isLinkFast ? batches.size() : 1, batch -> client.sendBatch(job, batch)))
+                    isConcurrent ? batches.size() : 1, batch -> client.sendBatch(job, batch)))
             .toList();
     isLinkFast = System.nanoTime() - startNanos < batches.size() * FAST_BATCH_TIME.toNanos();
     return replies;

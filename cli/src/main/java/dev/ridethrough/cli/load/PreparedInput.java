@@ -250,9 +250,8 @@ public final class PreparedInput implements Closeable {
   }
 
   /**
-   * Passes on the valid records in event-time order, in groups of batches that may be sent
-   * concurrently: a group is one batch, or lies within one pane, so that none of its batches can
-   * close a window of another.
+   * Passes on the valid records in event-time order, in groups that no update changes: a group is
+   * one batch, or lies within one pane of the submitted plan.
    */
   void forEachGroup(Consumer<List<Batch>> consumer) throws IOException {
     List<Batch> group = new ArrayList<>();
@@ -261,7 +260,7 @@ public final class PreparedInput implements Closeable {
       Batch batch = readBatch(sorted);
       if (!group.isEmpty()
           && (groupBytes + batch.records().getByteCount() > MAX_GROUP_BYTES
-              || plan.getPaneStart(batch.records().getLast().timeMillis())
+              || submittedPanes.getPaneStart(batch.records().getLast().timeMillis())
                   > group.getFirst().records().getFirst().timeMillis())) {
         consumer.accept(group);
         group = new ArrayList<>();
@@ -273,6 +272,14 @@ public final class PreparedInput implements Closeable {
     if (!group.isEmpty()) {
       consumer.accept(group);
     }
+  }
+
+  /**
+   * Returns whether no batch of {@code group} can close a window of another, by the current plan.
+   */
+  boolean isWithinOnePane(List<Batch> group) {
+    return plan.getPaneStart(group.getLast().records().getLast().timeMillis())
+        <= group.getFirst().records().getFirst().timeMillis();
   }
 
   @Override

@@ -161,6 +161,38 @@ class RepeatedLoadTest {
     assertThat(loadFiles(file).rejections().counts()).containsOnlyKeys("unconfirmed");
   }
 
+  /** The two batches lie in one pane of the submitted plan, and in several of the updated one. */
+  @Test
+  void resumesGroupInFlightAfterAddedQueryHasShortenedPanes() throws IOException {
+    StringBuilder records = new StringBuilder();
+    for (int id = 0; id < 150; id++) {
+      records.append("%d,%d,%s\n".formatted(id, id * 60, "1".repeat(40_000)));
+    }
+    Path file = writeCsv("a", records.toString());
+    answeredBatchLimit = 0;
+    assertThatThrownBy(() -> loadFiles(file)).isInstanceOf(ClientException.class);
+    answeredBatchLimit = Integer.MAX_VALUE;
+    String addedQuery =
+        """
+          per_second:
+            sql: >
+              SELECT window_start, window_end, COUNT(*) AS row_count
+              FROM TABLE(TUMBLE(TABLE %s, DESCRIPTOR(ts), INTERVAL '1' SECOND))
+              GROUP BY window_start, window_end
+        """
+            .formatted(PLAN.source().name());
+    plan =
+        UpdatePlanner.planUpdate(JOB_FILE, PLAN, JOB_FILE + addedQuery, Set.of())
+            .createPlan(PLAN, new JobUpdate.Position(0, 0, 0, 0));
+
+    assertThat(loadFiles(file).progress().acceptedCount()).isEqualTo(150);
+    assertThat(batches).extracting(StoredBatch::sequence).containsExactly("0", "1");
+    try (PreparedInput input = new PreparedInput(PLAN, plan, directory)) {
+      input.readFiles(List.of(InputFile.fromPath(file, null)));
+      input.forEachGroup(group -> assertThat(input.isWithinOnePane(group)).isFalse());
+    }
+  }
+
   @Test
   void acceptsBadValueOfAddedColumnBeforeItsBoundary() throws IOException {
     addPriceColumn(10_000);
