@@ -21,3 +21,5 @@ This was reproduced, and has a test in `JobUpdateTest` that is expected to fail.
 
 An attempt gave an added query the windows in up to eight gaps without rows before the boundary: a list of ranges in `QueryLifetime`, and two epochs for each gap.
 Its tests did not finish, so it is unverified and was not merged. It also made added columns start at the first gap in every job with such gaps, and a second update still started after the far record.
+
+A smaller change was considered and not built: starting early only a query that has an existing query's window and aggregation. It would pass the test, which renames a query, but not help a query that computes anything new.
