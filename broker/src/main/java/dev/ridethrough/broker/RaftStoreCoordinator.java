@@ -38,6 +38,11 @@ final class RaftStoreCoordinator implements StoreCoordinator {
   }
 
   @Override
+  public int getVoterCount() {
+    return client.getVoterCount();
+  }
+
+  @Override
   public void readPosition(Callback<HistoryPosition> callback) {
     client.listTopics(
         Callback.of(

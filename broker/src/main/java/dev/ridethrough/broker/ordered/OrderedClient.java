@@ -169,6 +169,13 @@ public final class OrderedClient implements Agent {
         .orElse(null);
   }
 
+  /**
+   * Returns a guess from the bootstrap addresses until a broker that knows a leader has answered.
+   */
+  public int getVoterCount() {
+    return view.listVoters().size();
+  }
+
   /** Returns the IDs of the brokers that have reported recently, also without a leader. */
   public List<String> listLiveBrokers() {
     return view.listLiveBrokers();

@@ -14,6 +14,8 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A broker's part in the ordered topics and the metadata. Every broker runs one, on an event loop
@@ -52,9 +54,9 @@ public final class OrderedServer implements Agent {
   /**
    * The state of a server.
    *
-   * @param isReady whether it knows a leader, has stored the cluster's ID, can write its journal,
-   *     and votes if it is due to. A voter must also have caught up with the leader's log, and have
-   *     copied its blobs.
+   * @param isReady whether it knows a leader, is registered at its address, has stored the
+   *     cluster's ID, can write its journal, and votes if it is due to. A voter must also have
+   *     caught up with the leader's log, and have copied its blobs.
    */
   public record ServerStatus(
       boolean isVoter,
@@ -64,6 +66,8 @@ public final class OrderedServer implements Agent {
       long commitIndex,
       int missingBlobCount,
       long repairedBlobCount) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(OrderedServer.class);
 
   /** After a longer pause, a broker needs this long to learn whether it still has its vote. */
   private static final long PAUSE_MILLIS = 2_000;
@@ -91,6 +95,7 @@ public final class OrderedServer implements Agent {
   private long stepMillis;
   private long staleUntilMillis = Long.MIN_VALUE;
   private boolean wasAccepted;
+  private boolean hasLoggedDuplicateId;
   private volatile long confirmedClusterId;
 
   public OrderedServer(
@@ -147,6 +152,23 @@ public final class OrderedServer implements Agent {
     return remainingCount;
   }
 
+  private Optional<String> findRegisteredAddress() {
+    return state.getMetadata().findBroker(config.id()).map(BrokerMetadata.Broker::address);
+  }
+
+  private void logDuplicateId(String peerAddress, BrokerReport report) {
+    if (!hasLoggedDuplicateId
+        && report.brokerId().equals(config.id())
+        && !peerAddress.equals(config.address())) {
+      hasLoggedDuplicateId = true;
+      LOGGER.error(
+          "The broker at {} also has id={}, so only one of the two stores input and is ready; give"
+              + " each its own --id",
+          peerAddress,
+          config.id());
+    }
+  }
+
   private boolean isVoter() {
     return raft.getMembers().voters().contains(config.address());
   }
@@ -195,6 +217,7 @@ public final class OrderedServer implements Agent {
             && !appendClock.isUnconfirmed()
             && (isVoter
                 ? raft.isCurrent()
+                    && findRegisteredAddress().filter(config.address()::equals).isPresent()
                     && state.getClusterId() != 0
                     && repair.getCompleteIndex() >= readyIndex
                 : isAccepted());
@@ -278,6 +301,7 @@ public final class OrderedServer implements Agent {
     public void handleAttachment(String address, byte[] attachment) {
       BrokerReport report = BrokerReport.CODEC.decodeValue(attachment);
       peerReports.put(address, report);
+      logDuplicateId(address, report);
       appendClock.recordPeerTime(address, report, raft.getMembers().voters());
     }
   }

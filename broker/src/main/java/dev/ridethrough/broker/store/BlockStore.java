@@ -193,7 +193,8 @@ public final class BlockStore implements Agent {
     switch (message) {
       case Subscribe request -> subscriptions.handleSubscribe(address, request, nowMillis);
       case Unsubscribe request -> subscriptions.removeSubscription(request.cursorId());
-      case Inventory inventory -> {
+      case Inventory received -> {
+        Inventory inventory = verifyStoreId(address, received);
         secondCopies.handleInventory(inventory);
         if (inventories.addInventory(address, inventory, nowMillis)) {
           repair.requestRepair();
@@ -204,6 +205,18 @@ public final class BlockStore implements Agent {
       case UsageRequest request -> reportUsage(address, request);
       default -> {}
     }
+  }
+
+  /**
+   * A sender whose ID is registered at another address may supply copies, but must not answer for
+   * that store. So its address replaces its ID.
+   */
+  private Inventory verifyStoreId(String address, Inventory inventory) {
+    return metadata.findBrokers(List.of(inventory.storeId())).stream()
+            .allMatch(broker -> broker.address().equals(address))
+        ? inventory
+        : new Inventory(
+            address, inventory.metadataVersion(), inventory.partition(), inventory.ids());
   }
 
   private void handleAppend(String address, Append append) {
@@ -234,10 +247,16 @@ public final class BlockStore implements Agent {
     writer.appendEntries(entries, arrivalOffset, handler);
   }
 
-  /** A store without metadata cannot tell whether it is still the partition's only one. */
+  /**
+   * A store without metadata cannot tell whether it is still the partition's only one. Beside other
+   * voters it must not be, even if they are not registered, as when they have its ID.
+   */
   private boolean isMisdirected(Append append, PartitionKey partition) {
+    if (append.isSingleCopy() && (metadata.getVersion() == 0 || coordinator.getVoterCount() > 1)) {
+      return true;
+    }
     if (append.metadataVersion() >= metadata.getVersion()) {
-      return append.isSingleCopy() && metadata.getVersion() == 0;
+      return false;
     }
     List<String> storeIds = metadata.getStoreSet(partition).currentStores();
     return !storeIds.contains(config.brokerId()) || (append.isSingleCopy() && storeIds.size() > 1);

@@ -10,6 +10,9 @@ public interface StoreCoordinator {
   /** Returns the IDs of the live brokers, or none while this store has no contact with a leader. */
   List<String> listLiveBrokers();
 
+  /** Returns the number of Raft voters, which may exceed that of the registered brokers. */
+  int getVoterCount();
+
   /** Reports a position that follows every commit before this call. */
   void readPosition(Callback<HistoryPosition> callback);
 

@@ -47,6 +47,7 @@ final class BrokerMachine {
 
   private final SimulatedCluster cluster;
   private final String id;
+  private final String brokerId;
   private final String rack;
   private final List<String> bootstrapAddresses;
   private Disks disks;
@@ -54,7 +55,18 @@ final class BrokerMachine {
   private SimulatedProcess<Servers> process;
 
   BrokerMachine(SimulatedCluster cluster, String id, String rack, List<String> bootstrapAddresses) {
+    this(cluster, id, id, rack, bootstrapAddresses);
+  }
+
+  /** {@code id} determines the address, and {@code brokerId} is the ID that the broker reports. */
+  BrokerMachine(
+      SimulatedCluster cluster,
+      String id,
+      String brokerId,
+      String rack,
+      List<String> bootstrapAddresses) {
     this.cluster = cluster;
+    this.brokerId = brokerId;
     this.id = id;
     this.rack = rack;
     this.bootstrapAddresses = bootstrapAddresses;
@@ -123,7 +135,7 @@ final class BrokerMachine {
     OrderedServer ordered =
         new OrderedServer(
             new OrderedServer.Config(
-                id, node.identity().address(), rack, bootstrapAddresses, false),
+                brokerId, node.identity().address(), rack, bootstrapAddresses, false),
             node.clock(),
             node.random(),
             owner,
@@ -135,7 +147,7 @@ final class BrokerMachine {
     return new Servers(
         ordered,
         new StoreServer(
-            new BlockStore.Config(id, SEGMENT_BYTES, RESERVED_DISK_BYTES),
+            new BlockStore.Config(brokerId, SEGMENT_BYTES, RESERVED_DISK_BYTES),
             bootstrapAddresses,
             ordered::getConfirmedClusterId,
             node.clock(),

@@ -50,10 +50,14 @@ final class StoreCluster {
     SimulatedProcess<BlockStore> process;
     boolean hasLeaderContact = true;
 
+    /** The ID that the next process reports. Its address always follows {@code id}. */
+    String configuredId;
+
     private final Supplier<BrokerMetadata> view;
 
     StoreNode(String id, SimulatedDisk disk, Supplier<BrokerMetadata> view) {
       this.id = id;
+      configuredId = id;
       this.disk = disk;
       this.view = view;
       startProcess();
@@ -83,6 +87,12 @@ final class StoreCluster {
           .toList();
     }
 
+    /** There is no Raft group, so only the metadata decides on a frame for one store. */
+    @Override
+    public int getVoterCount() {
+      return 1;
+    }
+
     @Override
     public void readPosition(Callback<HistoryPosition> callback) {
       history.add(new HistoryPosition(termId, history.size()));
@@ -100,7 +110,8 @@ final class StoreCluster {
     }
 
     private void startProcess() {
-      BlockStore.Config config = new BlockStore.Config(id, SEGMENT_BYTES, RESERVED_DISK_BYTES);
+      BlockStore.Config config =
+          new BlockStore.Config(configuredId, SEGMENT_BYTES, RESERVED_DISK_BYTES);
       process =
           simulation.startProcess(
               id,

@@ -122,6 +122,19 @@ final class StoreMaintenanceTest {
     assertThat(scheduler.runUntil(this::hasNoEarlierStores, 5_000)).isTrue();
   }
 
+  @Test
+  void storeWithADuplicateIdDoesNotAnswerForASilentEarlierStore() {
+    scheduler.runFor(1_000);
+    writer.finishAppends();
+    cluster.stores.subList(0, 2).forEach(StoreNode::cutPower);
+    StoreNode duplicate = cluster.stores.getLast();
+    duplicate.cutPower();
+    duplicate.configuredId = "s0";
+    duplicate.restartProcess();
+    changeStores(new StoreSet(List.of("s3", "s4", "s2"), List.of("s0", "s1")));
+    assertThat(scheduler.runUntil(this::hasNoEarlierStores, 60_000)).isFalse();
+  }
+
   private void changeStores(StoreSet storeSet) {
     IntStream.range(0, StoreCluster.PARTITION_COUNT)
         .forEach(index -> cluster.setStores(index, storeSet));

@@ -1,0 +1,71 @@
+package dev.ridethrough.simulation.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.core.log.LogPartition;
+import dev.ridethrough.core.log.TopicSpec;
+import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.Log;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.simulation.environment.Scheduler;
+import dev.ridethrough.simulation.environment.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Brokers at different addresses are configured with the same ID. */
+final class DuplicateBrokerIdTest {
+  private final SimulatedCluster cluster = new SimulatedCluster(1);
+  private final Scheduler scheduler = cluster.getScheduler();
+  private final List<BrokerMachine> brokers = new ArrayList<>();
+
+  @Test
+  void threeVotersWithOneIdAcknowledgeNoInput() {
+    startBrokers("broker", "broker", "broker");
+    assertThat(appendRecord()).isCompletedExceptionally();
+  }
+
+  @Test
+  void voterWithTheIdOfAnotherIsNotReady() {
+    startBrokers("broker", "broker", "broker");
+    assertThat(brokers).filteredOn(broker -> broker.describeIncompleteState() == null).hasSize(1);
+  }
+
+  private void startBrokers(String... brokerIds) {
+    List<String> addresses =
+        IntStream.range(0, brokerIds.length)
+            .mapToObj(index -> SimulatedCluster.formatAddress("host-" + index))
+            .toList();
+    cluster.setBrokerAddresses(addresses);
+    for (int index = 0; index < brokerIds.length; index++) {
+      brokers.add(
+          new BrokerMachine(
+              cluster, "host-" + index, brokerIds[index], "rack-" + index % 3, addresses));
+    }
+    scheduler.runFor(10_000);
+  }
+
+  private CompletableFuture<Long> appendRecord() {
+    CompletableFuture<Long> outcome = new CompletableFuture<>();
+    cluster.startProcess(
+        "writer",
+        NodeIdentity.Role.GATEWAY,
+        "rack-1",
+        node -> {
+          node.log()
+              .createTopics(List.of(new TopicSpec("a.input", 1, false)), Callback.ignoreOutcome());
+          node.log()
+              .appendRecord(
+                  new LogPartition("a.input", 0),
+                  1,
+                  new byte[100],
+                  Log.AppendMode.IMMEDIATE,
+                  Callback.of(outcome::complete, outcome::completeExceptionally));
+          return () -> 0;
+        });
+    scheduler.runFor(15_000);
+    return outcome;
+  }
+}
