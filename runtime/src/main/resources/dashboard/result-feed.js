@@ -14,7 +14,8 @@ export const getGroupStatus = (result, group) => group?.status ?? (result.status
 
 /**
  * One query's results: every group of the displayed window, and the history of one group. Versions
- * arrive by stream and by request in any order, and the larger version of a window wins.
+ * arrive by stream and by request in any order, and the larger version of a window wins. A response
+ * also replaces what was shown before its request, because a restore discards versions.
  */
 export class ResultFeed {
   /** The newest window's result, or the pinned window's. */
@@ -129,14 +130,21 @@ export class ResultFeed {
 
   async #loadDisplayed() {
     const startMillis = this.pinnedStartMillis;
+    const earlierResult = this.displayed;
+    const dropEarlierResult = () => {
+      if (this.displayed === earlierResult && startMillis === this.pinnedStartMillis) this.displayed = null;
+    };
     if (startMillis !== null) {
       const page = await this.#fetchResults(`?from=${startMillis}&to=${startMillis + 1}`);
       if (page.results.length === 0 && startMillis === this.pinnedStartMillis) this.displayed = null;
+      dropEarlierResult();
       page.results.forEach((result) => this.#addResult(result));
       return;
     }
     try {
-      this.#addResult(await this.#fetchResults("/latest"));
+      const latest = await this.#fetchResults("/latest");
+      dropEarlierResult();
+      this.#addResult(latest);
     } catch (error) {
       if (error.status !== 404) throw error;
     }
@@ -145,6 +153,7 @@ export class ResultFeed {
   async #loadHistory() {
     const key = this.selectedKey;
     if (key === null) return;
+    const earlierEntries = new Map(this.history);
     const parameters = new URLSearchParams(Object.entries(key).map(([name, value]) => [`key.${name}`, value ?? ""]));
     // A partial filter suffices, because #addToHistory selects the group.
     for (const [name] of [...parameters].sort((first, second) => second[1].length - first[1].length)) {
@@ -155,11 +164,14 @@ export class ResultFeed {
       if (error.status !== 400 && error.status !== 404) throw error;
     });
     if (!latest) return;
+    for (const [startMillis, entry] of earlierEntries) {
+      if (startMillis > Date.parse(latest.window_start) && this.history.get(startMillis) === entry) this.history.delete(startMillis);
+    }
     parameters.set("from", this.#getHistoryStart(Date.parse(latest.window_start)));
     for (let suffix = `?${parameters}`; suffix !== null; ) {
       const page = await this.#fetchResults(suffix);
       if (key !== this.selectedKey) return;
-      page.results.forEach((result) => this.#addToHistory(result));
+      page.results.forEach((result) => this.#addToHistory(result, earlierEntries));
       suffix = page.next && `?cursor=${page.next}`;
     }
   }
@@ -180,11 +192,11 @@ export class ResultFeed {
     this.#notifyChange();
   }
 
-  #addToHistory(result) {
+  #addToHistory(result, earlierEntries = new Map()) {
     if (this.selectedKey === null) return;
     const startMillis = Date.parse(result.window_start);
     const previous = this.history.get(startMillis);
-    if (previous && previous.version >= Number(result.version)) return;
+    if (previous && previous !== earlierEntries.get(startMillis) && previous.version >= Number(result.version)) return;
     const groupId = getGroupId(this.selectedKey);
     const group = result.groups.find((candidate) => getGroupId(candidate.key) === groupId);
     this.history.set(startMillis, {
@@ -193,7 +205,7 @@ export class ResultFeed {
       version: Number(result.version),
       status: getGroupStatus(result, group),
       group,
-      superseded: previous?.status === "approximate" ? previous.group : undefined,
+      superseded: previous?.version === Number(result.version) ? previous.superseded : previous?.status === "approximate" ? previous.group : undefined,
     });
     const firstStartMillis = this.#getHistoryStart(Math.max(...this.history.keys()));
     for (const oldStartMillis of this.history.keys()) {

@@ -156,6 +156,14 @@ public final class Subscriber implements AutoCloseable {
     queryId = currentId;
   }
 
+  /** A stream starts elsewhere than requested after a restore, which reuses version numbers. */
+  private void setStartEventId(String eventId) {
+    if (!eventId.equals(lastEventId)) {
+      versionsByWindow.clear();
+      lastEventId = eventId;
+    }
+  }
+
   private void connectStream() {
     while (!closed && !isConnected) {
       lines = new LineStream(IDLE_TIMEOUT);
@@ -167,9 +175,7 @@ public final class Subscriber implements AutoCloseable {
           connectTimeNanos = System.nanoTime();
           hasFrequentKeepAlives = response.headers().firstValue(KEEP_ALIVE_HEADER).isPresent();
           setShortTimeout(shortTimeoutMillis);
-          if (lastEventId == null) {
-            lastEventId = response.headers().firstValue("Start-Event-ID").orElse(null);
-          }
+          response.headers().firstValue("Start-Event-ID").ifPresent(this::setStartEventId);
           return;
         }
         handleRefusal(response);

@@ -7,6 +7,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -29,7 +30,11 @@ class RidethroughClientTest {
     try (FakeGateway gateway =
             new FakeGateway(
                 (request, exchange) -> {
-                  exchange.getResponseHeaders().set("Start-Event-ID", "start");
+                  exchange
+                      .getResponseHeaders()
+                      .set(
+                          "Start-Event-ID",
+                          Objects.requireNonNullElse(request.getHeader("Last-Event-ID"), "start"));
                   FakeGateway.sendText(
                       exchange, 200, streams.get(connectionCount.getAndIncrement()));
                 });
@@ -39,6 +44,23 @@ class RidethroughClientTest {
       assertThat(gateway.requests)
           .extracting(request -> request.getHeader("Last-Event-ID"))
           .containsExactly(null, "start", "e1");
+    }
+  }
+
+  @Test
+  void subscriberReturnsLowerVersionAfterRestore() throws Exception {
+    List<String> streams = List.of(formatEvent(3), formatEvent(2) + formatEvent(4));
+    AtomicInteger connectionCount = new AtomicInteger();
+    try (FakeGateway gateway =
+            new FakeGateway(
+                (request, exchange) -> {
+                  exchange.getResponseHeaders().set("Start-Event-ID", "e1");
+                  FakeGateway.sendText(
+                      exchange, 200, streams.get(connectionCount.getAndIncrement()));
+                });
+        Subscriber subscriber = gateway.createClient().createSubscriber(SELECTION)) {
+      assertThat(subscriber.takeResult().orElseThrow().version()).isEqualTo(3);
+      assertThat(subscriber.takeResult().orElseThrow().version()).isEqualTo(2);
     }
   }
 

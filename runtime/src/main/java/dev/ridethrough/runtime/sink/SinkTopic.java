@@ -124,13 +124,10 @@ final class SinkTopic implements AutoCloseable {
 
   /** Without a stored position, the current version of every retained window is written. */
   StreamPosition readPosition(QueryHandle query) throws ExecutionException, InterruptedException {
-    OffsetAndMetadata offset =
-        admin
-            .listConsumerGroupOffsets(
-                formatGroupId(query), new ListConsumerGroupOffsetsOptions().requireStable(true))
-            .partitionsToOffsetAndMetadata()
-            .get()
-            .get(firstPartition);
+    OffsetAndMetadata offset = readOffset(formatGroupId(query));
+    if (offset == null) {
+      offset = readOffset(formatVersion1GroupId(query));
+    }
     if (offset == null) {
       return StreamPosition.ofFirstVersion(query.jobId());
     }
@@ -196,7 +193,22 @@ final class SinkTopic implements AutoCloseable {
             message));
   }
 
+  private @Nullable OffsetAndMetadata readOffset(String groupId)
+      throws ExecutionException, InterruptedException {
+    return admin
+        .listConsumerGroupOffsets(
+            groupId, new ListConsumerGroupOffsetsOptions().requireStable(true))
+        .partitionsToOffsetAndMetadata()
+        .get()
+        .get(firstPartition);
+  }
+
   private static String formatGroupId(QueryHandle query) {
+    return formatVersion1GroupId(query) + ".v2";
+  }
+
+  /** This group is never written, so that an earlier release can resume after a rollback. */
+  private static String formatVersion1GroupId(QueryHandle query) {
     return "ridethrough." + query.jobId() + ".sink." + query.queryIndex();
   }
 }

@@ -107,6 +107,8 @@ public final class EmbeddedKafka implements AutoCloseable {
             controller.listener.names=CONTROLLER
             controller.quorum.voters=0@%s
             auto.create.topics.enable=false
+            offsets.topic.replication.factor=1
+            offsets.topic.num.partitions=1
             transaction.state.log.replication.factor=1
             transaction.state.log.min.isr=1
             transaction.state.log.num.partitions=1

@@ -162,7 +162,7 @@ class KafkaSinkIT {
             .collect(Collectors.joining("\n", "id,ts\n", ""));
     gateway.postRecords(name, "text/csv", body).requireStatus(200);
     gateway.postWatermark(name, HISTORY_MILLIS + 1_000).requireStatus(200);
-    return "ridethrough." + jobId + ".sink.0";
+    return "ridethrough." + jobId + ".sink.0.v2";
   }
 
   /** A position commits together with the messages of its result. */

@@ -119,6 +119,43 @@ class DashboardValuesIT {
     }
   }
 
+  @Test
+  void replacesVersionsThatARestoreHasDiscarded() {
+    try (Browser browser = new Browser(url)) {
+      browser.runScript(
+          """
+          const createResult = (second, version, total) => ({
+            window_start: new Date(second * 1000).toISOString(), version, groups: [{key: {id: 1}, total}]});
+          let results = [createResult(1, 3, "old"), createResult(2, 4, "old")];
+          let endStream;
+          const client = {
+            fetchJson: async (path) => path.includes("/latest") ? results.at(-1) : {results, next: null},
+            readEvents: (path, signal, handleOpen) => new Promise((resolve) => {
+              endStream = resolve;
+              handleOpen(new Response());
+            }),
+          };
+          const output = document.body.appendChild(document.createElement("p"));
+          output.id = "feed";
+          window.restoreLog = () => {
+            results = [createResult(1, 2, "new")];
+            endStream();
+          };
+          import(new URL("result-feed.js", document.querySelector("script[src]").src)).then(({ResultFeed}) => {
+            const feed = new ResultFeed(client, "job", {name: "query", window_slide_millis: 1000}, () => {});
+            feed.selectGroup({id: 1});
+            setInterval(() => output.textContent = `${feed.displayed?.groups[0].total} of [${
+              [...feed.history.values()].map((entry) => entry.group.total)}]`, 50);
+          });
+          """);
+      browser.waitForText("#feed", "old of [old,old]");
+
+      browser.runScript("window.restoreLog()");
+
+      browser.waitForText("#feed", "new of [new]");
+    }
+  }
+
   private static void mockLatestVersion(Browser browser, String status, String time) {
     mockStatus(
         browser,
