@@ -3,6 +3,7 @@ package dev.ridethrough.cli.cluster;
 import dev.ridethrough.cli.config.ExternalKafkaOption;
 import dev.ridethrough.cli.config.SecurityOptions;
 import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.node.ServerProbe;
 import dev.ridethrough.runtime.security.Credentials;
 import java.util.Map;
 import java.util.Objects;
@@ -59,6 +60,11 @@ final class LaunchOptions {
   /** Adds the gateways and workers to a new cluster. */
   ClusterDescriptor addNodes(
       ClusterDescriptor cluster, int defaultGatewayCount, int defaultWorkerCount) {
+    if (security.getKafkaConfigFile() != null && usesBuiltInBrokers(cluster)) {
+      throw new ConfigurationException(
+          "--kafka-config is for Kafka as the log, and this cluster has built-in brokers; for a"
+              + " job's Kafka source or sink, use --external-kafka-config");
+    }
     return new ClusterLayout(cluster)
         .growRole(NodeRole.GATEWAY, Objects.requireNonNullElse(gatewayCount, defaultGatewayCount))
         .growRole(NodeRole.WORKER, Objects.requireNonNullElse(workerCount, defaultWorkerCount))
@@ -77,16 +83,31 @@ final class LaunchOptions {
     ClusterDescriptor grown = addNodes(cluster, 0, 0);
     warnIfIgnored("gateways", gatewayCount, grown.listNodes(NodeRole.GATEWAY).size());
     warnIfIgnored("workers", workerCount, grown.listNodes(NodeRole.WORKER).size());
+    // An earlier release stored the file also beside brokers, where it stops every other node.
+    String storedKafkaFile = hasBrokers(cluster) ? null : stored.kafkaConfigFile();
     return grown.withSettings(
         new LaunchSettings(
             stored.host(),
             stored.listenHost(),
             given.credentialsDir() == null ? stored.credentialsDir() : given.credentialsDir(),
-            given.kafkaConfigFile() == null ? stored.kafkaConfigFile() : given.kafkaConfigFile(),
+            given.kafkaConfigFile() == null ? storedKafkaFile : given.kafkaConfigFile(),
             given.externalKafkaConfigFiles() == null
                 ? stored.externalKafkaConfigFiles()
                 : given.externalKafkaConfigFiles(),
             mergeJavaOptions(stored.javaOptions())));
+  }
+
+  private static boolean hasBrokers(ClusterDescriptor cluster) {
+    return !cluster.listNodes(NodeRole.BROKER).isEmpty();
+  }
+
+  private static boolean usesBuiltInBrokers(ClusterDescriptor cluster) {
+    Credentials credentials = cluster.settings().loadCredentials();
+    return hasBrokers(cluster)
+        || cluster.listBootstrapServers().stream()
+            .anyMatch(
+                server ->
+                    ServerProbe.detectProtocol(server, credentials) == ServerProbe.Protocol.HTTP);
   }
 
   static void warnIfIgnored(String optionName, @Nullable Object givenValue, Object storedValue) {
