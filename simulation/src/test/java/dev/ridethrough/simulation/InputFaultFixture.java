@@ -97,6 +97,17 @@ final class InputFaultFixture {
     worker = startWorker();
   }
 
+  /** Starts another worker, and returns the first, which keeps running. */
+  SimulatedProcess<WorkerNode> addWorker() {
+    SimulatedProcess<WorkerNode> first = worker;
+    worker = cluster.startProcess("second-worker", Role.WORKER, "rack-2", WorkerNode::new);
+    return first;
+  }
+
+  boolean hasLostPanes() {
+    return !job.getLostPanesByPartition().isEmpty();
+  }
+
   StoredPartition getLedger() {
     return cluster.getBroker().findPartition(Topics.getLedger(job.getId()));
   }

@@ -32,6 +32,7 @@ final class LossReporter {
   private final NodeIdentity identity;
   private final ControlClient controlClient;
   private boolean isReportInFlight;
+  private boolean hasPassedBarrier;
 
   /** The last time at which no partition lacked a manifest. */
   private long manifestsCompleteMillis;
@@ -74,11 +75,25 @@ final class LossReporter {
         rangeCount += lost.ranges().size();
       }
     }
-    if (!changes.isEmpty() && !isReportInFlight) {
-      isReportInFlight = true;
+    boolean followsBarrier = hasPassedBarrier;
+    hasPassedBarrier = false;
+    if (changes.isEmpty() || isReportInFlight) {
+      return;
+    }
+    isReportInFlight = true;
+    if (followsBarrier) {
       controlClient.appendRecord(
           new ControlRecord.PanesLost(job.getId(), changes),
           Callback.of(_ -> isReportInFlight = false, _ -> isReportInFlight = false));
+    } else {
+      // A worker that has not read its own eviction finds the finished input trimmed.
+      controlClient.awaitBarrier(
+          Callback.of(
+              _ -> {
+                isReportInFlight = false;
+                hasPassedBarrier = true;
+              },
+              _ -> isReportInFlight = false));
     }
   }
 
