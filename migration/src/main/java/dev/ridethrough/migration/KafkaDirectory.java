@@ -16,20 +16,49 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /** The Kafka log that release 0.1.0 left in a broker's data directory. It may be absent. */
 final class KafkaDirectory {
   private static final int FENCED_HISTORY_VERSION = 2;
   private static final Pattern PARTITION_NAME = Pattern.compile("(.+)-(\\d{1,9})");
 
-  /** The replicas of Ridethrough's topics on one disk. */
-  record Inventory(boolean hasKafkaLog, List<Replica> replicas) {}
+  /**
+   * The replicas of Ridethrough's topics on one disk.
+   *
+   * @param brokerCount the length of that broker's bootstrap servers, or 0 if it is unknown
+   */
+  record Inventory(boolean hasKafkaLog, List<Replica> replicas, int brokerCount) {
+    Inventory withBrokerCount(int newBrokerCount) {
+      return new Inventory(hasKafkaLog, replicas, newBrokerCount);
+    }
+  }
+
+  /** The history of release 0.1.0. Its keys are the other brokers' indexes in the servers. */
+  private record OldHistory(
+      @Nullable Long generation,
+      @Nullable Long brokerEpoch,
+      @Nullable Map<Integer, Long> witnessedGenerations,
+      @Nullable Long checksum) {
+    /** Returns 0 if the checksum does not match. */
+    int countBrokers() {
+      if (witnessedGenerations == null || witnessedGenerations.isEmpty() || checksum == null) {
+        return 0;
+      }
+      TreeMap<Integer, Long> generations = new TreeMap<>(witnessedGenerations);
+      CRC32C actual = new CRC32C();
+      actual.update((generation + " " + brokerEpoch + " " + generations).getBytes(UTF_8));
+      return checksum == actual.getValue() ? generations.lastKey() + 1 : 0;
+    }
+  }
 
   private record History(int formatVersion) {}
 
@@ -86,7 +115,7 @@ final class KafkaDirectory {
     for (LogPartition partition : listPartitions()) {
       replicas.add(ReplicaScan.scanReplica(brokerAddress, partition, resolvePartition(partition)));
     }
-    return new Inventory(readClusterId().isPresent(), replicas);
+    return new Inventory(readClusterId().isPresent(), replicas, 0);
   }
 
   /** Release 0.1.0 derived Kafka's cluster ID from the first three bootstrap servers. */
@@ -100,6 +129,25 @@ final class KafkaDirectory {
       throw new ConfigurationException(
           "%s belongs to a cluster whose first brokers are not %s; migrate it with its old --bootstrap-servers, or delete this file if it is corrupt"
               .formatted(metaFile, controllers));
+    }
+  }
+
+  /** Refuses a list that omits a broker of release 0.1.0. The fence erases that evidence. */
+  void checkBrokerCount(String bootstrapServers) {
+    int brokerCount;
+    try {
+      brokerCount =
+          JsonFiles.readFile(historyFile, FENCED_HISTORY_VERSION, OldHistory.class)
+              .map(OldHistory::countBrokers)
+              .orElse(0);
+    } catch (ConfigurationException _) {
+      // The other brokers check their own files.
+      return;
+    }
+    if (brokerCount > Endpoint.parseEndpoints(bootstrapServers).size()) {
+      throw new ConfigurationException(
+          "the cluster had %d brokers under release 0.1.0, but bootstrap-servers=%s has fewer; list all of them, or delete %s if the others hold no replica"
+              .formatted(brokerCount, bootstrapServers, historyFile));
     }
   }
 

@@ -100,6 +100,12 @@ final class LogCopy {
    * Throws {@link ConfigurationException} unless the disks hold every acknowledged ordered record.
    */
   static List<CopyPlan> planCopies(List<Inventory> inventories) {
+    int brokerCount = inventories.stream().mapToInt(Inventory::brokerCount).max().orElse(0);
+    if (brokerCount > inventories.size()) {
+      throw new ConfigurationException(
+          "this broker's --bootstrap-servers has %d brokers, but another's has %d, whose records would not be copied; give every broker the same list"
+              .formatted(inventories.size(), brokerCount));
+    }
     long logCount = inventories.stream().filter(Inventory::hasKafkaLog).count();
     if (inventories.size() - logCount > 1) {
       throw new ConfigurationException(

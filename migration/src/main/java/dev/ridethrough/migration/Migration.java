@@ -87,6 +87,7 @@ public final class Migration implements SenderFilter {
     Migration migration = new Migration(config, dataDirectory, server);
     if (isInProgress(dataDirectory) || !migration.kafkaDirectory.listPartitions().isEmpty()) {
       migration.kafkaDirectory.checkClusterId(config.bootstrapServers());
+      migration.kafkaDirectory.checkBrokerCount(config.bootstrapServers());
       requireOldBrokersStopped(config.bootstrapServers(), config.credentials());
       migration.loadMarker(dataDirectory);
       migration.startMigration();
@@ -163,7 +164,10 @@ public final class Migration implements SenderFilter {
     admittedAddresses.add(BrokerPorts.getMigrationEndpoint(copier).toString());
     startTask(
         () -> {
-          inventory.complete(kafkaDirectory.scanInventory(ownAddress));
+          inventory.complete(
+              kafkaDirectory
+                  .scanInventory(ownAddress)
+                  .withBrokerCount(Endpoint.parseEndpoints(config.bootstrapServers()).size()));
           if (copier.equals(config.advertise())) {
             LogCopy.copyLog(config, peers);
             finishMigration();

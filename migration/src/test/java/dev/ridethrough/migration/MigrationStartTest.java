@@ -12,9 +12,11 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a broker checks and binds before it copies a log. */
@@ -50,6 +52,36 @@ final class MigrationStartTest {
     KafkaDirectory log = createLog(directory, "cluster.id=sJ-3Gl9fOCyxk9cdcNKzjA");
     assertThatThrownBy(() -> log.checkClusterId("127.0.0.1:9092"))
         .hasMessageContaining("first brokers are not 127.0.0.1:9092");
+  }
+
+  /** A wrong checksum stands for a corrupt file, which must not stop the upgrade. */
+  @ParameterizedTest
+  @CsvSource({"967499154,2,true", "967499154,3,false", "967499155,2,false"})
+  void refusesAListThatOmitsAWitnessedBroker(
+      long checksum, int listedCount, boolean isRefused, @TempDir Path directory)
+      throws IOException {
+    KafkaDirectory log = createLog(directory, "");
+    Files.writeString(
+        directory.resolve("log/history.json"),
+        """
+        {"format_version": 1, "generation": 44, "broker_epoch": 14,
+         "witnessed_generations": {"1": 43, "2": 44}, "checksum": %d}
+        """
+            .formatted(checksum));
+    String servers = String.join(",", List.of("a:1", "b:1", "c:1").subList(0, listedCount));
+    if (isRefused) {
+      assertThatThrownBy(() -> log.checkBrokerCount(servers)).hasMessageContaining("had 3 brokers");
+      log.fenceOldRelease();
+    }
+    log.checkBrokerCount(servers);
+  }
+
+  @Test
+  void copierRefusesAListThatIsShorterThanAnotherBrokers() {
+    KafkaDirectory.Inventory inventory = new KafkaDirectory.Inventory(true, List.of(), 3);
+    assertThatThrownBy(
+            () -> LogCopy.planCopies(List.of(inventory, inventory, inventory.withBrokerCount(6))))
+        .hasMessageContaining("has 3 brokers, but another's has 6");
   }
 
   @Test
