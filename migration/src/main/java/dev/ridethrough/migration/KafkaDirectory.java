@@ -163,7 +163,15 @@ final class KafkaDirectory {
     }
   }
 
-  byte[] readExtent(LogPartition partition, Extent extent) throws IOException {
+  /** Returns null unless {@code inventory} has the extent, which may be from an earlier disk. */
+  byte @Nullable [] readExtent(Inventory inventory, LogPartition partition, Extent extent)
+      throws IOException {
+    if (inventory.replicas().stream()
+        .noneMatch(
+            replica ->
+                replica.partition().equals(partition) && replica.extents().contains(extent))) {
+      return null;
+    }
     ByteBuffer bytes = ByteBuffer.allocate(extent.byteCount());
     Path file = ReplicaScan.getSegmentFile(resolvePartition(partition), extent.segmentOffset());
     try (FileChannel channel = FileChannel.open(file)) {

@@ -51,6 +51,15 @@ final class LogCopy {
 
   private static final int CONCURRENT_COPY_COUNT = 6;
 
+  /** A broker no longer has an extent of the plan. */
+  private static final class StalePlanException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    StalePlanException(String message) {
+      super(message);
+    }
+  }
+
   private final PeerCalls peers;
   private final NodeRuntime runtime;
   private final Log log;
@@ -70,7 +79,7 @@ final class LogCopy {
       // deleted.
       copy.createTopic(Migration.START_TOPIC, 1);
       if (!copy.callUntilSuccess(copy.log::listTopics).contains(Migration.CUT_OVER_TOPIC)) {
-        copy.copyPartitions(planCopies(BrokerPorts.listTransportAddresses(broker), peers));
+        copy.copyUntilComplete(BrokerPorts.listTransportAddresses(broker));
       }
     } catch (CancellationException _) {
       LOGGER.info("Another broker reports that the log has already been copied");
@@ -180,6 +189,19 @@ final class LogCopy {
     return replicas;
   }
 
+  /** A broker may return on another disk during the copy. */
+  private void copyUntilComplete(List<String> addresses) throws InterruptedException {
+    while (true) {
+      try {
+        copyPartitions(planCopies(addresses, peers));
+        return;
+      } catch (StalePlanException cause) {
+        LOGGER.warn("Planning the copy again: {}", cause.getMessage());
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
   private void copyPartitions(List<CopyPlan> plans) throws InterruptedException {
     createTopic(Migration.START_TOPIC, 1);
     Map<String, Integer> partitionCounts = new TreeMap<>();
@@ -229,6 +251,7 @@ final class LogCopy {
 
   private void copyPartition(CopyPlan plan) throws InterruptedException {
     LogPartition partition = plan.partition();
+    // An earlier plan may have begun with records that only a lost disk had not yet trimmed.
     this.<Long>callUntilSuccess(
         callback ->
             getClient().importEndOffset(getOrderedTopic(partition), plan.startOffset(), callback));
@@ -267,10 +290,17 @@ final class LogCopy {
   private List<LogRecord> fetchRecords(LogPartition partition, Piece piece) {
     Reply reply =
         callBroker(peers, piece.brokerAddress(), new Request(false, partition, piece.extent()));
+    byte[] bytes = reply.bytes();
+    if (bytes == null) {
+      throw new StalePlanException(
+          "the broker at %s no longer has offset=%d of %s"
+              .formatted(
+                  piece.brokerAddress(),
+                  piece.startOffset(),
+                  KafkaDirectory.formatName(partition)));
+    }
     List<LogRecord> records = new ArrayList<>();
-    for (RecordBatch batch :
-        MemoryRecords.readableRecords(ByteBuffer.wrap(Objects.requireNonNull(reply.bytes())))
-            .batches()) {
+    for (RecordBatch batch : MemoryRecords.readableRecords(ByteBuffer.wrap(bytes)).batches()) {
       batch.ensureValid();
       for (var record : batch) {
         if (record.offset() >= piece.startOffset() && record.offset() < piece.endOffset()) {

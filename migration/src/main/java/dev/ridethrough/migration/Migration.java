@@ -219,7 +219,7 @@ public final class Migration implements SenderFilter {
       return offerLog(inventory.join());
     }
     if (state == State.MIGRATING && request.partition() != null && request.extent() != null) {
-      return readExtent(request.partition(), request.extent());
+      return readExtent(inventory.join(), request.partition(), request.extent());
     }
     return new Reply(state, null, null);
   }
@@ -233,10 +233,11 @@ public final class Migration implements SenderFilter {
     return new Reply(State.MIGRATING, content, null);
   }
 
-  private synchronized Reply readExtent(LogPartition partition, Extent extent) throws IOException {
+  private synchronized Reply readExtent(
+      KafkaDirectory.Inventory content, LogPartition partition, Extent extent) throws IOException {
     return hasFinished
         ? new Reply(State.FINISHED, null, null)
-        : new Reply(State.MIGRATING, null, kafkaDirectory.readExtent(partition, extent));
+        : new Reply(State.MIGRATING, null, kafkaDirectory.readExtent(content, partition, extent));
   }
 
   private synchronized State joinMigration() {

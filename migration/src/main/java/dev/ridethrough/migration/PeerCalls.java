@@ -47,7 +47,7 @@ final class PeerCalls {
     static final Request INVENTORY = new Request(true, null, null);
   }
 
-  /** Only a migrating broker fills the requested fields. */
+  /** Only a migrating broker fills the requested fields, and {@code bytes} only if it has them. */
   @SuppressWarnings("ArrayRecordComponent")
   record Reply(
       State state, KafkaDirectory.@Nullable Inventory inventory, byte @Nullable [] bytes) {}

@@ -163,6 +163,20 @@ class CopyPlanTest {
     assertThatThrownBy(this::planLog).hasMessageContaining("only 1 of 3 brokers");
   }
 
+  @Test
+  void brokerOnAnEmptyDiskReportsThatItLacksAPlannedExtent() throws IOException {
+    writeLogs("00");
+    KafkaDirectory log = new KafkaDirectory(directory.resolve("0"));
+    KafkaDirectory.Inventory inventory = log.scanInventory("0");
+    Replica replica = inventory.replicas().getFirst();
+    Extent extent = replica.extents().getFirst();
+    assertThat(log.readExtent(inventory, replica.partition(), extent)).hasSize(2 * BATCH_BYTES);
+
+    KafkaDirectory emptyLog = new KafkaDirectory(directory.resolve("empty"));
+    assertThat(emptyLog.readExtent(emptyLog.scanInventory("0"), replica.partition(), extent))
+        .isNull();
+  }
+
   private String planLog() throws IOException {
     List<KafkaDirectory.Inventory> inventories = new ArrayList<>();
     for (int broker = 0; Files.exists(directory.resolve("" + broker)); broker++) {

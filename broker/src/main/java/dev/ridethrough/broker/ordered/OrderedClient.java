@@ -228,9 +228,25 @@ public final class OrderedClient implements Agent {
         callback);
   }
 
-  /** Makes an empty topic continue at {@code offset} or later, and reports the end offset. */
+  /**
+   * Makes a topic continue at {@code offset} or later, and reports the end offset. A topic that
+   * ends earlier loses its records, since it can have no gap.
+   */
   public void importEndOffset(String topic, long offset, Callback<Long> callback) {
-    submitCommand(new Command.Import(topic, offset, List.of()), List::getFirst, callback);
+    Command command = new Command.Import(topic, offset, List.of());
+    Callback<Long> trimCallback =
+        Callback.of(_ -> submitCommand(command, List::getFirst, callback), callback::handleFailure);
+    getOffsetRange(
+        topic,
+        Callback.of(
+            range -> {
+              if (range.endOffset() < offset) {
+                trimBefore(topic, range.endOffset(), trimCallback);
+              } else {
+                callback.handleSuccess(range.endOffset());
+              }
+            },
+            callback::handleFailure));
   }
 
   public LogCursor openCursor(String topic, long offset) {
