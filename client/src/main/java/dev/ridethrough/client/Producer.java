@@ -51,6 +51,11 @@ public final class Producer implements AutoCloseable {
   private final ByteArrayOutputStream openBatch = new ByteArrayOutputStream();
   private final ThreadLocal<RecordEncoder> encoders = ThreadLocal.withInitial(RecordEncoder::new);
 
+  /**
+   * The listener's batch is in flight until it returns, so its thread must not wait for batches.
+   */
+  private final ThreadLocal<Boolean> isSenderThread = ThreadLocal.withInitial(() -> false);
+
   /** For each undelivered batch by sequence, the watermark before its first record was added. */
   private final TreeMap<Long, Optional<Instant>> watermarksBySequence = new TreeMap<>();
 
@@ -92,6 +97,9 @@ public final class Producer implements AutoCloseable {
     byte[] json = encoders.get().encodeRecord(record);
     ProducerOptions.checkRange("record bytes", json.length, ProducerOptions.MAX_BATCH_BYTES - 1);
     synchronized (this) {
+      if (isSenderThread.get() && openBatch.size() >= batchBytes && failure == null) {
+        sendOpenBatch();
+      }
       waitUntil(() -> openBatch.size() < batchBytes);
       if (closed) {
         throw new IllegalStateException("producerId=" + producerId + " is closed");
@@ -118,6 +126,7 @@ public final class Producer implements AutoCloseable {
 
   /** Blocks until every record added before this call is acknowledged or reported as rejected. */
   public synchronized Totals flushRecords() {
+    checkOutsideListener();
     long endSequence = openBatch.size() == 0 ? openSequence : openSequence + 1;
     waitUntil(() -> openSequence >= endSequence || canStartRequest());
     if (openSequence < endSequence) {
@@ -130,6 +139,7 @@ public final class Producer implements AutoCloseable {
   /** Delivers the remaining records and the watermark, then stops holding windows open. */
   @Override
   public void close() {
+    checkOutsideListener();
     synchronized (this) {
       if (closed) {
         return;
@@ -149,6 +159,12 @@ public final class Producer implements AutoCloseable {
     } finally {
       lingerTimer.shutdownNow();
       senders.shutdownNow();
+    }
+  }
+
+  private void checkOutsideListener() {
+    if (isSenderThread.get()) {
+      throw new IllegalStateException("a rejection listener cannot flush or close its producer");
     }
   }
 
@@ -232,6 +248,7 @@ public final class Producer implements AutoCloseable {
     inFlightCount++;
     senders.execute(
         () -> {
+          isSenderThread.set(true);
           try {
             request.run();
             finishRequest(watermark, null);
