@@ -78,12 +78,15 @@ final class QueryText {
           && (token.contains("\\_") || token.contains("\\%"))) {
         problem =
             "LIKE has no escape character, so \\_ and \\% are not supported; compare a SUBSTRING"
-                + ", or write '\\' || '%'";
+                + ", or put the pattern in parentheses to match a backslash";
       }
       if (!problem.isEmpty()) {
         throw new QueryException(findLineIndex(sql, match), problem);
       }
-      previousToken = token;
+      // A comment may precede a literal, and a doubled quote divides one into several tokens.
+      if (!token.startsWith("'") && !token.startsWith("--") && !token.startsWith("/*")) {
+        previousToken = token;
+      }
     }
   }
 

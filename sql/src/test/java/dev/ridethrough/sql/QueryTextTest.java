@@ -71,6 +71,8 @@ class QueryTextTest {
     "100. * SUM(amount) / COUNT(*) AS n, 100.0",
     "COUNT(*) FILTER (WHERE ts >= TIMESTAMP '2027-01-01 10:20:30.5001') AS n, millisecond",
     "COUNT(*) FILTER (WHERE tag NOT LIKE 'a\\_b') AS n, escape character",
+    "COUNT(*) FILTER (WHERE tag LIKE /* note */ 'a\\_b') AS n, escape character",
+    "COUNT(*) FILTER (WHERE tag LIKE 'it''s\\%') AS n, escape character",
     "SUM(amount) / 1.5k, 5k",
     "SUM(amount) / 1e, 1e"
   })
@@ -85,6 +87,16 @@ class QueryTextTest {
     String condition =
         "tag LIKE 'C:\\' || '%' AND ts < TIMESTAMP '2027-01-01 10:20:30.500000' AND amount > 1.e3";
     assertThat(planFile(formatFilter(condition)).queries()).hasSize(1);
+  }
+
+  @Test
+  void updatesAStoredJobWithABackslashPatternAsTheErrorSuggests() {
+    String stored = formatFilter("tag LIKE 'C:\\%'");
+    String corrected = formatFilter("tag LIKE ('C:\\%')");
+
+    assertThatThrownBy(() -> planFile(stored)).hasMessageContaining("in parentheses");
+    assertThat(UpdatePlanner.planUpdate(stored, planFile(corrected), corrected, Set.of()).changes())
+        .isEmpty();
   }
 
   @Test
