@@ -15,7 +15,7 @@ export const getGroupStatus = (result, group) => group?.status ?? (result.status
 /**
  * One query's results: every group of the displayed window, and the history of one group. Versions
  * arrive by stream and by request in any order, and the larger version of a window wins. A response
- * also replaces what was shown before its request, because a restore discards versions.
+ * or an event also replaces what was shown before its request, because a restore discards versions.
  */
 export class ResultFeed {
   /** The newest window's result, or the pinned window's. */
@@ -66,7 +66,7 @@ export class ResultFeed {
 
   /** Loads the counts of the visible windows again if those windows or `jobLateRecordCount` have changed. */
   async updateLateRecords(jobLateRecordCount) {
-    if (jobLateRecordCount === 0 || this.displayed === null) return;
+    if ((jobLateRecordCount === 0 && this.lateRecordCounts.size === 0) || this.displayed === null) return;
     const displayedStartMillis = Date.parse(this.displayed.window_start);
     const historyStartMillis = Math.min(...this.history.keys());
     const requestId = `${jobLateRecordCount}/${displayedStartMillis}/${historyStartMillis}`;
@@ -98,9 +98,10 @@ export class ResultFeed {
     while (!this.#lifetime.signal.aborted) {
       this.#stream = new AbortController();
       const signal = AbortSignal.any([this.#lifetime.signal, this.#stream.signal]);
-      await this.#client
-        .readEvents(`${this.#queryPath}/results/stream`, signal, handleOpen, (data) => this.#addResult(parseResultJson(data)))
-        .catch(console.debug);
+      const earlierResult = this.displayed;
+      const earlierEntries = new Map(this.history);
+      const handleData = (data) => this.#addResult(parseResultJson(data), earlierResult, earlierEntries);
+      await this.#client.readEvents(`${this.#queryPath}/results/stream`, signal, handleOpen, handleData).catch(console.debug);
       this.connected = false;
       await sleep(RECONNECT_DELAY_MILLIS);
     }
@@ -147,6 +148,7 @@ export class ResultFeed {
       this.#addResult(latest);
     } catch (error) {
       if (error.status !== 404) throw error;
+      dropEarlierResult();
     }
   }
 
@@ -154,6 +156,11 @@ export class ResultFeed {
     const key = this.selectedKey;
     if (key === null) return;
     const earlierEntries = new Map(this.history);
+    const dropEarlierEntries = (afterStartMillis) => {
+      for (const [startMillis, entry] of earlierEntries) {
+        if (startMillis > afterStartMillis && this.history.get(startMillis) === entry) this.history.delete(startMillis);
+      }
+    };
     const parameters = new URLSearchParams(Object.entries(key).map(([name, value]) => [`key.${name}`, value ?? ""]));
     // A partial filter suffices, because #addToHistory selects the group.
     for (const [name] of [...parameters].sort((first, second) => second[1].length - first[1].length)) {
@@ -162,11 +169,10 @@ export class ResultFeed {
     const latest = await this.#fetchResults(`/latest?${parameters}`).catch((error) => {
       // A key from the URL may have the wrong type (400), or precede the first result (404).
       if (error.status !== 400 && error.status !== 404) throw error;
+      if (error.status === 404) dropEarlierEntries(-Infinity);
     });
     if (!latest) return;
-    for (const [startMillis, entry] of earlierEntries) {
-      if (startMillis > Date.parse(latest.window_start) && this.history.get(startMillis) === entry) this.history.delete(startMillis);
-    }
+    dropEarlierEntries(Date.parse(latest.window_start));
     parameters.set("from", this.#getHistoryStart(Date.parse(latest.window_start)));
     for (let suffix = `?${parameters}`; suffix !== null; ) {
       const page = await this.#fetchResults(suffix);
@@ -174,21 +180,22 @@ export class ResultFeed {
       page.results.forEach((result) => this.#addToHistory(result, earlierEntries));
       suffix = page.next && `?cursor=${page.next}`;
     }
+    dropEarlierEntries(-Infinity);
   }
 
   #getHistoryStart(newestStartMillis) {
     return newestStartMillis - (HISTORY_WINDOW_COUNT - 1) * this.query.window_slide_millis;
   }
 
-  #addResult(result) {
+  #addResult(result, earlierResult, earlierEntries) {
     const startMillis = Date.parse(result.window_start);
     const displayedStartMillis = this.displayed ? Date.parse(this.displayed.window_start) : -Infinity;
     const replacesDisplayed =
       startMillis === displayedStartMillis
-        ? Number(result.version) > Number(this.displayed.version)
+        ? this.displayed === earlierResult || Number(result.version) > Number(this.displayed.version)
         : startMillis === this.pinnedStartMillis || (this.pinnedStartMillis === null && startMillis > displayedStartMillis);
     if (replacesDisplayed) this.displayed = result;
-    this.#addToHistory(result);
+    this.#addToHistory(result, earlierEntries);
     this.#notifyChange();
   }
 

@@ -27,6 +27,39 @@ class DashboardValuesIT {
       };
       """;
 
+  /** Shows a feed on a mock client. A stream's events overtake the first response. */
+  private static final String FEED_MOCK_SCRIPT =
+      """
+      window.createResult = (second, version, total) => ({
+        window_start: new Date(second * 1000).toISOString(), version, groups: [{key: {id: 1}, total}]});
+      let results = [createResult(1, 3, "old"), createResult(2, 4, "old")];
+      let events = [];
+      let endStream;
+      const client = {
+        fetchJson: async (path) => !path.includes("/latest") ? {results, next: null}
+          : results.at(-1) ?? Promise.reject({status: 404}),
+        readEvents: (path, signal, handleOpen, handleData) => new Promise((resolve) => {
+          endStream = resolve;
+          handleOpen(new Response());
+          events.forEach((event) => handleData(JSON.stringify(event)));
+          if (events.length > 0) results = events;
+        }),
+      };
+      const output = document.body.appendChild(document.createElement("p"));
+      output.id = "feed";
+      window.restoreLog = (restoredResults, newEvents = []) => {
+        results = restoredResults;
+        events = newEvents;
+        endStream();
+      };
+      import(new URL("result-feed.js", document.querySelector("script[src]").src)).then(({ResultFeed}) => {
+        const feed = new ResultFeed(client, "job", {name: "query", window_slide_millis: 1000}, () => {});
+        feed.selectGroup({id: 1});
+        setInterval(() => output.textContent = `${feed.displayed?.groups[0].total} of [${
+          [...feed.history.values()].map((entry) => entry.group.total)}]`, 50);
+      });
+      """;
+
   private final ApiClient gateway = SharedCluster.getCluster().getGateway(0);
 
   @AutoClose
@@ -122,37 +155,38 @@ class DashboardValuesIT {
   @Test
   void replacesVersionsThatARestoreHasDiscarded() {
     try (Browser browser = new Browser(url)) {
-      browser.runScript(
-          """
-          const createResult = (second, version, total) => ({
-            window_start: new Date(second * 1000).toISOString(), version, groups: [{key: {id: 1}, total}]});
-          let results = [createResult(1, 3, "old"), createResult(2, 4, "old")];
-          let endStream;
-          const client = {
-            fetchJson: async (path) => path.includes("/latest") ? results.at(-1) : {results, next: null},
-            readEvents: (path, signal, handleOpen) => new Promise((resolve) => {
-              endStream = resolve;
-              handleOpen(new Response());
-            }),
-          };
-          const output = document.body.appendChild(document.createElement("p"));
-          output.id = "feed";
-          window.restoreLog = () => {
-            results = [createResult(1, 2, "new")];
-            endStream();
-          };
-          import(new URL("result-feed.js", document.querySelector("script[src]").src)).then(({ResultFeed}) => {
-            const feed = new ResultFeed(client, "job", {name: "query", window_slide_millis: 1000}, () => {});
-            feed.selectGroup({id: 1});
-            setInterval(() => output.textContent = `${feed.displayed?.groups[0].total} of [${
-              [...feed.history.values()].map((entry) => entry.group.total)}]`, 50);
-          });
-          """);
+      browser.runScript(FEED_MOCK_SCRIPT);
       browser.waitForText("#feed", "old of [old,old]");
 
-      browser.runScript("window.restoreLog()");
+      browser.runScript("restoreLog([createResult(1, 2, 'new')])");
 
       browser.waitForText("#feed", "new of [new]");
+    }
+  }
+
+  @Test
+  void removesWindowsThatHaveNoResultAfterARestore() {
+    try (Browser browser = new Browser(url)) {
+      browser.runScript(FEED_MOCK_SCRIPT);
+      browser.waitForText("#feed", "old of [old,old]");
+
+      browser.runScript("restoreLog([createResult(2, 2, 'new')])");
+      browser.waitForText("#feed", "new of [new]");
+
+      browser.runScript("restoreLog([])");
+      browser.waitForText("#feed", "undefined of []");
+    }
+  }
+
+  @Test
+  void showsLowerVersionThatOvertakesTheResponsesAfterARestore() {
+    try (Browser browser = new Browser(url)) {
+      browser.runScript(FEED_MOCK_SCRIPT);
+      browser.waitForText("#feed", "old of [old,old]");
+
+      browser.runScript("restoreLog([createResult(2, 1, 'new')], [createResult(2, 2, 'newer')])");
+
+      browser.waitForText("#feed", "newer of [newer]");
     }
   }
 
