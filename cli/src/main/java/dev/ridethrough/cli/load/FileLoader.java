@@ -90,7 +90,7 @@ public final class FileLoader {
             producerId);
   }
 
-  /** Throws if two files are copies, or if another load may have counted some of the records. */
+  /** Throws if one file includes another, or if another load may have counted some records. */
   public void checkOverlap() {
     checksOverlap = true;
     if (earlierLoads.containsKey(contentId)) {
@@ -195,6 +195,15 @@ public final class FileLoader {
             "%s and %s have the same records, which would be counted twice; omit one, or set --allow-overlap"
                 .formatted(original.path(), files.get(index).path()));
       }
+    }
+    FileOverlaps.Overlap overlap = input.findLargestOverlap();
+    if (overlap != null && overlap.isInclusion()) {
+      throw new ConfigurationException(
+          ("%s has all or most records of %s, which would be counted twice; give each record in"
+                  + " one file only, or set --allow-overlap")
+              .formatted(
+                  files.get(overlap.fileIndex()).path(),
+                  files.get(overlap.sampledFileIndex()).path()));
     }
   }
 

@@ -69,6 +69,8 @@ public final class PreparedInput implements Closeable {
   private String contentId = "";
   private LoadIdentity identity = new LoadIdentity("", List.of(), List.of());
   private List<FileContent> contents = List.of();
+  private List<InputFile> inputFiles = List.of();
+  private FileOverlaps.@Nullable Overlap largestOverlap;
 
   public PreparedInput(JobPlan submittedPlan, JobPlan plan, Path temporaryDirectory) {
     this(submittedPlan, plan, temporaryDirectory, false);
@@ -132,6 +134,8 @@ public final class PreparedInput implements Closeable {
       LoadIdentity earlier = findEarlierIdentity(files, hasProgress, streams);
       List<Integer> fileOrder = order.chooseFileOrder(header, hasProgress, earlier);
       contentId = order.finishInput(header, fileOrder);
+      inputFiles = files;
+      largestOverlap = order.findLargestOverlap();
       identity =
           Objects.requireNonNullElse(earlier, new LoadIdentity(contentId, fileOrder, List.of()))
               .addLastTime(eventTimes.getMax());
@@ -186,6 +190,13 @@ public final class PreparedInput implements Closeable {
           "every event time is on 1970-01-01; without source.timestamp_format, a number is epoch"
               + " milliseconds");
     }
+    if (largestOverlap != null) {
+      warnings.add(
+          "%s has records that are also in %s; a load counts both copies"
+              .formatted(
+                  inputFiles.get(largestOverlap.fileIndex()).path(),
+                  inputFiles.get(largestOverlap.sampledFileIndex()).path()));
+    }
     return warnings;
   }
 
@@ -228,6 +239,11 @@ public final class PreparedInput implements Closeable {
 
   List<FileContent> listContents() {
     return contents;
+  }
+
+  /** Returns null if no file has a sample of another. */
+  FileOverlaps.@Nullable Overlap findLargestOverlap() {
+    return largestOverlap;
   }
 
   InputFingerprint getFingerprint() {

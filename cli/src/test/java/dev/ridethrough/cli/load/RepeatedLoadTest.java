@@ -231,6 +231,36 @@ class RepeatedLoadTest {
     assertThatThrownBy(() -> loadFiles(file, link)).hasMessageContaining("counted twice");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 400, ''", "800, 1200, ''", "500, 501, ''", "0, 400, '400,4,'"})
+  void refusesFileTogetherWithOneThatIncludesIt(int startId, int endId, String incompleteLine)
+      throws IOException {
+    Path part = writeCsv("part", formatRecords(startId, endId) + incompleteLine);
+    Path whole = writeCsv("whole", formatRecords(0, 1200));
+    Path other = writeCsv("other", formatRecords(1200, 1300));
+
+    for (Path[] paths : new Path[][] {{part, other, whole}, {whole, part}}) {
+      assertThatThrownBy(() -> loadFiles(paths))
+          .hasMessageContaining("%s has all or most records of %s", whole, part);
+    }
+    assertThat(batches).isEmpty();
+  }
+
+  /** Equal lines may be separate events, as at the boundary of a rotated log. */
+  @ParameterizedTest
+  @CsvSource({"400, 0", "399, 1", "200, 1"})
+  void loadsFilesThatShareSomeRecordsWithWarning(int startId, int expectedWarningCount)
+      throws IOException {
+    Path first = writeCsv("first", formatRecords(0, 400));
+    Path second = writeCsv("second", formatRecords(startId, startId + 400));
+
+    assertThat(loadFiles(first, second).progress().acceptedCount()).isEqualTo(800);
+    try (PreparedInput input = new PreparedInput(PLAN, PLAN, directory)) {
+      input.readFiles(List.of(InputFile.fromPath(first, null), InputFile.fromPath(second, null)));
+      assertThat(input.listWarnings()).hasSize(expectedWarningCount);
+    }
+  }
+
   /** The first batch ends between two records of equal time, so the order of the files matters. */
   @Test
   void resumesLoadOfFormatVersion1InOrderOfCommandLine() throws IOException {
@@ -317,6 +347,12 @@ class RepeatedLoadTest {
     String text = JOB_FILE.replace("ts: TIMESTAMP", "ts: TIMESTAMP, " + column);
     return UpdatePlanner.planUpdate(JOB_FILE, PLAN, text, Set.of())
         .createPlan(PLAN, new JobUpdate.Position(boundaryMillis, 0, 0, 0));
+  }
+
+  private static String formatRecords(int startId, int endId) {
+    return IntStream.range(startId, endId)
+        .mapToObj(id -> "%d,%d,\n".formatted(id, 86_400_000 + id))
+        .collect(Collectors.joining());
   }
 
   private Path writeCsv(String name, String records) throws IOException {
