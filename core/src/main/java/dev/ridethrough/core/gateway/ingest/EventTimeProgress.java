@@ -24,7 +24,6 @@ final class EventTimeProgress {
   private static final long CLOCK_JUMP_DELAY_MILLIS = 10_000;
 
   private final LedgerTime time;
-  private final LiveStreamDetector liveStreamDetector = new LiveStreamDetector();
   private EventTimeTracker tracker = new EventTimeTracker();
   private long confirmedMillis;
 
@@ -73,10 +72,6 @@ final class EventTimeProgress {
     return tracker;
   }
 
-  LiveStreamDetector getLiveStreamDetector() {
-    return liveStreamDetector;
-  }
-
   /** Returns the reached time without unconfirmed jumps. It never decreases. */
   long getConfirmedMillis() {
     return confirmedMillis;
@@ -108,9 +103,6 @@ final class EventTimeProgress {
     if (panes.hasAny()) {
       addBulkTime(summary.bulkMillis(), panes);
     }
-    long liveMillis = liveStreamDetector.addBatch(summary, panes, time);
-    tracker.advanceReachedTime(liveMillis);
-    confirmedMillis = Math.max(confirmedMillis, liveMillis);
     updateConfirmedTime();
   }
 

@@ -65,11 +65,6 @@ final class EventTimeTracker {
     reachedMillis = timeMillis;
   }
 
-  /** Counts {@code timeMillis}, which has other support than two consecutive records. */
-  void advanceReachedTime(long timeMillis) {
-    reachedMillis = Math.max(reachedMillis, timeMillis);
-  }
-
   /** Counts the leading time although no second record agrees with it. */
   void acceptLeadingTime() {
     reachedMillis = Math.max(reachedMillis, leadingMillis);

@@ -5,9 +5,7 @@ import dev.ridethrough.core.codec.ByteWriter;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
 import dev.ridethrough.core.time.TimeRanges;
-import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rules that give a job's watermark from its records, its producers and the clock. */
@@ -49,14 +47,6 @@ final class JobWatermark {
     progress.writeTo(writer);
     source.writeTo(writer);
     writer.writeVarLong(recordActiveMillis).writeVarLong(forcedMillis).writeBoolean(isLive);
-  }
-
-  /** Returns the job's detector and then each producer's, in the order of a snapshot. */
-  List<LiveStreamDetector> listLiveStreamDetectors() {
-    return Stream.concat(
-            Stream.of(progress.getLiveStreamDetector()),
-            producers.listProducers().stream().map(ProducerState::getLiveStreamDetector))
-        .toList();
   }
 
   boolean isLive() {

@@ -97,7 +97,6 @@ final class LedgerState {
       state.planState.readFrom(reader);
     }
     if (reader.getRemainingBytes() > 0) {
-      state.watermark.listLiveStreamDetectors().forEach(detector -> detector.readFrom(reader));
       state.archive.readFrom(reader);
     }
     state.producers.updateHolder(state.closingMillis);
@@ -122,7 +121,6 @@ final class LedgerState {
       writer.writeOptional(error, writer::writeString);
     }
     planState.writeTo(writer.writeVarLong(closingMillis));
-    watermark.listLiveStreamDetectors().forEach(detector -> detector.writeTo(writer));
     archive.writeTo(writer);
     return writer.toByteArray();
   }

@@ -25,7 +25,6 @@ final class ProducerState {
 
   private final String id;
   private final SequenceRun run;
-  private final LiveStreamDetector liveStreamDetector = new LiveStreamDetector();
   private Origin origin = Origin.PROVISIONAL;
   private long watermarkMillis;
   private long renewalActiveMillis;
@@ -94,10 +93,6 @@ final class ProducerState {
     return run;
   }
 
-  LiveStreamDetector getLiveStreamDetector() {
-    return liveStreamDetector;
-  }
-
   long getRenewalActiveMillis() {
     return renewalActiveMillis;
   }
@@ -139,22 +134,12 @@ final class ProducerState {
     if (checksJumps && extendsRun && hasPendingJump) {
       resolveJump(Objects.requireNonNull(commit.summary()), source, time);
     }
-    boolean isNewSequence =
-        headers.sequence() == null || headers.sequence() >= run.getNextSequence();
     addToRun(
         headers,
         commit,
         source,
         time,
         isBackfill ? BACKFILL_RUN_START_DELAY_MILLIS : RUN_START_DELAY_MILLIS);
-    if (checksJumps && isNewSequence && !jobWatermark.isLive()) {
-      long liveMillis =
-          liveStreamDetector.addBatch(
-              Objects.requireNonNull(commit.summary()), commit.storedPanes(), time);
-      if (extendsRun) {
-        run.getTracker().advanceReachedTime(liveMillis);
-      }
-    }
     // A request without rows, such as a malformed one, does not withdraw a declared watermark.
     boolean keepsDeclared = formatVersion >= 3 && origin == Origin.DECLARED;
     if (headers.watermarkMillis() != null) {
