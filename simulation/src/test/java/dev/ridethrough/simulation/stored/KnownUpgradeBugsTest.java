@@ -41,6 +41,20 @@ class KnownUpgradeBugsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The repeat is refused if its listed rejections may be incomplete",
+      withExceptions = AssertionError.class)
+  void repeatsAnswerForRowAfterOneHundredRejections() throws IOException {
+    SampleCluster sample = loadSample();
+
+    assertThatCode(
+            () ->
+                assertThat(postBatch(sample, "large", 102, row -> row != 100).acceptedCount())
+                    .isEqualTo(2))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
   void refusesRepeatWhoseListedRejectionsMayBeIncomplete() throws IOException {
     SampleCluster sample = loadSample();
 
