@@ -11,7 +11,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Small batches that alternate between old and current event times. */
@@ -22,19 +21,25 @@ class AlternatingTimesTest {
   private long nextSequence;
 
   @Test
-  @ExpectedToFail(value = "no two consecutive batches agree on the current time", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "no two consecutive batches agree on the current time",
+      withExceptions = AssertionError.class)
   void closesCurrentWindowsIfSlowClockSendsEverySecondRecord() {
     assertCurrentWindowsClose(1, false);
   }
 
   @Test
-  @ExpectedToFail(value = "each old batch discards the jump to the current time", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "each old batch discards the jump to the current time",
+      withExceptions = AssertionError.class)
   void closesCurrentWindowsIfSlowClockSendsEverySecondBatch() {
     assertCurrentWindowsClose(3, true);
   }
 
   @Test
-  @ExpectedToFail(value = "the current record counts as an outlier", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "the current record counts as an outlier",
+      withExceptions = AssertionError.class)
   void turnsLiveIfEachBatchHasOneOldAndOneCurrentRecord() {
     for (int step = 0; step < 80; step++) {
       postTimes(false, getNowMillis() - SLOW_CLOCK_LAG_MILLIS, getNowMillis());
@@ -45,7 +50,9 @@ class AlternatingTimesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "no two consecutive batches agree on the current time", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "no two consecutive batches agree on the current time",
+      withExceptions = AssertionError.class)
   void turnsLiveAlthoughTwoSlowClocksAndAStoppedOneDiffer() {
     for (int step = 0; step < 90; step++) {
       long lagMillis = SLOW_CLOCK_LAG_MILLIS / (1 + step % 3);

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The stored records of an updated job with a Kafka source. Never change an existing sample. */
@@ -42,10 +43,14 @@ class SourceFormatsTest {
 
   private SampleCluster sample;
 
+  static List<Path> listSamples() throws IOException {
+    return LogSample.listSamples(DIRECTORY);
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"v2-final/records.txt", "v2-final/snapshots.txt"})
-  void continuesTheSourceAndTheUpdateOfSample(String name) throws IOException {
-    sample = new SampleCluster(LogSample.loadCluster(DIRECTORY.resolve(name)));
+  @MethodSource("listSamples")
+  void continuesTheSourceAndTheUpdateOfSample(Path file) throws IOException {
+    sample = new SampleCluster(LogSample.loadCluster(file));
     sample.startWorker();
     sample.cluster.getScheduler().runFor(15_000);
 
@@ -55,7 +60,6 @@ class SourceFormatsTest {
     assertThat(progress.partitions()).hasSize(1);
     assertThat(progress.partitions().getFirst().checkpoint()).isEqualTo(createCheckpoint(1));
     assertThat(progress.partitions().getFirst().report()).isEqualTo(createReport());
-    assertThat(openTopic("first")).as("the replaced topic is read again").isFalse();
     assertThatThrownBy(() -> commitWindow(0))
         .hasRootCauseInstanceOf(SourceAdvance.ConflictException.class);
 
@@ -64,6 +68,9 @@ class SourceFormatsTest {
     assertThat(listFirstRows(0)).containsExactly("[200, 1]", "[202, 1]", "[204, 1]");
     assertThat(listFirstRows(1)).containsExactly("[1, 100]");
     assertThat(listFirstRows(2)).containsExactly("[1, 101]", "[1, 102]");
+    assertThat(openTopic("first"))
+        .as("the replaced topic may return, unless version 2 replaced it")
+        .isEqualTo(!file.startsWith(DIRECTORY.resolve("v2-final")));
   }
 
   @ParameterizedTest

@@ -84,12 +84,7 @@ final class AdmissionTable {
                     || writer.getAppliedSequence() >= barrierSequence),
         () -> {
           waitingCount--;
-          IngestRefusedException refusal = hasRows ? checkForgottenAnswer(request, extent) : null;
-          if (refusal != null) {
-            callback.handleFailure(refusal);
-          } else {
-            callback.handleSuccess(createAdmission(plan, request, extent));
-          }
+          callback.handleSuccess(createAdmission(plan, request, extent));
         },
         cause -> {
           waitingCount--;
@@ -163,33 +158,6 @@ final class AdmissionTable {
   @Nullable BatchAnswer findAnswer(BatchRequest request) {
     Long batchId = request.batchId();
     return batchId == null ? null : reader.getState().findAnswer(batchId);
-  }
-
-  /**
-   * Returns a refusal if all rows are late, but an earlier attempt may have been counted. A batch
-   * with other rows is admitted, because it may be a new body. So is one of {@code ridethrough
-   * ingest}, which compares its sequences with the {@link LoadTable}.
-   */
-  private @Nullable IngestRefusedException checkForgottenAnswer(
-      BatchRequest request, BatchExtent extent) {
-    LedgerState state = reader.getState();
-    ProducerHeaders producer = request.producer();
-    if (producer == null
-        || producer.sequence() == null
-        || extent.maxTimeMillis() >= state.getAdmittedFromMillis()
-        || producer.id().startsWith(StoredLoad.PRODUCER_PREFIX)
-        || findAnswer(request) != null
-        || !state
-            .getArchive()
-            .mayBeForgotten(producer.id(), producer.sequence(), extent.maxTimeMillis())) {
-      return null;
-    }
-    return new IngestRefusedException(
-        IngestRefusedException.Reason.ANSWER_UNAVAILABLE,
-        ("the answer for Producer-Id=%s and Producer-Sequence=%d has expired, and the windows of"
-                + " all records have closed. If this body was answered before, that answer stands;"
-                + " otherwise its records are late. This request stored nothing")
-            .formatted(producer.id(), producer.sequence()));
   }
 
   private boolean isRegistered() {

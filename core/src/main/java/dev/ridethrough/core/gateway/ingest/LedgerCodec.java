@@ -25,7 +25,7 @@ import java.util.UUID;
 
 /** The stored form of a ledger record: a version, a tag, then the fields in declaration order. */
 final class LedgerCodec {
-  static final int VERSION = 3;
+  static final int VERSION = 4;
   private static final int ENTRY_TAG = 1;
   private static final int SNAPSHOT_TAG = 2;
   private static final int COMMIT_TAG = 1;

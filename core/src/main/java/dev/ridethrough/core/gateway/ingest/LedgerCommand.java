@@ -98,7 +98,7 @@ sealed interface LedgerCommand {
   record RenewAllProducers() implements LedgerCommand {}
 
   /**
-   * Ends the timeouts that were due at {@code activeMillis}. From format version 3 on, nothing else
+   * Ends the timeouts that were due at {@code activeMillis}. From format version 4 on, nothing else
    * does; see {@link ProducerTimeoutGuard}.
    */
   record ExpireProducers(long activeMillis) implements LedgerCommand {}

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * <em>closed</em> once they have, or have timed out: later commits do not acknowledge its rows, and
  * it may be sealed. Both times are window ends, so a row is late exactly if it is earlier. With
  * allowed lateness, a {@link LateInputTable} accepts some of those rows.
+ *
+ * <p>Stored entries are applied again after an upgrade. So a changed rule needs a new {@link
+ * LedgerCodec#VERSION}, and must apply only from the first entry of that version on.
  */
 final class LedgerState {
   /** After a longer interval without entries, producers need time to find a gateway again. */
@@ -39,7 +42,7 @@ final class LedgerState {
   private final PlanState planState;
   private final LedgerTime time = new LedgerTime();
   private final BatchTable batches = new BatchTable();
-  private final AnswerArchive archive = new AnswerArchive(time);
+  private final AnswerArchive archive = new AnswerArchive();
   private final FirstCommitTable firstCommits = new FirstCommitTable(time);
   private final WriterTable writers = new WriterTable(time);
   private final RejectionTable rejections = new RejectionTable(time);
@@ -96,7 +99,7 @@ final class LedgerState {
     if (reader.getRemainingBytes() > 0) {
       state.planState.readFrom(reader);
     }
-    if (reader.getRemainingBytes() > 0) {
+    if (version >= 4) {
       state.archive.readFrom(reader);
     }
     state.producers.updateHolder(state.closingMillis);
@@ -153,7 +156,7 @@ final class LedgerState {
     }
     producers.checkTimeouts(
         formatVersion,
-        formatVersion >= 3 && watermark.precedesFirstResult(closedInput.populatedTimes()));
+        formatVersion >= 4 && watermark.precedesFirstResult(closedInput.populatedTimes()));
     producers.updateHolder(closingMillis);
     watermark.updateMode(clockMillis);
     closingMillis = computeClosingMillis(clockMillis);
@@ -267,10 +270,6 @@ final class LedgerState {
 
   BatchTable getBatches() {
     return batches;
-  }
-
-  AnswerArchive getArchive() {
-    return archive;
   }
 
   @Nullable BatchAnswer findAnswer(long batchId) {

@@ -220,7 +220,7 @@ final class ProducerState {
       long expiryActiveMillis,
       boolean mayDeferRunStart) {
     long expiryMillis =
-        (formatVersion < 3 || isTimedOut ? time.getActiveMillis() : expiryActiveMillis)
+        (formatVersion < 4 || isTimedOut ? time.getActiveMillis() : expiryActiveMillis)
             - source.producerTimeoutMillis();
     // The watermark cannot move before the run starts, so the run starts before the producer times
     // out.

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * a partition, and each message is counted once.
  *
  * @param gap describes messages that the topic lost before they were read
- * @param clusterId of the Kafka that has the topic; null if unknown, and before format version 3
+ * @param clusterId of the Kafka that has the topic; null if unknown, and before format version 4
  * @param rowsEndMillis follows the event times of the batch; stored only with {@code clusterId}
  */
 public record SourceAdvance(

@@ -29,7 +29,7 @@ public record SourceReport(
     HoldReason holdReason,
     long holdSinceMillis,
     @Nullable MessageCycle cycle) {
-  /** Added to the stored ordinal of the pattern, since format version 3. */
+  /** Added to the stored ordinal of the pattern, since format version 4. */
   private static final int HAS_CYCLE_FLAG = 0x40;
 
   public SourceReport(
