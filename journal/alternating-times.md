@@ -1,4 +1,4 @@
-# Small batches that alternated between old and current times kept a job in backfill
+# Small batches that alternated between old and current times kept a job in backfill (open)
 
 **Found by:** a review of [the rule for jumps](records-stamped-on-arrival.md).
 
@@ -6,10 +6,10 @@
 
 **Cause:** a lone current record needs the previous batch to agree, and the next old batch discarded the jump of two or three. A current record beside an old one was an outlier.
 
-**Fix:** `LiveStreamDetector` counts the current time once at least a third of the batches have had it for 30 s. An old batch restarts that time if it has four records or has gained 5 s on the clock,
-as a backfill does and a slow clock does not. The job and each producer have their own detector, so another producer's backfill keeps its hold.
+**Failed attempt:** `LiveStreamDetector` counted the current time once at least a third of the batches had had it for 30 s. An old batch restarted that time if it had four records or had gained 5 s on the clock.
+The meters' job then turned live after 31 s. An independent tester showed that a sorted backfill did too, which then lost half of its records as `late`.
+That was reproduced on real processes with small batches that advance slower than the clock, between records with the current time: 112 of 200 batches were rejected. The detector was reverted.
 
-**Test:** `AlternatingTimesTest`; nine cases failed without the fix. On real processes, anonymous and named producers turned live after 31 s.
+**Why it stays:** such a backfill sends the same requests as a slow clock beside a correct one. An open window loses nothing, and a wrong close rejects the rest of the backfill. `Producer-Watermark` decides it.
 
-**Cost:** a backfill of one to three records a request, which runs at about real time or slower and has the current time in a third of its batches, now turns live, and its later records are `late`.
-A named producer that goes on alternating holds the first live windows for one `producer_timeout`. Ledger snapshots end with four more fields for the job and each producer; those without them are still read.
+**Tests:** `AlternatingTimesTest` has four expected failures. Its `acceptsSortedBackfillThatIsSlowerThanTheClock` failed with the detector.

@@ -1,0 +1,15 @@
+# An upgrade reopened closed windows, and lost their new records
+
+**Found by:** an independent tester of the ingest fixes.
+
+**How it showed:** a job of commit d1b6757 had closed windows after a producer's timeout. After the upgrade its `closed_until` was five minutes earlier.
+Records for those windows got 200, and no result counted them.
+
+**Cause:** two fixes changed what ledger entries mean, and kept version 3: [only `ExpireProducers` ends a timeout](isolated-gateway-loses-hold.md), and [a first run starts later](first-batch-overtaken.md).
+Gateways rebuild their state from at least 10 minutes of entries, so holds came back that had ended. Every stored sample closed its windows by `POST /watermark`, which ignores holds.
+
+**Fix:** the ledger has version 4, and both rules apply only to entries of that version. The other changes since d1b6757 only add fields, or decide which commands a gateway submits.
+
+**Test:** `ProducerFormatsTest`, whose `v3` samples d1b6757 wrote. Both failed without the fix.
+
+**Cost:** d1b6757 refuses the new ledger. Entries of version 3 from the unreleased commits in between are applied by the rules of d1b6757.
