@@ -163,7 +163,7 @@ final class KafkaDirectory {
     }
   }
 
-  /** Returns null unless {@code inventory} has the extent, which may be from an earlier disk. */
+  /** Returns null if the extent is from an earlier disk, or has been corrupted since the scan. */
   byte @Nullable [] readExtent(Inventory inventory, LogPartition partition, Extent extent)
       throws IOException {
     if (inventory.replicas().stream()
@@ -177,7 +177,7 @@ final class KafkaDirectory {
     try (FileChannel channel = FileChannel.open(file)) {
       Utils.readFullyOrFail(channel, bytes, extent.position(), file.toString());
     }
-    return bytes.array();
+    return ReplicaScan.matchesExtent(bytes.array(), extent) ? bytes.array() : null;
   }
 
   /** Leaves the users' own topics and Kafka's metadata, so that a stock Kafka can serve them. */

@@ -64,10 +64,12 @@ public final class Migration implements SenderFilter {
   private final PeerCalls peers;
   private final boolean hadRaftFiles;
   private final Set<String> admittedAddresses = ConcurrentHashMap.newKeySet();
-  private final CompletableFuture<KafkaDirectory.Inventory> inventory = new CompletableFuture<>();
+  private volatile CompletableFuture<KafkaDirectory.Inventory> inventory =
+      new CompletableFuture<>();
   private volatile boolean isMigrating;
   private boolean hasFinished;
   private boolean isLogOffered;
+  private boolean isInventoryStale;
 
   private Migration(NodeConfig config, Path dataDirectory, BrokerServer server) throws IOException {
     this.config = config;
@@ -164,10 +166,7 @@ public final class Migration implements SenderFilter {
     admittedAddresses.add(BrokerPorts.getMigrationEndpoint(copier).toString());
     startTask(
         () -> {
-          inventory.complete(
-              kafkaDirectory
-                  .scanInventory(ownAddress)
-                  .withBrokerCount(Endpoint.parseEndpoints(config.bootstrapServers()).size()));
+          inventory.complete(scanInventory());
           if (copier.equals(config.advertise())) {
             LogCopy.copyLog(config, peers);
             finishMigration();
@@ -216,28 +215,43 @@ public final class Migration implements SenderFilter {
   private Reply handleRequest(Request request) throws IOException {
     State state = joinMigration();
     if (state == State.MIGRATING && request.needsInventory()) {
-      return offerLog(inventory.join());
+      inventory.join();
+      return offerLog();
     }
     if (state == State.MIGRATING && request.partition() != null && request.extent() != null) {
-      return readExtent(inventory.join(), request.partition(), request.extent());
+      inventory.join();
+      return readExtent(request.partition(), request.extent());
     }
     return new Reply(state, null, null);
   }
 
-  private synchronized Reply offerLog(KafkaDirectory.Inventory content) {
+  private KafkaDirectory.Inventory scanInventory() throws IOException {
+    return kafkaDirectory
+        .scanInventory(server.getTransport().getAddress())
+        .withBrokerCount(Endpoint.parseEndpoints(config.bootstrapServers()).size());
+  }
+
+  private synchronized Reply offerLog() throws IOException {
     if (hasFinished) {
       return new Reply(State.FINISHED, null, null);
     }
+    if (isInventoryStale) {
+      inventory = CompletableFuture.completedFuture(scanInventory());
+      isInventoryStale = false;
+    }
+    KafkaDirectory.Inventory content = inventory.join();
     isLogOffered = !content.replicas().isEmpty();
     writeMarker();
     return new Reply(State.MIGRATING, content, null);
   }
 
-  private synchronized Reply readExtent(
-      KafkaDirectory.Inventory content, LogPartition partition, Extent extent) throws IOException {
-    return hasFinished
-        ? new Reply(State.FINISHED, null, null)
-        : new Reply(State.MIGRATING, null, kafkaDirectory.readExtent(content, partition, extent));
+  private synchronized Reply readExtent(LogPartition partition, Extent extent) throws IOException {
+    if (hasFinished) {
+      return new Reply(State.FINISHED, null, null);
+    }
+    byte[] bytes = kafkaDirectory.readExtent(inventory.join(), partition, extent);
+    isInventoryStale |= bytes == null;
+    return new Reply(State.MIGRATING, null, bytes);
   }
 
   private synchronized State joinMigration() {

@@ -58,6 +58,20 @@ final class ReplicaScan {
         scan.readTopicId());
   }
 
+  /** Returns whether {@code bytes} still are the batches that the scan found as {@code extent}. */
+  static boolean matchesExtent(byte[] bytes, Extent extent) {
+    ByteBuffer batches = ByteBuffer.wrap(bytes);
+    long expectedOffset = extent.startOffset();
+    for (RecordBatch batch = findBatch(batches); batch != null; batch = findBatch(batches)) {
+      if (!hasValidChecksum(batch) || batch.baseOffset() != expectedOffset) {
+        return false;
+      }
+      expectedOffset = batch.nextOffset();
+      batches.position(batches.position() + batch.sizeInBytes());
+    }
+    return expectedOffset == extent.endOffset();
+  }
+
   static Path getSegmentFile(Path directory, long segmentOffset) {
     return directory.resolve(String.format(Locale.ROOT, "%020d.log", segmentOffset));
   }
@@ -109,8 +123,7 @@ final class ReplicaScan {
     for (RecordBatch batch = findBatch(segment); batch != null; batch = findBatch(segment)) {
       // The checksum does not cover the base offset.
       boolean isValid =
-          batch.magic() == RecordBatch.CURRENT_MAGIC_VALUE
-              && batch.isValid()
+          hasValidChecksum(batch)
               && (followsInvalidBatch
                   ? batch.baseOffset() > expectedOffset
                   : batch.baseOffset() == expectedOffset);
@@ -134,6 +147,10 @@ final class ReplicaScan {
     if (segment.hasRemaining() && !(isLast && isTornBatch(segment.slice(), expectedOffset))) {
       recordCorruption(segmentOffset, segment.position());
     }
+  }
+
+  private static boolean hasValidChecksum(RecordBatch batch) {
+    return batch.magic() == RecordBatch.CURRENT_MAGIC_VALUE && batch.isValid();
   }
 
   private void recordCorruption(long segmentOffset, int position) {

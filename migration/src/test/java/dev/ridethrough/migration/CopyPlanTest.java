@@ -177,6 +177,25 @@ class CopyPlanTest {
         .isNull();
   }
 
+  @Test
+  void withholdsAnExtentWithAnyBitFlippedAfterTheScan() throws IOException {
+    writeLogs("00");
+    KafkaDirectory log = new KafkaDirectory(directory.resolve("0"));
+    KafkaDirectory.Inventory inventory = log.scanInventory("0");
+    Replica replica = inventory.replicas().getFirst();
+
+    for (int bitIndex = 0; bitIndex < 2 * BATCH_BYTES * Byte.SIZE; bitIndex++) {
+      // The copy does not read a batch's leader epoch, in bytes 12 to 15.
+      if (bitIndex / Byte.SIZE % BATCH_BYTES / Integer.BYTES != 3) {
+        flipBit(getSegment(0), bitIndex);
+        assertThat(log.readExtent(inventory, replica.partition(), replica.extents().getFirst()))
+            .as("bitIndex=%d", bitIndex)
+            .isNull();
+        flipBit(getSegment(0), bitIndex);
+      }
+    }
+  }
+
   private String planLog() throws IOException {
     List<KafkaDirectory.Inventory> inventories = new ArrayList<>();
     for (int broker = 0; Files.exists(directory.resolve("" + broker)); broker++) {
