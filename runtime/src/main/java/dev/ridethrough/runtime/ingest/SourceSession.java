@@ -310,7 +310,7 @@ final class SourceSession implements AutoCloseable {
         format1Checkpoint != null
             ? Set.of()
             : Set.copyOf(
-                progress.isLogNearLimit()
+                progress.isLogNearLimit() || progress.isResultIndexFull()
                     ? watermark.listLeadingPartitions()
                     : watermark.listPartitionsBeyondLeadLimit());
     Map<Node, List<SourceCursor>> cursorsByLeader = new HashMap<>();

@@ -193,6 +193,7 @@ class SourceSessionTest {
             false,
             false,
             false,
+            false,
             0,
             0,
             System.currentTimeMillis(),

@@ -185,6 +185,7 @@ final class SourceTopicModel {
         isLive,
         false,
         false,
+        false,
         closingMillis,
         0,
         clockMillis,

@@ -7,7 +7,14 @@ import dev.ridethrough.core.gateway.ingest.BatchRequest;
 import dev.ridethrough.core.gateway.ingest.IngestReply;
 import dev.ridethrough.core.gateway.ingest.IngestService;
 import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
+import dev.ridethrough.core.gateway.ingest.SourceIngest;
+import dev.ridethrough.core.gateway.ingest.SourceProgress;
+import dev.ridethrough.core.gateway.ingest.SourceReport;
+import dev.ridethrough.core.gateway.ingest.SourceReport.EventTimes;
+import dev.ridethrough.core.gateway.ingest.SourceReport.WritePattern;
+import dev.ridethrough.core.gateway.ingest.SourceStatus.HoldReason;
 import dev.ridethrough.core.gateway.serving.ResultService;
+import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.NodeIdentity.Role;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.result.ResultStatus;
@@ -93,6 +100,42 @@ class ResultIndexMemoryTest extends GatewayFixture {
   }
 
   @Test
+  void servesTheHolderOfABackfillUntilClosedWindowsFillTheIndex() {
+    submitHeldJob("producer_timeout: 1h", "24h");
+    startMillis -= 86_400_000;
+    assertThat(postRows(HOLDER, IntStream.of(0), 0)).isTrue();
+    int leaderSecond = sendBacklog("leader", 0, 800);
+    assertThat(leaderSecond).isBetween(100, 180);
+
+    int holderSecond = 0;
+    for (int attempt = 0; attempt < 10; attempt++) {
+      holderSecond = sendBacklog(HOLDER, holderSecond, 800);
+      cluster.getScheduler().runFor(5_000);
+    }
+
+    assertThat(findJob(first).isLive()).isFalse();
+    assertThat(holderSecond).isBetween(leaderSecond - 20, 180);
+    assertThat(summarizeQuery().windowCount()).isGreaterThanOrEqualTo(leaderSecond - 20);
+  }
+
+  @Test
+  void readsOnlyTheSlowestKafkaPartitionUntilClosedWindowsFillTheIndex() {
+    submitHeldJob("kafka: {topic: input}", "24h");
+    startMillis -= 86_400_000;
+    getSource().openTopic("input", List.of(0L), Callback.ignoreOutcome());
+    assertThat(reportSourceTime(0).isResultIndexFull()).isFalse();
+    // These rows stand for those of a leading partition.
+    assertThat(postRows("leader", IntStream.range(0, 300), 300)).isTrue();
+
+    SourceProgress progress = reportSourceTime(100);
+
+    assertThat(summarizeQuery().windowCount()).isEqualTo(99);
+    assertThat(progress.isResultIndexFull()).isTrue();
+    assertThat(progress.isPaused()).isFalse();
+    assertThat(reportSourceTime(170).isPaused()).isTrue();
+  }
+
+  @Test
   void acceptsASparseBacklogThatSpansMoreWindowsThanTheIndexHolds() {
     startHeldJob();
     cluster.getScheduler().runFor(800_000);
@@ -136,11 +179,20 @@ class ResultIndexMemoryTest extends GatewayFixture {
 
   /** Starts a live job whose windows {@link #HOLDER} holds from {@link #startMillis} on. */
   private void startHeldJob() {
+    submitHeldJob("producer_timeout: 1h", "5m");
+    for (int second = 0; second < 3; second++) {
+      assertThat(postRows(HOLDER, IntStream.of(second), second)).isTrue();
+      cluster.getScheduler().runFor(1_000);
+    }
+    startMillis += 3_000;
+  }
+
+  private void submitHeldJob(String sourceSetting, String retention) {
     second.killProcess();
     worker = cluster.startProcess("worker", Role.WORKER, "rack", WorkerNode::new);
     String text =
-        SOURCE_TEXT.replace("event_time: ts", "event_time: ts, producer_timeout: 1h")
-            + "results: {retention: 5m}\n";
+        SOURCE_TEXT.replace("event_time: ts", "event_time: ts, " + sourceSetting)
+            + "results: {retention: %s}\n".formatted(retention);
     heldPlan = JobPlanner.planJob(text, new ClusterSize(1, 1));
     heldJobId =
         awaitOutcome(
@@ -148,11 +200,6 @@ class ResultIndexMemoryTest extends GatewayFixture {
                 first, (gateway, callback) -> gateway.submitJob(text, heldPlan, callback)));
     first.getMemoryPool().setCapacityBytes(POOL_BYTES);
     startMillis = cluster.getScheduler().getEpochMillis() / 1_000 * 1_000;
-    for (int second = 0; second < 3; second++) {
-      assertThat(postRows(HOLDER, IntStream.of(second), second)).isTrue();
-      cluster.getScheduler().runFor(1_000);
-    }
-    startMillis += 3_000;
   }
 
   /** Sends a row each second until one is refused, and returns the last accepted row's window. */
@@ -199,6 +246,20 @@ class ResultIndexMemoryTest extends GatewayFixture {
                     ingest.ingestBatch(heldJobId, new BatchRequest(producer, 0), rows, callback)));
     assertThat(reply.acceptedCount()).isEqualTo(rows.getRowCount());
     return true;
+  }
+
+  private SourceIngest getSource() {
+    return first.getAgent().getIngestService().findSource(heldJobId).orElseThrow();
+  }
+
+  /** Returns the source's progress once the windows before {@code second} have their results. */
+  private SourceProgress reportSourceTime(int second) {
+    long timeMillis = startMillis + second * 1_000L;
+    EventTimes times = new EventTimes(timeMillis, timeMillis, 0, Long.MAX_VALUE);
+    var report = new SourceReport(0, 0, 0, times, 0, WritePattern.BUSY, null, HoldReason.SILENT, 0);
+    getSource().submitReports("input", List.of(report));
+    cluster.getScheduler().runFor(5_000);
+    return getSource().startCycle(null);
   }
 
   /** Omits the result cache, which keeps 12 MiB however small the pool is. */

@@ -78,6 +78,11 @@ final class CapacityGuard {
         || usableBytes < DISK_RESERVE_BYTES + estimateInFlightBytes();
   }
 
+  /** Returns whether, at the latest check, at most the holder could add result windows. */
+  boolean isResultIndexFull() {
+    return indexRefusal != null;
+  }
+
   private long estimateInFlightBytes() {
     return RESERVED_INTERVAL_COUNT * Math.max(appendedBytes, previousAppendedBytes);
   }

@@ -77,6 +77,7 @@ public final class SourceIngest {
         assignment.listPartitions(partitions.size(), this::isSilent, activeMillis),
         state.getWatermark().isLive(),
         capacity.isNearAnyLimit(state),
+        capacity.isResultIndexFull(),
         refusal != null,
         state.getClosingMillis(),
         job.findInputFloorMillis(),

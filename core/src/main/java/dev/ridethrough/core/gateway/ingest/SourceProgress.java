@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param topicId empty until a reader has opened the topic
  * @param format1Checkpoint not null while its batch has to be repeated
  * @param assignedIndexes the partitions that this gateway should read
+ * @param isResultIndexFull whether the retained and pending windows leave no room for new ones
  * @param isPaused whether a limit of the job forbids reading
  * @param closingMillis no earlier row is admitted to its own windows
  * @param floorMillis every earlier row is late
@@ -23,6 +24,7 @@ public record SourceProgress(
     List<Integer> assignedIndexes,
     boolean isLive,
     boolean isLogNearLimit,
+    boolean isResultIndexFull,
     boolean isPaused,
     long closingMillis,
     long floorMillis,

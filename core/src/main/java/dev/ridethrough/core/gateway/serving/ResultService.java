@@ -35,18 +35,15 @@ public final class ResultService implements Agent {
   private static final double MIN_LIVE_INDEX_POOL_SHARE = 0.5;
 
   /**
-   * Open windows cannot expire, so their holder may exceed the index's limit while closed windows
-   * take at most this share of it.
-   */
-  private static final double HOLDER_INDEX_SHARE = 0.25;
-
-  /**
    * Windows that only expect rows are published while inexact ones take this share of the limit.
    */
   private static final double EXPECTED_INDEX_SHARE = 0.25;
 
-  /** From this multiple of its limit on, an index gets no {@code unavailable} version at all. */
-  private static final double MAX_OVERDUE_INDEX_FACTOR = 1.5;
+  /**
+   * From this multiple of its limit on, an index gets no {@code unavailable} version at all. Open
+   * and closed windows may each take the limit.
+   */
+  private static final double MAX_OVERDUE_INDEX_FACTOR = 2;
 
   private static final int MAX_LISTED_INEXACT_WINDOW_COUNT = 5;
 
@@ -216,7 +213,10 @@ public final class ResultService implements Agent {
     return Optional.empty();
   }
 
-  /** Returns null unless the job's retained results and those of {@code input} fill the heap. */
+  /**
+   * Returns null unless the job's retained results and those of {@code input} fill the heap. Open
+   * windows cannot close or expire without their holder, so only closed windows count against it.
+   */
   public ResultIndexLimit.@Nullable Refusal findIndexRefusal(
       UUID jobId, boolean isLive, UnreleasedInput input) {
     JobResults job = jobs.get(jobId);
@@ -231,7 +231,7 @@ public final class ResultService implements Agent {
             "the job's retained and pending result windows fill the gateway's heap; it continues as"
                 + " they expire, so shorten results.retention, repair a failing sink, or raise the"
                 + " heap",
-            forecast.closedBytes() <= limitBytes * HOLDER_INDEX_SHARE);
+            forecast.closedBytes() <= limitBytes);
   }
 
   private long computeIndexLimitBytes(JobResults job, boolean isLive) {
