@@ -249,13 +249,15 @@ public record JobPlan(
   }
 
   /**
-   * Returns the event times for which gateways compute the derived columns of a query. No update
-   * changes them before its boundary.
+   * Returns the event times for which gateways compute the derived columns of a query. Only a
+   * discard changes them before an update's boundary.
    */
   public TimeRanges findComputedTimes(int queryIndex) {
     QueryLifetime query = history.lifetimes().get(queryIndex);
-    return WindowEnds.getPanes(queries.get(queryIndex).window(), query.createEnds())
-        .intersectRanges(TimeRanges.of(0, query.findInputEndMillis()));
+    return query.isDiscarded()
+        ? TimeRanges.EMPTY
+        : WindowEnds.getPanes(queries.get(queryIndex).window(), query.createEnds())
+            .intersectRanges(TimeRanges.of(0, query.findInputEndMillis()));
   }
 
   /** Returns the budget of one window, which an update after its close has not changed. */

@@ -9,7 +9,7 @@ import dev.ridethrough.core.time.TimeRanges;
  *
  * @param planVersion the version that added the query
  * @param discardedMillis the boundary of the update that deleted all windows, or UNBOUNDED_MILLIS.
- *     Earlier rows are still stored as if the query existed.
+ *     Earlier rows still have the panes that the query needed.
  */
 public record QueryLifetime(
     int planVersion, long afterEndMillis, long lastEndMillis, long discardedMillis) {

@@ -206,6 +206,30 @@ class JobUpdateTest extends GatewayFixture {
         .contains("100 / id", "division by zero");
   }
 
+  @Test
+  void acceptsRecordOfOpenPaneOnceItsFailingQueryIsDiscarded() {
+    awaitOutcome(submitJob(first));
+    String addedQuery =
+        SOURCE_TEXT
+            .substring(SOURCE_TEXT.indexOf("  totals:"))
+            .replace("totals", "products")
+            .replace("COUNT(*)", "SUM(100 * id)");
+    JobPlan earlierPlan =
+        awaitOutcome(updateJob(first, SOURCE_TEXT + addedQuery, Set.of())).getPlan();
+    ingestRows(first, List.of(List.of(1L, 5_000L)));
+
+    JobPlan plan = awaitOutcome(updateJob(first, SOURCE_TEXT, Set.of("products"))).getPlan();
+
+    assertThat(List.of(earlierPlan, plan))
+        .map(
+            each -> {
+              RowBatch rows = RowBatch.fromRows(each, List.of(List.of(Long.MAX_VALUE, 5_000L)));
+              new DerivedColumnEvaluator(each).addDerivedColumns(rows);
+              return rows.listRejections().size();
+            })
+        .containsExactly(1, 0);
+  }
+
   private CompletableFuture<JobState> updateJob(
       SimulatedProcess<GatewayNode> process, String text, Set<String> discardedNames) {
     JobState job = findJob(process);
@@ -218,6 +242,7 @@ class JobUpdateTest extends GatewayFixture {
   private void ingestRows(SimulatedProcess<GatewayNode> process, List<List<Long>> values) {
     JobState job = findJob(process);
     RowBatch rows = RowBatch.fromRows(job.getPlan(), values);
+    new DerivedColumnEvaluator(job.getPlan()).addDerivedColumns(rows);
     awaitOutcome(
         this.<IngestReply>startCall(
             process,
