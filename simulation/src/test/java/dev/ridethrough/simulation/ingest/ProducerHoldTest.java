@@ -52,11 +52,25 @@ class ProducerHoldTest {
   }
 
   @Test
+  void holdsUnchangedDeclaredWatermarkWhileBackfillStoresRecords() {
+    for (long sequence = 0; sequence < 30; sequence++) {
+      assertThat(fixture.postHistory(new ProducerHeaders("a", sequence, HISTORY_MILLIS), 1, 41, 42))
+          .isEmpty();
+      fixture.scheduler.runFor(1_000);
+    }
+
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS);
+    assertThat(fixture.runAndGetSealed(11_000)).isEqualTo(HISTORY_MILLIS + 40_000);
+  }
+
+  @Test
   void timesOutProducerWhoseWatermarkStandsStillDespiteReorderedSequences() {
-    fixture.postHistory(new ProducerHeaders("a", 0L, HISTORY_MILLIS), 41, 42);
+    fixture.postHistory(createHeaders("a", 0), 2, 3);
+    fixture.postHistory(null, 41, 42);
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS);
     for (long sequence = 1; sequence < 24; sequence += 2) {
-      fixture.postHistory(new ProducerHeaders("a", sequence + 1, HISTORY_MILLIS), 43);
-      fixture.postHistory(new ProducerHeaders("a", sequence, HISTORY_MILLIS), 43);
+      fixture.postHistory(createHeaders("a", sequence + 1), 2);
+      fixture.postHistory(createHeaders("a", sequence), 2);
       fixture.scheduler.runFor(1_000);
     }
 

@@ -158,7 +158,13 @@ final class ProducerState {
     }
     // A missing sequence gets a whole timeout, however long the producer was idle before.
     boolean opensGap = !hadGap && run.hasGap() && !isRenewedByGap;
-    if (formatVersion >= 3 && (isResuming || opensGap)) {
+    // Otherwise the producer's own records would close windows past its declared watermark.
+    boolean isLoading =
+        formatVersion >= 4
+            && isBackfill
+            && origin == Origin.DECLARED
+            && commit.storedPanes().hasAny();
+    if (formatVersion >= 3 && (isResuming || opensGap || isLoading)) {
       restartTimeout(time.getActiveMillis());
       isRenewedByGap = opensGap;
     }
