@@ -83,8 +83,15 @@ final class LaunchOptions {
     ClusterDescriptor grown = addNodes(cluster, 0, 0);
     warnIfIgnored("gateways", gatewayCount, grown.listNodes(NodeRole.GATEWAY).size());
     warnIfIgnored("workers", workerCount, grown.listNodes(NodeRole.WORKER).size());
-    // An earlier release stored the file also beside brokers, where it stops every other node.
-    String storedKafkaFile = hasBrokers(cluster) ? null : stored.kafkaConfigFile();
+    // An earlier release, or a join before the brokers ran, stored a file that stops every node.
+    String storedKafkaFile = stored.kafkaConfigFile();
+    if (storedKafkaFile != null && given.kafkaConfigFile() == null && usesBuiltInBrokers(cluster)) {
+      System.err.printf(
+          "warning: dropped the stored kafka-config=%s, because this cluster has built-in"
+              + " brokers%n",
+          storedKafkaFile);
+      storedKafkaFile = null;
+    }
     return grown.withSettings(
         new LaunchSettings(
             stored.host(),
@@ -101,8 +108,11 @@ final class LaunchOptions {
     return !cluster.listNodes(NodeRole.BROKER).isEmpty();
   }
 
-  private static boolean usesBuiltInBrokers(ClusterDescriptor cluster) {
-    Credentials credentials = cluster.settings().loadCredentials();
+  private boolean usesBuiltInBrokers(ClusterDescriptor cluster) {
+    // The stored directory may be gone if another one is given.
+    Credentials givenCredentials = security.loadCredentials();
+    Credentials credentials =
+        givenCredentials == null ? cluster.settings().loadCredentials() : givenCredentials;
     return hasBrokers(cluster)
         || cluster.listBootstrapServers().stream()
             .anyMatch(

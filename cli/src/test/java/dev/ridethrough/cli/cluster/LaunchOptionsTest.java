@@ -3,11 +3,22 @@ package dev.ridethrough.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.runtime.config.Endpoint;
+import dev.ridethrough.runtime.security.CredentialsGenerator;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 class LaunchOptionsTest {
@@ -29,6 +40,56 @@ class LaunchOptionsTest {
         .isNull();
     assertThat(options.updateCluster(createCluster(0, "file")).settings().kafkaConfigFile())
         .isEqualTo("file");
+  }
+
+  @Test
+  void acceptsMovedCredentialsWithKafkaAsTheLog(@TempDir Path directory) throws Exception {
+    Path file = Files.createFile(directory.resolve("kafka.properties"));
+    Path movedDirectory = directory.resolve("moved");
+    String host = LaunchSettings.LOOPBACK_HOST;
+    CredentialsGenerator.createCredentials(movedDirectory, List.of(host));
+    LaunchOptions options =
+        CommandLine.populateCommand(
+            new LaunchOptions(), "--kafka-config=" + file, "--credentials=" + movedDirectory);
+    ClusterDescriptor cluster =
+        createCluster(0, null)
+            .withSettings(
+                new LaunchSettings(
+                    host,
+                    host,
+                    directory.resolve("deleted").toString(),
+                    file.toString(),
+                    null,
+                    Map.of()));
+
+    assertThat(options.updateCluster(cluster).settings().credentialsDir())
+        .isEqualTo(movedDirectory.toString());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"HTTP/1.1 400 Bad Request,", "another protocol,file"})
+  void dropsAStoredKafkaConfigurationIfABootstrapServerIsABroker(String reply, String expectedFile)
+      throws Exception {
+    LaunchOptions options = CommandLine.populateCommand(new LaunchOptions());
+    String host = LaunchSettings.LOOPBACK_HOST;
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getByName(host))) {
+      Thread.startVirtualThread(() -> sendReply(server, reply));
+      ClusterDescriptor cluster =
+          createCluster(0, "file")
+              .withBootstrapServers(List.of(new Endpoint(host, server.getLocalPort())));
+
+      assertThat(options.updateCluster(cluster).settings().kafkaConfigFile())
+          .isEqualTo(expectedFile);
+    }
+  }
+
+  private static void sendReply(ServerSocket server, String reply) {
+    try (Socket socket = server.accept()) {
+      socket.getOutputStream().write(reply.getBytes(StandardCharsets.US_ASCII));
+      socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+    } catch (IOException _) {
+      // The probe resets the connection once it has read the reply's first bytes.
+    }
   }
 
   private static ClusterDescriptor createCluster(int brokerCount, String kafkaConfigFile) {
