@@ -110,6 +110,8 @@ final class MedianClock {
     for (long offsetMillis : offsets) {
       if (confirmedOffsetMillis != null
           && Math.abs(offsetMillis - confirmedOffsetMillis) <= MAX_DIFFERENCE_MILLIS) {
+        // After a reboot, the agreed time is a peer's, and has no record yet.
+        witness.writeOffset(confirmedOffsetMillis);
         return OptionalLong.of(monotonicMillis + offsetMillis);
       }
     }

@@ -98,6 +98,25 @@ class AppendTimeTest extends OrderedScenario {
     checkAppendTime();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, 3_600_000})
+  void restoresAgreedTimeThatWasLearnedFromAPeer(long skewMillis) {
+    startCluster(1, 3);
+    cluster.cutPower(getMachine(2));
+    cluster.scheduler.runFor(130_000);
+    cluster.cutPower(getMachine(0));
+    cluster.startBroker(getMachine(0));
+    getMachine(0).process.getClock().setSkewMillis(skewMillis);
+    cluster.scheduler.runFor(15_000);
+    checkAppendTime();
+
+    cluster.machines.subList(0, 2).forEach(machine -> machine.process.killProcess());
+    cluster.machines.subList(0, 2).forEach(cluster::startBroker);
+    getMachine(0).process.getClock().setSkewMillis(skewMillis);
+    cluster.scheduler.runFor(15_000);
+    checkAppendTime();
+  }
+
   /** A suspension stops both clocks of a machine, so its record confirms its wrong time. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
