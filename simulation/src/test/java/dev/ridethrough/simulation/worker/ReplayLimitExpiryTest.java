@@ -7,6 +7,7 @@ import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A live job's only worker is lost. Each of two partitions takes 800 s to replay at the limit. */
 class ReplayLimitExpiryTest extends WorkerFixture {
@@ -36,6 +37,24 @@ class ReplayLimitExpiryTest extends WorkerFixture {
     workers.getLast().killProcess();
     addWorkers(1, 1 << 30);
     scheduler.runFor(110_000);
+
+    assertExactRowCount(ROW_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the control state does not tell a replacement of all workers from their outage",
+      withExceptions = AssertionError.class)
+  void becomesExactInFiveMinutesIfAllWorkersAreReplacedInTurn() {
+    replaceWorker(WINDOW_MILLIS - 5_000, 0);
+    scheduler.runFor(120_000);
+
+    for (int round = 0; round < 2; round++) {
+      addWorkers(1, 1 << 30);
+      workers.get(workers.size() - 2).killProcess();
+      scheduler.runFor(10_000);
+    }
+    scheduler.runFor(150_000);
 
     assertExactRowCount(ROW_COUNT);
   }
