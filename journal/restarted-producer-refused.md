@@ -11,6 +11,7 @@ They were neither listed nor counted as rejected, and the ledger did not learn o
 Clearing the bounds at a restart was rejected, because sequence 1 may arrive before the sequence 0 that shows the restart.
 
 **Test:** `ExpiredAnswerTest.answersNewBodiesOfRestartedProducerWhoseAnswersAreForgotten` failed without the fix.
+On real processes, after 700 s, three such batches got 409 before the fix, and 422 after it, as on 37541fa.
 
 **Cost:** a repeat after 10 minutes and 4,096 later batches again reports its counted records in closed windows as `late`.
 The test of its 409 became the expected failure `repeatsForgottenAnswerOfBatchInClosedWindow`.

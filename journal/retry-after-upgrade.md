@@ -14,6 +14,7 @@ batch's producer, sequence and record text. It answers 409 if the list has been 
 **Truncated lists:** the list may have only a batch's first 100 rejections, and the old commit does not say so. The first fix trusted the new parse for the later rows, which could give a false answer.
 A listing now counts as truncated if it has exactly 100 entries, a multiple of 1,000, or 256 KiB. The repeat then gets 409, unless all later rows are late or future. Any other listing is complete, and decides every row.
 `KnownUpgradeBugsTest.refusesRepeatWhoseListedRejectionsMayBeIncomplete` failed without this; it was not rerun on real processes.
+A second reader found it weaker than the expected failure that it replaced, which demands the first answer, so both are kept.
 
 **What remains:** those repeats, and one that shares its sequence with a body that had an invalid record, get 409 instead of their answer (`KnownUpgradeBugsTest`).
 
