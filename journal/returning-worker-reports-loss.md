@@ -9,4 +9,5 @@ finished windows. About 13 more fault cycles on real processes did not repeat it
 
 **Cost.** A real loss is reported up to 200 ms and one barrier later.
 
-**Test.** `ReturningWorkerTest`. The case was not run again on real processes, where it has no reliable trigger.
+**Test.** `ReturningWorkerTest`. A later tester dropped all packets of the connections that two of five real workers had opened, for 35 s, under 1 s windows, and polled the status every 30 ms.
+Commit 37541fa reported missing input from the first cycle on, and the new code in none of seven.
