@@ -37,6 +37,7 @@ final class SourceBatch {
   private final NavigableMap<Integer, Part> partsByFirstRow = new TreeMap<>();
   private @Nullable String gap;
   private int rowCount;
+  private long timestampsEndMillis;
 
   /** The row of the message at which {@link #seekMessage} has left its cursor. */
   private int cursorRow = Integer.MAX_VALUE;
@@ -59,6 +60,8 @@ final class SourceBatch {
     for (Part part : parts) {
       partsByFirstRow.put(rowCount, part);
       rowCount += part.rows.getRowCount();
+      timestampsEndMillis =
+          Math.max(timestampsEndMillis, part.records.computeTimestampsEndMillis());
     }
   }
 
@@ -74,7 +77,10 @@ final class SourceBatch {
               row -> formatValue(cursor, row));
       BatchRequest request =
           new BatchRequest(
-              null, version, batchId, new SourceAdvance(topicId, gap, steps, clusterId, 0));
+              null,
+              version,
+              batchId,
+              new SourceAdvance(topicId, gap, steps, clusterId, 0, timestampsEndMillis));
       Admission admission = client.admitBatch(jobId, plan, request, BatchExtent.fromRows(rows));
       IntFunction<String> origins =
           row -> "%s-%d@%d".formatted(topic, seekMessage(cursor, row), cursor.getOffset());

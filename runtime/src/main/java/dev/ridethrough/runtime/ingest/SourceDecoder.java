@@ -43,7 +43,23 @@ final class SourceDecoder {
   record Input(int partitionIndex, CommittedRecords records, long endOffset) {}
 
   /** {@code failure} is why the message at {@code next} cannot be read now. */
-  record Output(SourceBatch.Part part, SourcePosition next, @Nullable String failure) {}
+  record Output(SourceBatch.Part part, SourcePosition next, @Nullable String failure) {
+    /** Leaves the rows from {@code endRow} on, which must exist, to a later fetch. */
+    Output truncateRows(int endRow, @Nullable String newFailure) {
+      RowSlice rows = part.rows();
+      try (MessageCursor messages = new MessageCursor()) {
+        messages.openRecords(part.records());
+        for (int row = rows.fromRow(); row <= endRow; row++) {
+          messages.advanceMessage();
+        }
+        RowSlice keptRows = new RowSlice(rows.batch(), rows.fromRow(), endRow);
+        return new Output(
+            new SourceBatch.Part(part.partitionIndex(), part.records(), keptRows),
+            messages.getPosition(),
+            newFailure);
+      }
+    }
+  }
 
   /** There is no memory for the text that expressions have computed. */
   private static final class DerivedTextException extends RuntimeException {}

@@ -9,7 +9,6 @@ import dev.ridethrough.core.plan.KafkaStart;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.SourceClient;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -30,14 +29,23 @@ final class SourceReader implements AutoCloseable {
   private final IngestClient client;
   private final KafkaEndpoint endpoint;
   private final SourceSession.Resources resources;
+
+  /** Has all bootstrap servers, whereas the resources of a SASL client have one. */
+  private final KafkaClientSettings endpointSettings;
+
   private @Nullable SourceSession session;
   private @Nullable String failure;
   private long metadataNanos = System.nanoTime();
   private boolean hasReportedAbsence;
 
-  SourceReader(IngestClient client, KafkaEndpoint endpoint, SourceSession.Resources resources) {
+  SourceReader(
+      IngestClient client,
+      KafkaEndpoint endpoint,
+      KafkaClientSettings endpointSettings,
+      SourceSession.Resources resources) {
     this.client = client;
     this.endpoint = endpoint;
+    this.endpointSettings = endpointSettings;
     this.resources = resources;
   }
 
@@ -139,25 +147,23 @@ final class SourceReader implements AutoCloseable {
   private void reportAbsence() {
     KafkaStart start = endpoint.start();
     if (!hasReportedAbsence && (start == null || start.timeMillis() == null)) {
+      checkBootstrapServers();
       hasReportedAbsence = openTopic("", List.of()).isPresent();
     }
   }
 
-  /** Returns whether reading {@code topic} could count messages twice, and sets that failure. */
+  /**
+   * Returns whether {@code topic} would get the offsets of another cluster's topic, because one of
+   * them has no ID, and sets that failure. {@link SourceCopyCheck} covers topics with IDs.
+   */
   private boolean mayBeMirror(SourceClient.Topic topic, SourceProgress progress) {
     SourceOrigin origin = progress.origin();
-    if (origin == null || !origin.mayHaveCopiesIn(topic.clusterId(), topic.id())) {
+    if (origin == null
+        || !origin.mayHaveCopiesIn(topic.clusterId(), topic.id())
+        || !List.of(topic.id(), progress.topicId()).contains(SourceState.UNKNOWN_TOPIC_ID)) {
       return false;
     }
-    failure =
-        ("the servers have cluster_id=%s, so the topic may be a mirror of the one that the job read"
-                + " from cluster_id=%s; restore that cluster, submit the job again, or use POST"
-                + " /watermark to make the windows with messages up to time=%s final, so that"
-                + " their copies are late")
-            .formatted(
-                topic.clusterId(),
-                origin.clusterId(),
-                Instant.ofEpochMilli(origin.rowsEndMillis() - 1));
+    failure = SourceCopyCheck.describeMirror(origin, topic.clusterId());
     return true;
   }
 
@@ -172,7 +178,9 @@ final class SourceReader implements AutoCloseable {
     }
     List<Long> offsets = Collections.nCopies(topic.partitionCount(), 0L);
     if (!isSameTopic) {
+      checkBootstrapServers();
       try (SourceTopic current = new SourceTopic(resources.settings(), endpoint.topic())) {
+        current.checkClusterId(topic.clusterId());
         if (isFirstTopic) {
           offsets = current.fetchStartOffsets(topic.partitionCount(), endpoint.start());
         } else if (!current.fetchTopicId().equals(topic.id())) {
@@ -188,6 +196,11 @@ final class SourceReader implements AutoCloseable {
       LockSupport.parkNanos(REOPEN_DELAY.toNanos());
     }
     return false;
+  }
+
+  private void checkBootstrapServers() {
+    SourceTopic.checkBootstrapServers(
+        endpointSettings, endpoint.topic(), resources.kafka().findClusterId());
   }
 
   /** Returns whether the ledger now has {@code topicId}, or nothing if the job is not available. */

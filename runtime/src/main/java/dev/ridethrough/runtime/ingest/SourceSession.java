@@ -3,6 +3,8 @@ package dev.ridethrough.runtime.ingest;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.block.RowSlice;
 import dev.ridethrough.core.gateway.ingest.Format1Checkpoint;
+import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
+import dev.ridethrough.core.gateway.ingest.SourceOrigin;
 import dev.ridethrough.core.gateway.ingest.SourceProgress;
 import dev.ridethrough.core.gateway.ingest.SourceRead;
 import dev.ridethrough.core.gateway.ingest.SourceReport;
@@ -14,7 +16,6 @@ import dev.ridethrough.formats.SchemaResolver;
 import dev.ridethrough.runtime.kafka.CommittedRecords;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import dev.ridethrough.runtime.kafka.KafkaErrors;
-import dev.ridethrough.runtime.kafka.MessageCursor;
 import dev.ridethrough.runtime.kafka.SourceClient;
 import dev.ridethrough.runtime.kafka.SourcePosition;
 import java.time.Duration;
@@ -94,10 +95,17 @@ final class SourceSession implements AutoCloseable {
   /** The partitions that have been read up to the end of the format 1 checkpoint's range. */
   private final Set<SourceCursor> finishedCursors = new HashSet<>();
 
+  /** By partition index, for each cursor while {@link #copiedOrigin} is not null. */
+  private final Map<Integer, SourceCopyCheck> copyChecks = new HashMap<>();
+
+  /** Null unless the topic may have copies of committed messages in windows that are not final. */
+  private @Nullable SourceOrigin copiedOrigin;
+
   /** Covers the responses and the rows that await the next commit. */
   private MemoryPool.Reservation pendingMemory;
 
   private long floorMillis;
+  private long finalMillis;
   private long nextWarningNanos = System.nanoTime();
 
   SourceSession(Resources resources, SourceProgress progress) {
@@ -121,6 +129,8 @@ final class SourceSession implements AutoCloseable {
   /** Starts the fetches and the commit that are due, and returns the time until the next may be. */
   Duration startRequests(SourceProgress progress, SourceClient.Topic topic) {
     floorMillis = progress.floorMillis();
+    finalMillis = progress.finalMillis();
+    setCopiedOrigin(progress.findOriginOfCopies(topic.clusterId(), topic.id()));
     updateCursors(progress);
     Observation observation = watermark.observeTopic(progress);
     if (resources.committer.canStart(isBatchFull() || watermark.isCloseAwaitingCommit())) {
@@ -178,6 +188,7 @@ final class SourceSession implements AutoCloseable {
     readMessages(readPartitions, fetch, response.sumRecordBytes() > 0);
     if (!lostOffsets.isEmpty()) {
       try (SourceTopic topic = new SourceTopic(resources.settings, topicName)) {
+        topic.checkClusterId(resources.kafka.findClusterId());
         topic
             .fetchNearestOffsets(lostOffsets)
             .forEach(
@@ -218,6 +229,14 @@ final class SourceSession implements AutoCloseable {
     pendingMemory.close();
   }
 
+  private void setCopiedOrigin(@Nullable SourceOrigin origin) {
+    if (origin != null && !origin.equals(copiedOrigin)) {
+      // Their pending rows have not been compared with this origin.
+      List.copyOf(cursors.values()).forEach(this::removeCursor);
+    }
+    copiedOrigin = origin;
+  }
+
   private void updateCursors(SourceProgress progress) {
     Set<Integer> indexes = new HashSet<>(progress.assignedIndexes());
     if (format1Checkpoint != null) {
@@ -234,7 +253,12 @@ final class SourceSession implements AutoCloseable {
     }
     for (int index : indexes) {
       if (!cursors.containsKey(index)) {
-        cursors.put(index, new SourceCursor(index, progress.partitions().get(index).checkpoint()));
+        SourceCheckpoint checkpoint = progress.partitions().get(index).checkpoint();
+        cursors.put(index, new SourceCursor(index, checkpoint));
+        if (copiedOrigin != null) {
+          long watermarkMillis = checkpoint.reachedMillis() - plan.source().watermarkDelayMillis();
+          copyChecks.put(index, new SourceCopyCheck(copiedOrigin, watermarkMillis));
+        }
         watermark.addPartition(index, progress);
       }
     }
@@ -251,6 +275,7 @@ final class SourceSession implements AutoCloseable {
   private void removeCursor(SourceCursor cursor) {
     cursors.remove(cursor.getPartitionIndex());
     finishedCursors.remove(cursor);
+    copyChecks.remove(cursor.getPartitionIndex());
     watermark.removePartition(cursor.getPartitionIndex());
   }
 
@@ -388,7 +413,8 @@ final class SourceSession implements AutoCloseable {
     Iterator<SourceDecoder.Output> outputs =
         decoder.decodeInputs(inputs, floorMillis, pendingMemory).iterator();
     for (PartitionData data : partitions) {
-      SourceDecoder.Output output = limitLead(outputs.next(), fetch.observation);
+      SourceDecoder.Output output =
+          stopAtCopy(limitLead(outputs.next(), fetch.observation), fetch.observation);
       SourceCursor cursor = getCursor(data.partitionIndex());
       long nextOffset = output.next().offset();
       boolean isAtEnd =
@@ -410,23 +436,23 @@ final class SourceSession implements AutoCloseable {
 
   /** Leaves the rows that are too far ahead of the other partitions to a later fetch. */
   private SourceDecoder.Output limitLead(SourceDecoder.Output output, Observation observation) {
-    SourceBatch.Part part = output.part();
-    RowSlice rows = part.rows();
+    RowSlice rows = output.part().rows();
     int endRow = format1Checkpoint == null ? watermark.findEndRow(rows, observation) : rows.toRow();
-    if (endRow == rows.toRow()) {
+    return endRow == rows.toRow() ? output : output.truncateRows(endRow, null);
+  }
+
+  /** Pauses the partition before a message that could count twice. */
+  private SourceDecoder.Output stopAtCopy(SourceDecoder.Output output, Observation observation) {
+    SourceBatch.Part part = output.part();
+    SourceCopyCheck check = copyChecks.get(part.partitionIndex());
+    if (copiedOrigin == null || check == null) {
       return output;
     }
-    try (MessageCursor messages = new MessageCursor()) {
-      messages.openRecords(part.records());
-      for (int row = rows.fromRow(); row <= endRow; row++) {
-        messages.advanceMessage();
-      }
-      RowSlice keptRows = new RowSlice(rows.batch(), rows.fromRow(), endRow);
-      return new SourceDecoder.Output(
-          new SourceBatch.Part(part.partitionIndex(), part.records(), keptRows),
-          messages.getPosition(),
-          null);
-    }
+    int endRow = check.findEndRow(part, finalMillis, observation.clockMillis());
+    return endRow == part.rows().toRow()
+        ? output
+        : output.truncateRows(
+            endRow, SourceCopyCheck.describeMirror(copiedOrigin, resources.kafka.findClusterId()));
   }
 
   /**
@@ -438,6 +464,7 @@ final class SourceSession implements AutoCloseable {
       return true;
     }
     try (SourceTopic topic = new SourceTopic(resources.settings, topicName)) {
+      topic.checkClusterId(resources.kafka.findClusterId());
       return topic.fetchNearestOffsets(Map.of(index, getEndOffset(index))).values().stream()
           .allMatch(endOffset -> endOffset <= nextOffset);
     }

@@ -118,8 +118,9 @@ final class SourceSupervisor {
   private SourceReader createReader(UUID jobId, KafkaEndpoint endpoint) {
     Supplier<MemoryPool.Reservation> reservations =
         () -> memoryPool.createReservation("Kafka sources", MEMORY_SHARE);
-    KafkaClientSettings clientSettings =
+    KafkaClientSettings endpointSettings =
         settings.chooseSettings(endpoint).raiseTimeouts(SourceFetchLimits.INITIAL_TIMEOUT);
+    KafkaClientSettings clientSettings = endpointSettings;
     if (clientSettings.usesSasl()) {
       // The SASL handshake allocates whatever size a server's reply claims.
       clientSettings = clientSettings.selectVerifiedServer();
@@ -128,6 +129,7 @@ final class SourceSupervisor {
     return new SourceReader(
         client,
         endpoint,
+        endpointSettings,
         new SourceSession.Resources(
             jobId,
             clientSettings,

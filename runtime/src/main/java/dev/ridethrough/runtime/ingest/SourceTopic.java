@@ -4,12 +4,20 @@ import dev.ridethrough.core.plan.KafkaStart;
 import dev.ridethrough.runtime.kafka.KafkaClientSettings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -18,18 +26,72 @@ import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up offsets of a user's topic, which a reader needs only at a start and after a loss. */
 final class SourceTopic implements AutoCloseable {
+  /** A server that has not responded this long after the first one counts as down. */
+  private static final Duration SERVER_CHECK_TIMEOUT = Duration.ofSeconds(2);
+
   private final Admin admin;
   private final String name;
 
   SourceTopic(KafkaClientSettings settings, String name) {
     this.admin = Admin.create(settings.selectVerifiedServer().createAdminProperties());
     this.name = name;
+  }
+
+  /**
+   * Throws {@link KafkaException} if one of several bootstrap servers responds with another cluster
+   * ID. Each Kafka client would select one of those clusters at random.
+   */
+  static void checkBootstrapServers(
+      KafkaClientSettings settings, String name, @Nullable String expectedClusterId) {
+    List<Callable<Optional<String>>> tasks = new ArrayList<>();
+    for (KafkaClientSettings serverSettings : settings.splitByServer()) {
+      tasks.add(
+          () -> {
+            try (SourceTopic topic = new SourceTopic(serverSettings, name)) {
+              return topic.fetchClusterId();
+            }
+          });
+    }
+    if (tasks.size() < 2) {
+      return;
+    }
+    ExecutorService executor =
+        Executors.newThreadPerTaskExecutor(
+            Thread.ofPlatform().name("source-server-check").daemon().factory());
+    try {
+      var responses = new ExecutorCompletionService<Optional<String>>(executor);
+      tasks.forEach(responses::submit);
+      Long deadlineNanos = null;
+      for (int count = 0; count < tasks.size(); count++) {
+        Future<Optional<String>> response =
+            deadlineNanos == null
+                ? responses.take()
+                : responses.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        if (response != null && response.state() == Future.State.SUCCESS) {
+          compareClusterIds(expectedClusterId, response.resultNow().orElse(null));
+          deadlineNanos =
+              Objects.requireNonNullElse(
+                  deadlineNanos, System.nanoTime() + SERVER_CHECK_TIMEOUT.toNanos());
+        }
+      }
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  /** Throws {@link KafkaException} if the offsets would come from another Kafka cluster. */
+  void checkClusterId(@Nullable String expectedClusterId) {
+    compareClusterIds(expectedClusterId, fetchClusterId().orElse(null));
   }
 
   String fetchTopicId() {
@@ -89,6 +151,21 @@ final class SourceTopic implements AutoCloseable {
   @Override
   public void close() {
     admin.close(Duration.ZERO);
+  }
+
+  private static void compareClusterIds(@Nullable String expectedId, @Nullable String actualId) {
+    if (expectedId != null && actualId != null && !expectedId.equals(actualId)) {
+      List<String> ids = List.of(expectedId, actualId);
+      throw new KafkaException(
+          ("the bootstrap servers belong to two Kafka clusters, with cluster_id=%s and"
+                  + " cluster_id=%s; list only the servers of one")
+              .formatted(Collections.min(ids), Collections.max(ids)));
+    }
+  }
+
+  private Optional<String> fetchClusterId() {
+    return Optional.ofNullable(
+        admin.describeCluster().clusterId().toCompletionStage().toCompletableFuture().join());
   }
 
   /** Returns nothing for brokers before Kafka 3.0. */

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
@@ -135,6 +136,18 @@ public final class KafkaClientSettings {
         .strip()
         .toUpperCase(Locale.ROOT)
         .startsWith("SASL_");
+  }
+
+  /** Returns settings for each of the bootstrap servers alone. */
+  public List<KafkaClientSettings> splitByServer() {
+    return Stream.of(String.valueOf(connectionProperties.get("bootstrap.servers")).split(","))
+        .map(
+            server -> {
+              Map<String, Object> properties = new HashMap<>(connectionProperties);
+              properties.put("bootstrap.servers", server.strip());
+              return new KafkaClientSettings(properties);
+            })
+        .toList();
   }
 
   int countBootstrapServers() {

@@ -103,6 +103,11 @@ public final class SourceClient<T> implements AutoCloseable {
     return metadata.hasBrokers();
   }
 
+  /** Returns null if the metadata has no cluster ID. */
+  public @Nullable String findClusterId() {
+    return metadata.fetch().clusterResource().clusterId();
+  }
+
   /** Returns null if the metadata does not have the topic. */
   public @Nullable Topic findTopic() {
     Cluster cluster = metadata.fetch();

@@ -196,7 +196,9 @@ class SourceSessionTest {
             false,
             0,
             0,
+            0,
             System.currentTimeMillis(),
+            null,
             null);
     session =
         new SourceSession(

@@ -85,6 +85,22 @@ class SourceBacklogTest {
     assertThat(topic.getLagMillis()).isLessThanOrEqualTo(NORMAL_LAG_MILLIS);
   }
 
+  /** The messages of seconds 64 and 68 are in one window, and the next is due at second 72. */
+  @Test
+  void holdsNoWindowForAMessageThatThePreviousReaderHasCommitted() {
+    topic = new SourceTopicModel(1, 2, "");
+    long timeMillis = topic.getClockMillis() + 68_000;
+    topic.runProducers(67_900, 100, 4_000);
+    topic.stopPeriodicReports();
+    topic.runProducers(400, 100);
+    topic.writeMessages(1, timeMillis, timeMillis + 1, 1);
+    topic.runProducers(100, 100);
+    topic.restartReader(0);
+    topic.runProducers(2_600, 100);
+
+    assertThat(topic.getWatermarkMillis()).isGreaterThanOrEqualTo(timeMillis + 2_000);
+  }
+
   /** Returns the start of the pause. */
   private long pauseProducer() {
     topic.runProducers(6_000, 100);

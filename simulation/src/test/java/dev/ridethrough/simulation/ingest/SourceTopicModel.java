@@ -47,6 +47,7 @@ final class SourceTopicModel {
   private long lateCount;
   private long readCount;
   private long reportClockMillis;
+  private boolean sendsPeriodicReports = true;
   private boolean isLive = true;
   private int maxReadCount = Integer.MAX_VALUE;
   private String topicId = "input";
@@ -81,6 +82,11 @@ final class SourceTopicModel {
 
   void setMaxReadCount(int messageCount) {
     maxReadCount = messageCount;
+  }
+
+  /** From now on, the readers send only the reports that cannot wait for the report interval. */
+  void stopPeriodicReports() {
+    sendsPeriodicReports = false;
   }
 
   void recreateTopic() {
@@ -164,12 +170,12 @@ final class SourceTopicModel {
   }
 
   private void sendReports(SourceWatermark reader) {
-    reportClockMillis += 1_000;
+    reportClockMillis += sendsPeriodicReports ? 1_000 : 0;
     state.applyReports(
         topicId,
         reader
             .takeReports(index -> partitions.get(index).isReadable, reportClockMillis)
-            .orElseThrow(),
+            .orElse(List.of()),
         clockMillis - START_EPOCH_MILLIS);
     watermarkMillis = state.getWatermarkMillis();
     maxWatermarkMillis = Math.max(maxWatermarkMillis, watermarkMillis);
@@ -188,7 +194,9 @@ final class SourceTopicModel {
         false,
         closingMillis,
         0,
+        0,
         clockMillis,
+        null,
         null);
   }
 

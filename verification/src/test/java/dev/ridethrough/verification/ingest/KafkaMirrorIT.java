@@ -33,13 +33,7 @@ class KafkaMirrorIT {
         var mirror = new StockKafka(directory.resolve("b"), ports.getBasePort(), 1, Map.of());
         LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(1, 1, 1, 1))) {
       startKafka(original, HISTORY_MILLIS);
-      CountingJob job =
-          CountingJob.submitJob(
-              cluster.getGateway(0),
-              "mirrored",
-              "kafka: {topic: input, bootstrap_servers: '%s'}"
-                  .formatted(original.getBootstrapServers()));
-      Waits.waitUntil("the first commit", TIMEOUT, () -> hasRead(job, "input-0@1"));
+      CountingJob job = submitJobAndWaitForCommit(cluster, original);
 
       original.close();
       startKafka(mirror, HISTORY_MILLIS, SECOND_WINDOW_MILLIS);
@@ -60,6 +54,63 @@ class KafkaMirrorIT {
       job.closeWindows(SECOND_WINDOW_MILLIS + WINDOW_MILLIS);
       assertThat(job.waitForTotals(SECOND_WINDOW_MILLIS).get("row_count").asLong()).isOne();
     }
+  }
+
+  @Test
+  void readsARebuiltKafkaThatHasOnlyNewMessages(@TempDir Path directory) throws Exception {
+    try (PortRange ports = PortRange.reserveRange();
+        var original = new StockKafka(directory.resolve("a"), ports.getBasePort(), 1, Map.of());
+        var rebuilt = new StockKafka(directory.resolve("b"), ports.getBasePort(), 1, Map.of());
+        LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(1, 1, 1, 1))) {
+      startKafka(original, HISTORY_MILLIS);
+      CountingJob job = submitJobAndWaitForCommit(cluster, original);
+
+      original.close();
+      startKafka(rebuilt, HISTORY_MILLIS + 1, HISTORY_MILLIS + 2);
+      waitForMirror(job);
+      job.closeWindows(SECOND_WINDOW_MILLIS);
+
+      assertThat(job.waitForTotals(HISTORY_MILLIS).get("row_count").asLong()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void readsNothingWhileTheBootstrapServersBelongToTwoClusters(@TempDir Path directory)
+      throws Exception {
+    try (PortRange ports = PortRange.reserveRange();
+        var first = new StockKafka(directory.resolve("a"), ports.getBasePort(), 1, Map.of());
+        var second = new StockKafka(directory.resolve("b"), ports.getBasePort() + 2, 1, Map.of());
+        LocalCluster cluster = LocalCluster.startCluster(ClusterOptions.ofSize(1, 1, 1, 1))) {
+      startKafka(first, HISTORY_MILLIS);
+      startKafka(second, HISTORY_MILLIS);
+      CountingJob job =
+          CountingJob.submitJob(
+              cluster.getGateway(0),
+              "ambiguous",
+              "kafka: {topic: input, bootstrap_servers: '%s,%s'}"
+                  .formatted(first.getBootstrapServers(), second.getBootstrapServers()));
+      Waits.waitUntil(
+          "a source_error that names both clusters, or a commit",
+          TIMEOUT,
+          () ->
+              job.getStatus().path("source_error").toString().contains("two Kafka clusters")
+                  || hasRead(job, "input-0@1"));
+      assertThat(job.listRejected()).isEmpty();
+
+      second.close();
+      Waits.waitUntil("the first commit", TIMEOUT, () -> hasRead(job, "input-0@1"));
+    }
+  }
+
+  private static CountingJob submitJobAndWaitForCommit(LocalCluster cluster, StockKafka kafka) {
+    CountingJob job =
+        CountingJob.submitJob(
+            cluster.getGateway(0),
+            "mirrored",
+            "kafka: {topic: input, bootstrap_servers: '%s'}"
+                .formatted(kafka.getBootstrapServers()));
+    Waits.waitUntil("the first commit", TIMEOUT, () -> hasRead(job, "input-0@1"));
+    return job;
   }
 
   private static void waitForMirror(CountingJob job) {

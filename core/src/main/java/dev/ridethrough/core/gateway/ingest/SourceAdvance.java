@@ -13,18 +13,20 @@ import org.jspecify.annotations.Nullable;
  * @param gap describes messages that the topic lost before they were read
  * @param clusterId of the Kafka that has the topic; null if unknown, and before format version 4
  * @param rowsEndMillis follows the event times of the batch; stored only with {@code clusterId}
+ * @param timestampsEndMillis follows the Kafka timestamps of the batch; stored likewise
  */
 public record SourceAdvance(
     String topicId,
     @Nullable String gap,
     List<Step> steps,
     @Nullable String clusterId,
-    long rowsEndMillis) {
+    long rowsEndMillis,
+    long timestampsEndMillis) {
   private static final int HAS_GAP_FLAG = 1;
   private static final int HAS_CLUSTER_FLAG = 2;
 
   public SourceAdvance(String topicId, @Nullable String gap, List<Step> steps) {
-    this(topicId, gap, steps, null, 0);
+    this(topicId, gap, steps, null, 0, 0);
   }
 
   /** Replaces the checkpoint of one partition. */
@@ -38,7 +40,9 @@ public record SourceAdvance(
   }
 
   SourceAdvance withRowsEnd(long endMillis) {
-    return clusterId == null ? this : new SourceAdvance(topicId, gap, steps, clusterId, endMillis);
+    return clusterId == null
+        ? this
+        : new SourceAdvance(topicId, gap, steps, clusterId, endMillis, timestampsEndMillis);
   }
 
   static SourceAdvance readFrom(ByteReader reader) {
@@ -47,12 +51,13 @@ public record SourceAdvance(
     String gap = (flags & HAS_GAP_FLAG) == 0 ? null : reader.readString();
     String clusterId = (flags & HAS_CLUSTER_FLAG) == 0 ? null : reader.readString();
     long rowsEndMillis = clusterId == null ? 0 : reader.readVarLong();
+    long timestampsEndMillis = clusterId == null ? 0 : reader.readVarLong();
     List<Step> steps =
         reader.readList(
             () ->
                 new Step(
                     reader.readVarInt(), reader.readLong(), SourceCheckpoint.readFrom(reader)));
-    return new SourceAdvance(topicId, gap, steps, clusterId, rowsEndMillis);
+    return new SourceAdvance(topicId, gap, steps, clusterId, rowsEndMillis, timestampsEndMillis);
   }
 
   void writeTo(ByteWriter writer) {
@@ -62,7 +67,7 @@ public record SourceAdvance(
       writer.writeString(gap);
     }
     if (clusterId != null) {
-      writer.writeString(clusterId).writeVarLong(rowsEndMillis);
+      writer.writeString(clusterId).writeVarLong(rowsEndMillis).writeVarLong(timestampsEndMillis);
     }
     writer.writeList(
         steps,

@@ -81,8 +81,10 @@ public final class SourceIngest {
         refusal != null,
         state.getClosingMillis(),
         job.findInputFloorMillis(),
+        state.getFinalMillis(),
         Math.max(ingest.estimateClockMillis(), clock.getLatestEpochMillis()),
-        source.findOriginOfOpenRows(state.getFinalMillis()));
+        source.findOriginOfOpenRows(state.getFinalMillis()),
+        source.findFormerOriginOfOpenRows(state.getFinalMillis()));
   }
 
   /** Adds the topic's new partitions, and completes once the ledger has applied that. */

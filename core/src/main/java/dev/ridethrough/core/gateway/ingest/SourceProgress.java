@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param isPaused whether a limit of the job forbids reading
  * @param closingMillis no earlier row is admitted to its own windows
  * @param floorMillis every earlier row is late
+ * @param finalMillis no later commit counts an earlier row
  * @param origin null unless a copy of a committed row could still be counted
+ * @param formerOrigin the same for the rows before the last change of the Kafka cluster
  */
 public record SourceProgress(
     JobPlan plan,
@@ -28,8 +30,10 @@ public record SourceProgress(
     boolean isPaused,
     long closingMillis,
     long floorMillis,
+    long finalMillis,
     long clockMillis,
-    @Nullable SourceOrigin origin) {
+    @Nullable SourceOrigin origin,
+    @Nullable SourceOrigin formerOrigin) {
   /**
    * One partition in the ledger.
    *
@@ -38,6 +42,11 @@ public record SourceProgress(
    */
   public record Partition(
       SourceCheckpoint checkpoint, @Nullable SourceReport report, long reportActiveMillis) {}
+
+  /** Returns null unless the given topic may have a copy of a row that could still be counted. */
+  public @Nullable SourceOrigin findOriginOfCopies(@Nullable String clusterId, String readTopicId) {
+    return origin != null && origin.mayHaveCopiesIn(clusterId, readTopicId) ? origin : formerOrigin;
+  }
 
   /** Returns for how long the clock has allowed a close that has not begun, or a negative time. */
   public long computeCloseDelayMillis() {

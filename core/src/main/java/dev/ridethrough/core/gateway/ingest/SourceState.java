@@ -25,6 +25,7 @@ public final class SourceState {
   private static final int MAX_REPLACED_TOPIC_COUNT = 8;
   private static final int WAS_TOPIC_MISSING_FLAG = 1;
   private static final int HAS_ORIGIN_FLAG = 2;
+  private static final int HAS_FORMER_ORIGIN_FLAG = 4;
 
   /** No partition is reported as holding while the event time is this close to the clock. */
   private static final long MIN_REPORTED_LAG_MILLIS = 2_000;
@@ -41,8 +42,10 @@ public final class SourceState {
   /** An entry keeps the effect that it had in the release that wrote it. */
   private int entryVersion = LedgerCodec.VERSION;
 
-  /** The cluster and the topic of the last commit, and the end of the rows of all commits. */
   private @Nullable SourceOrigin origin;
+
+  /** The value of {@link #origin} before the last change of the Kafka cluster. */
+  private @Nullable SourceOrigin formerOrigin;
 
   private boolean wasTopicMissing;
   private String topicId = "";
@@ -77,6 +80,7 @@ public final class SourceState {
       int flags = reader.readByte();
       wasTopicMissing = (flags & WAS_TOPIC_MISSING_FLAG) != 0;
       origin = (flags & HAS_ORIGIN_FLAG) == 0 ? null : SourceOrigin.readFrom(reader);
+      formerOrigin = (flags & HAS_FORMER_ORIGIN_FLAG) == 0 ? null : SourceOrigin.readFrom(reader);
       for (int count = reader.readVarInt(); count > 0; count--) {
         replacedTopics.put(
             reader.readString(), reader.readList(() -> SourceCheckpoint.readFrom(reader)));
@@ -99,9 +103,14 @@ public final class SourceState {
       writer.writeList(deletedTopicIds, writer::writeString);
     }
     writer.writeByte(
-        (wasTopicMissing ? WAS_TOPIC_MISSING_FLAG : 0) | (origin == null ? 0 : HAS_ORIGIN_FLAG));
+        (wasTopicMissing ? WAS_TOPIC_MISSING_FLAG : 0)
+            | (origin == null ? 0 : HAS_ORIGIN_FLAG)
+            | (formerOrigin == null ? 0 : HAS_FORMER_ORIGIN_FLAG));
     if (origin != null) {
       origin.writeTo(writer);
+    }
+    if (formerOrigin != null) {
+      formerOrigin.writeTo(writer);
     }
     writer.writeVarLong(replacedTopics.size());
     replacedTopics.forEach(
@@ -133,6 +142,13 @@ public final class SourceState {
   /** Returns null if every committed row precedes {@code finalMillis}, so that a copy is late. */
   @Nullable SourceOrigin findOriginOfOpenRows(long finalMillis) {
     return origin == null || origin.rowsEndMillis() <= finalMillis ? null : origin;
+  }
+
+  /** As {@link #findOriginOfOpenRows}, for the rows before the last change of the Kafka cluster. */
+  @Nullable SourceOrigin findFormerOriginOfOpenRows(long finalMillis) {
+    return formerOrigin == null || formerOrigin.rowsEndMillis() <= finalMillis
+        ? null
+        : formerOrigin;
   }
 
   @Nullable String findLastGap() {
@@ -253,20 +269,45 @@ public final class SourceState {
 
   /** Requires {@link #canAdvance}. */
   public void applyAdvance(SourceAdvance advance) {
+    updateOrigin(advance);
     for (SourceAdvance.Step step : advance.steps()) {
       Partition previous = partitions.get(step.partitionIndex());
       partitions.set(
           step.partitionIndex(),
           new Partition(step.next(), previous.report(), previous.reportActiveMillis()));
     }
-    if (advance.clusterId() != null) {
-      long endMillis =
-          Math.max(advance.rowsEndMillis(), origin == null ? 0 : origin.rowsEndMillis());
-      origin = new SourceOrigin(advance.clusterId(), topicId, endMillis);
-    }
     lastGap = advance.gap() == null ? lastGap : advance.gap();
     format1Checkpoint = null;
     updateWatermark();
+  }
+
+  /** Precedes the update of the checkpoints. */
+  private void updateOrigin(SourceAdvance advance) {
+    String clusterId = advance.clusterId();
+    if (clusterId == null || advance.rowsEndMillis() == 0) {
+      return;
+    }
+    long historyEndMillis = 0;
+    for (SourceAdvance.Step step : advance.steps()) {
+      boolean mayHaveFirstRow = getCheckpoint(step.partitionIndex()).reachedMillis() == 0;
+      historyEndMillis =
+          Math.max(
+              historyEndMillis,
+              mayHaveFirstRow
+                  ? advance.rowsEndMillis()
+                  : step.next().reachedMillis() - delayMillis + 1);
+    }
+    SourceOrigin next =
+        new SourceOrigin(
+            clusterId,
+            topicId,
+            advance.rowsEndMillis(),
+            advance.timestampsEndMillis(),
+            historyEndMillis);
+    if (origin != null && origin.mayHaveCopiesIn(clusterId, topicId)) {
+      formerOrigin = origin;
+    }
+    origin = origin == null ? next : next.mergeBounds(origin);
   }
 
   /** Returns whether {@code advance} has set the current checkpoints. */

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One reader's part of the watermark of a Kafka source, which is the lowest event time that the
@@ -36,13 +37,17 @@ public final class SourceWatermark {
       boolean isLogNearLimit,
       IdleTime idleTime) {}
 
-  /** The parts of a report whose change may move a close. */
+  /**
+   * The parts of a report whose change may move a close. With an outdated {@code cycle}, the next
+   * reader would wait for a message that is already committed.
+   */
   private record Significance(
       long watermarkEndMillis,
       long reachedEndMillis,
       long leadingEndMillis,
       boolean isIdle,
-      boolean followsClock) {}
+      boolean followsClock,
+      SourceReport.@Nullable MessageCycle cycle) {}
 
   private final JobPlan plan;
   private final long delayMillis;
@@ -201,7 +206,8 @@ public final class SourceWatermark {
         findWindowEnd(report.times().reachedMillis() - delayMillis),
         findWindowEnd(report.times().leadingMillis() - delayMillis),
         idleTime != null,
-        idleTime != null && idleTime.isClock());
+        idleTime != null && idleTime.isClock(),
+        report.cycle());
   }
 
   private long findWindowEnd(long timeMillis) {

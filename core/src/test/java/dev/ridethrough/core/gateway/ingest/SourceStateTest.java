@@ -88,7 +88,8 @@ class SourceStateTest {
   @Test
   void storesTheOriginOfRowsUntilTheyAreFinal() {
     for (long rowsEndMillis : List.of(9_000L, 5_000L)) {
-      var advance = new SourceAdvance("topic", "gap", List.of(), "cluster", rowsEndMillis);
+      var advance =
+          new SourceAdvance("topic", "gap", List.of(), "cluster", rowsEndMillis, rowsEndMillis + 1);
       ByteWriter writer = new ByteWriter();
       advance.writeTo(writer);
       assertThat(SourceAdvance.readFrom(new ByteReader(writer.toByteArray()))).isEqualTo(advance);
@@ -97,11 +98,48 @@ class SourceStateTest {
     restoreSnapshot();
 
     SourceOrigin origin = state.findOriginOfOpenRows(8_999);
-    assertThat(origin).isEqualTo(new SourceOrigin("cluster", "topic", 9_000));
+    assertThat(origin).isEqualTo(new SourceOrigin("cluster", "topic", 9_000, 9_001, 0));
     assertThat(origin.mayHaveCopiesIn("other", "mirror")).isTrue();
     assertThat(origin.mayHaveCopiesIn("cluster", "recreated")).isFalse();
     assertThat(origin.mayHaveCopiesIn("other", "topic")).isFalse();
     assertThat(state.findOriginOfOpenRows(9_000)).isNull();
+  }
+
+  @Test
+  void keepsTheFormerOriginAfterRowsOfAnotherCluster() {
+    commitRows("cluster", 0, 9_000, 9_000);
+    SourceOrigin origin = state.findOriginOfOpenRows(0);
+    state.openTopic("mirror", List.of(0L));
+    commitRows("other", 0, 0, 0);
+    assertThat(state.findOriginOfOpenRows(0)).as("after invalid messages").isEqualTo(origin);
+
+    commitRows("other", 0, 20_000, 20_000);
+    commitRows("other", 0, 30_000, 30_000);
+    restoreSnapshot();
+
+    assertThat(state.findFormerOriginOfOpenRows(8_999)).isEqualTo(origin);
+    assertThat(state.findFormerOriginOfOpenRows(9_000)).isNull();
+    assertThat(state.findOriginOfOpenRows(29_999).mayHaveCopiesIn("cluster", "topic")).isTrue();
+  }
+
+  @Test
+  void endsTheHistoryAfterTheFirstRowsAndTheWatermarks() {
+    state = new SourceState(500);
+    state.openTopic("topic", List.of(0L, 0L));
+    commitRows("cluster", 0, 1_000, 1_001);
+    commitRows("cluster", 0, 9_000, 60_000);
+    assertThat(state.findOriginOfOpenRows(0).historyEndMillis()).isEqualTo(8_501);
+
+    commitRows("cluster", 1, 9_000, 9_001);
+    assertThat(state.findOriginOfOpenRows(0).historyEndMillis()).isEqualTo(9_001);
+  }
+
+  private void commitRows(
+      String clusterId, int partitionIndex, long reachedMillis, long rowsEndMillis) {
+    var step =
+        new SourceAdvance.Step(partitionIndex, 0, new SourceCheckpoint(0, 1, null, reachedMillis));
+    state.applyAdvance(
+        new SourceAdvance(state.getTopicId(), null, List.of(step), clusterId, rowsEndMillis, 1));
   }
 
   @Test
