@@ -30,3 +30,24 @@ The first command again, after the further fixes up to 1d5d5bf. No run had a vio
 | acknowledgement p99, ms | 38, 32, 30 | 34, 33, 35 |
 
 Two of the later commit's runs served the long windows as approximate first, and none of 37541fa's did. That was not traced.
+
+## After the cap in a surge and the limit of received bytes
+
+The commits ran in turn, with the commands of [the results page](../docs/results.md). `surge` and then `new-job` had 16 cores, and `rack-loss-all-roles` and then `gridwell` the other 16. No run had a violation.
+
+| | 37541fa | 998d1fd |
+| --- | --- | --- |
+| CPU-seconds of all four scenarios | 2664, 2435, 2254 | 2574, 2332, 2408 |
+| `gridwell`: readings per CPU-second | 1.32M, 1.30M, 1.40M | 1.02M, 1.34M, 1.30M |
+| `gridwell`: delay without a fault, p99, ms | 649, 660, 666 | 705, 651, 658 |
+| `rack-loss-all-roles`: worst delay, ms | 1164, 1133, 783 | 823, 1159, 990 |
+| `rack-loss-all-roles`: cores of all nodes | 3.39, 3.44, 3.06 | 3.43, 3.29, 3.36 |
+| `rack-loss-all-roles`: workers' time on backups between faults, % | 11.8, 14.6, 10.8 | 15.4, 15.2, 14.9 |
+| the same over the whole run, % | 13.0, 13.3, 13.0 | 13.7, 13.0, 12.7 |
+| `surge`: worst delay, ms | 5271, 742, 3372 | 5156, 4407, 4738 |
+| `surge`: peak backup traffic, % of the log's | 8.9, 10.3, 8.8 | 9.7, 9.3, 9.0 |
+| `new-job`: first window on restarted workers, ms | 1033, 879, 891 | 980, 1078, 976 |
+
+Each median is inside the range of 37541fa, except the time on backups between faults. In the run with 1.02M, the VM's CPUs waited 132 s for the host, against 6 to 84 s in the others.
+
+**The cap in a surge has a cost.** At 175e897, where keys bypassed it, `surge` [took under 1 s](recovery-stalls.md#the-surge-against-commit-37541fa) with 35 to 41% of backup traffic. Both figures are back at those of 37541fa.
