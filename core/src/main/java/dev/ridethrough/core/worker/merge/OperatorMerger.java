@@ -3,6 +3,7 @@ package dev.ridethrough.core.worker.merge;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.WindowEnds;
 import dev.ridethrough.core.state.operator.PartialMerger;
+import dev.ridethrough.core.time.TimeRange;
 import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -87,6 +88,10 @@ final class OperatorMerger {
   private final int firstInput;
   private final TimeRanges[] exactEndsByInput;
   private final NavigableMap<Long, PendingWindow> windows = new TreeMap<>();
+
+  /** The subset of {@link #windows} that is not compacted. */
+  private final NavigableMap<Long, PendingWindow> expandedWindows = new TreeMap<>();
+
   private final Set<Long> changedApproximateEnds = new TreeSet<>();
   private TimeRanges completedEnds = TimeRanges.EMPTY;
   private boolean hasNewExactInput;
@@ -148,6 +153,9 @@ final class OperatorMerger {
       } else {
         window.approximatePartials.put(inputs.getFirst(), partial);
       }
+      if (window.exactReductions != null) {
+        expandedWindows.put(partial.endMillis(), window);
+      }
     }
     if (batch.exact()) {
       for (int input : inputs) {
@@ -170,7 +178,9 @@ final class OperatorMerger {
 
   /** Shrinks the pending windows that end before {@code endMillis}. */
   void compactWindows(long endMillis) {
-    windows.headMap(endMillis).values().forEach(PendingWindow::compactReductions);
+    Map<Long, PendingWindow> selected = expandedWindows.headMap(endMillis);
+    selected.values().forEach(PendingWindow::compactReductions);
+    selected.clear();
   }
 
   void dropFinishedWindows(TimeRanges finishedEnds) {
@@ -199,6 +209,7 @@ final class OperatorMerger {
   private NavigableMap<Long, PendingWindow> removeWindows(TimeRanges ends) {
     NavigableMap<Long, PendingWindow> removed = WindowEnds.removeWindows(windows, ends);
     removed.values().forEach(window -> retainedBytes -= window.byteCount);
+    removed.keySet().forEach(expandedWindows::remove);
     return removed;
   }
 
@@ -211,13 +222,10 @@ final class OperatorMerger {
       return;
     }
     // One step expands at most one window, which bounds its memory and its duration.
-    for (Map.Entry<Long, PendingWindow> entry :
-        WindowEnds.selectWindows(windows, ends).entrySet()) {
-      if (entry.getValue().exactReductions == null) {
-        ends = ends.intersectRanges(TimeRanges.of(0, entry.getKey() + 1));
-        hasNewExactInput = true;
-        break;
-      }
+    Long compactedEndMillis = findFirstCompactedEnd(ends);
+    if (compactedEndMillis != null) {
+      ends = ends.intersectRanges(TimeRanges.of(0, compactedEndMillis + 1));
+      hasNewExactInput = true;
     }
     completedEnds = completedEnds.addRanges(ends);
     NavigableMap<Long, MergedBatch.Window> merged = new TreeMap<>();
@@ -228,6 +236,18 @@ final class OperatorMerger {
                     endMillis,
                     new MergedBatch.Window(window.closedAtMillis, window.expandReductions())));
     output.accept(new MergedBatch(ends, true, merged));
+  }
+
+  private @Nullable Long findFirstCompactedEnd(TimeRanges ends) {
+    for (TimeRange range : ends.ranges()) {
+      for (Map.Entry<Long, PendingWindow> entry :
+          windows.subMap(range.startMillis(), range.endMillis()).entrySet()) {
+        if (entry.getValue().exactReductions == null) {
+          return entry.getKey();
+        }
+      }
+    }
+    return null;
   }
 
   /** Returns false if the window has to be tried again later although no input changes. */
@@ -248,6 +268,7 @@ final class OperatorMerger {
     window.nextApproximationMillis = nowMillis + APPROXIMATION_INTERVAL_MILLIS;
     List<PartialMerger> reductions = createMergers();
     addReductions(reductions, encodeReductions(window.expandReductions()));
+    expandedWindows.put(endMillis, window);
     window.updateByteCount();
     window.approximatePartials.values().forEach(p -> addReductions(reductions, p.reductions()));
     NavigableMap<Long, MergedBatch.Window> merged = new TreeMap<>();

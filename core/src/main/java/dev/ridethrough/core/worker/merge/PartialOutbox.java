@@ -14,12 +14,13 @@ import dev.ridethrough.core.worker.memory.JobMemory;
 import dev.ridethrough.core.worker.merge.MergeRelay.Route;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,14 +48,18 @@ final class PartialOutbox {
   /** Bounds the step that combines batches to about 10 ms. */
   private static final long MAX_COMBINED_BYTES = 1 << 20;
 
-  private static final class Entry {
+  static final class Entry {
+    final long sequence;
     final MergerId target;
     final PartialBatch batch;
     int byteCount;
     long firstSentAtMillis;
 
+    /** Maintained by {@link OutboxIndex}. */
+    BatchPriority priority = BatchPriority.BACKLOG;
+
     /** Set if the first attempt carried later entries too. The first hedge then does the same. */
-    @Nullable Combination combination;
+    private @Nullable Combination combination;
 
     /** The entries of the latest attempt and of the latest hedge, if those carried several. */
     List<Entry> combinedEntries = List.of();
@@ -80,15 +85,25 @@ final class PartialOutbox {
     /** When the copy is sent again; Long.MAX_VALUE once the alternate has answered. */
     long hedgeRetryAtMillis;
 
-    Entry(MergerId target, PartialBatch batch) {
+    Entry(long sequence, MergerId target, PartialBatch batch) {
+      this.sequence = sequence;
       this.target = target;
       this.batch = batch;
       byteCount = batch.countBytes() + ENTRY_OVERHEAD_BYTES;
     }
+
+    /** A refused batch fills its lane, because the merger would refuse the later ones too. */
+    long countLaneBytes(long laneLimitBytes) {
+      return byteCount + (refused ? laneLimitBytes : 0);
+    }
   }
 
   /** Each lane has its own limit of unacknowledged bytes, so that a backlog delays no other. */
-  private record Lane(MergerId target, BatchPriority priority) {}
+  record Lane(MergerId target, BatchPriority priority) {
+    boolean isFull(long unacknowledgedBytes, long limitBytes) {
+      return priority != BatchPriority.OLDEST && unacknowledgedBytes > limitBytes;
+    }
+  }
 
   private record Combination(List<Entry> members, PartialBatch batch) {}
 
@@ -102,6 +117,8 @@ final class PartialOutbox {
   private final Map<MergerId, Long> incarnations = new HashMap<>();
   private final Map<MergerId, Long> probeTimesMillis = new HashMap<>();
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
+  private final OutboxIndex index = new OutboxIndex();
+  private final Set<Entry> refusedEntries = new LinkedHashSet<>();
   private long nextSequence;
   private long retainedBytes;
   private long mergedBytes;
@@ -139,9 +156,10 @@ final class PartialOutbox {
   }
 
   void addBatch(MergerId target, PartialBatch batch) {
-    Entry entry = new Entry(target, batch);
+    Entry entry = new Entry(nextSequence++, target, batch);
     hedger.recordBatch(batch);
-    entries.put(nextSequence++, entry);
+    entries.put(entry.sequence, entry);
+    index.addEntry(entry);
     countEntry(entry, 1);
     nextScanMillis = Long.MIN_VALUE;
   }
@@ -172,6 +190,11 @@ final class PartialOutbox {
       entry.unansweredCount = 0;
       entry.retryIntervalMillis = FIRST_RETRY_MILLIS / 2;
       entry.refused = !entry.acknowledged;
+      if (entry.refused) {
+        refusedEntries.add(entry);
+      } else {
+        refusedEntries.remove(entry);
+      }
       entry.refusalDelayMillis =
           Math.clamp(2 * entry.refusalDelayMillis, SCAN_INTERVAL_MILLIS, MAX_RETRY_MILLIS);
       entry.retryAtMillis = environment.clock().getMonotonicMillis() + entry.refusalDelayMillis;
@@ -185,12 +208,17 @@ final class PartialOutbox {
    */
   void handleJobChange(JobState job, FinishedWindows finished, boolean hasNewlyFinishedWindows) {
     hedger.handleJobChange(job, finished);
-    for (Iterator<Entry> iterator = entries.values().iterator(); iterator.hasNext(); ) {
-      Entry entry = iterator.next();
+    for (Entry entry : index.selectRemovalCandidates(finished)) {
       if (finished.containsBatch(job, entry.batch)) {
-        iterator.remove();
+        entries.remove(entry.sequence);
+        index.removeEntry(entry);
+        refusedEntries.remove(entry);
         countEntry(entry, -1);
-      } else if (hasNewlyFinishedWindows && entry.refused) {
+      }
+    }
+    index.handleJobChange(finished);
+    if (hasNewlyFinishedWindows) {
+      for (Entry entry : refusedEntries) {
         entry.refusalDelayMillis = 0;
         entry.retryAtMillis = entry.unansweredCount == 0 ? Long.MIN_VALUE : entry.retryAtMillis;
       }
@@ -221,19 +249,19 @@ final class PartialOutbox {
     Map<CombinationKey, List<Long>> combinableSequences = new LinkedHashMap<>();
     long combinedBytes = 0;
     Map<Lane, Long> unacknowledgedBytes = new HashMap<>();
-    for (Map.Entry<Long, Entry> item : entries.entrySet()) {
-      Entry entry = item.getValue();
+    List<Entry> candidates = index.selectSendCandidates(job, finished, laneLimitBytes);
+    boolean isProbeDue = probeTimesMillis.values().stream().anyMatch(time -> time <= nowMillis);
+    for (Entry entry : isProbeDue ? entries.values() : candidates) {
       Assignment assignment = job.getMergerAssignment(entry.target);
       boolean sentToCurrent = entry.sentEpoch.equals(OptionalLong.of(assignment.epoch()));
       if (assignment.primary() == null
           || (sentToCurrent && entry.acknowledged && !takeProbeFlag(entry.target, nowMillis))) {
         continue;
       }
-      Lane lane = new Lane(entry.target, BatchPriority.classifyBatch(entry.batch, job, finished));
-      // A refused batch fills its lane, because the merger would refuse the later ones too.
-      long laneBytes = entry.byteCount + (entry.refused ? laneLimitBytes : 0);
+      Lane lane = new Lane(entry.target, entry.priority);
+      long laneBytes = entry.countLaneBytes(laneLimitBytes);
       long precedingBytes = unacknowledgedBytes.merge(lane, laneBytes, Long::sum) - laneBytes;
-      boolean isLaneFull = lane.priority != BatchPriority.OLDEST && precedingBytes > laneLimitBytes;
+      boolean isLaneFull = lane.isFull(precedingBytes, laneLimitBytes);
       boolean isHeld =
           holdsBacklog && (lane.priority == BatchPriority.BACKLOG || entry.batch.round() > 0);
       if (isLaneFull || isHeld || (sentToCurrent && nowMillis < entry.retryAtMillis)) {
@@ -263,12 +291,14 @@ final class PartialOutbox {
                     entry.batch.ends(),
                     entry.batch.round()),
                 _ -> new ArrayList<>())
-            .add(item.getKey());
+            .add(entry.sequence);
       } else {
-        sendDelivery(job, item.getKey(), entry.batch);
+        sendDelivery(job, entry.sequence, entry.batch);
       }
       sentCount++;
     }
+    // Such a merger has acknowledged no entry. Its next acknowledgement schedules a probe.
+    probeTimesMillis.values().removeIf(time -> time <= nowMillis);
     nextScanMillis = Math.min(nextScanMillis, lingerEndMillis);
     combinableSequences.forEach(
         (key, sequences) ->
@@ -276,8 +306,15 @@ final class PartialOutbox {
     return sentCount;
   }
 
-  private static void startAttempt(Entry entry, long epoch, boolean isSilent, long nowMillis) {
-    entry.acknowledged = false;
+  private void clearAcknowledgement(Entry entry) {
+    if (entry.acknowledged) {
+      entry.acknowledged = false;
+      index.markChanged(entry);
+    }
+  }
+
+  private void startAttempt(Entry entry, long epoch, boolean isSilent, long nowMillis) {
+    clearAcknowledgement(entry);
     entry.combinedEntries = List.of();
     if (entry.sentEpoch.equals(OptionalLong.of(epoch))) {
       entry.unansweredCount++;
@@ -338,8 +375,7 @@ final class PartialOutbox {
   /** Hedges only what the primary's flow control has let pass, and only for current windows. */
   private int sendToAlternates(JobState job, FinishedWindows finished, long nowMillis) {
     int sentCount = 0;
-    for (Map.Entry<Long, Entry> item : entries.entrySet()) {
-      Entry entry = item.getValue();
+    for (Entry entry : index.getHedgeCandidates()) {
       Assignment assignment = job.getMergerAssignment(entry.target);
       NodeIdentity primary = assignment.primary();
       if (primary == null
@@ -363,7 +399,7 @@ final class PartialOutbox {
             new Route(alternate.address(), null),
             new MergeMessage.Delivery(
                 job.getId(),
-                toggleHedgeSequence(item.getKey()),
+                toggleHedgeSequence(entry.sequence),
                 assignment.epoch(),
                 job.getPlan().getVersion(),
                 entry.target,
@@ -411,7 +447,9 @@ final class PartialOutbox {
     probeTimesMillis.put(merger, environment.clock().getMonotonicMillis() + PROBE_INTERVAL_MILLIS);
     Long previous = incarnations.put(merger, incarnation);
     if (previous != null && previous != incarnation) {
-      entries.values().forEach(entry -> entry.acknowledged &= !entry.target.equals(merger));
+      entries.values().stream()
+          .filter(entry -> entry.target.equals(merger))
+          .forEach(this::clearAcknowledgement);
     }
   }
 

@@ -4,6 +4,7 @@ import static dev.ridethrough.core.state.operator.OperatorFixtures.ALL_KEYS;
 import static dev.ridethrough.core.state.operator.OperatorFixtures.GROUP_SUMS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.ridethrough.core.plan.ErrorBudget;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.WindowEnds;
@@ -12,9 +13,11 @@ import dev.ridethrough.core.result.Interval;
 import dev.ridethrough.core.state.operator.AggregationState;
 import dev.ridethrough.core.state.operator.OperatorFixtures;
 import dev.ridethrough.core.state.operator.Segment;
+import java.lang.management.ManagementFactory;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -28,7 +31,7 @@ class OperatorMergerTest {
   private final OperatorPlan operator =
       new OperatorPlan(0, 0, WINDOW, List.of(ALL_KEYS), List.of(0), ErrorBudget.ZERO);
   private final OperatorMerger merger = new OperatorMerger(plan, operator, 0, INPUT_COUNT);
-  private final byte[] partial = encodePartialOfOnes();
+  private final byte[] partial = encodePartialOfOnes(GROUP_COUNT);
 
   @Test
   void compactsWindowsThatWaitForOneInputAndEmitsOnePerStep() {
@@ -59,6 +62,45 @@ class OperatorMergerTest {
     assertThat((long) INPUT_COUNT * partial.length).isGreaterThan(expandedBytes);
     assertThat(merger.getRetainedBytes()).isEqualTo(expandedBytes);
     assertEmitsOnly(1_000);
+  }
+
+  @Test
+  void compactsAWindowAgainAfterItsExpansion() {
+    addPartial(0, 1_000);
+    long expandedBytes = merger.getRetainedBytes();
+    merger.compactWindows(Long.MAX_VALUE);
+    IntStream.range(1, INPUT_COUNT).forEach(input -> addPartial(input, 1_000));
+
+    merger.compactWindows(Long.MAX_VALUE);
+
+    assertThat(merger.getRetainedBytes()).isLessThan(expandedBytes / 4);
+    assertEmitsOnly(1_000);
+  }
+
+  @Test
+  void emitsACompactedWindowWithoutCopyingTheBacklog() {
+    int windowCount = 20_000;
+    List<byte[]> reductions = List.of(encodePartialOfOnes(1));
+    List<WindowPartial> partials =
+        LongStream.rangeClosed(1, windowCount)
+            .mapToObj(second -> new WindowPartial(second * 1_000, 0, reductions))
+            .toList();
+    var ends = WindowEnds.createEnds(WINDOW, 1_000, windowCount * 1_000L);
+    OperatorMerger backlogMerger = new OperatorMerger(plan, operator, 0, 1);
+    backlogMerger.addBatch(new PartialBatch(0, 0, ends, true, partials));
+    backlogMerger.compactWindows(Long.MAX_VALUE);
+    List<MergedBatch> batches = new ArrayList<>();
+    Consumer<MergedBatch> output = batches::add;
+    // The first call also loads classes.
+    backlogMerger.emitBatches(0, output);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    backlogMerger.emitBatches(0, output);
+
+    long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+    assertThat(allocatedBytes).isLessThan(4L * windowCount);
+    assertThat(batches).hasSize(2);
   }
 
   @Test
@@ -117,9 +159,9 @@ class OperatorMergerTest {
         0, input, WindowEnds.createEnds(WINDOW, endMillis, endMillis), true, partials);
   }
 
-  private byte[] encodePartialOfOnes() {
+  private byte[] encodePartialOfOnes(int groupCount) {
     List<List<Object>> rows =
-        LongStream.range(0, GROUP_COUNT)
+        LongStream.range(0, groupCount)
             .mapToObj(group -> OperatorFixtures.createRow(group, group, 1))
             .toList();
     AggregationState state = new AggregationState(plan, 0, 0);
