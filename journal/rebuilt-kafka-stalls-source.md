@@ -26,3 +26,7 @@ such a backlog or clock. Nothing counts twice from a mirror that lags, starts in
 
 **Limits.** A rebuilt Kafka still waits if a partition starts before the watermark, in a window that is not final. A copy counts twice if it both replaces the timestamps
 and omits a partition's messages up to the watermark, because it then equals a new topic.
+
+**Failed attempt for a mirror with the same cluster ID.** The check was applied to every recreated topic, and paused only if both the timestamp and the event time were old.
+That stopped the copy. But it also stopped a recreated topic with other meters' messages for the same period, whose producer set the timestamps: 100 of 210 counted.
+Only the content tells those apart, and a mirror may lack any one message whose hash the ledger would keep.

@@ -12,7 +12,7 @@ Skipping or waiting by timestamp alone would lose or stall a recreated topic who
 
 **Tests.** `KafkaMirrorIT`, with two real Kafka clusters at one address: a record counted twice before the fix. `SourceStateTest.storesTheOriginOfRowsUntilTheyAreFinal`.
 
-**Cost.** A failover, or a Kafka that is set up again from nothing, needs an operator. Closing the windows makes their unread messages late. A commit grows by about 29 bytes.
+**Cost.** A failover needs an operator. So did a rebuilt Kafka, until [a later fix](rebuilt-kafka-stalls-source.md). Closing the windows makes their unread messages late. A commit grows by about 29 bytes.
 
 **Limits.** A mirror with the same cluster ID cannot be told from a recreated topic, so `SourceWatermarkTest.countsEachMessageOnceAfterAFailoverToAMirror` is still expected to fail.
 An upgraded job knows its cluster only from its first commit in this release.

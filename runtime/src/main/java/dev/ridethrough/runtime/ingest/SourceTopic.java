@@ -116,7 +116,7 @@ final class SourceTopic implements AutoCloseable {
     }
     // The ends come first, so that a message that arrives between the requests is not skipped.
     List<Long> offsets = new ArrayList<>(fetchOffsets(indexes, OffsetSpec.latest()));
-    Long timeMillis = start.timeMillis();
+    Long timeMillis = start.timeMillis() == null ? start.submissionMillis() : start.timeMillis();
     if (timeMillis == null) {
       return offsets;
     }

@@ -2,6 +2,7 @@ package dev.ridethrough.runtime.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.codec.JsonCodec;
 import dev.ridethrough.core.plan.KafkaStart;
 import dev.ridethrough.runtime.kafka.EmbeddedKafka;
 import java.nio.file.Path;
@@ -65,6 +66,10 @@ class SourceTopicTest {
         assertThat(topic.fetchStartOffsets(1, null)).containsExactly(4L);
         assertThat(topic.fetchStartOffsets(1, new KafkaStart(null))).containsExactly(11L);
         assertThat(topic.fetchStartOffsets(1, new KafkaStart(startMillis - 3))).containsExactly(8L);
+        byte[] stored = JsonCodec.encodeValue(1, Map.of("submissionMillis", startMillis - 60_000));
+        assertThat(topic.fetchStartOffsets(1, JsonCodec.decodeValue(1, stored, KafkaStart.class)))
+            .as("start: latest, a minute after its submission to an earlier release")
+            .containsExactly(4L);
       }
     }
   }
