@@ -34,6 +34,7 @@ final class RegistryConnection {
   private static final String BASIC_KEY = "basic.auth.user.info";
   private static final String BEARER_KEY = "bearer.auth.token";
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RATE_LIMIT_DELAY = Duration.ofMillis(400);
   private static final int MAX_ATTEMPT_COUNT = 4;
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
 
@@ -72,14 +73,16 @@ final class RegistryConnection {
   }
 
   /**
-   * Repeats a request that has a 5xx status or a broken connection, so that an isolated failure is
-   * not taken for an outage. A timeout is not repeated.
+   * Repeats a request that has status 429 or 5xx, or a broken connection, so that an isolated
+   * failure is not taken for an outage. A timeout is not repeated.
    */
   HttpResponse<byte[]> sendRequest(URI uri) throws IOException {
     for (int attemptCount = 1; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
       try {
         HttpResponse<byte[]> response = sendAttempt(uri);
-        if (response.statusCode() < 500) {
+        if (response.statusCode() == 429) {
+          Utils.sleep(RATE_LIMIT_DELAY.toMillis());
+        } else if (response.statusCode() < 500) {
           return response;
         }
       } catch (IOException e) {

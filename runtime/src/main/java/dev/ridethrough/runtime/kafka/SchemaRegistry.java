@@ -210,14 +210,17 @@ final class SchemaRegistry implements SchemaResolver {
         IntStream.rangeClosed(1, MAX_LAG_ID_COUNT).map(distance -> schemaId - distance);
     boolean hasLowerId =
         wasNew && lastFoundId < schemaId && schemaId - lastFoundId <= MAX_LAG_ID_COUNT;
-    return !hasAnySchema(higherIds, false)
-        && (hasLowerId || schemaId <= MAX_LAG_ID_COUNT || hasAnySchema(lowerIds, true));
+    // A silent URL would cost each of the probe's requests a timeout.
+    Set<String> failedUrls = new HashSet<>();
+    return !hasAnySchema(higherIds, false, failedUrls)
+        && (hasLowerId || schemaId <= MAX_LAG_ID_COUNT || hasAnySchema(lowerIds, true, failedUrls));
   }
 
-  private boolean hasAnySchema(IntStream schemaIds, boolean resultWithoutAnswer) {
+  private boolean hasAnySchema(
+      IntStream schemaIds, boolean resultWithoutAnswer, Set<String> failedUrls) {
     for (int schemaId : schemaIds.toArray()) {
       try {
-        if (fetchJson("/schemas/ids/" + schemaId) != null) {
+        if (fetchJson("/schemas/ids/" + schemaId, failedUrls) != null) {
           lastFoundId = schemaId;
           return true;
         }
@@ -319,25 +322,37 @@ final class SchemaRegistry implements SchemaResolver {
     return response;
   }
 
-  /** Tries each URL once. Returns null if all that answer have no such schema. */
   private @Nullable JsonNode fetchJson(String path) throws IOException {
+    return fetchJson(path, new HashSet<>());
+  }
+
+  /**
+   * Tries each URL outside {@code failedUrls}, which it extends. Returns null if all that answer
+   * have no such schema.
+   */
+  private @Nullable JsonNode fetchJson(String path, Set<String> failedUrls) throws IOException {
     boolean isAbsent = false;
+    IOException lastFailure = new IOException("every URL has failed");
     int urlIndex = preferredUrlIndex;
     for (int attemptCount = 1; attemptCount <= urls.size(); attemptCount++) {
+      String url = urls.get(urlIndex);
       try {
-        URI uri = URI.create(urls.get(urlIndex) + path);
-        JsonNode response = parseResponse(path, connection.sendRequest(uri));
-        if (response != null) {
-          return response;
+        if (!failedUrls.contains(url)) {
+          JsonNode response = parseResponse(path, connection.sendRequest(URI.create(url + path)));
+          if (response != null) {
+            return response;
+          }
+          isAbsent = true;
         }
-        isAbsent = true;
       } catch (IOException e) {
-        if (attemptCount == urls.size() && !isAbsent) {
-          throw e;
-        }
+        failedUrls.add(url);
+        lastFailure = e;
       }
       urlIndex = (urlIndex + 1) % urls.size();
       preferredUrlIndex = urlIndex;
+    }
+    if (!isAbsent) {
+      throw lastFailure;
     }
     return null;
   }

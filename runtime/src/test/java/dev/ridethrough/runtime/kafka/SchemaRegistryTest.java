@@ -413,6 +413,46 @@ class SchemaRegistryTest {
     assertThat(createRegistry(secureUrl, properties).findSchema(1)).isNotNull();
   }
 
+  @Test
+  void omitsAFailingUrlFromTheRestOfAProbe() throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    HttpServer server = HttpServer.create(ADDRESS, 0);
+    server.createContext(
+        "/schemas",
+        exchange -> {
+          requestCount.incrementAndGet();
+          exchange.sendResponseHeaders(408, -1);
+          exchange.close();
+        });
+    SchemaRegistry registry = createRegistry(url + "," + startServer("http", server), Map.of());
+
+    assertUnavailableFor(registry, 5_000, 10);
+
+    assertThat(registry.findSchema(5_000)).isNull();
+    assertThat(requestCount).hasValueLessThan(12);
+  }
+
+  @Test
+  void finishesAProbeDespiteARateLimit() throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    HttpServer server = HttpServer.create(ADDRESS, 0);
+    server.createContext(
+        "/schemas",
+        exchange -> {
+          if (requestCount.incrementAndGet() % 50 == 0) {
+            exchange.sendResponseHeaders(429, -1);
+            exchange.close();
+          } else {
+            handleRequest(exchange);
+          }
+        });
+    SchemaRegistry registry = createRegistry(startServer("http", server), Map.of());
+
+    assertUnavailableFor(registry, 5_000, 10);
+
+    assertThat(registry.findSchema(5_000)).isNull();
+  }
+
   private void assertUnavailableFor(SchemaRegistry registry, int schemaId, int durationSeconds) {
     for (int second = 0; second < durationSeconds; second += 2) {
       assertThatThrownBy(() -> registry.findSchema(schemaId))
