@@ -130,7 +130,10 @@ public final class ResultsCommand implements Runnable {
   }
 
   private JsonNode findQuery(JsonNode status) {
-    List<JsonNode> queries = status.path("queries").valueStream().toList();
+    List<JsonNode> queries =
+        Stream.of("queries", "removed_queries")
+            .flatMap(field -> status.path(field).valueStream())
+            .toList();
     List<String> names = queries.stream().map(entry -> entry.path("name").asString()).toList();
     if (!names.contains(query)) {
       throw new ConfigurationException(

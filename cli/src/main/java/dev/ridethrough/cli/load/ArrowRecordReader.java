@@ -4,13 +4,12 @@ import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.Column;
 import dev.ridethrough.core.plan.ColumnType;
-import dev.ridethrough.core.plan.InputEpoch;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.formats.ArrowStreamSplitter;
+import dev.ridethrough.formats.TimestampFormatter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
-import java.time.Instant;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -19,9 +18,23 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Converts an Arrow stream to one JSON line for each record, so that it can be sorted. */
 record ArrowRecordReader(
-    RecordValidator validator, int fileIndex, NullColumns nullColumns, RecordSink sink) {
+    RecordValidator validator,
+    int fileIndex,
+    NullColumns nullColumns,
+    RecordSink sink,
+    TimestampFormatter timestamps) {
   private static final int PART_BYTES = 4 << 20;
   private static final JsonMapper MAPPER = new JsonMapper();
+
+  ArrowRecordReader(
+      RecordValidator validator, int fileIndex, NullColumns nullColumns, RecordSink sink) {
+    this(
+        validator,
+        fileIndex,
+        nullColumns,
+        sink,
+        new TimestampFormatter(validator.plan().source().textFormat()));
+  }
 
   void readStream(InputStream input) throws IOException {
     ArrowStreamSplitter splitter = new ArrowStreamSplitter(input, PART_BYTES);
@@ -45,10 +58,10 @@ record ArrowRecordReader(
   /**
    * Omits an added column if it is NULL or not yet read, so that an update changes no sent text.
    */
-  private byte[] encodeRow(RowBatch batch, int row) {
+  byte[] encodeRow(RowBatch batch, int row) {
     JobPlan plan = validator.plan();
     Map<String, @Nullable Object> record = new LinkedHashMap<>();
-    int columnCount = countReadColumns(batch.getEventTimeMillis(row));
+    int columnCount = plan.countReadColumns(batch.getEventTimeMillis(row));
     for (int index = 0; index < columnCount; index++) {
       Column column = plan.source().columns().get(index);
       Object value = batch.getColumn(index).getValue(row);
@@ -61,20 +74,9 @@ record ArrowRecordReader(
     return MAPPER.writeValueAsBytes(record);
   }
 
-  private int countReadColumns(long timeMillis) {
-    int columnCount = 0;
-    for (InputEpoch epoch : validator.plan().history().epochs()) {
-      if (epoch.fromMillis() <= timeMillis) {
-        columnCount = epoch.sourceColumnCount();
-      }
-    }
-    return Math.min(columnCount, validator.plan().source().columns().size());
-  }
-
-  /** A timestamp becomes ISO 8601, which is accepted whatever format the job declares. */
-  private static Object convertValue(ColumnType type, long stored) {
+  private Object convertValue(ColumnType type, long stored) {
     return switch (type.kind()) {
-      case TIMESTAMP -> Instant.ofEpochMilli(stored).toString();
+      case TIMESTAMP -> timestamps.formatTimestamp(stored);
       case DECIMAL -> BigDecimal.valueOf(stored, type.scale());
       default -> stored;
     };

@@ -1,12 +1,14 @@
 package dev.ridethrough.cli.load;
 
 import dev.ridethrough.client.BatchReply;
+import dev.ridethrough.client.ClientException;
 import dev.ridethrough.client.EncodedBatch;
 import dev.ridethrough.client.RidethroughClient;
 import dev.ridethrough.core.gateway.ingest.EventTimeSummary;
 import dev.ridethrough.core.gateway.ingest.StoredLoad;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
 import java.time.Instant;
@@ -119,10 +121,7 @@ public final class FileLoader {
       if (lockFile.tryLock() == null) {
         throw new ConfigurationException("another process is loading this input into job=" + job);
       }
-      storedLoad =
-          StoredLoad.decodeLoad(
-              Base64.getDecoder()
-                  .decode(client.getStoredLoad(job, producerId).path("load").asString()));
+      storedLoad = fetchStoredLoad();
       LoadProgress stored = directory.readProgress(contentId).orElse(null);
       if (stored != null && !isAheadOfJob(stored)) {
         progress = stored.reorderFiles(input.getFingerprint());
@@ -265,7 +264,7 @@ public final class FileLoader {
       LoadProgress inFlight = progress.markInFlight(batches);
       directory.writeProgress(contentId, inFlight);
       Instant expiry = clock.instant().plus(ANSWER_RETENTION);
-      List<BatchReply> replies = sendBatches(batches);
+      List<BatchReply> replies = sendUnlessOutdated(batches);
       // The first answer may have expired since an earlier run, or a suspension of this process.
       boolean mayBeCounted =
           progress.nextSequence() < storedLoad.computeEndSequence()
@@ -275,6 +274,29 @@ public final class FileLoader {
       directory.writeProgress(contentId, progress);
     } finally {
       batchLock.unlock();
+    }
+  }
+
+  private StoredLoad fetchStoredLoad() {
+    return StoredLoad.decodeLoad(
+        Base64.getDecoder().decode(client.getStoredLoad(job, producerId).path("load").asString()));
+  }
+
+  /** A group that was refused as a whole may be sent again with an added column. */
+  private List<BatchReply> sendUnlessOutdated(List<PreparedInput.Batch> batches) {
+    try {
+      return sendBatches(batches);
+    } catch (ClientException cause) {
+      if (cause.getStatusCode().orElse(0) != HttpURLConnection.HTTP_PRECON_FAILED) {
+        throw cause;
+      }
+      if (fetchStoredLoad().computeEndSequence() <= progress.nextSequence()) {
+        directory.writeProgress(contentId, progress);
+      }
+      throw new ConfigurationException(
+          "a column was added to job=%s during the load; run the same command again to resume"
+              .formatted(job),
+          cause);
     }
   }
 

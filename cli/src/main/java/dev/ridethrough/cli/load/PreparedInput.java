@@ -256,8 +256,11 @@ public final class PreparedInput implements Closeable {
             .toList());
   }
 
+  /** Converted Arrow records lack the columns that an update adds later. */
   String getContentType() {
-    return format.getMediaType();
+    return inputFiles.getFirst().format() == InputFormat.ARROW
+        ? format.getMediaType() + "; source-columns=" + plan.source().columns().size()
+        : format.getMediaType();
   }
 
   /** Returns the first invalid records, so that they reach the job's rejected list. */

@@ -8,6 +8,7 @@ import dev.ridethrough.client.BatchReply;
 import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.formats.BatchParser;
+import dev.ridethrough.formats.InputFormat;
 import dev.ridethrough.sql.ClusterSize;
 import dev.ridethrough.sql.JobPlanner;
 import java.io.IOException;
@@ -180,6 +181,31 @@ class PreparedInputTest {
     }
     assertThat(records)
         .containsExactly("", "", "{\"id\":7,\"ts\":\"2027-01-15T08:00:00Z\",\"price\":2.00}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"yyyy-dd-MM'T'HH:mm:ssXXX", "yyyy-dd-MM HH:mm:ssXXX"})
+  void keepsArrowTimestampsUnderYearDayPattern(String pattern) {
+    JobPlan plan =
+        JobPlanner.planJob(
+            JOB_FILE.replace("event_time: ts", "event_time: ts\n  timestamp_format: " + pattern),
+            new ClusterSize(1, 1));
+    RecordValidator validator = new RecordValidator(plan, false);
+    var reader = new ArrowRecordReader(validator, 0, new NullColumns(plan.source()), (_, _) -> {});
+
+    for (long dayIndex = 0; dayIndex < 365; dayIndex++) {
+      long timeMillis = dayIndex * 86_400_000;
+      RowBatch rows = RowBatch.fromRows(plan, List.of(List.of(1L, timeMillis, "a")));
+      byte[] text = reader.encodeRow(rows, 0);
+
+      assertThat(
+              validator
+                  .checkText(InputFormat.NDJSON, text)
+                  .versions()
+                  .getFirst()
+                  .getEventTimeMillis(0))
+          .isEqualTo(timeMillis);
+    }
   }
 
   @Test

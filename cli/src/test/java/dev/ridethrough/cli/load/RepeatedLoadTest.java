@@ -56,6 +56,7 @@ class RepeatedLoadTest {
   private final Queue<Reply> scriptedReplies = new ConcurrentLinkedQueue<>();
   private volatile Instant currentTime = Instant.parse("2030-01-01T00:00:00Z");
   private Duration retryTimeout = Duration.ZERO;
+  private volatile String contentType;
   private JobPlan plan = PLAN;
   private String stateName = "state";
 
@@ -312,6 +313,19 @@ class RepeatedLoadTest {
   }
 
   @Test
+  void resumesArrowLoadThatAnAddedColumnHasInterrupted() throws IOException {
+    scriptedReplies.add(new Reply(412, "{}", Duration.ZERO));
+    assertThatThrownBy(() -> loadFiles(ARROW_FILE)).hasMessageContaining("run the same command");
+    assertThat(contentType).endsWith("source-columns=2");
+    plan = updatePlan("price: 'DECIMAL(18,4)'", 10_000);
+
+    loadFiles(ARROW_FILE);
+
+    assertThat(contentType).endsWith("source-columns=3");
+    assertThat(batches).singleElement().extracting(StoredBatch::body).asString().contains("price");
+  }
+
+  @Test
   void refusesRepeatOfStoredBatchThatReachesBeyondBoundaryOfAddedColumn() throws IOException {
     Path file = ARROW_FILE.resolveSibling("many-panes.arrows");
     loadFiles(file);
@@ -397,6 +411,9 @@ class RepeatedLoadTest {
     try (exchange) {
       String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
       if (!body.isEmpty()) {
+        contentType = exchange.getRequestHeaders().getFirst("Content-Type");
+      }
+      if (!body.isEmpty() && scriptedReplies.stream().noneMatch(each -> each.statusCode == 412)) {
         batches.add(
             new StoredBatch(
                 exchange.getRequestHeaders().getFirst("Producer-Id"),

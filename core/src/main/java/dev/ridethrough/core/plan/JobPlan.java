@@ -214,6 +214,15 @@ public record JobPlan(
   }
 
   /** Returns the queries whose results have been deleted. */
+  /** Returns the removed queries whose results are still readable. */
+  public List<Integer> listRemovedQueryIndexes() {
+    return IntStream.range(0, queries.size())
+        .filter(index -> history.lifetimes().get(index).isRemoved())
+        .filter(index -> findQueryIndex(queries.get(index).name()) == index)
+        .boxed()
+        .toList();
+  }
+
   public List<Integer> listDiscardedQueryIndexes() {
     return IntStream.range(0, queries.size()).filter(this::isDiscarded).boxed().toList();
   }
@@ -258,6 +267,17 @@ public record JobPlan(
         ? TimeRanges.EMPTY
         : WindowEnds.getPanes(queries.get(queryIndex).window(), query.createEnds())
             .intersectRanges(TimeRanges.of(0, query.findInputEndMillis()));
+  }
+
+  /** Returns how many source columns are read from a record with that event time. */
+  public int countReadColumns(long timeMillis) {
+    int columnCount = 0;
+    for (InputEpoch epoch : history.epochs()) {
+      if (epoch.fromMillis() <= timeMillis) {
+        columnCount = epoch.sourceColumnCount();
+      }
+    }
+    return Math.min(columnCount, source.columns().size());
   }
 
   /** Returns the budget of one window, which an update after its close has not changed. */

@@ -8,6 +8,7 @@ import dev.ridethrough.core.gateway.ingest.ClosedInput;
 import dev.ridethrough.core.gateway.ingest.IngestStatus;
 import dev.ridethrough.core.gateway.ingest.RejectionTable;
 import dev.ridethrough.core.gateway.ingest.SourceStatus;
+import dev.ridethrough.core.gateway.serving.ResultService.QuerySummary;
 import dev.ridethrough.core.node.NodeIdentity;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.LatenessPlan;
@@ -59,6 +60,7 @@ record JobView(
     List<OperatorSummary> operators,
     SourceView source,
     List<QueryView> queries,
+    List<QueryView> removedQueries,
     List<PartitionView> partitions,
     int version,
     List<UpdateView> updates,
@@ -144,6 +146,7 @@ record JobView(
     IngestStatus ingest = gateway.getIngestService().findStatus(job.getId()).orElse(null);
     RejectionTable rejections = gateway.getIngestService().findRejections(job.getId()).orElse(null);
     int partitionCount = plan.layout().partitionCount();
+    List<QuerySummary> summaries = gateway.getResultService().summarizeQueries(job.getId());
     return new JobView(
         plan.name(),
         job.getId(),
@@ -183,8 +186,10 @@ record JobView(
         SourceView.fromPlan(plan),
         QueryView.describeQueries(
             job,
-            gateway.getResultService().summarizeQueries(job.getId()),
+            plan.listCurrentQueryIndexes(),
+            summaries,
             rejections == null ? null : rejections.getLatePanes()),
+        QueryView.describeQueries(job, plan.listRemovedQueryIndexes(), summaries, null),
         streamPartitions(job).mapToObj(index -> PartitionView.fromJob(job, index)).toList(),
         plan.getVersion(),
         UpdateView.listUpdates(plan),

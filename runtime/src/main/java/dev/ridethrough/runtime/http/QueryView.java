@@ -61,8 +61,11 @@ record QueryView(
       Instant windowEnd, Instant nextWindowEnd, ResultStatus status, Instant publishedAt) {}
 
   static List<QueryView> describeQueries(
-      JobState job, List<QuerySummary> summaries, @Nullable LatePanes latePanes) {
-    return job.getPlan().listCurrentQueryIndexes().stream()
+      JobState job,
+      List<Integer> queryIndexes,
+      List<QuerySummary> summaries,
+      @Nullable LatePanes latePanes) {
+    return queryIndexes.stream()
         .filter(index -> index < summaries.size())
         .map(
             index ->

@@ -36,6 +36,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.annotation.JsonSerialize;
 
@@ -55,6 +57,7 @@ final class RecordsHandler implements Handler {
   private static final int ROW_BYTES = 40;
 
   private static final HeaderName PREFER = HeaderNames.create("Prefer");
+  private static final Pattern SOURCE_COLUMNS = Pattern.compile("; ?source-columns=(\\d{1,9})");
 
   private static final Set<Status> MALFORMED_STATUSES =
       Set.of(
@@ -153,12 +156,24 @@ final class RecordsHandler implements Handler {
     BatchRequest batch = new BatchRequest(producer, Hashing.xxh3_64().hashBytesToLong(body));
     RowBatch rows = parseBody(getContentType(request), body, target, rowMemory);
     BatchExtent extent = BatchExtent.fromRows(rows);
+    checkSourceColumns(getContentType(request), target.plan, extent);
     JobPrecondition.fromRequest(request).checkConnection(target.isNameReused);
     turn.awaitStart();
     Admission admission = client.admitBatch(target.jobId, target.plan, batch, extent);
     turn.endTurn();
     return new PreparedRequest(
         PreparedBatch.encodeBatch(admission, rows, null), rows.listWarnings());
+  }
+
+  private static void checkSourceColumns(String contentType, JobPlan plan, BatchExtent extent) {
+    Matcher matcher = SOURCE_COLUMNS.matcher(contentType);
+    if (matcher.find()
+        && Integer.parseInt(matcher.group(1)) < plan.countReadColumns(extent.maxTimeMillis())) {
+      throw new ProblemException(
+          Status.PRECONDITION_FAILED_412,
+          "the body has source-columns=%s, but an update has added a column"
+              .formatted(matcher.group(1)));
+    }
   }
 
   private Target resolveTarget(ServerRequest request, @Nullable ProducerHeaders producer) {

@@ -109,6 +109,40 @@ class JobUpdateIT {
   }
 
   @Test
+  void printsResultsOfRemovedQuery() throws Exception {
+    gateway
+        .submitJob(settings + totals + formatQuery("peaks", "MAX(amount)", 60, ""))
+        .requireStatus(201);
+    postBatch(gateway, 0, HEADER + formatRow(1, "4711")).requireStatus(200);
+    gateway.postWatermark(job, START_MILLIS + 60_000).requireStatus(200);
+    assertThat(readValue("peaks", 0)).isEqualTo(4711);
+
+    gateway.updateJob(job, "", settings + totals).requireStatus(200);
+
+    assertThat(runCli("results", job, "peaks", "--format=csv").requireSuccess().stdout())
+        .contains("4711");
+  }
+
+  @Test
+  void refusesConvertedRecordsThatLackAnAddedColumn() {
+    gateway.submitJob(settings + totals).requireStatus(201);
+    postBatch(gateway, 0, HEADER + formatRow(1, "5")).requireStatus(200);
+    gateway
+        .updateJob(job, "", settings.replace("site: VARCHAR", "tax: INT, site: VARCHAR") + totals)
+        .requireStatus(200);
+
+    gateway
+        .postRecords(job, "text/csv; source-columns=4", HEADER + formatRow(59, "1"))
+        .requireStatus(200);
+    gateway
+        .postRecords(job, "text/csv; source-columns=4", HEADER + formatRow(60, "1"))
+        .requireStatus(412);
+    gateway
+        .postRecords(job, "text/csv; source-columns=5", HEADER + formatRow(60, "1"))
+        .requireStatus(200);
+  }
+
+  @Test
   void refusesOtherChangesAndReplacesQueryOnlyOnRequest() {
     String yaml = settings + totals;
     assertThat(gateway.updateJob(job, "", yaml).status()).isEqualTo(404);
