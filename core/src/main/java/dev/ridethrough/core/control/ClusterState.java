@@ -143,6 +143,11 @@ public final class ClusterState {
     return retiredJobIds.contains(jobId);
   }
 
+  /** Returns the IDs for which {@link #isRetired} is true, oldest first. */
+  public List<UUID> listRetiredJobIds() {
+    return List.copyOf(retiredJobIds);
+  }
+
   public @Nullable JobState findJob(String name) {
     return jobList.stream()
         .filter(job -> job.getPlan().name().equals(name))

@@ -5,6 +5,7 @@ import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.GatewayNode;
 import dev.ridethrough.core.gateway.ingest.EndpointRole;
 import dev.ridethrough.core.gateway.serving.ServingException;
+import dev.ridethrough.core.node.Callback;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.core.plan.JobPlan;
 import dev.ridethrough.core.plan.KafkaEndpoint;
@@ -19,10 +20,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.InterruptException;
@@ -54,6 +58,7 @@ public final class ResultSinks {
   private final Map<UUID, Thread> threadsByJobId = new HashMap<>();
   private final Map<UUID, Integer> maxMessageBytesByJobId = new ConcurrentHashMap<>();
   private final Map<UUID, Duration> transactionTimeoutsByJobId = new ConcurrentHashMap<>();
+  private final Map<String, Set<UUID>> fencedJobIdsByServers = new ConcurrentHashMap<>();
   private final Counter failures =
       Counter.builder()
           .name("ridethrough_sink_failures_total")
@@ -148,9 +153,17 @@ public final class ResultSinks {
 
   private void copyResults(JobState job, SinkTopic topic, Duration timeout)
       throws ExecutionException, InterruptedException {
+    String servers = Objects.requireNonNull(job.getPlan().resultSink()).bootstrapServers();
+    Set<UUID> fencedJobIds =
+        fencedJobIdsByServers.computeIfAbsent(
+            Objects.requireNonNullElse(servers, ""), _ -> ConcurrentHashMap.newKeySet());
     try {
       new SinkSession(runtime, gateway.getResultService(), topic)
-          .copyResults(job, () -> reportError(job.getId(), null));
+          .copyResults(
+              job,
+              () -> readRetiredJobIds(job.getId()),
+              fencedJobIds,
+              () -> reportError(job.getId(), null));
     } finally {
       if (!topic.hasFencedWriters()) {
         // The brokers refuse a timeout above their own limit at this step.
@@ -161,6 +174,19 @@ public final class ResultSinks {
             Collections.min(List.of(timeout.multipliedBy(4), MAX_TRANSACTION_TIMEOUT)));
       }
     }
+  }
+
+  /** Passes a control barrier. The result is empty if {@code jobId} no longer exists. */
+  private Future<Optional<List<UUID>>> readRetiredJobIds(UUID jobId) {
+    return runtime.callAsync(
+        callback ->
+            gateway.readClusterState(
+                Callback.of(
+                    state ->
+                        callback.handleSuccess(
+                            Optional.ofNullable(state.findJob(jobId))
+                                .map(_ -> state.listRetiredJobIds())),
+                    callback::handleFailure)));
   }
 
   private static boolean isMessageTooLarge(Throwable failure) {

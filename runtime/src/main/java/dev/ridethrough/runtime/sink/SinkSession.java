@@ -12,10 +12,15 @@ import dev.ridethrough.runtime.node.NodeRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /**
  * Subscribes to every query of a job, and writes what it receives to the job's topic.
@@ -23,6 +28,9 @@ import java.util.concurrent.TimeoutException;
  * <p>A session first fences all earlier sessions, and then passes a read barrier. So its index
  * holds every version that they wrote, and it writes no older one. That also holds for a consumer
  * that reads aborted transactions, since an aborted version was once current too.
+ *
+ * <p>A job's first write also follows a fence of the cancelled jobs. That misses a session which
+ * obtains its producer epoch later, so each session then checks that its job still exists.
  */
 final class SinkSession {
   private static final Duration MAX_COLLECTION_TIME = Duration.ofMillis(10);
@@ -40,11 +48,28 @@ final class SinkSession {
     this.topic = topic;
   }
 
-  /** Runs until it fails or is interrupted. {@code progressHandler} follows each good cycle. */
-  void copyResults(JobState job, Runnable progressHandler)
+  /**
+   * Runs until it fails or is interrupted, or returns at once if the job has been cancelled.
+   *
+   * @param retiredJobReader passes a control barrier; yields nothing if {@code job} no longer
+   *     exists
+   * @param fencedJobIds see {@link SinkTopic#fenceRetiredJobs}
+   * @param progressHandler follows each good cycle
+   */
+  void copyResults(
+      JobState job,
+      Supplier<Future<Optional<List<UUID>>>> retiredJobReader,
+      Set<UUID> fencedJobIds,
+      Runnable progressHandler)
       throws ExecutionException, InterruptedException {
     topic.fenceOtherWriters();
+    Optional<List<UUID>> retiredJobIds = retiredJobReader.get().get();
+    if (retiredJobIds.isEmpty()) {
+      return;
+    }
     List<CompletableFuture<Subscription.Batch>> polls = new ArrayList<>();
+    followPlan(job, polls);
+    topic.fenceRetiredJobs(retiredJobIds.get(), fencedJobIds);
     while (true) {
       followPlan(job, polls);
       CompletableFuture.anyOf(polls.toArray(CompletableFuture<?>[]::new))

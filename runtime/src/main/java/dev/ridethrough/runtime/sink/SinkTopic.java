@@ -13,19 +13,27 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTransactionsResult;
+import org.apache.kafka.clients.admin.FenceProducersOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
+import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +66,7 @@ final class SinkTopic implements AutoCloseable {
 
   private final TopicPartition firstPartition;
   private final int maxMessageBytes;
+  private final Duration transactionTimeout;
   private final Admin admin;
   private final KafkaProducer<byte[], byte[]> producer;
   private final Map<String, StreamPosition> storedPositions = new HashMap<>();
@@ -72,6 +81,7 @@ final class SinkTopic implements AutoCloseable {
       int maxMessageBytes,
       Duration transactionTimeout) {
     this.maxMessageBytes = maxMessageBytes;
+    this.transactionTimeout = transactionTimeout;
     firstPartition = new TopicPartition(topic, 0);
     KafkaClientSettings distantSettings =
         settings.raiseTimeouts(transactionTimeout.dividedBy(10)).selectVerifiedServer();
@@ -83,7 +93,7 @@ final class SinkTopic implements AutoCloseable {
     KafkaClientSettings.raiseProperty(
         properties, "transaction.timeout.ms", transactionTimeout.toMillis());
     properties.putAll(PRODUCER_PROPERTIES);
-    properties.put("transactional.id", "ridethrough." + jobId + ".sink");
+    properties.put("transactional.id", formatTransactionalId(jobId));
     admin = Admin.create(distantSettings.createAdminProperties());
     try {
       producer = new KafkaProducer<>(properties);
@@ -109,6 +119,30 @@ final class SinkTopic implements AutoCloseable {
     }
     producer.initTransactions();
     hasFencedWriters = true;
+  }
+
+  /**
+   * Fences the writers of cancelled jobs, which may use this job's topic and keys, and aborts their
+   * transactions. If {@link #readPosition} has found a position, an earlier session has done that.
+   *
+   * @param fencedJobIds the retired jobs that need no further fence on this Kafka; is updated
+   */
+  void fenceRetiredJobs(List<UUID> retiredJobIds, Set<UUID> fencedJobIds)
+      throws ExecutionException, InterruptedException {
+    fencedJobIds.retainAll(Set.copyOf(retiredJobIds));
+    List<UUID> jobIds = retiredJobIds.stream().filter(id -> !fencedJobIds.contains(id)).toList();
+    if (jobIds.isEmpty() || !storedPositions.isEmpty()) {
+      return;
+    }
+    DescribeTransactionsResult descriptions =
+        admin.describeTransactions(jobIds.stream().map(SinkTopic::formatTransactionalId).toList());
+    for (UUID jobId : jobIds) {
+      String transactionalId = formatTransactionalId(jobId);
+      if (mayHaveWriter(descriptions.description(transactionalId))) {
+        fenceWriter(transactionalId);
+      }
+      fencedJobIds.add(jobId);
+    }
   }
 
   boolean hasFencedWriters() {
@@ -201,6 +235,39 @@ final class SinkTopic implements AutoCloseable {
         .partitionsToOffsetAndMetadata()
         .get()
         .get(firstPartition);
+  }
+
+  private void fenceWriter(String transactionalId) throws ExecutionException, InterruptedException {
+    // The brokers validate this timeout as a transaction timeout.
+    FenceProducersOptions options =
+        new FenceProducersOptions().timeoutMs((int) transactionTimeout.toMillis());
+    try {
+      admin.fenceProducers(List.of(transactionalId), options).all().get();
+    } catch (ExecutionException e) {
+      if (!(e.getCause() instanceof TransactionalIdAuthorizationException)) {
+        throw e;
+      }
+    }
+  }
+
+  /** Kafka's {@code Write} implies {@code Describe}, so an unauthorized ID cannot commit. */
+  private static boolean mayHaveWriter(Future<TransactionDescription> description)
+      throws ExecutionException, InterruptedException {
+    try {
+      description.get();
+      return true;
+    } catch (ExecutionException e) {
+      return switch (e.getCause()) {
+        case TransactionalIdNotFoundException _, TransactionalIdAuthorizationException _ -> false;
+        // Kafka before 3.0 cannot describe a transactional ID.
+        case UnsupportedVersionException _ -> true;
+        case null, default -> throw e;
+      };
+    }
+  }
+
+  private static String formatTransactionalId(UUID jobId) {
+    return "ridethrough." + jobId + ".sink";
   }
 
   private static String formatGroupId(QueryHandle query) {

@@ -38,7 +38,7 @@ public final class EmbeddedKafka implements AutoCloseable {
   }
 
   /** Adds the lines of {@code extraProperties} to each broker's configuration. */
-  EmbeddedKafka(Path directory, String extraProperties) throws IOException {
+  public EmbeddedKafka(Path directory, String extraProperties) throws IOException {
     this.extraProperties = extraProperties;
     this.directory = directory;
     bootstrapServers = "127.0.0.1:" + findFreePort(30_000);

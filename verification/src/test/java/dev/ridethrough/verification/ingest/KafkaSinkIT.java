@@ -3,6 +3,7 @@ package dev.ridethrough.verification.ingest;
 import static dev.ridethrough.verification.ingest.CountingJob.HISTORY_MILLIS;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ridethrough.verification.SharedCluster;
 import dev.ridethrough.verification.Waits;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -27,9 +29,13 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 
 class KafkaSinkIT {
@@ -138,6 +144,50 @@ class KafkaSinkIT {
       assertThat(keys).contains("counts/" + Instant.ofEpochMilli(HISTORY_MILLIS));
       Waits.waitUntil("the expiry", Duration.ofMinutes(1), hasExpired);
     }
+  }
+
+  /** The producers stand in for a paused gateway, and for a sink of another cluster. */
+  @Test
+  void fencesOnlyTheWriterOfTheCancelledJobBeforeWriting() {
+    LocalCluster cluster = SharedCluster.getCluster();
+    String servers = cluster.getKafkaServers();
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", servers));
+        CountingJob job =
+            new CountingJob(cluster.getGateway(0), SharedCluster.createJobName("cancelled"))) {
+      String cancelledGroupId = publishResult(job.gateway(), job.name(), servers, 1);
+      Waits.waitUntil(
+          "a position", Duration.ofMinutes(1), () -> hasPosition(admin, cancelledGroupId));
+      String cancelledId = job.gateway().getJobStatus(job.name()).get("id").asString();
+      job.gateway().deleteJob(job.name());
+
+      try (var cancelledWriter = openTransaction(servers, cancelledId, job.name());
+          var otherWriter = openTransaction(servers, new UUID(1, 2).toString(), job.name())) {
+        String groupId = publishResult(job.gateway(), job.name(), servers, 1);
+        Waits.waitUntil("a position", Duration.ofMinutes(1), () -> hasPosition(admin, groupId));
+
+        assertThatThrownBy(cancelledWriter::commitTransaction)
+            .isInstanceOf(ProducerFencedException.class);
+        otherWriter.commitTransaction();
+      }
+    }
+  }
+
+  private static KafkaProducer<String, String> openTransaction(
+      String servers, String jobId, String topic) {
+    Map<String, Object> properties =
+        Map.of(
+            "bootstrap.servers",
+            servers,
+            "transactional.id",
+            "ridethrough." + jobId + ".sink",
+            "transaction.timeout.ms",
+            600_000);
+    var producer = new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
+    producer.initTransactions();
+    producer.beginTransaction();
+    var _ = producer.send(new ProducerRecord<>(topic, "result"));
+    producer.flush();
+    return producer;
   }
 
   private static void closeWindowWithOneRow(CountingJob job, long startMillis) {

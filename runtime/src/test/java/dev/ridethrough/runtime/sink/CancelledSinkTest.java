@@ -1,0 +1,143 @@
+package dev.ridethrough.runtime.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ridethrough.runtime.kafka.EmbeddedKafka;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TransactionListing;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class CancelledSinkTest {
+  private static final UUID JOB_ID = new UUID(1, 0);
+
+  private static EmbeddedKafka kafka;
+  private static Admin admin;
+
+  @BeforeAll
+  static void startKafka(@TempDir Path directory) throws Exception {
+    kafka =
+        new EmbeddedKafka(
+            directory,
+            """
+            authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+            allow.everyone.if.no.acl.found=true
+            """);
+    kafka.createTopic("output", 0);
+    admin = Admin.create(kafka.createSettings().createAdminProperties());
+    // The coordinator's topic is created later, so its answer implies that the broker knows both.
+    admin.fenceProducers(List.of(formatTransactionalId(JOB_ID))).all().get();
+  }
+
+  @AfterAll
+  static void stopKafka() {
+    admin.close();
+    kafka.close();
+  }
+
+  /** The session has no job or result service, so an attempt to subscribe would throw. */
+  @Test
+  void endsSessionIfJobIsCancelledOnceItHasItsProducerEpoch() throws Exception {
+    List<Boolean> fenceStatesAtBarrier = new ArrayList<>();
+    try (SinkTopic topic = createSinkTopic()) {
+      new SinkSession(null, null, topic)
+          .copyResults(
+              null,
+              () -> {
+                fenceStatesAtBarrier.add(topic.hasFencedWriters());
+                return CompletableFuture.completedFuture(Optional.empty());
+              },
+              new HashSet<>(),
+              () -> {});
+    }
+
+    assertThat(fenceStatesAtBarrier).containsExactly(true);
+  }
+
+  @Test
+  void fencesExistingTransactionalIdOnceAndCreatesNoOther() throws Exception {
+    List<UUID> retiredJobIds =
+        IntStream.range(0, 4_096).mapToObj(index -> new UUID(2, index)).toList();
+    List<String> retiredIds =
+        retiredJobIds.stream().map(CancelledSinkTest::formatTransactionalId).toList();
+    String existingId = retiredIds.get(7);
+    short epoch = admin.fenceProducers(List.of(existingId)).epochId(existingId).get();
+    Set<UUID> fencedJobIds = new HashSet<>();
+
+    try (SinkTopic topic = createSinkTopic()) {
+      topic.fenceRetiredJobs(retiredJobIds, fencedJobIds);
+      topic.fenceRetiredJobs(retiredJobIds, fencedJobIds);
+    }
+
+    assertThat(readProducerEpoch(existingId)).isEqualTo(epoch + 1);
+    assertThat(admin.listTransactions().all().get())
+        .map(TransactionListing::transactionalId)
+        .filteredOn(retiredIds::contains)
+        .containsExactly(existingId);
+  }
+
+  @Test
+  @Timeout(120)
+  void skipsTransactionalIdWhoseGrantIsRevoked() throws Exception {
+    List<UUID> retiredJobIds = List.of(new UUID(3, 0), new UUID(3, 1));
+    String revokedId = formatTransactionalId(retiredJobIds.getFirst());
+    String grantedId = formatTransactionalId(retiredJobIds.getLast());
+    admin.fenceProducers(List.of(revokedId, grantedId)).all().get();
+    int epoch = readProducerEpoch(grantedId);
+    AclBinding denial =
+        new AclBinding(
+            new ResourcePattern(ResourceType.TRANSACTIONAL_ID, revokedId, PatternType.LITERAL),
+            new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.DENY));
+    admin.createAcls(List.of(denial)).all().get();
+    while (admin.describeAcls(denial.toFilter()).values().get().isEmpty()) {
+      Thread.sleep(10);
+    }
+
+    try (SinkTopic topic = createSinkTopic()) {
+      topic.fenceRetiredJobs(retiredJobIds, new HashSet<>());
+    }
+
+    assertThat(readProducerEpoch(grantedId)).isGreaterThan(epoch);
+  }
+
+  private static SinkTopic createSinkTopic() {
+    return new SinkTopic(
+        kafka.createSettings(),
+        "output",
+        JOB_ID,
+        SinkTopic.MAX_MESSAGE_BYTES,
+        Duration.ofMinutes(2));
+  }
+
+  private static int readProducerEpoch(String transactionalId) throws Exception {
+    return admin
+        .describeTransactions(List.of(transactionalId))
+        .description(transactionalId)
+        .get()
+        .producerEpoch();
+  }
+
+  private static String formatTransactionalId(UUID jobId) {
+    return "ridethrough." + jobId + ".sink";
+  }
+}
