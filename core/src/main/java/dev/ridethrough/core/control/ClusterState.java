@@ -18,6 +18,7 @@ import dev.ridethrough.core.control.ControlRecord.SuspicionRefuted;
 import dev.ridethrough.core.control.ControlRecord.Tick;
 import dev.ridethrough.core.control.NodeState.Status;
 import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterState {
   private static final int MAX_RETIRED_JOB_COUNT = 4_096;
+  private static final int MAX_OUTAGE_COUNT = 64;
 
   /** A longer gap between append times is an outage or a clock step, which must delete no job. */
   private static final long MAX_ELAPSED_MILLIS_PER_RECORD = 5_000;
@@ -52,6 +54,10 @@ public final class ClusterState {
   private Membership membership = new Membership(List.of());
   private List<JobState> jobList = List.of();
   private DepartureExpiry departureExpiry = DepartureExpiry.INITIAL;
+
+  /** The latest periods without a worker or without control records. No snapshot has them. */
+  private TimeRanges outages = TimeRanges.EMPTY;
+
   private long version;
   private long membershipVersion;
   private long lastTickOffset;
@@ -167,6 +173,7 @@ public final class ClusterState {
   /** Applies the record at {@code offset}, whose append time is {@code timeMillis}. */
   public void applyRecord(ControlRecord record, long offset, long timeMillis) {
     expireJobs(timeMillis);
+    updateOutages(timeMillis);
     schedule.advanceClock(timeMillis);
     Placement placement = new Placement(membership, jobList, schedule, offset, timeMillis);
     boolean changed = true;
@@ -221,18 +228,13 @@ public final class ClusterState {
   }
 
   /**
-   * Returns the append time from the start of {@code recovery} to the latest record. It omits the
-   * time before the first of the current workers joined, in which nothing may have been replayed.
+   * Returns the append time from the start of {@code recovery} to the latest record, without the
+   * {@link #outages}. Nodes may differ: an outage that this node does not know adds to the age.
    */
   public long computeRecoveryAgeMillis(Recovery recovery) {
-    long maxTenureMillis =
-        listNodes().stream()
-            .filter(
-                node -> node.hasMembership() && node.identity().role() == NodeIdentity.Role.WORKER)
-            .mapToLong(this::getTenureMillis)
-            .max()
-            .orElse(0);
-    return Math.min(maxTenureMillis, schedule.getAppendTimeMillis() - recovery.startMillis());
+    return TimeRanges.of(recovery.startMillis(), schedule.getAppendTimeMillis())
+        .subtractRanges(outages)
+        .sumLengths();
   }
 
   /** Returns the append time from the node's last join or departure to the latest record. */
@@ -273,6 +275,13 @@ public final class ClusterState {
     falseSuspicionCount = snapshot.falseSuspicionCount();
     membership = new Membership(snapshot.nodes());
     schedule.restoreSnapshot(snapshot.schedule());
+    if (membership.getWorkerCount() == 0) {
+      listNodes().stream()
+          .filter(node -> node.identity().role() == NodeIdentity.Role.WORKER)
+          .mapToLong(NodeState::sinceMillis)
+          .max()
+          .ifPresent(startMillis -> addOutage(startMillis, schedule.getAppendTimeMillis()));
+    }
     departureExpiry =
         Objects.requireNonNullElse(snapshot.departureExpiry(), DepartureExpiry.INITIAL);
     for (JobState job : jobList) {
@@ -316,6 +325,23 @@ public final class ClusterState {
     placement.rebalanceJob(job);
     jobs.put(jobId, job);
     jobList = List.copyOf(jobs.values());
+  }
+
+  private void updateOutages(long timeMillis) {
+    long elapsedMillis = timeMillis - schedule.getAppendTimeMillis();
+    if (elapsedMillis < 0) {
+      // After a backward clock step, the later append times occur again.
+      outages = outages.intersectRanges(TimeRanges.of(0, timeMillis));
+    } else if (membership.getWorkerCount() == 0 || elapsedMillis > MAX_ELAPSED_MILLIS_PER_RECORD) {
+      addOutage(schedule.getAppendTimeMillis(), timeMillis);
+    }
+  }
+
+  private void addOutage(long startMillis, long endMillis) {
+    outages = outages.addRanges(TimeRanges.of(startMillis, endMillis));
+    if (outages.ranges().size() > MAX_OUTAGE_COUNT) {
+      outages = outages.subtractRanges(outages.selectFirstRanges(1));
+    }
   }
 
   private void expireJobs(long timeMillis) {

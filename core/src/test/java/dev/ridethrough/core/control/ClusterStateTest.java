@@ -45,6 +45,44 @@ class ClusterStateTest {
   }
 
   @Test
+  void omitsOutageFromRecoveryAgeUnlessItEndedBeforeTheSnapshot() {
+    ControlTopic topic = new ControlTopic();
+    NodeIdentity worker = topic.joinWorker(0, 1);
+    JobState job = topic.submitJob("job", 1, 1);
+    topic.appendRecord(new ControlRecord.NodeLeft(worker));
+    Recovery recovery = job.listRecoveries().getLast();
+    topic.appendTick();
+    ClusterState restoredInOutage = new ClusterState();
+    restoredInOutage.restoreSnapshot(topic.state.createSnapshot());
+    topic.joinWorker(0, 1);
+    topic.appendTick();
+    ClusterState restoredAfterOutage = new ClusterState();
+    restoredAfterOutage.restoreSnapshot(topic.state.createSnapshot());
+
+    assertThat(topic.state.computeRecoveryAgeMillis(recovery)).isEqualTo(1_000);
+    assertThat(restoredInOutage.computeRecoveryAgeMillis(recovery)).isZero();
+    assertThat(restoredAfterOutage.computeRecoveryAgeMillis(recovery)).isEqualTo(2_000);
+  }
+
+  @Test
+  void omitsGapBetweenRecordsFromRecoveryAgeUntilClockStepsBack() {
+    ControlTopic topic = new ControlTopic();
+    topic.joinWorker(0, 1);
+    JobState job = topic.submitJob("job", 1, 1);
+    topic.joinWorker(0, 1);
+    Recovery recovery = job.listRecoveries().getLast();
+
+    topic.timeMillis += 600_000;
+    topic.appendTick();
+    assertThat(topic.state.computeRecoveryAgeMillis(recovery)).isZero();
+
+    topic.timeMillis = recovery.startMillis();
+    topic.appendRecord(new ControlRecord.Barrier());
+    topic.appendTick();
+    assertThat(topic.state.computeRecoveryAgeMillis(recovery)).isEqualTo(1_000);
+  }
+
+  @Test
   void mergesFailuresIntoOneRecoveryUntilAllPartitionsAreReady() {
     ControlTopic topic = new ControlTopic();
     List<NodeIdentity> workers = topic.joinWorkers(6, 3);

@@ -7,7 +7,6 @@ import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.result.WindowResult;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A live job's only worker is lost. Each of two partitions takes 800 s to replay at the limit. */
 class ReplayLimitExpiryTest extends WorkerFixture {
@@ -42,9 +41,6 @@ class ReplayLimitExpiryTest extends WorkerFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the control state does not tell a replacement of all workers from their outage",
-      withExceptions = AssertionError.class)
   void becomesExactInFiveMinutesIfAllWorkersAreReplacedInTurn() {
     replaceWorker(WINDOW_MILLIS - 5_000, 0);
     scheduler.runFor(120_000);
@@ -55,6 +51,19 @@ class ReplayLimitExpiryTest extends WorkerFixture {
       scheduler.runFor(10_000);
     }
     scheduler.runFor(150_000);
+
+    assertExactRowCount(ROW_COUNT);
+  }
+
+  @Test
+  void becomesExactInFiveMinutesAfterLongOutageIfOnlyWorkerRestartsAgain() {
+    replaceWorker(WINDOW_MILLIS - 5_000, 600_000);
+    scheduler.runFor(120_000);
+
+    workers.getLast().killProcess();
+    scheduler.runFor(10_000);
+    addWorkers(1, 1 << 30);
+    scheduler.runFor(160_000);
 
     assertExactRowCount(ROW_COUNT);
   }
