@@ -6,6 +6,8 @@
 
 **Fix.** A probe omits a URL once it has failed. A request that gets 429 is repeated up to three times, 0.4 s apart.
 
+**Rerun.** Results resumed after 12 s with the rate limit, 26 s with the silent URL, and still 32 s with 200 ms of latency, so the tester's script still fails. A shorter probe would reject the messages of a lagging registry.
+
 **Cost.** A URL that always answers 429 delays the next one by 1.2 s. A limit with a longer period still makes the ID count as new, which waits and loses nothing.
 
 **Test.** `SchemaRegistryTest.omitsAFailingUrlFromTheRestOfAProbe` and `finishesAProbeDespiteARateLimit`.

@@ -17,12 +17,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -208,14 +210,10 @@ public final class IngestCommand implements Callable<Integer> {
       output.printf("Windows that end after now, up to %s, close by the clock.%n", end);
       return;
     }
-    Instant deadline = Instant.now().plus(RESULT_TIMEOUT);
-    while (!isExactUntil(client, end)) {
-      if (Instant.now().isAfter(deadline)) {
-        throw new ConfigurationException(
-            "the windows are closed, but not exact after %d minutes; see `job status %s`"
-                .formatted(RESULT_TIMEOUT.toMinutes(), job));
-      }
-      Thread.sleep(POLL_INTERVAL);
+    if (!waitUntilExact(() -> client.getJobStatus(job), end, InstantSource.system())) {
+      throw new ConfigurationException(
+          "the windows are closed, but none has become exact for %d minutes; see `job status %s`"
+              .formatted(RESULT_TIMEOUT.toMinutes(), job));
     }
     output.printf("Every window up to %s is closed and exact.%n", end);
     LatenessPlan lateness = plan.source().lateness();
@@ -227,8 +225,26 @@ public final class IngestCommand implements Callable<Integer> {
     }
   }
 
-  private boolean isExactUntil(RidethroughClient client, Instant end) {
-    JsonNode status = client.getJobStatus(job);
+  /** Returns false once {@code exact_until} has not advanced for the timeout. */
+  static boolean waitUntilExact(Supplier<JsonNode> statuses, Instant end, InstantSource clock)
+      throws InterruptedException {
+    Instant progressTime = clock.instant();
+    JsonNode status = statuses.get();
+    while (!isExactUntil(status, end)) {
+      if (clock.instant().isAfter(progressTime.plus(RESULT_TIMEOUT))) {
+        return false;
+      }
+      Thread.sleep(POLL_INTERVAL);
+      JsonNode previous = status;
+      status = statuses.get();
+      if (!status.path("exact_until").equals(previous.path("exact_until"))) {
+        progressTime = clock.instant();
+      }
+    }
+    return true;
+  }
+
+  private static boolean isExactUntil(JsonNode status, Instant end) {
     if (!status.hasNonNull("exact_until")) {
       return false;
     }
