@@ -7,6 +7,7 @@ messages from before the submission, and 2 found no topic.
 
 **Fix.** Before a reader stores a topic or its absence, it asks every listed server for its cluster ID. If two differ, it stores nothing, and `source_error` names both.
 Each lookup of offsets also checks that it has reached the reader's cluster, which covers one name with several addresses.
+A reader that misses its topic or waits at a mirror repeats the check every 5 s, because an outage can move it to the other cluster.
 
 **Test.** `KafkaMirrorIT.readsNothingWhileTheBootstrapServersBelongToTwoClusters`. On real processes, all 12 submissions now get 503, and count correctly once one cluster is stopped.
 

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class SourceReader implements AutoCloseable {
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final Duration REOPEN_DELAY = Duration.ofSeconds(1);
+  private static final Duration SERVER_CHECK_INTERVAL = Duration.ofSeconds(5);
   private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(5);
 
   private final IngestClient client;
@@ -36,6 +37,7 @@ final class SourceReader implements AutoCloseable {
   private @Nullable SourceSession session;
   private @Nullable String failure;
   private long metadataNanos = System.nanoTime();
+  private long serverCheckNanos = System.nanoTime() - SERVER_CHECK_INTERVAL.toNanos();
   private boolean hasReportedAbsence;
 
   SourceReader(
@@ -76,6 +78,11 @@ final class SourceReader implements AutoCloseable {
     }
     SourceProgress progress = startCycle(client, resources.jobId(), endpoint, failure).orElse(null);
     SourceClient.Topic topic = findTopic();
+    if (progress != null
+        && mayUseWrongCluster(topic, progress)
+        && System.nanoTime() - serverCheckNanos > SERVER_CHECK_INTERVAL.toNanos()) {
+      checkBootstrapServers();
+    }
     if (progress == null
         || topic == null
         || mayBeMirror(topic, progress)
@@ -198,9 +205,18 @@ final class SourceReader implements AutoCloseable {
     return false;
   }
 
+  /** A client that has moved to another listed cluster during an outage does not move back. */
+  private boolean mayUseWrongCluster(SourceClient.@Nullable Topic topic, SourceProgress progress) {
+    SourceOrigin origin = progress.origin();
+    return topic == null
+        ? resources.kafka().hasMetadata() && !progress.topicId().isEmpty()
+        : origin != null && origin.mayHaveCopiesIn(topic.clusterId(), topic.id());
+  }
+
   private void checkBootstrapServers() {
     SourceTopic.checkBootstrapServers(
         endpointSettings, endpoint.topic(), resources.kafka().findClusterId());
+    serverCheckNanos = System.nanoTime();
   }
 
   /** Returns whether the ledger now has {@code topicId}, or nothing if the job is not available. */

@@ -99,6 +99,15 @@ class KafkaMirrorIT {
 
       second.close();
       Waits.waitUntil("the first commit", TIMEOUT, () -> hasRead(job, "input-0@1"));
+
+      first.close();
+      second.startAllBrokers();
+      waitForMirror(job);
+      first.startAllBrokers();
+      Waits.waitUntil(
+          "a source_error that names both clusters after the first has returned",
+          TIMEOUT,
+          () -> job.getStatus().path("source_error").toString().contains("two Kafka clusters"));
     }
   }
 
