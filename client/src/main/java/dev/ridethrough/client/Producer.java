@@ -30,6 +30,9 @@ public final class Producer implements AutoCloseable {
   private static final int INITIAL_IN_FLIGHT_LIMIT = 4;
   private static final long SLOW_BATCH_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Ends {@link #close} if the listener's records are rejected every time. */
+  private static final int MAX_LISTENER_FLUSH_COUNT = 10;
+
   /** Gateways forget a producer after 10 idle minutes. */
   private static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
@@ -101,7 +104,7 @@ public final class Producer implements AutoCloseable {
         sendOpenBatch();
       }
       waitUntil(() -> openBatch.size() < batchBytes);
-      if (closed) {
+      if (closed && !isSenderThread.get()) {
         throw new IllegalStateException("producerId=" + producerId + " is closed");
       }
       if (openBatch.size() == 0) {
@@ -149,6 +152,7 @@ public final class Producer implements AutoCloseable {
     try {
       flushRecords();
       synchronized (this) {
+        flushListenerRecords();
         waitUntil(() -> inFlightCount == 0);
         startHeartbeatIfDue();
         waitUntil(() -> inFlightCount == 0);
@@ -159,6 +163,19 @@ public final class Producer implements AutoCloseable {
     } finally {
       lingerTimer.shutdownNow();
       senders.shutdownNow();
+    }
+  }
+
+  /** Delivers the records that the listener has added during a flush. */
+  private void flushListenerRecords() {
+    for (int flushCount = 0; !watermarksBySequence.isEmpty(); flushCount++) {
+      if (flushCount == MAX_LISTENER_FLUSH_COUNT) {
+        throw new ClientException(
+            "the rejection listener still sends records after flushCount=" + flushCount,
+            null,
+            null);
+      }
+      flushRecords();
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -52,6 +53,34 @@ class RejectionListenerTest {
     producer.sendRecord(Map.of("id", "invalid"));
 
     assertThatThrownBy(producer::close).hasStackTraceContaining("rejection listener");
+  }
+
+  @Test
+  void deliversRecordThatIsCorrectedDuringClose() {
+    Producer producer = createCorrectingProducer(Map.of("id", 1));
+    producer.sendRecord(Map.of("id", "invalid"));
+
+    producer.close();
+
+    assertThat(producer.flushRecords()).isEqualTo(new Producer.Totals(1, 1));
+    assertThatThrownBy(() -> producer.sendRecord(Map.of("id", 2))).hasMessageContaining("closed");
+  }
+
+  @Test
+  void failsCloseIfEveryCorrectionIsRejected() {
+    Producer producer = createCorrectingProducer(Map.of("id", "invalid"));
+    producer.sendRecord(Map.of("id", "invalid"));
+
+    assertThatThrownBy(producer::close).hasMessageContaining("still sends records");
+  }
+
+  /** The linger exceeds the test's timeout, so only {@code close} sends a batch. */
+  private Producer createCorrectingProducer(Object correctedRecord) {
+    AtomicReference<Producer> producer = new AtomicReference<>();
+    ProducerOptions options =
+        new ProducerOptions("job", rejected -> producer.get().sendRecord(correctedRecord));
+    producer.set(gateway.createClient().createProducer(options.setLinger(Duration.ofMinutes(1))));
+    return producer.get();
   }
 
   private Producer createProducer(Consumer<Producer> listener) {
