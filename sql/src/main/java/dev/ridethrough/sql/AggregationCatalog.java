@@ -80,11 +80,12 @@ final class AggregationCatalog {
       if (current.listCurrentQueryIndexes().stream()
           .noneMatch(query -> current.queries().get(query).readsAggregation(index))) {
         closedAggregations.set(index);
-      } else {
-        aggregation.listColumnIndexes(_ -> true).stream()
-            .filter(column -> column >= loggedColumnCount)
-            .forEach(column -> closedColumns.clear(column - loggedColumnCount));
       }
+    }
+    for (int index : current.listCurrentQueryIndexes()) {
+      current.queries().get(index).listColumnIndexes(current.aggregations()).stream()
+          .filter(column -> column >= loggedColumnCount)
+          .forEach(column -> closedColumns.clear(column - loggedColumnCount));
     }
   }
 

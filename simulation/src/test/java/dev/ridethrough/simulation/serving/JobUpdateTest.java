@@ -21,6 +21,8 @@ import dev.ridethrough.core.plan.JobUpdate;
 import dev.ridethrough.core.result.ResultStatus;
 import dev.ridethrough.core.worker.WorkerNode;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
+import dev.ridethrough.sql.ClusterSize;
+import dev.ridethrough.sql.JobPlanner;
 import dev.ridethrough.sql.UpdatePlanner;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -228,6 +230,28 @@ class JobUpdateTest extends GatewayFixture {
               return rows.listRejections().size();
             })
         .containsExactly(1, 0);
+  }
+
+  @Test
+  void keepsRecordWhenAddedQueryRepeatsFailingExpressionOfDiscardedQuery() {
+    String text =
+        SOURCE_TEXT
+            + SOURCE_TEXT
+                .substring(SOURCE_TEXT.indexOf("  totals:"))
+                .replace("totals", "ratios")
+                .replace("COUNT(*)", "SUM(100 / id)");
+    JobPlan submittedPlan = JobPlanner.planJob(text, new ClusterSize(1, 1));
+    awaitOutcome(
+        this.<UUID>startCall(
+            first, (node, callback) -> node.submitJob(text, submittedPlan, callback)));
+    awaitOutcome(updateJob(first, SOURCE_TEXT, Set.of("ratios")));
+    JobPlan plan = awaitOutcome(updateJob(first, text, Set.of())).getPlan();
+    RowBatch rows = RowBatch.fromRows(plan, List.of(List.of(0L, 5_000L)));
+
+    new DerivedColumnEvaluator(plan).addDerivedColumns(rows);
+
+    assertThat(rows.listRejections()).isEmpty();
+    assertThat(rows.listWarnings()).singleElement().asString().contains("100 / id");
   }
 
   private CompletableFuture<JobState> updateJob(
