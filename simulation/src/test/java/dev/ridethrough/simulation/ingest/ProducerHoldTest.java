@@ -64,6 +64,56 @@ class ProducerHoldTest {
   }
 
   @Test
+  void holdsUnchangedDeclaredWatermarkOfUnsortedBackfillThatEndsAtCurrentTime() {
+    long endMillis = fixture.scheduler.getEpochMillis();
+    for (long sequence = 0; sequence < 30; sequence++) {
+      ProducerHeaders headers = new ProducerHeaders("a", sequence, HISTORY_MILLIS);
+      assertThat(fixture.postRows(headers, HISTORY_MILLIS, endMillis, endMillis)).isEmpty();
+      fixture.scheduler.runFor(1_000);
+    }
+
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(HISTORY_MILLIS);
+    assertThat(fixture.runAndGetSealed(11_000)).isGreaterThan(endMillis);
+  }
+
+  @Test
+  void timesOutUnchangedDeclaredWatermarkOfCurrentRecordsDespiteReorderedSequences() {
+    long startMillis = fixture.scheduler.getEpochMillis();
+    postCurrentRows(new ProducerHeaders("a", 0L, HISTORY_MILLIS));
+    assertThat(fixture.runAndGetSealed(2_000)).isEqualTo(HISTORY_MILLIS);
+    for (long sequence = 1; sequence < 24; sequence += 2) {
+      postCurrentRows(new ProducerHeaders("a", sequence + 1, HISTORY_MILLIS));
+      postCurrentRows(new ProducerHeaders("a", sequence, HISTORY_MILLIS));
+      fixture.scheduler.runFor(1_000);
+    }
+
+    assertThat(fixture.runAndGetSealed(200)).isGreaterThan(startMillis);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a stopped clock is indistinguishable from a backfill",
+      withExceptions = AssertionError.class)
+  void turnsLiveAlthoughFirstProducerDeclaresItsStoppedClock() {
+    postRowsOfStoppedAndCurrentClocks();
+
+    assertThat(fixture.getStatus(0).mode()).isEqualTo(IngestStatus.Mode.LIVE);
+  }
+
+  private void postRowsOfStoppedAndCurrentClocks() {
+    for (long sequence = 0; sequence < 40; sequence++) {
+      fixture.postHistory(new ProducerHeaders("stopped", sequence, HISTORY_MILLIS), 0, 0);
+      postCurrentRows(createHeaders("current", sequence));
+      fixture.scheduler.runFor(1_000);
+    }
+  }
+
+  private void postCurrentRows(ProducerHeaders headers) {
+    fixture.postRows(
+        headers, LongStream.generate(fixture.scheduler::getEpochMillis).limit(4).toArray());
+  }
+
+  @Test
   void timesOutProducerWhoseWatermarkStandsStillDespiteReorderedSequences() {
     fixture.postHistory(createHeaders("a", 0), 2, 3);
     fixture.postHistory(null, 41, 42);

@@ -74,6 +74,15 @@ final class JobWatermark {
         && timeMillis - progress.getConfirmedMillis() > EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
   }
 
+  /** Returns whether the job is a backfill, and the first of {@code panes} is long overdue. */
+  boolean hasBackfillPane(TimeRanges panes) {
+    long endMillis =
+        planState.getPlan().createPaneLayout().getPaneEnd(panes.ranges().getFirst().startMillis());
+    return !isLive
+        && endMillis + delayMillis
+            < time.getAppendTimeMillis() - EventTimeSummary.CLOCK_TOLERANCE_MILLIS;
+  }
+
   /** Confirms the jump that is due, also in the producers' watermarks. */
   void confirmJumps() {
     progress.updateConfirmedTime();

@@ -161,9 +161,9 @@ final class ProducerState {
     // Otherwise the producer's own records would close windows past its declared watermark.
     boolean isLoading =
         formatVersion >= 4
-            && isBackfill
             && origin == Origin.DECLARED
-            && commit.storedPanes().hasAny();
+            && commit.storedPanes().hasAny()
+            && (isBackfill || jobWatermark.hasBackfillPane(commit.storedPanes()));
     if (formatVersion >= 3 && (isResuming || opensGap || isLoading)) {
       restartTimeout(time.getActiveMillis());
       isRenewedByGap = opensGap;
