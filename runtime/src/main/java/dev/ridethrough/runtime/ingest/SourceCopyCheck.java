@@ -1,6 +1,7 @@
 package dev.ridethrough.runtime.ingest;
 
 import dev.ridethrough.core.block.RowSlice;
+import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
 import dev.ridethrough.core.gateway.ingest.SourceOrigin;
 import dev.ridethrough.runtime.kafka.MessageCursor;
 import java.time.Instant;
@@ -16,10 +17,21 @@ final class SourceCopyCheck {
   private final long watermarkMillis;
   private boolean isFinished;
 
+  /** A late row may be a mirror's history, whose successors also have new Kafka timestamps. */
+  private boolean mayFollowLateRow;
+
   /** {@code watermarkMillis} is that of the partition's committed messages. */
   SourceCopyCheck(SourceOrigin origin, long watermarkMillis) {
     this.origin = origin;
     this.watermarkMillis = watermarkMillis;
+  }
+
+  /** Creates the check for the messages after {@code checkpoint}. */
+  static SourceCopyCheck fromCheckpoint(
+      SourceOrigin origin, SourceCheckpoint checkpoint, long delayMillis, long finalMillis) {
+    SourceCopyCheck check = new SourceCopyCheck(origin, checkpoint.reachedMillis() - delayMillis);
+    check.mayFollowLateRow = checkpoint.offset() > 0 && checkpoint.reachedMillis() < finalMillis;
+    return check;
   }
 
   static String describeMirror(SourceOrigin origin, @Nullable String clusterId) {
@@ -44,15 +56,18 @@ final class SourceCopyCheck {
           continue;
         }
         long timeMillis = rows.batch().getEventTimeMillis(row);
-        if (origin.precedesMessage(
-            Math.max(timeMillis, watermarkMillis), messages.getTimestampMillis())) {
+        long timestampMillis = messages.getTimestampMillis();
+        boolean followsAllRows = timeMillis >= origin.rowsEndMillis();
+        if ((followsAllRows || !mayFollowLateRow)
+            && origin.precedesMessage(Math.max(timeMillis, watermarkMillis), timestampMillis)) {
           // A future event time is no evidence of the message's position in the former topic.
           isFinished = timeMillis <= clockMillis;
-        } else if (timeMillis < origin.rowsEndMillis()
-            && (timeMillis >= finalMillis
-                || messages.getTimestampMillis() < origin.timestampsEndMillis())) {
-          // A late copy cannot count, but a mirror's history would fill the rejected records.
-          return row;
+        } else if (!followsAllRows) {
+          if (timeMillis >= finalMillis || timestampMillis < origin.timestampsEndMillis()) {
+            // A late copy cannot count, but a mirror's history would fill the rejected records.
+            return row;
+          }
+          mayFollowLateRow = true;
         }
       }
     }

@@ -256,8 +256,10 @@ final class SourceSession implements AutoCloseable {
         SourceCheckpoint checkpoint = progress.partitions().get(index).checkpoint();
         cursors.put(index, new SourceCursor(index, checkpoint));
         if (copiedOrigin != null) {
-          long watermarkMillis = checkpoint.reachedMillis() - plan.source().watermarkDelayMillis();
-          copyChecks.put(index, new SourceCopyCheck(copiedOrigin, watermarkMillis));
+          long delayMillis = plan.source().watermarkDelayMillis();
+          copyChecks.put(
+              index,
+              SourceCopyCheck.fromCheckpoint(copiedOrigin, checkpoint, delayMillis, finalMillis));
         }
         watermark.addPartition(index, progress);
       }

@@ -3,6 +3,7 @@ package dev.ridethrough.runtime.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
 import dev.ridethrough.core.gateway.ingest.SourceOrigin;
 import dev.ridethrough.core.node.MemoryPool;
 import dev.ridethrough.runtime.kafka.CommittedRecords;
@@ -91,6 +92,41 @@ class SourceCopyCheckTest {
   void readsALateMessageWithANewTimestampAndChecksTheNext() {
     assertThat(countReadableRows(createMessage(-1, 499))).isZero();
     assertThat(countReadableRows(createMessage(-1, 500), createMessage(0, 500))).isOne();
+  }
+
+  @Test
+  void findsACopyAfterTheWatermarkThatFollowsALateMessage() {
+    assertThat(countReadableRows(createMessage(-1, 500), createMessage(199, 500))).isOne();
+    assertThat(countReadableRows(createMessage(199, 500))).isZero();
+  }
+
+  @Test
+  void endsTheCheckAtANewEventTimeThatFollowsALateMessage() {
+    assertThat(
+            countReadableRows(
+                createMessage(-1, 500), createMessage(200, 500), createMessage(0, 500)))
+        .isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, -1, 1", "1, -1, 0", "1, 0, 1"})
+  void infersALateMessageFromTheCheckpointAfterATakeover(
+      long offset, long reachedMillis, int expectedCount) {
+    var checkpoint = new SourceCheckpoint(offset, offset, null, BASE_MILLIS + reachedMillis);
+    check = SourceCopyCheck.fromCheckpoint(ORIGIN, checkpoint, 100, FINAL_MILLIS);
+    assertThat(countReadableRows(createMessage(199, 500))).isEqualTo(expectedCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "after one committed future Kafka timestamp, the new timestamps look like a mirror's",
+      withExceptions = AssertionError.class)
+  void readsARebuiltKafkaAfterAFutureTimestamp() {
+    var origin =
+        new SourceOrigin(
+            "cluster", "topic", BASE_MILLIS + 200, CLOCK_MILLIS + 1_800_000, BASE_MILLIS + 100);
+    check = new SourceCopyCheck(origin, 0);
+    assertThat(countReadableRows(createMessage(200, 600), createMessage(150, 600))).isEqualTo(2);
   }
 
   @Test
