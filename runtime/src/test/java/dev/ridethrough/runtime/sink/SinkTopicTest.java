@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -56,7 +57,8 @@ class SinkTopicTest {
   private static String readMetadata(Admin admin, String groupId, TopicPartition partition)
       throws Exception {
     return admin
-        .listConsumerGroupOffsets(groupId)
+        .listConsumerGroupOffsets(
+            groupId, new ListConsumerGroupOffsetsOptions().requireStable(true))
         .partitionsToOffsetAndMetadata()
         .get()
         .get(partition)
