@@ -13,9 +13,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -25,9 +27,12 @@ import java.util.zip.CRC32C;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The Kafka log that release 0.1.0 left in a broker's data directory. It may be absent. */
 final class KafkaDirectory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KafkaDirectory.class);
   private static final int FENCED_HISTORY_VERSION = 2;
   private static final Pattern PARTITION_NAME = Pattern.compile("(.+)-(\\d{1,9})");
 
@@ -82,13 +87,17 @@ final class KafkaDirectory {
       return List.of();
     }
     try (Stream<Path> files = Files.list(directory)) {
-      return files
-          .map(file -> PARTITION_NAME.matcher(file.getFileName().toString()))
-          .filter(Matcher::matches)
-          .map(name -> new LogPartition(name.group(1), Integer.parseInt(name.group(2))))
-          .filter(KafkaDirectory::isRidethroughPartition)
-          .toList();
+      return parsePartitions(files.map(file -> file.getFileName().toString()));
     }
+  }
+
+  private static List<LogPartition> parsePartitions(Stream<String> directoryNames) {
+    return directoryNames
+        .map(PARTITION_NAME::matcher)
+        .filter(Matcher::matches)
+        .map(name -> new LogPartition(name.group(1), Integer.parseInt(name.group(2))))
+        .filter(KafkaDirectory::isRidethroughPartition)
+        .toList();
   }
 
   /** Makes release 0.1.0 refuse this directory, by a format version that it does not know. */
@@ -111,15 +120,37 @@ final class KafkaDirectory {
   }
 
   Inventory scanInventory(String brokerAddress) throws IOException {
+    Map<String, SyncedRange> ranges = readSyncedRanges();
+    Set<LogPartition> partitions = new LinkedHashSet<>(listPartitions());
+    partitions.addAll(parsePartitions(ranges.keySet().stream()));
     List<Replica> replicas = new ArrayList<>();
-    for (LogPartition partition : listPartitions()) {
-      replicas.add(ReplicaScan.scanReplica(brokerAddress, partition, resolvePartition(partition)));
+    for (LogPartition partition : partitions) {
+      replicas.add(
+          ReplicaScan.scanReplica(
+              brokerAddress,
+              partition,
+              resolvePartition(partition),
+              ranges.get(formatName(partition))));
     }
     return new Inventory(readClusterId().isPresent(), replicas, 0);
   }
 
+  private Map<String, SyncedRange> readSyncedRanges() {
+    Path file = directory.resolve(SyncedRange.FILE_NAME);
+    try {
+      return Files.notExists(file) ? Map.of() : SyncedRange.decodeRanges(Files.readAllBytes(file));
+    } catch (IOException cause) {
+      logReadError(file, cause);
+      return Map.of();
+    }
+  }
+
+  private static void logReadError(Path file, Exception cause) {
+    LOGGER.warn("file={} cannot be read: {}", file, cause.toString());
+  }
+
   /** Release 0.1.0 derived Kafka's cluster ID from the first three bootstrap servers. */
-  void checkClusterId(String bootstrapServers) throws IOException {
+  void checkClusterId(String bootstrapServers) {
     String controllers =
         Endpoint.joinEndpoints(
             Endpoint.parseEndpoints(bootstrapServers).stream().limit(3).toList());
@@ -151,19 +182,20 @@ final class KafkaDirectory {
     }
   }
 
-  /** Is empty if the file is missing or malformed. */
-  private Optional<Uuid> readClusterId() throws IOException {
+  /** Is empty if the file is missing, unreadable or malformed. */
+  private Optional<Uuid> readClusterId() {
     try {
       return Files.exists(metaFile)
           ? Optional.ofNullable(Utils.loadProps(metaFile.toString()).getProperty("cluster.id"))
               .map(Uuid::fromString)
           : Optional.empty();
-    } catch (IllegalArgumentException _) {
+    } catch (IOException | IllegalArgumentException cause) {
+      logReadError(metaFile, cause);
       return Optional.empty();
     }
   }
 
-  /** Returns null if the extent is from an earlier disk, or has been corrupted since the scan. */
+  /** Returns null if the extent is from an earlier disk, or is no longer readable and intact. */
   byte @Nullable [] readExtent(Inventory inventory, LogPartition partition, Extent extent)
       throws IOException {
     if (inventory.replicas().stream()
@@ -176,6 +208,9 @@ final class KafkaDirectory {
     Path file = ReplicaScan.getSegmentFile(resolvePartition(partition), extent.segmentOffset());
     try (FileChannel channel = FileChannel.open(file)) {
       Utils.readFullyOrFail(channel, bytes, extent.position(), file.toString());
+    } catch (IOException cause) {
+      logReadError(file, cause);
+      return null;
     }
     return ReplicaScan.matchesExtent(bytes.array(), extent) ? bytes.array() : null;
   }

@@ -183,8 +183,9 @@ final class LogCopy {
     if (tails.size() + lostDiskCount > 1 || tails.size() == replicas.size()) {
       throw new ConfigurationException(
           ("the log is corrupt from %s to its end, so records may be missing; restore these files"
-                  + " from a backup, or accept the loss by truncating them at those positions")
-              .formatted(String.join(" and ", tails)));
+               + " from a backup, or accept the loss by truncating them at any named position and"
+               + " deleting those brokers' log/%s")
+              .formatted(String.join(" and ", tails), SyncedRange.FILE_NAME));
     }
     return replicas;
   }

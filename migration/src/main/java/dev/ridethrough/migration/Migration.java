@@ -87,7 +87,7 @@ public final class Migration implements SenderFilter {
   public static SenderFilter attachToServer(
       NodeConfig config, Path dataDirectory, BrokerServer server) throws IOException {
     Migration migration = new Migration(config, dataDirectory, server);
-    if (isInProgress(dataDirectory) || !migration.kafkaDirectory.listPartitions().isEmpty()) {
+    if (isRequired(dataDirectory)) {
       migration.kafkaDirectory.checkClusterId(config.bootstrapServers());
       migration.kafkaDirectory.checkBrokerCount(config.bootstrapServers());
       requireOldBrokersStopped(config.bootstrapServers(), config.credentials());
@@ -111,6 +111,12 @@ public final class Migration implements SenderFilter {
   /** Returns whether the broker of {@code dataDirectory} has an unfinished migration. */
   public static boolean isInProgress(Path dataDirectory) {
     return Files.exists(dataDirectory.resolve(MARKER_NAME));
+  }
+
+  /** Returns whether the broker of {@code dataDirectory} has to start or resume a migration. */
+  public static boolean isRequired(Path dataDirectory) throws IOException {
+    return isInProgress(dataDirectory)
+        || !new KafkaDirectory(dataDirectory).listPartitions().isEmpty();
   }
 
   /** Throws {@link ConfigurationException} if one of the servers still runs Kafka. */

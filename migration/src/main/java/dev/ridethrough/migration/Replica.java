@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leaderEpochs Kafka's leader epoch checkpoint, by start offset; empty if it is unreadable
  * @param firstSegmentOffset all records before it have been trimmed
- * @param corruptTail where the corruption starts that no intact batch follows, if there is any
+ * @param corruptTail where an unreadable file starts, or corrupt or missing records that no intact
+ *     batch follows
  * @param topicId Kafka's random ID of the topic, if it is readable
  */
 record Replica(

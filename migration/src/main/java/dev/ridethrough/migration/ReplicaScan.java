@@ -2,6 +2,7 @@ package dev.ridethrough.migration;
 
 import dev.ridethrough.core.log.LogPartition;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,9 +19,12 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds the intact record batches in the directory of one Kafka partition. It changes no file. */
 final class ReplicaScan {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaScan.class);
   private static final int MAX_EXTENT_BYTES = 1 << 20;
   private static final int CHECKPOINT_HEADER_LINE_COUNT = 2;
 
@@ -37,24 +41,36 @@ final class ReplicaScan {
   private final List<Extent> extents = new ArrayList<>();
   private @Nullable String corruptTail;
 
+  /** Later batches do not clear it, because the records may be intact and must not be given up. */
+  private @Nullable String readError;
+
   private ReplicaScan(Path directory) {
     this.directory = directory;
   }
 
-  static Replica scanReplica(String brokerAddress, LogPartition partition, Path directory)
-      throws IOException {
+  static Replica scanReplica(
+      String brokerAddress, LogPartition partition, Path directory, @Nullable SyncedRange range) {
     ReplicaScan scan = new ReplicaScan(directory);
     List<Long> segmentOffsets = scan.listSegmentOffsets();
     for (long segmentOffset : segmentOffsets) {
-      scan.scanSegment(segmentOffset, segmentOffset == segmentOffsets.getLast());
+      try {
+        scan.scanSegment(segmentOffset, segmentOffset == segmentOffsets.getLast());
+      } catch (IOException cause) {
+        scan.recordReadError(scan.formatPosition(segmentOffset, 0), cause);
+      }
+    }
+    long trimmedOffset = segmentOffsets.isEmpty() ? 0 : segmentOffsets.getFirst();
+    if (range != null) {
+      trimmedOffset = Math.min(trimmedOffset, range.startOffset());
+      scan.checkEndOffset(range.endOffset());
     }
     return new Replica(
         brokerAddress,
         partition,
         scan.readLeaderEpochs(),
-        segmentOffsets.isEmpty() ? 0 : segmentOffsets.getFirst(),
+        trimmedOffset,
         scan.extents,
-        scan.corruptTail,
+        scan.readError == null ? scan.corruptTail : scan.readError,
         scan.readTopicId());
   }
 
@@ -76,7 +92,7 @@ final class ReplicaScan {
     return directory.resolve(String.format(Locale.ROOT, "%020d.log", segmentOffset));
   }
 
-  private List<Long> listSegmentOffsets() throws IOException {
+  private List<Long> listSegmentOffsets() {
     try (Stream<Path> files = Files.list(directory)) {
       return files
           .map(file -> SEGMENT_NAME.matcher(file.getFileName().toString()))
@@ -84,7 +100,30 @@ final class ReplicaScan {
           .map(name -> Long.parseLong(name.group(1)))
           .sorted()
           .toList();
+    } catch (IOException | UncheckedIOException cause) {
+      // A missing directory is reported with its synced offset.
+      if (!Files.notExists(directory)) {
+        recordReadError("the start of " + directory, cause);
+      }
+      return List.of();
     }
+  }
+
+  private void checkEndOffset(long syncedOffset) {
+    long endOffset = extents.isEmpty() ? 0 : extents.getLast().endOffset();
+    if (corruptTail == null && endOffset < syncedOffset) {
+      corruptTail =
+          "offset=%d of %s (synced to offset=%d)".formatted(endOffset, directory, syncedOffset);
+    }
+  }
+
+  private void recordReadError(String location, Exception cause) {
+    readError = "%s (unreadable: %s)".formatted(location, cause);
+    LOGGER.warn("The records from {} must be taken from another broker", readError);
+  }
+
+  private String formatPosition(long segmentOffset, int position) {
+    return "position=%d of %s".formatted(position, getSegmentFile(directory, segmentOffset));
   }
 
   private @Nullable String readTopicId() {
@@ -155,8 +194,7 @@ final class ReplicaScan {
 
   private void recordCorruption(long segmentOffset, int position) {
     if (corruptTail == null) {
-      corruptTail =
-          "position=%d of %s".formatted(position, getSegmentFile(directory, segmentOffset));
+      corruptTail = formatPosition(segmentOffset, position);
     }
   }
 

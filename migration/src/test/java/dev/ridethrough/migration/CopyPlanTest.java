@@ -28,6 +28,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CopyPlanTest {
   private static final int BATCH_BYTES = encodeBatch(0, 0).length;
 
+  /** The log that the sample of {@code synced-ranges}, written by release 0.1.0, describes. */
+  private static final String SYNCED_LOG = "0".repeat(20);
+
   @TempDir private Path directory;
 
   @ParameterizedTest(name = "{0}")
@@ -194,6 +197,110 @@ class CopyPlanTest {
         flipBit(getSegment(0), bitIndex);
       }
     }
+  }
+
+  @Test
+  void refusesTheOnlyReplicaTruncatedBelowItsSyncedOffset() throws IOException {
+    writeSyncedLogs(SYNCED_LOG + "0");
+    truncateSegment(0, SYNCED_LOG.length() * BATCH_BYTES + 30);
+    assertThat(planLog()).isEqualTo(SYNCED_LOG);
+
+    for (int byteCount : List.of(SYNCED_LOG.length() * BATCH_BYTES - 1, BATCH_BYTES)) {
+      truncateSegment(0, byteCount);
+      assertThatThrownBy(this::planLog).hasMessageContaining("synced to offset=20");
+    }
+
+    Files.delete(getFile(0, "../synced-ranges"));
+    assertThat(planLog()).isEqualTo("0");
+  }
+
+  @Test
+  void refusesTheOnlyReplicaWithoutItsSegmentOrDirectory() throws IOException {
+    writeSyncedLogs(SYNCED_LOG);
+    for (Path path : List.of(getSegment(0), getSegment(0).getParent())) {
+      Utils.delete(path.toFile());
+      assertThatThrownBy(this::planLog).hasMessageContaining("synced to offset=20");
+    }
+  }
+
+  @Test
+  void refusesAMissingFirstSegmentThatWasNotTrimmed() throws IOException {
+    writeSyncedLogs(SYNCED_LOG);
+    Files.delete(getSegment(0));
+    Files.write(getFile(0, "00000000000000000019.log"), encodeBatch(19, 0));
+
+    assertThatThrownBy(this::planLog).hasMessageContaining("offset=0 of ridethrough.control-0");
+  }
+
+  @Test
+  void toleratesOneTruncatedReplicaButNotTwo() throws IOException {
+    writeSyncedLogs(SYNCED_LOG, SYNCED_LOG, SYNCED_LOG);
+    truncateSegment(0, BATCH_BYTES);
+    assertThat(planLog()).isEqualTo(SYNCED_LOG);
+
+    truncateSegment(1, BATCH_BYTES);
+    assertThatThrownBy(this::planLog).hasMessageContaining("synced to offset=20");
+  }
+
+  @Test
+  void ignoresASyncedRangeWithAWrongChecksum() throws IOException {
+    writeSyncedLogs(SYNCED_LOG);
+    Path file = getFile(0, "../synced-ranges");
+    for (int byteIndex = 0; byteIndex < Files.size(file); byteIndex++) {
+      flipBit(file, byteIndex * Byte.SIZE);
+      assertThat(planLog()).as("byteIndex=%d", byteIndex).isEqualTo(SYNCED_LOG);
+      flipBit(file, byteIndex * Byte.SIZE);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"00000000000000000000.log", "../meta.properties", "../synced-ranges"})
+  void toleratesAnUnreadableFileOnOneBroker(String fileName) throws IOException {
+    writeSyncedLogs(SYNCED_LOG, SYNCED_LOG, SYNCED_LOG);
+    makeFileUnreadable(getFile(2, fileName));
+
+    assertThat(planLog()).isEqualTo(SYNCED_LOG);
+  }
+
+  @Test
+  void refusesAnUnreadableSegmentOfTheOnlyReplicaBeforeAnIntactOne() throws IOException {
+    writeLogs("0");
+    Files.write(getFile(0, "00000000000000000001.log"), encodeBatch(1, 0));
+    makeFileUnreadable(getSegment(0));
+
+    assertThatThrownBy(this::planLog).hasMessageContaining("%s (unreadable", getSegment(0));
+  }
+
+  @Test
+  void withholdsAnExtentThatIsTruncatedAfterTheScan() throws IOException {
+    writeLogs("00");
+    KafkaDirectory log = new KafkaDirectory(directory.resolve("0"));
+    KafkaDirectory.Inventory inventory = log.scanInventory("0");
+    Replica replica = inventory.replicas().getFirst();
+    truncateSegment(0, BATCH_BYTES);
+
+    assertThat(log.readExtent(inventory, replica.partition(), replica.extents().getFirst()))
+        .isNull();
+  }
+
+  private void writeSyncedLogs(String... logs) throws IOException {
+    writeLogs(logs);
+    for (int broker = 0; broker < logs.length; broker++) {
+      Files.copy(
+          Path.of("src/test/resources/stored-formats/v1/synced-ranges"),
+          getFile(broker, "../synced-ranges"));
+    }
+  }
+
+  private void truncateSegment(int broker, int byteCount) throws IOException {
+    Files.write(
+        getSegment(broker), Arrays.copyOf(Files.readAllBytes(getSegment(broker)), byteCount));
+  }
+
+  /** Reading a directory fails also for root. */
+  private static void makeFileUnreadable(Path file) throws IOException {
+    Files.delete(file);
+    Files.createDirectory(file);
   }
 
   private String planLog() throws IOException {
