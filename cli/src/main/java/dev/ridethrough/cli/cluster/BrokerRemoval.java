@@ -3,6 +3,7 @@ package dev.ridethrough.cli.cluster;
 import dev.ridethrough.client.ClientOptions;
 import dev.ridethrough.client.RidethroughClient;
 import dev.ridethrough.runtime.config.ConfigurationException;
+import dev.ridethrough.runtime.config.Endpoint;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -30,6 +31,22 @@ final class BrokerRemoval {
           "%s is still a member of the cluster, which may need its records; run `ridethrough brokers remove %1$s` first"
               .formatted(brokerId));
     }
+    // The list omits a removed broker once it has stopped, but so does that of any other cluster.
+    if (cluster.listNodes(NodeRole.GATEWAY).isEmpty()
+        && !hasBootstrapServer(client.listBrokers(), cluster)) {
+      throw new ConfigurationException(
+          ("url=%s may be of another cluster, because it lists no broker of bootstrap-servers=%s;"
+                  + " if all of those were replaced, give `cluster join` a current one too")
+              .formatted(otherUrls, cluster.bootstrapServers()));
+    }
+  }
+
+  private static boolean hasBootstrapServer(List<JsonNode> brokers, ClusterDescriptor cluster) {
+    return brokers.stream()
+        .map(
+            broker ->
+                Endpoint.parseEndpoint(URI.create(broker.path("url").asString()).getAuthority()))
+        .anyMatch(cluster.listBootstrapServers()::contains);
   }
 
   private static boolean isRemoved(List<JsonNode> brokers, String brokerId) {

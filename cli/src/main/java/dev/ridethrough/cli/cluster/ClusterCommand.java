@@ -90,6 +90,7 @@ public final class ClusterCommand {
     ClusterDirectory directory = directoryOption.openDirectory();
     directory.requireOldReleaseStopped();
     ClusterDescriptor cluster = directory.readDescriptor();
+    cluster.settings().checkKafkaFiles(cluster);
     for (NodeEntry node : cluster.nodes()) {
       if (NodeProcesses.findProcess(node).map(NodeProcesses::isPaused).orElse(true)) {
         throw new ConfigurationException(

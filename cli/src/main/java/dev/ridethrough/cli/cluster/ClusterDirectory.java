@@ -70,6 +70,12 @@ public final class ClusterDirectory {
             stored
                 .filter(ClusterDescriptor::hasEverStarted)
                 .map(cluster -> requireEmptyNewBrokers(cluster, resumer.apply(cluster)))
+                // `remove-node` has deleted the last entry, but not its directory.
+                .or(
+                    () ->
+                        stored
+                            .filter(cluster -> cluster.nodes().isEmpty())
+                            .map(cluster -> requireEmptyNewBrokers(cluster, creator.get())))
                 .orElseGet(creator));
   }
 

@@ -1,7 +1,10 @@
 package dev.ridethrough.cli.cluster;
 
+import dev.ridethrough.migration.Migration;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import dev.ridethrough.runtime.config.Endpoint;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -75,7 +78,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     }
   }
 
-  private ClusterDescriptor createCluster() {
+  ClusterDescriptor createCluster() {
     ClusterDescriptor brokers =
         ClusterLayout.createLocalCluster(
             Objects.requireNonNullElse(rackCount, 3),
@@ -88,18 +91,46 @@ final class ClusterStartCommand implements Callable<Integer> {
         throw new ConfigurationException("brokers=0 requires --bootstrap-servers");
       }
       brokers = brokers.withBootstrapServers(bootstrapServers);
+    } else if (bootstrapServers != null
+        && !brokers.listBootstrapServers().containsAll(bootstrapServers)) {
+      throw new ConfigurationException(
+          "bootstrap-servers=%s names a Kafka for the log, which requires --brokers 0; omit it for built-in brokers"
+              .formatted(Endpoint.joinEndpoints(bootstrapServers)));
     }
     return launchOptions.addNodes(brokers, 2, 3);
   }
 
-  private ClusterDescriptor resumeCluster(ClusterDescriptor cluster) {
+  ClusterDescriptor resumeCluster(ClusterDescriptor cluster) {
     LaunchOptions.warnIfIgnored("racks", rackCount, cluster.racks().size());
     ClusterLayout layout = new ClusterLayout(cluster);
     if (brokerCount != null && !cluster.listNodes(NodeRole.BROKER).isEmpty()) {
       layout.growRole(NodeRole.BROKER, brokerCount);
     }
     ClusterDescriptor grown = layout.buildDescriptor();
+    if (grown.nodes().size() > cluster.nodes().size()) {
+      requireMigrated(cluster.listNodes(NodeRole.BROKER));
+    }
+    if (bootstrapServers != null) {
+      LaunchOptions.warnIfIgnored(
+          "bootstrap-servers", Endpoint.joinEndpoints(bootstrapServers), grown.bootstrapServers());
+    }
     LaunchOptions.warnIfIgnored("brokers", brokerCount, grown.listNodes(NodeRole.BROKER).size());
     return launchOptions.updateCluster(grown);
+  }
+
+  /** The migration would count each new broker as a lost disk. */
+  private void requireMigrated(List<NodeEntry> brokers) {
+    for (NodeEntry broker : brokers) {
+      try {
+        if (Migration.isRequired(Path.of(broker.dataDir()))) {
+          throw new ConfigurationException(
+              "brokers=%d adds brokers, but %s still has a log of release 0.1.0; finish the upgrade with --brokers %d first"
+                  .formatted(brokerCount, broker.id(), brokers.size()));
+        }
+      } catch (IOException e) {
+        throw new ConfigurationException(
+            "data-dir=%s is not usable: %s".formatted(broker.dataDir(), e), e);
+      }
+    }
   }
 }

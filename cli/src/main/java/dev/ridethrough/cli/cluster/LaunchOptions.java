@@ -65,10 +65,15 @@ final class LaunchOptions {
           "--kafka-config is for Kafka as the log, and this cluster has built-in brokers; for a"
               + " job's Kafka source or sink, use --external-kafka-config");
     }
-    return new ClusterLayout(cluster)
-        .growRole(NodeRole.GATEWAY, Objects.requireNonNullElse(gatewayCount, defaultGatewayCount))
-        .growRole(NodeRole.WORKER, Objects.requireNonNullElse(workerCount, defaultWorkerCount))
-        .buildDescriptor();
+    ClusterDescriptor grown =
+        new ClusterLayout(cluster)
+            .growRole(
+                NodeRole.GATEWAY, Objects.requireNonNullElse(gatewayCount, defaultGatewayCount))
+            .growRole(NodeRole.WORKER, Objects.requireNonNullElse(workerCount, defaultWorkerCount))
+            .buildDescriptor();
+    createSettings(cluster.settings().host(), cluster.settings().listenHost())
+        .checkKafkaFiles(grown);
+    return grown;
   }
 
   /** Applies what may change in an existing cluster: more nodes, JVM options and file paths. */

@@ -1,9 +1,12 @@
 package dev.ridethrough.cli.cluster;
 
 import dev.ridethrough.runtime.config.Endpoint;
+import dev.ridethrough.runtime.kafka.EndpointSettings;
 import dev.ridethrough.runtime.security.Credentials;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,15 @@ public record LaunchSettings(
 
   String formatUrl(int port) {
     return (credentialsDir == null ? "http://" : "https://") + new Endpoint(host, port);
+  }
+
+  /** Throws if a node of {@code cluster} would refuse one of the Kafka properties files. */
+  void checkKafkaFiles(ClusterDescriptor cluster) {
+    EndpointSettings.checkConfigFiles(
+        kafkaConfigFile == null ? null : Path.of(kafkaConfigFile),
+        externalKafkaConfigFiles == null || cluster.listNodes(NodeRole.GATEWAY).isEmpty()
+            ? List.of()
+            : Stream.of(externalKafkaConfigFiles.split(",")).map(Path::of).toList());
   }
 
   @Nullable Credentials loadCredentials() {

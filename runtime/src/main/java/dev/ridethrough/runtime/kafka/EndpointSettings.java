@@ -43,11 +43,25 @@ public final class EndpointSettings {
       NodeConfig config, List<Path> externalConfigFiles, BooleanSupplier hasBrokerLog) {
     this.hasBrokerLog = hasBrokerLog;
     this.config = config;
-    this.clusters = externalConfigFiles.stream().map(EndpointSettings::readCluster).toList();
+    this.clusters = readClusters(externalConfigFiles);
+  }
+
+  /** Throws {@link ConfigurationException} if a gateway would refuse these files at its start. */
+  public static void checkConfigFiles(
+      @Nullable Path kafkaConfigFile, List<Path> externalConfigFiles) {
+    if (kafkaConfigFile != null) {
+      KafkaClientSettings.readProperties(kafkaConfigFile);
+    }
+    readClusters(externalConfigFiles);
+  }
+
+  private static List<ExternalCluster> readClusters(List<Path> files) {
+    List<ExternalCluster> clusters = files.stream().map(EndpointSettings::readCluster).toList();
     if (clusters.stream().filter(ExternalCluster::isDefault).count() > 1) {
       throw new ConfigurationException(
           "several files of external-kafka-config have %s=true".formatted(DEFAULT_KEY));
     }
+    return clusters;
   }
 
   /**
