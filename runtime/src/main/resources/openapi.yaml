@@ -565,6 +565,7 @@ components:
             allowed_lateness_millis: {type: integer, format: int64}
             revision_interval_millis: {type: [integer, "null"], format: int64}
         queries: {type: array, items: {$ref: "#/components/schemas/Query"}}
+        removed_queries: {type: array, items: {$ref: "#/components/schemas/Query"}}
         partitions:
           type: array
           items:
