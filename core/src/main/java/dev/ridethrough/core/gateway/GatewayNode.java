@@ -247,6 +247,9 @@ public final class GatewayNode implements Agent {
     for (JobState job : controlClient.getState().listJobs()) {
       ingestService.setResultRefusal(
           job.getId(), resultService.findInputRefusal(job.getId(), job.isLive()).orElse(null));
+      ingestService
+          .findUnreleasedInput(job.getId())
+          .ifPresent(input -> resultService.updateForecast(job.getId(), input));
       ingestService.setIndexLimit(
           job.getId(), input -> resultService.findIndexRefusal(job.getId(), job.isLive(), input));
       if (job.getPlan().source().allowsLateness()) {

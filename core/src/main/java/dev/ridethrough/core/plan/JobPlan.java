@@ -213,7 +213,6 @@ public record JobPlan(
     return listCurrentQueryIndexes().stream().map(index -> queries.get(index).name()).toList();
   }
 
-  /** Returns the queries whose results have been deleted. */
   /** Returns the removed queries whose results are still readable. */
   public List<Integer> listRemovedQueryIndexes() {
     return IntStream.range(0, queries.size())
@@ -223,6 +222,7 @@ public record JobPlan(
         .toList();
   }
 
+  /** Returns the queries whose results have been deleted. */
   public List<Integer> listDiscardedQueryIndexes() {
     return IntStream.range(0, queries.size()).filter(this::isDiscarded).boxed().toList();
   }

@@ -136,6 +136,38 @@ class ResultIndexMemoryTest extends GatewayFixture {
   }
 
   @Test
+  void countsThePendingWindowsOfOtherJobsAgainstABackfill() {
+    submitHeldJob("producer_timeout: 1h", "24h");
+    startMillis -= 86_400_000;
+    int windowCount = 0;
+
+    for (String name : List.of("first", "second", "third")) {
+      submitJobFile(SOURCE_TEXT.replace("clicks", name), "producer_timeout: 1h");
+      assertThat(postRows(HOLDER, IntStream.of(0), 0)).isTrue();
+      windowCount += sendBacklog("leader", 0, 140);
+      cluster.getScheduler().runFor(1_000);
+    }
+
+    assertThat(windowCount * 256L).isBetween(POOL_BYTES * 7 / 10, POOL_BYTES * 9 / 10);
+  }
+
+  @Test
+  void leavesMemoryForReadsWhenALiveHolderAndALeaderHaveDisjointWindows() {
+    startHeldJob();
+    cluster.getScheduler().runFor(800_000);
+
+    int leaderWindowCount = sendBacklog("leader", 400, 800) - 400;
+    int holderWindowCount = 0;
+    for (int attempt = 0; attempt < 10; attempt++) {
+      holderWindowCount = sendBacklog(HOLDER, holderWindowCount, 400);
+      cluster.getScheduler().runFor(5_000);
+    }
+
+    assertThat((leaderWindowCount + holderWindowCount) * 256L)
+        .isBetween(POOL_BYTES * 7 / 10, POOL_BYTES * 9 / 10);
+  }
+
+  @Test
   void acceptsASparseBacklogThatSpansMoreWindowsThanTheIndexHolds() {
     startHeldJob();
     cluster.getScheduler().runFor(800_000);
@@ -190,16 +222,18 @@ class ResultIndexMemoryTest extends GatewayFixture {
   private void submitHeldJob(String sourceSetting, String retention) {
     second.killProcess();
     worker = cluster.startProcess("worker", Role.WORKER, "rack", WorkerNode::new);
-    String text =
-        SOURCE_TEXT.replace("event_time: ts", "event_time: ts, " + sourceSetting)
-            + "results: {retention: %s}\n".formatted(retention);
+    submitJobFile(SOURCE_TEXT + "results: {retention: %s}\n".formatted(retention), sourceSetting);
+    first.getMemoryPool().setCapacityBytes(POOL_BYTES);
+    startMillis = cluster.getScheduler().getEpochMillis() / 1_000 * 1_000;
+  }
+
+  private void submitJobFile(String jobFile, String sourceSetting) {
+    String text = jobFile.replace("event_time: ts", "event_time: ts, " + sourceSetting);
     heldPlan = JobPlanner.planJob(text, new ClusterSize(1, 1));
     heldJobId =
         awaitOutcome(
             this.<UUID>startCall(
                 first, (gateway, callback) -> gateway.submitJob(text, heldPlan, callback)));
-    first.getMemoryPool().setCapacityBytes(POOL_BYTES);
-    startMillis = cluster.getScheduler().getEpochMillis() / 1_000 * 1_000;
   }
 
   /** Sends a row each second until one is refused, and returns the last accepted row's window. */

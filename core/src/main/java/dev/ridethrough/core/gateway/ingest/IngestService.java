@@ -284,6 +284,10 @@ public final class IngestService implements Agent {
     return findJob(jobId).map(JobIngest::getStatus);
   }
 
+  public Optional<UnreleasedInput> findUnreleasedInput(UUID jobId) {
+    return findJob(jobId).map(job -> UnreleasedInput.fromState(job.getState()));
+  }
+
   public Optional<ClosedInput> findClosedInput(UUID jobId) {
     return findJob(jobId).map(job -> job.getState().getClosedInput());
   }

@@ -65,6 +65,7 @@ final class JobResults {
 
   private JobPlan plan;
   private long polledNextOffset;
+  private long forecastBytes;
   private long streamedUntilMillis = Long.MIN_VALUE;
 
   JobResults(NodeEnvironment environment, UUID jobId, JobPlan plan, FragmentStore fragmentStore) {
@@ -105,8 +106,14 @@ final class JobResults {
     return windowCount * WINDOW_INDEX_BYTES;
   }
 
-  long getIndexLimitBytes() {
-    return indexMemory.getLimitBytes();
+  /** Returns the index's expected growth, as of the latest {@link #forecastIndex}. */
+  long getPendingBytes() {
+    return Math.max(0, forecastBytes - getIndexBytes());
+  }
+
+  /** Returns the limit that applies once other owners have reserved {@code otherPendingBytes}. */
+  long getIndexLimitBytes(long otherPendingBytes) {
+    return Math.max(0, indexMemory.getLimitBytes() - (long) (otherPendingBytes * INDEX_POOL_SHARE));
   }
 
   /** Estimates the index's size once {@code input} has its results, from above. */
@@ -128,7 +135,8 @@ final class JobResults {
       totalCount += exactCount + Math.max(query.getInexactWindowCount(), unfinishedCount);
       closedCount += exactCount + Math.min(maxCount, WindowEnds.countWindows(window, closedEnds));
     }
-    return new IndexForecast(totalCount * WINDOW_INDEX_BYTES, closedCount * WINDOW_INDEX_BYTES);
+    forecastBytes = totalCount * WINDOW_INDEX_BYTES;
+    return new IndexForecast(forecastBytes, closedCount * WINDOW_INDEX_BYTES);
   }
 
   JobPlan getPlan() {

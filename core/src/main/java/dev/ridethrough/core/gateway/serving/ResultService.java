@@ -34,6 +34,12 @@ public final class ResultService implements Agent {
   /** Below it, a short peak of other owners in the memory pool does not pause a live job. */
   private static final double MIN_LIVE_INDEX_POOL_SHARE = 0.5;
 
+  /** While the forecasts of all jobs exceed it, {@link #MIN_HOLDER_INDEX_SHARE} applies. */
+  private static final double MAX_FORECAST_POOL_SHARE = 0.8;
+
+  /** The holder is always served while closed windows take at most this share of the limit. */
+  private static final double MIN_HOLDER_INDEX_SHARE = 0.25;
+
   /**
    * Windows that only expect rows are published while inexact ones take this share of the limit.
    */
@@ -231,17 +237,35 @@ public final class ResultService implements Agent {
             "the job's retained and pending result windows fill the gateway's heap; it continues as"
                 + " they expire, so shorten results.retention, repair a failing sink, or raise the"
                 + " heap",
-            forecast.closedBytes() <= limitBytes);
+            forecast.closedBytes() <= limitBytes * computeHolderShare());
   }
 
+  private double computeHolderShare() {
+    long forecastBytes =
+        jobs.values().stream().mapToLong(job -> job.getIndexBytes() + job.getPendingBytes()).sum();
+    return forecastBytes <= environment.memory().getCapacityBytes() * MAX_FORECAST_POOL_SHARE
+        ? 1
+        : MIN_HOLDER_INDEX_SHARE;
+  }
+
+  /** Counts the job's pending windows against other backfills. Must be repeated periodically. */
+  public void updateForecast(UUID jobId, UnreleasedInput input) {
+    JobResults job = jobs.get(jobId);
+    if (job != null) {
+      job.forecastIndex(input);
+    }
+  }
+
+  /** A forecast may be too high, so those of other jobs do not lower a live job's limit. */
   private long computeIndexLimitBytes(JobResults job, boolean isLive) {
     if (!isLive) {
-      return job.getIndexLimitBytes();
+      long pendingBytes = jobs.values().stream().mapToLong(JobResults::getPendingBytes).sum();
+      return job.getIndexLimitBytes(pendingBytes - job.getPendingBytes());
     }
     long otherIndexBytes =
         jobs.values().stream().mapToLong(JobResults::getIndexBytes).sum() - job.getIndexBytes();
     long minBytes = (long) (environment.memory().getCapacityBytes() * MIN_LIVE_INDEX_POOL_SHARE);
-    return Math.max(job.getIndexLimitBytes(), minBytes - otherIndexBytes);
+    return Math.max(job.getIndexLimitBytes(0), minBytes - otherIndexBytes);
   }
 
   /** Returns the window ends whose results this gateway serves as final, with allowed lateness. */
