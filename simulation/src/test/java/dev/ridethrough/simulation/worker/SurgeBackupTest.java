@@ -6,10 +6,15 @@ import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.gateway.ingest.BatchRequest;
 import dev.ridethrough.core.node.Callback;
+import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.result.ResultStatus;
+import dev.ridethrough.core.result.WindowResult;
 import dev.ridethrough.simulation.environment.SimulatedProcess;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of six workers is lost in a job with 84 MB of keys, whose cap has a base of 2 MB/s. */
 class SurgeBackupTest extends WorkerFixture {
@@ -42,7 +47,49 @@ class SurgeBackupTest extends WorkerFixture {
     assertThat(sumBackupBytes() - sentBytes).isGreaterThan(28_000_000L);
   }
 
+  @Test
+  void servesResultWithinTwoSecondsAfterSecondLossWithoutSurge() {
+    assertUsableResultAfterSecondLoss(USUAL_ROWS_PER_SECOND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "In a surge, the cap delays the keys that a new standby needs for any backup",
+      withExceptions = AssertionError.class)
+  void servesResultWithinTwoSecondsAfterSecondLossInSurge() {
+    assertUsableResultAfterSecondLoss(4 * USUAL_ROWS_PER_SECOND);
+  }
+
+  /** Kills the worker that has taken over a partition, 1 s before the long window's end. */
+  private void assertUsableResultAfterSecondLoss(int rowsPerSecond) {
+    JobState job = runUntilTakeover(rowsPerSecond, "amount");
+    ingestFor(job, 12, rowsPerSecond);
+    workers.stream()
+        .filter(SimulatedProcess::isAlive)
+        .max(Comparator.comparingLong(worker -> countPartitions(job, worker.getIdentity())))
+        .orElseThrow()
+        .killProcess();
+
+    ingestFor(job, 3, rowsPerSecond);
+
+    List<WindowResult> results = listResults(job, 0);
+    assertThat(results).hasSize(1);
+    assertThat(results.getFirst().groups())
+        .singleElement()
+        .matches(group -> group.status() != ResultStatus.UNAVAILABLE);
+  }
+
+  private static long countPartitions(JobState job, NodeIdentity primary) {
+    return IntStream.range(0, job.getPlan().layout().partitionCount())
+        .filter(partition -> primary.equals(job.getAssignment(partition).primary()))
+        .count();
+  }
+
   private JobState runUntilTakeover(int lastRowsPerSecond) {
+    return runUntilTakeover(lastRowsPerSecond, "id");
+  }
+
+  private JobState runUntilTakeover(int lastRowsPerSecond, String partitionKey) {
     addWorkers(6, 1 << 30);
     workers.forEach(worker -> worker.setInputRecordNanos(10_000_000));
     JobState job =
@@ -53,6 +100,7 @@ class SurgeBackupTest extends WorkerFixture {
                     "  log_partitions: 6\nrecovery: {delay_target: 600ms}",
                     formatQuery("", "COUNT(DISTINCT amount) AS n", "'1' MINUTE"),
                     formatQuery("", "COUNT(*) AS n", "'10' SECOND"))
+                .replace("partition_key: id", "partition_key: " + partitionKey)
                 .replace("amount: BIGINT", "amount: VARCHAR"));
     scheduler.runFor(60_000 - scheduler.getEpochMillis() % 60_000);
     ingestFor(job, 35, USUAL_ROWS_PER_SECOND);
