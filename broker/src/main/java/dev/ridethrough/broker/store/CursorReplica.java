@@ -14,6 +14,9 @@ final class CursorReplica {
   EntryIds offeredIds = new EntryIds();
   boolean hasOffered;
 
+  /** Whether {@link #offeredIds} is an offer, which a failure discards. */
+  boolean hasCurrentOffer;
+
   private boolean isConnected;
   private long requestMillis;
   private long nextRequestMillis;
@@ -54,6 +57,7 @@ final class CursorReplica {
 
   void recordFailure(long nowMillis) {
     isConnected = false;
+    hasCurrentOffer = false;
     offeredIds = new EntryIds();
     nextRequestMillis = Math.min(nextRequestMillis, nowMillis + retryMillis);
   }

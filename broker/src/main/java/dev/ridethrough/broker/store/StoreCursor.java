@@ -116,13 +116,14 @@ final class StoreCursor implements LogCursor {
     return record;
   }
 
-  /** Each durable entry is on two stores, so the offers of all stores but one include it. */
   @Override
   public boolean hasReachedEnd() {
-    long offerCount = replicas.stream().filter(replica -> replica.hasOffered).count();
-    return records.isEmpty()
-        && offerCount >= Math.max(1, replicas.size() - 1)
-        && findMissingIds().retainAll(initialIds).isEmpty();
+    return hasReadQuorum(replicas.stream().filter(replica -> replica.hasOffered).count());
+  }
+
+  @Override
+  public boolean isAwaitingQuorum() {
+    return !hasReadQuorum(replicas.stream().filter(replica -> replica.hasCurrentOffer).count());
   }
 
   @Override
@@ -186,6 +187,7 @@ final class StoreCursor implements LogCursor {
         initialIds.addAll(offer.ids());
       }
       replica.hasOffered = true;
+      replica.hasCurrentOffer = true;
       replica.offeredIds = offer.ids();
       recordAnswer(replica);
       hasNewOffer = true;
@@ -366,6 +368,13 @@ final class StoreCursor implements LogCursor {
     replica.recordAnswer(
         table.getActiveMillis(),
         Math.max(4 * getLingerMillis(), table.getActiveMillis() - entryMillis));
+  }
+
+  /** Each durable entry is on two stores, so the offers of all stores but one include it. */
+  private boolean hasReadQuorum(long offerCount) {
+    return records.isEmpty()
+        && offerCount >= Math.max(1, replicas.size() - 1)
+        && findMissingIds().retainAll(initialIds).isEmpty();
   }
 
   private EntryIds findMissingIds() {

@@ -18,6 +18,14 @@ public interface LogCursor {
     return false;
   }
 
+  /**
+   * Returns whether it may have omitted a record that was durable when it opened, because it has
+   * not read a quorum of replicas yet. A log whose replicas have no gaps may always return false.
+   */
+  default boolean isAwaitingQuorum() {
+    return false;
+  }
+
   void close();
 
   /** A hint that the reader is in no hurry, so that records may arrive in fewer messages. */

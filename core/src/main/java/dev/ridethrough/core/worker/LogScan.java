@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One cursor on one log partition, which feeds committed blocks to the assemblers of some of its
  * partitions. It seals a pane only in an assembler that holds every block of the pane's manifest.
- * If a block or the manifest is missing, it reads other replicas, and at last skips the pane as
- * lost.
+ * If a block or the manifest is missing, it reads other replicas, and at last skips the pane. That
+ * pane is lost if a quorum of replicas has been read, and is otherwise left to replay.
  */
 final class LogScan {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogScan.class);
@@ -53,6 +53,7 @@ final class LogScan {
   private final CommitFilter filter;
   private final TimedCursor cursor;
   private final RevisionManifestReader revisionReader;
+  private final long initialClosedMillis;
   private @Nullable RepairReader repair;
   private @Nullable ManifestProbe probe;
   private long nextOffset;
@@ -91,6 +92,7 @@ final class LogScan {
                         .orElseGet(() -> findStartOffset(assembler.getNextPaneMillis())))
             .min()
             .orElseThrow();
+    initialClosedMillis = job.getClosedTimeMillis();
     Log log = environment.log();
     InputPosition start = new InputPosition(nextOffset, findNextPaneMillis());
     cursor =
@@ -251,7 +253,10 @@ final class LogScan {
       Manifest manifest = filter.findManifest(assembler.getNextPaneMillis());
       if (manifest != null && maySeal(assembler, manifest)) {
         if (!assembler.prepareSeal(manifest)) {
-          assembler.applyManifest(manifest);
+          assembler.applyManifest(
+              manifest,
+              hasReadQuorum(assembler, manifest)
+                  || !containsRetainedPane(assembler.findIncompletePanes(manifest)));
         }
         return true;
       }
@@ -278,8 +283,7 @@ final class LogScan {
    */
   private boolean maySeal(PaneAssembler assembler, Manifest manifest) {
     TimeRanges incompletePanes = assembler.findIncompletePanes(manifest);
-    if (!incompletePanes.hasAny()
-        || incompletePanes.ranges().getLast().endMillis() <= job.findInputFloorMillis()) {
+    if (!containsRetainedPane(incompletePanes)) {
       return true;
     }
     long nextPaneMillis = assembler.getNextPaneMillis();
@@ -291,12 +295,26 @@ final class LogScan {
             && caughtUp;
     if (isLost) {
       LOGGER.warn(
-          "job={} logPartition={} lacks records of {} on every replica that answered",
+          "job={} logPartition={} lacks records of {} on every replica that answered;"
+              + " hasReadQuorum={}",
           job.getPlan().name(),
           logPartition.index(),
-          incompletePanes.ranges());
+          incompletePanes.ranges(),
+          hasReadQuorum(assembler, manifest));
     }
     return isLost;
+  }
+
+  private boolean containsRetainedPane(TimeRanges panes) {
+    return panes.hasAny() && panes.ranges().getLast().endMillis() > job.findInputFloorMillis();
+  }
+
+  /** Returns whether a cursor that opened after the close of the panes has read a quorum. */
+  private boolean hasReadQuorum(PaneAssembler assembler, Manifest manifest) {
+    return (cursor.hasReadQuorum() && manifest.getEndMillis() <= initialClosedMillis)
+        || (repair != null
+            && repair.hasReadQuorum()
+            && repair.readsPanes(assembler.getNextPaneMillis(), manifest.getEndMillis()));
   }
 
   /** Replay reads closed panes, whose own manifests list their late blocks. */

@@ -44,6 +44,7 @@ final class RepairReader {
   private boolean hasPassedGap;
   private long nextAttemptMillis;
   private boolean exhausted;
+  private boolean hasReadQuorum;
   private long roundStartOffset;
 
   /** The first offset at which no attempt has read an intact record. */
@@ -99,6 +100,11 @@ final class RepairReader {
     return exhausted;
   }
 
+  /** Returns whether any attempt has read a quorum of replicas. */
+  boolean hasReadQuorum() {
+    return hasReadQuorum;
+  }
+
   /** Passes the next record to {@code filter}, and returns whether there was one. */
   boolean readRecord(CommitFilter filter) {
     long nowMillis = environment.clock().getMonotonicMillis();
@@ -114,6 +120,7 @@ final class RepairReader {
       startAttempt();
     }
     LogRecord record = cursor == null ? null : cursor.pollRecord();
+    hasReadQuorum |= cursor != null && cursor.hasReadQuorum();
     if (record == null) {
       return false;
     }

@@ -15,6 +15,7 @@ final class TimedCursor {
   private long pollTimeMillis;
   private long idleMillis;
   private boolean hasReturnedRecord;
+  private boolean hasReadQuorum;
 
   TimedCursor(LogCursor cursor, Clock clock) {
     this.cursor = cursor;
@@ -31,6 +32,7 @@ final class TimedCursor {
             : idleMillis + Math.min(MAX_POLL_INTERVAL_MILLIS, nowMillis - pollTimeMillis);
     pollTimeMillis = nowMillis;
     hasReturnedRecord |= record != null;
+    hasReadQuorum = hasReadQuorum || (record == null && !cursor.isAwaitingQuorum());
     return record;
   }
 
@@ -40,6 +42,11 @@ final class TimedCursor {
 
   boolean hasReturnedRecord() {
     return hasReturnedRecord;
+  }
+
+  /** Returns whether {@link LogCursor#isAwaitingQuorum} was false after any empty poll. */
+  boolean hasReadQuorum() {
+    return hasReadQuorum;
   }
 
   boolean hasReachedEnd() {

@@ -197,6 +197,11 @@ final class DeferredLog implements Log {
     }
 
     @Override
+    public boolean isAwaitingQuorum() {
+      return cursor == null || cursor.isAwaitingQuorum();
+    }
+
+    @Override
     public void close() {
       isClosed = true;
       if (cursor != null) {

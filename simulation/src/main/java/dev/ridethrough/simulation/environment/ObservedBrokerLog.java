@@ -156,6 +156,11 @@ final class ObservedBrokerLog implements Log {
     }
 
     @Override
+    public boolean isAwaitingQuorum() {
+      return process.getLog().isReadBlocked(partition, readClass) || cursor.isAwaitingQuorum();
+    }
+
+    @Override
     public void setDelayTolerant(boolean isTolerant) {
       cursor.setDelayTolerant(isTolerant);
     }

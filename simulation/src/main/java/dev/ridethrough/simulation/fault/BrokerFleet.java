@@ -1,6 +1,7 @@
 package dev.ridethrough.simulation.fault;
 
 import dev.ridethrough.simulation.environment.SimulatedCluster;
+import dev.ridethrough.simulation.environment.SimulatedDisk;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -47,6 +48,16 @@ public final class BrokerFleet {
   public void rebootAllMachines() {
     listMachines().forEach(BrokerMachine::cutPower);
     listMachines().forEach(BrokerMachine::restartIfDead);
+  }
+
+  /** Restarts every broker on an empty block store, with its ordered topics intact. */
+  public void eraseAllBlockStores() {
+    for (BrokerMachine machine : machines) {
+      machine.getProcess().killProcess();
+      SimulatedDisk disk = machine.getDisks().blocks();
+      disk.listFiles().forEach(disk::deleteFile);
+    }
+    machines.forEach(BrokerMachine::restartIfDead);
   }
 
   List<BrokerMachine> listMachines() {

@@ -235,6 +235,11 @@ public final class PaneAssembler {
    * discarded.
    */
   public void applyManifest(Manifest manifest) {
+    applyManifest(manifest, true);
+  }
+
+  /** Unless {@code isLossConfirmed}, incomplete panes join the replay backlog and are not lost. */
+  public void applyManifest(Manifest manifest, boolean isLossConfirmed) {
     if (rebuildTarget != null) {
       // Only panes behind the live assembler may be sealed by another.
       finishRebuildIfCaughtUp();
@@ -272,7 +277,9 @@ public final class PaneAssembler {
       }
     }
     sealed.clear();
-    owner.addLostPanes(incompletePanes, incompletePanes.intersectRanges(unlistedPanes));
+    if (isLossConfirmed) {
+      owner.addLostPanes(incompletePanes, incompletePanes.intersectRanges(unlistedPanes));
+    }
     owner.addSealedPanes(this, manifest.seal(), completePanes, panes);
   }
 
