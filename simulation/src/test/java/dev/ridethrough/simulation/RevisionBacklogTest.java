@@ -3,6 +3,9 @@ package dev.ridethrough.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.ridethrough.core.log.Topics;
+import dev.ridethrough.simulation.environment.RecordDefect;
+import dev.ridethrough.simulation.environment.StoredPartition;
 import java.lang.management.ManagementFactory;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -32,6 +35,48 @@ class RevisionBacklogTest {
     fixture.startWorker();
 
     assertResultCountWithinLimits(fixture, 6 * 300);
+  }
+
+  @Test
+  void admitsNoFurtherRoundWhileEightAreSlow() {
+    RevisionFixture fixture = new RevisionFixture(1, 1, 1);
+    long startSeconds = startLiveMode(fixture);
+    fixture.worker.killProcess();
+    startRounds(fixture, LongStream.range(startSeconds - 40, startSeconds));
+    fixture.startWorker();
+    assertThat(fixture.scheduler.runUntil(() -> fixture.countResults() > 0, 60_000)).isTrue();
+
+    // A round finishes only with its progress record in the control topic.
+    fixture.worker.getLog().setBlockedRequestPartitions(Topics.CONTROL::equals);
+    fixture.scheduler.runFor(20_000);
+
+    assertThat(fixture.countResults()).isEqualTo(8);
+    fixture.worker.getLog().setBlockedRequestPartitions(_ -> false);
+    assertResultCountWithinLimits(fixture, 40);
+  }
+
+  @Test
+  void admitsRoundBehindRoundsWithLostInput() {
+    RevisionFixture fixture = new RevisionFixture(1, 1, 1);
+    long startSeconds = fixture.scheduler.getEpochMillis() / 1_000 - 600;
+    fixture.postRows(LongStream.range(startSeconds, startSeconds + 20));
+    long liveSeconds = startLiveMode(fixture);
+    fixture.worker.killProcess();
+    StoredPartition input =
+        fixture.cluster.getBroker().findPartition(Topics.getInput(fixture.job.getId(), 0));
+    for (long offset = 0; offset < input.getOffsetRange().endOffset(); offset++) {
+      for (int replicaIndex = 0; replicaIndex < StoredPartition.REPLICA_COUNT; replicaIndex++) {
+        input.setDefect(replicaIndex, offset, RecordDefect.SKIPPED);
+      }
+    }
+    startRounds(fixture, LongStream.range(startSeconds, startSeconds + 20));
+    startRounds(fixture, LongStream.of(liveSeconds + 20));
+
+    fixture.startWorker();
+    fixture.scheduler.runFor(120_000);
+
+    assertThat(fixture.readExactRowCount(0, liveSeconds + 21)).isOne();
+    assertThat(fixture.job.getRevisions().listRounds()).hasSize(20);
   }
 
   @ParameterizedTest
@@ -75,6 +120,15 @@ class RevisionBacklogTest {
     fixture.closeWindows(nowSeconds);
     assertThat(fixture.job.isLive()).isTrue();
     return nowSeconds;
+  }
+
+  /** Starts one round for each of {@code timesSeconds}, with one late row. */
+  private static void startRounds(RevisionFixture fixture, LongStream timesSeconds) {
+    timesSeconds.forEach(
+        timeSeconds -> {
+          fixture.postRows(LongStream.of(timeSeconds));
+          fixture.scheduler.runFor(3_000);
+        });
   }
 
   /** All requests but the first fall into one revision interval. */

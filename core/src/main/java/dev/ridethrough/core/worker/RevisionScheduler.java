@@ -56,7 +56,7 @@ final class RevisionScheduler {
   /** Returns whether it has admitted a round, which the next {@link #handleJobChange} starts. */
   boolean admitRounds(JobState job) {
     return job.getPlan().source().allowsLateness()
-        && admission.admitRounds(job.getRevisions(), clock.getMonotonicMillis());
+        && admission.admitRounds(job, clock.getMonotonicMillis());
   }
 
   /** Runs one short step, or returns false. Hedges and lost partitions cache, but emit nothing. */
