@@ -16,6 +16,8 @@ Real processes, several clusters at once on four cores of a loaded machine, one 
 | before | 48, 64, one of 1 GB | 220 s | 8,800 | none revised in 300 s |
 | after | 48, 64, one of 1 GB | 220 s | 8,800 | all exact after 163 s |
 | after | 12, 2, one of 1 GB | 220 s | 8,800 | all exact after 92 s |
+| after | 12, 2, three of 512 MB with only C1 | 220 s | 8,800 | all exact after 93 s |
+| after | 12, 2, one of 1 GB | 480 s | 19,200 | all exact after 141 s |
 
 **Cost.** Later rounds now wait for the report of a loss, which takes 30 s for a missing manifest.
 Blocked rounds are still unlimited in number, and each step visits them. The original history, with its 41 job updates, was not run again.
