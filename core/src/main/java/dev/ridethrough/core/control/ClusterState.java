@@ -60,6 +60,10 @@ public final class ClusterState {
 
   private long version;
   private long membershipVersion;
+
+  /** The version of the last change that may concern every job. */
+  private long allJobsVersion;
+
   private long lastTickOffset;
   private long falseSuspicionCount;
 
@@ -139,6 +143,13 @@ public final class ClusterState {
     return jobList;
   }
 
+  /** Omits the jobs for which all changes after {@code sinceVersion} concerned other jobs only. */
+  public List<JobState> listChangedJobs(long sinceVersion) {
+    return allJobsVersion > sinceVersion
+        ? jobList
+        : jobList.stream().filter(job -> job.getChangeVersion() > sinceVersion).toList();
+  }
+
   /** Omits hidden jobs. */
   public List<JobState> listUserJobs() {
     return listJobs().stream().filter(job -> !job.getPlan().isHidden()).toList();
@@ -212,6 +223,7 @@ public final class ClusterState {
     }
     if (changed) {
       version++;
+      allJobsVersion = isSingleJobRecord(record) ? allJobsVersion : version;
     }
     if (record instanceof ControlRecord.NodeRecord) {
       membershipVersion = version;
@@ -270,6 +282,7 @@ public final class ClusterState {
   /** Replaces the state. The {@link JobState} of a job that still exists keeps its identity. */
   void restoreSnapshot(ClusterSnapshot snapshot) {
     version = snapshot.version();
+    allJobsVersion = version;
     membershipVersion = version;
     lastTickOffset = snapshot.lastTickOffset();
     falseSuspicionCount = snapshot.falseSuspicionCount();
@@ -370,10 +383,21 @@ public final class ClusterState {
     }
   }
 
+  /** Each of these records must be applied through {@link #updateJob}. */
+  private static boolean isSingleJobRecord(ControlRecord record) {
+    return record instanceof JobClosed
+        || record instanceof JobProgress
+        || record instanceof ControlRecord.LateRecordsSealed
+        || record instanceof ControlRecord.RevisionProgress
+        || record instanceof ControlRecord.PanesLost
+        || record instanceof PartitionsReady;
+  }
+
   private void updateJob(UUID jobId, Consumer<JobState> update) {
     JobState job = jobs.get(jobId);
     if (job != null) {
       update.accept(job);
+      job.setChangeVersion(version + 1);
     }
   }
 

@@ -53,6 +53,7 @@ public final class JobState {
   private List<TimeRanges> finishedEnds;
   private RecoveryHistory recoveryHistory = new RecoveryHistory(List.of());
   private long placementVersion = 1;
+  private long changeVersion;
   private long closedTimeMillis;
   private boolean live;
   private volatile boolean isNameReused;
@@ -234,6 +235,15 @@ public final class JobState {
 
   int getLogPartition(int partition) {
     return getPlan().layout().getLogPartition(partition);
+  }
+
+  /** Returns the cluster's version after the last record that updated this job on this node. */
+  long getChangeVersion() {
+    return changeVersion;
+  }
+
+  void setChangeVersion(long version) {
+    changeVersion = version;
   }
 
   long getSubmittedOffset() {

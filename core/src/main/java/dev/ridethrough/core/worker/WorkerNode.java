@@ -134,6 +134,7 @@ public final class WorkerNode implements Agent {
 
   private void applyClusterState(ControlClient controlClient) {
     ClusterState state = controlClient.getState();
+    List<JobState> changedJobs = state.listChangedJobs(appliedVersion);
     appliedVersion = state.getVersion();
     nextApplyNanos =
         environment.clock().getNanos()
@@ -144,7 +145,7 @@ public final class WorkerNode implements Agent {
         Objects.requireNonNull(jobs.remove(jobId)).close();
       }
     }
-    for (JobState job : state.listJobs()) {
+    for (JobState job : changedJobs) {
       jobs.computeIfAbsent(
               job.getId(),
               _ ->

@@ -6,14 +6,63 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.core.control.ControlRecord.JobSubmitted;
 import dev.ridethrough.core.control.ControlRecord.NodeSuspected;
 import dev.ridethrough.core.node.NodeIdentity;
+import dev.ridethrough.core.time.LatePosition;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class ClusterStateTest {
+  @Test
+  void listsOnlyTheJobOfASingleJobRecordAsChanged() {
+    ControlTopic topic = new ControlTopic();
+    NodeIdentity worker = topic.joinWorker(0, 1);
+    topic.submitJob("other", 1, 1);
+    JobState job = topic.submitJob("job", 1, 1);
+
+    for (ControlRecord record :
+        List.of(
+            new ControlRecord.JobClosed(job.getId(), 1_000, true, null),
+            new ControlRecord.JobProgress(job.getId(), List.of()),
+            new ControlRecord.LateRecordsSealed(job.getId(), List.of(), LatePosition.ZERO, 0),
+            new ControlRecord.RevisionProgress(job.getId(), 1, List.of()),
+            new ControlRecord.PanesLost(job.getId(), Map.of()),
+            new ControlRecord.PartitionsReady(job.getId(), List.of(0), worker))) {
+      long version = topic.state.getVersion();
+      assertThat(topic.state.listChangedJobs(version)).isEmpty();
+      topic.appendRecord(record);
+      assertThat(topic.state.listChangedJobs(version)).as("%s", record).containsExactly(job);
+    }
+  }
+
+  @Test
+  void listsAllJobsAsChangedAfterMembershipChangeRebalanceOrSnapshot() {
+    ControlTopic topic = new ControlTopic();
+    topic.joinWorker(0, 2);
+    List<JobState> jobs = List.of(topic.submitJob("first", 4, 1), topic.submitJob("second", 4, 1));
+    assertThat(topic.state.listChangedJobs(topic.state.getVersion() - 1)).contains(jobs.getLast());
+    topic.runUntilBalanced();
+
+    long version = topic.state.getVersion();
+    topic.joinWorker(1, 2);
+    assertThat(topic.state.listChangedJobs(version)).isEqualTo(jobs);
+
+    version = topic.state.getVersion();
+    for (int tickCount = 0; tickCount < 100; tickCount++) {
+      topic.appendTick();
+    }
+    assertThat(topic.state.listChangedJobs(version)).isEqualTo(jobs);
+
+    version = topic.state.getVersion();
+    topic.appendRecord(new ControlRecord.JobClosed(jobs.getFirst().getId(), 1_000, true, null));
+    ClusterState restored = new ClusterState();
+    restored.restoreSnapshot(topic.state.createSnapshot());
+    assertThat(restored.listChangedJobs(version)).hasSize(2);
+  }
+
   @Test
   void ignoresLateCopiesOfDeletedAndRefusedSubmissions() {
     ControlTopic topic = new ControlTopic();
