@@ -14,6 +14,7 @@ import dev.ridethrough.core.plan.SourcePlan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +61,11 @@ final class AggregationCatalog {
     runningCount = 0;
   }
 
-  /** Continues the catalog of {@code current}, whose source columns {@code source} starts with. */
-  AggregationCatalog(SourcePlan source, JobPlan current) {
+  /**
+   * Continues the catalog of {@code current}, whose source columns {@code source} starts with. A
+   * column that only the queries in {@code discardedNames} read is not shared.
+   */
+  AggregationCatalog(SourcePlan source, JobPlan current, Set<String> discardedNames) {
     this.source = source;
     loggedColumnCount = current.getSubmittedColumnCount();
     runningCount = current.aggregations().size();
@@ -82,11 +86,12 @@ final class AggregationCatalog {
         closedAggregations.set(index);
       }
     }
-    for (int index : current.listCurrentQueryIndexes()) {
-      current.queries().get(index).listColumnIndexes(current.aggregations()).stream()
-          .filter(column -> column >= loggedColumnCount)
-          .forEach(column -> closedColumns.clear(column - loggedColumnCount));
-    }
+    current.listCurrentQueryIndexes().stream()
+        .map(current.queries()::get)
+        .filter(query -> !discardedNames.contains(query.name()))
+        .flatMap(query -> query.listColumnIndexes(current.aggregations()).stream())
+        .filter(column -> column >= loggedColumnCount)
+        .forEach(column -> closedColumns.clear(column - loggedColumnCount));
   }
 
   /** Shares a running aggregation only if that has all the measures that the query needs of it. */

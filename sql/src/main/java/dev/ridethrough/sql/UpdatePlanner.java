@@ -31,7 +31,8 @@ public final class UpdatePlanner {
   private final List<Integer> discardedIndexes = new ArrayList<>();
   private final List<JobChange> changes = new ArrayList<>();
 
-  private UpdatePlanner(String currentYaml, JobPlan current, String yaml) {
+  private UpdatePlanner(
+      String currentYaml, JobPlan current, String yaml, Set<String> discardedNames) {
     this.current = current;
     currentFile = YamlValue.parseDocument(currentYaml);
     file = JobPlanner.parseFile(yaml);
@@ -42,7 +43,7 @@ public final class UpdatePlanner {
     target = JobPlanner.planJob(file, current.layout(), columns);
     JobPlanner.checkQueryTexts(file, target.source());
     fixed.checkSettings(JobPlanner.planJob(currentFile, current.layout(), columns), target);
-    catalog = new AggregationCatalog(target.source(), current);
+    catalog = new AggregationCatalog(target.source(), current, discardedNames);
     queries = new ArrayList<>(current.queries());
     removedIndexes = new ArrayList<>(current.listCurrentQueryIndexes());
   }
@@ -54,7 +55,7 @@ public final class UpdatePlanner {
    */
   public static JobUpdate planUpdate(
       String currentYaml, JobPlan current, String yaml, Set<String> discardedNames) {
-    return new UpdatePlanner(currentYaml, current, yaml)
+    return new UpdatePlanner(currentYaml, current, yaml, discardedNames)
         .planUpdate(yaml, new TreeSet<>(discardedNames));
   }
 

@@ -232,8 +232,9 @@ class JobUpdateTest extends GatewayFixture {
         .containsExactly(1, 0);
   }
 
-  @Test
-  void keepsRecordWhenAddedQueryRepeatsFailingExpressionOfDiscardedQuery() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsRecordWhenAddedQueryRepeatsFailingExpressionOfDiscardedQuery(boolean isSameUpdate) {
     String text =
         SOURCE_TEXT
             + SOURCE_TEXT
@@ -244,8 +245,11 @@ class JobUpdateTest extends GatewayFixture {
     awaitOutcome(
         this.<UUID>startCall(
             first, (node, callback) -> node.submitJob(text, submittedPlan, callback)));
-    awaitOutcome(updateJob(first, SOURCE_TEXT, Set.of("ratios")));
-    JobPlan plan = awaitOutcome(updateJob(first, text, Set.of())).getPlan();
+    String updatedText = isSameUpdate ? text.replace("ratios", "quotients") : SOURCE_TEXT;
+    JobPlan plan = awaitOutcome(updateJob(first, updatedText, Set.of("ratios"))).getPlan();
+    if (!isSameUpdate) {
+      plan = awaitOutcome(updateJob(first, text, Set.of())).getPlan();
+    }
     RowBatch rows = RowBatch.fromRows(plan, List.of(List.of(0L, 5_000L)));
 
     new DerivedColumnEvaluator(plan).addDerivedColumns(rows);
