@@ -184,7 +184,7 @@ final class LogCopy {
       throw new ConfigurationException(
           ("the log is corrupt from %s to its end, so records may be missing; restore these files"
                + " from a backup, or accept the loss by truncating them at any named position and"
-               + " deleting those brokers' log/%s")
+               + " deleting those brokers' log/%s; then restart those brokers")
               .formatted(String.join(" and ", tails), SyncedRange.FILE_NAME));
     }
     return replicas;

@@ -3,6 +3,7 @@ package dev.ridethrough.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ridethrough.core.log.Topics;
 import dev.ridethrough.runtime.config.ConfigurationException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A log is written as the leader epoch of each offset, with one batch for each. */
 class CopyPlanTest {
@@ -242,6 +245,34 @@ class CopyPlanTest {
     assertThatThrownBy(this::planLog).hasMessageContaining("synced to offset=20");
   }
 
+  /** A running broker keeps its scan. */
+  @Test
+  void advisesARestartAfterTheRepair() throws IOException {
+    writeSyncedLogs(SYNCED_LOG);
+    truncateSegment(0, BATCH_BYTES);
+
+    assertThatThrownBy(this::planLog).hasMessageEndingWith("then restart those brokers");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the upgrade does not know which jobs are cancelled",
+      withExceptions = ConfigurationException.class)
+  void toleratesACorruptReplicaOfACancelledJobOnOneBroker() throws IOException {
+    writeLogs("00", "00", "00");
+    flipBit(getSegment(2), 2 * BATCH_BYTES * Byte.SIZE - 1);
+    Path controlDirectory = getSegment(2).getParent();
+    Files.move(
+        controlDirectory,
+        controlDirectory.resolveSibling(
+            KafkaDirectory.formatName(Topics.getInput(new UUID(0, 1), 0))));
+    writeLogs("00", "00", "00");
+
+    assertThat(LogCopy.planCopies(scanInventories()))
+        .extracting(CopyPlan::partition)
+        .contains(Topics.CONTROL);
+  }
+
   @Test
   void ignoresASyncedRangeWithAWrongChecksum() throws IOException {
     writeSyncedLogs(SYNCED_LOG);
@@ -303,13 +334,17 @@ class CopyPlanTest {
     Files.createDirectory(file);
   }
 
-  private String planLog() throws IOException {
+  private List<KafkaDirectory.Inventory> scanInventories() throws IOException {
     List<KafkaDirectory.Inventory> inventories = new ArrayList<>();
     for (int broker = 0; Files.exists(directory.resolve("" + broker)); broker++) {
       inventories.add(
           new KafkaDirectory(directory.resolve("" + broker)).scanInventory("" + broker));
     }
-    return LogCopy.planCopies(inventories).getFirst().pieces().stream()
+    return inventories;
+  }
+
+  private String planLog() throws IOException {
+    return LogCopy.planCopies(scanInventories()).getFirst().pieces().stream()
         .map(
             piece ->
                 Integer.toString(piece.extent().leaderEpoch())
