@@ -140,28 +140,46 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [An absolute budget made every average unavailable](absolute-budget-makes-average-unavailable.md)
 - [An added query's division by zero took the record from all queries](added-expression-rejects-records.md)
 - [An added query paused revisions and replay](added-query-pauses-revisions.md)
+- [Two restarted voters forgot the agreed time](agreed-time-after-restart.md)
+- [A rebooted voter did not record the agreed time](agreed-time-from-a-peer.md)
+- [Small batches that alternated between old and current times kept a job in backfill (open)](alternating-times.md)
+- [Three literals had another meaning than in other dialects](ambiguous-sql-literals.md)
 - [The root kept the input of served approximations](approximate-input-at-root.md)
 - [A recovery ended while the open pane was approximate](approximate-open-pane.md)
 - [Small Arrow requests with a dictionary ended a gateway](arrow-dictionary-exhausts-gateway.md)
+- [An Arrow load dropped a column that was added while it ran](arrow-load-drops-added-column.md)
+- [An Arrow load exchanged the month and the day](arrow-load-exchanges-month-and-day.md)
 - [A resumed Arrow load counted its batch in flight twice](arrow-resume-counts-twice.md)
 - [Adding a renamed Avro field's new name emptied the old column](avro-alias.md)
+- [An older record after a backfill's last gap keeps windows open (open)](backfill-gap-before-older-record.md)
 - [A backfill's recomputation ignored the replay limit](backfill-ignores-replay-limit.md)
+- [A backlog overfilled the result index, and a full index hid held windows](backlog-overfills-result-index.md)
 - [Input that was misread with a warning or none](binary-time-without-zone.md)
+- [A source mixed the offsets of two Kafka clusters](bootstrap-servers-of-two-clusters.md)
+- [Two checks of a broker's removal could be skipped](broker-removal-guards.md)
 - [A malformed Avro decimal was read as text](bytes-read-as-digits.md)
+- [A cancelled job's corrupt replica stops the upgrade](cancelled-replica-at-upgrade.md)
 - [Changed tests, compared with 37541fa](changed-fault-tests.md)
 - [After a network outage, the Java client stayed silent until its backlog was late](client-silent-outage.md)
 - [`results` timed out on a steady slow link](client-slow-link.md)
+- [`ingest --close-windows` failed while results still advanced](close-windows-timeout.md)
+- [`--close-windows` closed the windows of a removed query](close-windows-uses-removed-query.md)
 - [Concurrent attempts at one batch got different answers](concurrent-attempts-future-limit.md)
 - [Two concurrent drains took the last brokers of a rack](concurrent-drains.md)
 - [An alias in a configuration file became its own name](config-file-aliases.md)
+- [A backfill's own records closed windows past its declared watermark](constant-watermark-times-out.md)
+- [A backfill that ended at the present passed its declared watermark](constant-watermark-until-now.md)
+- [A worker updated every job for each job's control record](control-records-applied-to-all-jobs.md)
 - [A backup that was restored at other addresses joined the original](copy-joins-original.md)
 - [A corrupt Kafka leader stalls ingest once its followers are out of sync (open)](corrupt-leader-without-followers.md)
 - [One flipped bit in a ledger on Kafka kept the gateways unready](corrupt-ledger-blocks-gateways.md)
 - [A flipped header bit on a source's leader silently skipped messages](corrupt-source-header.md)
+- [A batch that was corrupted during the upgrade was omitted](corruption-after-scan.md)
 - [What the fixes cost](cost-of-the-fixes.md)
 - [A counted record stayed in the rejected list as future](counted-record-listed-as-future.md)
 - [CSV output was ambiguous, and passed formulas and control characters on](csv-output.md)
 - [An unclosed CSV quote took in later records](csv-quote-encloses-records.md)
+- [The dashboard kept a window that had no result after a restore](dashboard-after-restore.md)
 - [The dashboard showed no history for a long key](dashboard-long-key.md)
 - [The dashboard misordered and cut off values, and had misleading texts](dashboard-misleading-values.md)
 - [An old selected window left wrong values on the dashboard](dashboard-old-window.md)
@@ -169,12 +187,17 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [After a power loss, three voters waited for a broker without a vote](dead-learner.md)
 - [An abandoned attempt brings back a deleted producer (open)](deleted-producer-returns.md)
 - [One request's expressions ended each gateway](derived-columns-exhaust-gateway.md)
+- [A discarded query kept rejecting records](discarded-query-rejects-records.md)
 - [A disk from before a restore overwrote the restored log](disk-from-before-restore.md)
+- [A disk that was lost during the copy stopped the upgrade for good](disk-loss-during-migration.md)
 - [`ingest --dry-run` passed records that the load rejects](dry-run-expressions.md)
+- [A dry run passed records that the load rejected](dry-run-misses-batch-rule.md)
+- [Brokers with one ID kept one copy](duplicate-broker-ids.md)
 - [Two tests on an embedded Kafka failed now and then](embedded-kafka-test-failures.md)
 - [A window without records was published as `unavailable`](empty-window-unavailable.md)
 - [Two nodes that restarted with each other's IP address never rejoined](exchanged-ip-addresses.md)
 - [Keys of finished windows stayed until the job's longest window ended](expired-keys.md)
+- [An update shared the expression of the query that it discarded](expression-shared-in-discarding-update.md)
 - [`EXTRACT` of an approximate timestamp ended every worker](extract-of-approximate-timestamp.md)
 - [The messages of a failing expression exhausted a gateway's heap](failing-expression-exhausts-gateway.md)
 - [The status reported missing input after restarts that had lost nothing](false-missing-input.md)
@@ -187,9 +210,11 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [The first broker of a grown cluster led alone on an old disk](first-broker-leads-alone.md)
 - [Revision 0 omitted a row that was acknowledged before the close](first-revision-omits-acknowledged-row.md)
 - [A Kafka upgrade that assigned topic IDs counted open windows twice](first-topic-id-counts-twice.md)
+- [Isolated registry errors made one stray message stop a source](flaky-registry.md)
 - [A binary float lost digits that its column holds](float-digits.md)
 - [Readers mixed the results of a redefined query](follow-redefined-query.md)
 - [`results --follow` left a window unavailable](follow-stays-unavailable.md)
+- [A subscriber kept a value that a restore had discarded](follower-after-restore.md)
 - [One broker on another cluster's directory deleted all input](foreign-directory.md)
 - [One full disk stopped ingest and results for good](full-disk-holds-windows.md)
 - [A former leader with a full disk blocked every election](full-leader-blocks-election.md)
@@ -199,12 +224,17 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Late rows left a hopping window without backups](hopping-late-rows-have-no-backup.md)
 - [An idle live job closed no window after the log's clock was corrected](idle-job-after-clock-correction.md)
 - [`idle_timeout` never closed the last windows of a backfill](idle-timeout-in-backfill.md)
+- [Concurrent backfills filled a gateway's heap](index-forecast-ignores-other-jobs.md)
+- [The index forecast refused the producer that held the watermark](index-forecast-refuses-holder.md)
 - [After an added column, `ingest` counted input twice or could not resume](ingest-after-added-column.md)
 - [After a restore, `ingest` skipped a file that the job had lost](ingest-after-restore.md)
 - [`ingest` can report counted records as late](ingest-counted-as-late.md)
 - [The order of `ingest`'s files changed the input's identity](ingest-file-order.md)
+- [A file and its extension counted twice in one command](ingest-included-file.md)
 - [Records that `ingest` reported as invalid were counted](ingest-invalid-counted.md)
 - [A grown file counted twice after an interrupted load](ingest-overlap.md)
+- [An export with new rows above the old ones counted twice](ingest-prepended-rows.md)
+- [`ingest` could not resume after an added query](ingest-resume-after-added-query.md)
 - [An interrupted `cluster start` left a node that `cluster stop` missed](interrupted-start-leaves-node.md)
 - [A producer timed out while its request waited in a gateway without brokers](isolated-gateway-loses-hold.md)
 - [A broker that was cut off from the others stopped ingest](isolated-store-usage.md)
@@ -213,25 +243,37 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [A job file in Windows-1252 gave a wrong exact result](job-file-encoding.md)
 - [A restart during fsync errors deleted the only durable Raft journal](journal-after-failed-sync.md)
 - [A step of the wall clock could stall Kafka's clients again](kafka-clients-and-clock-steps.md)
+- [A mistaken `--kafka-config` stopped a cluster for good](kafka-config-beside-brokers.md)
+- [Two gaps in the check of `--kafka-config`](kafka-config-probe.md)
 - [A Kafka properties file could reorder a sink, or lose its first key](kafka-properties-file.md)
 - [Topics that were created while Kafka brokers were missing kept too few replicas](kafka-topics-with-few-replicas.md)
 - [A schema registry that lagged for 10 s made the source reject valid messages](lagging-registry.md)
 - [An idle producer's reordered batch was late](late-after-idle.md)
 - [A late backlog was rejected more slowly than new records arose](late-backlog-never-drains.md)
-- [A repeated submission returns before the source has started (open)](latest-after-repeated-submission.md)
+- [Late results under load](late-results-under-load.md)
+- [A repeated submission returned before the source had started](latest-after-repeated-submission.md)
 - [`start: latest` skipped messages of a distant Kafka](latest-skips-after-slow-start.md)
+- [`start: latest` skipped messages across an upgrade](latest-skips-after-upgrade.md)
 - [`start: latest` skipped a topic that was created during a restart](latest-skips-new-topic.md)
 - [One partition filled the log while another was blocked, and the source never read again](leading-partition-fills-log.md)
 - [An HTTP producer that ran ahead filled the log for good](leading-producer-fills-log.md)
 - [One request's commit exceeded a log record](ledger-commit-overflow.md)
+- [An upgrade reopened closed windows, and lost their new records](ledger-replayed-by-newer-rules.md)
+- [A stored `LIKE 'C:\%'` blocked every update of its job](like-pattern-blocks-update.md)
+- [A rejection listener that called its producer hung it](listener-deadlock.md)
+- [A listener's corrected record failed `close`](listener-during-close.md)
 - [A long LIKE pattern took seconds for one record](long-like-pattern.md)
 - [A lost block stops trimming (open)](lost-block-stops-trimming.md)
 - [A commit that Kafka lost went undetected if all gateways restarted](lost-commit-on-kafka.md)
 - [A 400 discarded a declared watermark](malformed-request-drops-watermark.md)
 - [A full store could refuse the manifests that would free it](manifests-on-full-disk.md)
 - [A request with millions of panes exhausted the workers' heaps](many-panes-in-one-request.md)
+- [Large messages of many peers exhausted a node's heap](many-senders-exhaust-heap.md)
+- [A backfill of many small windows slowed until `ingest` timed out](merge-backlog-rescans.md)
+- [A mirror with new timestamps counted twice](mirror-with-new-timestamps.md)
 - [A broker whose directory had disappeared stopped all ingest](missing-data-directory.md)
 - [Workers that waited for a missing manifest were evicted](missing-manifest-evicts-workers.md)
+- [Files with and without a byte-order mark could not be loaded together](mixed-byte-order-marks.md)
 - [A broker at a new address was ready without a vote](moved-brokers.md)
 - [No node could start while Kafka moved a replica of the control topic](node-exits-during-reassignment.md)
 - [Late records in non-adjacent windows stalled every job](non-adjacent-late-records.md)
@@ -239,10 +281,12 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [A NULL guard did not protect an expression](null-guard.md)
 - [Offsets went back after a restart, and revisions stopped](offsets-decrease-after-restart.md)
 - [With Kafka as the log, one machine's clock deleted results or rejected current records](one-kafka-clock.md)
-- [A drain gives up the only copy of a grown cluster's input (open)](only-copy-during-growth.md)
+- [A drain gave up the only copy of a grown cluster's input](only-copy-during-growth.md)
+- [A new reader waited for a message that was already committed](outdated-message-cycle.md)
 - [After Kafka restarted its offsets, a paused gateway's old trim could delete new blocks](outdated-trim-on-kafka.md)
 - [A round's progress exceeded one log record](oversized-progress-record.md)
 - [A window too large for the root blocked later ones, and a revision was dropped silently](oversized-window-blocks-job.md)
+- [A short network partition reported acknowledged input as missing](partition-reports-missing-input.md)
 - [A suspended job stayed suspended after its rack returned](paused-successors.md)
 - [A non-ASCII `--key` selected nothing in the POSIX locale](posix-locale-arguments.md)
 - [A second Java producer's batch was taken for a retry of the first one's](producer-name-reused.md)
@@ -251,23 +295,31 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [The probe of bootstrap servers broke sinks and sources under TLS](protocol-probe-under-tls.md)
 - [Requests that waited in an overloaded gateway were late](queued-requests-lose-hold.md)
 - [A rare partition's delayed messages are late (open)](rare-partition-delayed-messages.md)
+- [One unreadable segment stopped the upgrade](read-error-at-upgrade.md)
+- [A discarded expression rejected records again in an added query](readded-expression-rejects-records.md)
 - [A broker whose refill failed was ready](ready-after-failed-refill.md)
 - [A broker that had lost its vote during a pause was ready](ready-after-pause.md)
 - [A replacement broker was ready before it had copied its input](ready-before-assignment.md)
 - [A broker was ready before it had checked its disk](ready-on-corrupt-disk.md)
 - [A broker on an old disk was ready with no input](ready-on-old-metadata.md)
+- [A rebuilt Kafka stalled its source](rebuilt-kafka-stalls-source.md)
 - [A few records with a wrong later time ended a backfill](records-stamped-on-arrival.md)
 - [Three stalls in recoveries](recovery-stalls.md)
 - [A topic that was created again held no window](recreated-topic-closes-windows.md)
 - [During a job update, a stored batch was answered with 429](refused-batch-was-stored.md)
 - [A registry outage counted towards the timeout of an unknown schema ID](registry-outage-rejects-messages.md)
+- [One unknown schema ID stalled a source for minutes](registry-probe-stalls-source.md)
 - [A rejected record moved an update's boundary](rejected-record-moves-boundary.md)
 - [Three releases printed the same version](release-version.md)
 - [`cluster remove-node` let the operator delete a needed broker](remove-node-of-member.md)
+- [A repeat after 10 minutes reported counted records as late](repeat-after-ten-minutes.md)
 - [A repeat with a corrected Content-Type was acknowledged and not stored](repeat-with-corrected-content-type.md)
 - [A paused voter repeated a drain that had been undone](repeated-drain.md)
 - [After an update replaced the summed column, every new message was rejected](replaced-column-rejected.md)
+- [The replay limit's expiry restarted at each takeover](replay-limit-restarts-at-takeover.md)
+- [A rolling restart restarts the replay limit's expiry](replay-limit-rolling-restart.md)
 - [Removing a slow Kafka broker's replicas lost the log](replica-removal-loses-log.md)
+- [A restarted producer got 409 for new batches](restarted-producer-refused.md)
 - [A gateway that ran through a restore deleted the restored input](restore-beside-running-nodes.md)
 - [After a restore, an old manifest sealed a reopened window](restored-manifests.md)
 - [Text keys and shared aggregations exhausted the root's heap](result-build-estimate.md)
@@ -275,35 +327,44 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Results expired at once when the log's clock was corrected](results-expire-after-clock-correction.md)
 - [A live job's results expired early, or filled the gateway's heap](results-expire-early.md)
 - [Results filled the brokers' disks and stopped Raft](results-fill-disk.md)
+- [`results` could not read a removed query](results-of-removed-query.md)
 - [A repeated `--key` selected only the last value](results-repeated-key.md)
 - [`results` exited with 0 after a write error](results-write-error.md)
 - [A loss to retention was not reported for a partition that had not been read yet](retention-gap-not-reported.md)
 - [A retry after an added column acknowledged records that were not stored](retry-after-added-column.md)
 - [A retry across an upgrade got another answer](retry-after-upgrade.md)
 - [A source never read again once its topic returned after a substitute](returning-topic-never-read.md)
+- [A returning worker reported trimmed input as missing](returning-worker-reports-loss.md)
 - [A broker with a removed broker's ID was ready and never used](reused-broker-id.md)
 - [A recreated topic's messages were decoded with the old registry's schema](reused-schema-id.md)
 - [A backlog of revision rounds saturated the workers](revision-backlog-stalls-workers.md)
 - [The revision interval doubled while the watermark did not advance](revision-interval-doubles.md)
 - [Steady late records halted every gateway](revision-manifest-overflow.md)
 - [The documented rollback did not start](rollback-does-not-start.md)
+- [A rollback of the upgrade stopped a Kafka sink](rollback-stops-sink.md)
 - [`cluster restart` would have mixed incompatible builds](rolling-upgrade-refused.md)
 - [Epoch seconds that a spreadsheet had rounded were accepted](rounded-epoch-seconds.md)
-- [A SASL source waits for one bootstrap server (open)](sasl-source-keeps-one-server.md)
+- [A SASL source waited for one bootstrap server](sasl-source-keeps-one-server.md)
 - [Scale hints exhausted the root's heap](scale-hint-memory.md)
+- [A takeover lost a rare partition's schedule](schedule-lost-in-takeover.md)
 - [Founders with new disks founded a second cluster](second-founding.md)
+- [`results` with many keys failed on the second page](second-page-request-too-long.md)
 - [A store acknowledged entries that a failed sync had left in the page cache](segment-after-failed-sync.md)
 - [After a restore, a sink skipped new results](sink-after-restore.md)
+- [Reusing a query's name deleted results that the sink had not written](sink-loses-results-of-reused-name.md)
+- [A cancelled job's sink overwrote the next job's results](sink-of-cancelled-job.md)
 - [A sink outage beyond the retention lost results](sink-outage-beyond-retention.md)
+- [A disk that a sink's outage had filled stayed full](sink-outage-fills-disk.md)
 - [The sink repeated its results after Kafka had expired its position](sink-position-expiry.md)
 - [A result that took over 30 s never reached the sink](sink-slow-result.md)
 - [A sink on a TLS or HTTP port ended every gateway](sink-wrong-protocol.md)
 - [A differing repeat waited over 40 s for its answer](slow-differing-repeat.md)
 - [Slow recoveries under a replay limit](slow-recovery-under-replay-limit.md)
+- [Slow revision rounds voided the limit of concurrent rounds](slow-revision-rounds-void-the-limit.md)
 - [A producer lost its hold during an upload](slow-upload-loses-hold.md)
 - [Small slices and empty partitions were uncounted, and slow to count](small-state-accounting.md)
 - [A Kafka source's derived text was not reserved](source-derived-text.md)
-- [A failover to a mirror of the source topic counts messages twice (open)](source-mirror-counts-twice.md)
+- [A failover to a mirror of the source topic counted messages twice](source-mirror-counts-twice.md)
 - [A test of the Kafka source failed now and then](source-test-kills-before-commit.md)
 - [With Kafka as the log, a backlog stopped for good if the partitions' rates differed](sparse-partition-pins-log.md)
 - [A delayed batch was counted in the next job of that name](stale-batch.md)
@@ -321,9 +382,12 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Text could reorder or break a row of a terminal table](table-bidirectional-controls.md)
 - [A token file with a byte order mark gave 401](token-file-byte-order-mark.md)
 - [On Kafka, trimmed input counted towards `max_log_size` for up to 5 minutes](trimmed-input-counts-towards-limit.md)
+- [The upgrade accepted a replica without its synced end](truncated-replica-at-upgrade.md)
 - [Two unclean leader elections made a source count messages twice](truncation-counts-twice.md)
 - [With one broker down, one wrong clock closed windows and deleted results](two-clocks.md)
 - [What two voters cannot know](two-voter-limits.md)
+- [`cluster start` stored or ignored wrong options](unchecked-start-options.md)
+- [The first message of a fast clock made a paused producer's backlog late](unknown-fast-clock-after-pause.md)
 - [Unlisted SQL was accepted with another meaning](unlisted-sql.md)
 - [A new data directory, and a blob of a crashed process, were not synced](unsynced-directories-and-blobs.md)
 - [One record of a later window kept its whole batch in the log](untrimmed-entries.md)
@@ -335,6 +399,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [One bad disk overrode two intact ones in the upgrade](upgrade-trusts-one-disk.md)
 - [One corrupt `meta.properties` stopped the upgrade](upgrade-with-corrupt-meta-file.md)
 - [The upgrade silently dropped a corrupt tail](upgrade-with-corrupt-tail.md)
+- [The upgrade committed a copy without some brokers' partitions](upgrade-with-short-list.md)
 - [A UTC literal inside a pattern was ignored](utc-literal.md)
 - [One failure during a drain stopped the log](voter-loss-during-drain.md)
 - [Tests that were weakened after they failed](weakened-tests.md)
