@@ -152,6 +152,30 @@ class ResultIndexMemoryTest extends GatewayFixture {
   }
 
   @Test
+  void acceptsSmallBackfillsBesideOneWhoseForecastExceedsThePool() {
+    submitHeldJob("producer_timeout: 1h", "24h");
+    startMillis -= 86_400_000;
+    sendSparseBacklog();
+
+    submitJobFile(SOURCE_TEXT.replace("clicks", "second"), "producer_timeout: 1h");
+
+    sendSparseBacklog();
+  }
+
+  @Test
+  @ExpectedToFail("the forecast counts a sparse pane once for each of its blocks")
+  void grantsABackfillItsShareBesideASparseOne() {
+    submitHeldJob("producer_timeout: 1h", "24h");
+    startMillis -= 86_400_000;
+    sendSparseBacklog();
+
+    submitJobFile(SOURCE_TEXT.replace("clicks", "second"), "producer_timeout: 1h");
+    cluster.getScheduler().runFor(1_000);
+
+    assertThat(sendBacklog(HOLDER, 0, 100)).isEqualTo(100);
+  }
+
+  @Test
   void leavesMemoryForReadsWhenALiveHolderAndALeaderHaveDisjointWindows() {
     startHeldJob();
     cluster.getScheduler().runFor(800_000);
@@ -259,6 +283,15 @@ class ResultIndexMemoryTest extends GatewayFixture {
       second += 20;
     }
     return second;
+  }
+
+  /** Closes one window, and then sends 15 batches with rows in the same 39 open windows. */
+  private void sendSparseBacklog() {
+    assertThat(postRows(HOLDER, IntStream.of(0), 1)).isTrue();
+    for (int batch = 0; batch < 15; batch++) {
+      assertThat(postRows(HOLDER, IntStream.range(1, 40).map(index -> 20 * index), 1)).isTrue();
+      cluster.getScheduler().runFor(1_000);
+    }
   }
 
   /** Returns false if the gateway refuses the batch. Times count from {@link #startMillis}. */

@@ -34,6 +34,9 @@ public final class ResultService implements Agent {
   /** Below it, a short peak of other owners in the memory pool does not pause a live job. */
   private static final double MIN_LIVE_INDEX_POOL_SHARE = 0.5;
 
+  /** A backfill keeps this share of its limit, because other jobs' forecasts may be too high. */
+  private static final double MIN_BACKFILL_INDEX_SHARE = 0.1;
+
   /** While the forecasts of all jobs exceed it, {@link #MIN_HOLDER_INDEX_SHARE} applies. */
   private static final double MAX_FORECAST_POOL_SHARE = 0.8;
 
@@ -230,14 +233,15 @@ public final class ResultService implements Agent {
       return null;
     }
     JobResults.IndexForecast forecast = job.forecastIndex(input);
-    long limitBytes = computeIndexLimitBytes(job, isLive);
+    long minBytes = isLive ? 0 : (long) (job.getIndexLimitBytes(0) * MIN_BACKFILL_INDEX_SHARE);
+    long limitBytes = Math.max(minBytes, computeIndexLimitBytes(job, isLive));
     return forecast.totalBytes() <= limitBytes
         ? null
         : new ResultIndexLimit.Refusal(
             "the job's retained and pending result windows fill the gateway's heap; it continues as"
                 + " they expire, so shorten results.retention, repair a failing sink, or raise the"
                 + " heap",
-            forecast.closedBytes() <= limitBytes * computeHolderShare());
+            forecast.closedBytes() <= Math.max(minBytes, limitBytes * computeHolderShare()));
   }
 
   private double computeHolderShare() {
