@@ -229,11 +229,13 @@ final class ResultRoutes implements HttpService {
       writeText(output, KEEP_ALIVE);
       return batch.next();
     }
+    Duration flushInterval =
+        Duration.ofMillis(Math.min(keepAliveInterval.toMillis(), MAX_KEEP_ALIVE_MILLIS));
     try (MemoryPool.Reservation _ = STREAM_WRITES.forceReservation(pool)) {
       for (ServedResult result : batch.results()) {
         String eventId = subscription.position().advanceTo(result.version()).formatEventId();
         writeText(output, "id: " + eventId + "\ndata: ");
-        streamer.writeResult(output, result, filter);
+        streamer.writeResult(output, result, filter, flushInterval);
         writeText(output, "\n\n");
       }
       output.flush();

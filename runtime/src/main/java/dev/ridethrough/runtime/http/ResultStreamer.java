@@ -8,6 +8,7 @@ import dev.ridethrough.core.node.PooledCache;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -38,12 +39,32 @@ final class ResultStreamer {
 
   /** After an IOException, which may also come from the log, the output is truncated. */
   void writeResult(OutputStream output, ServedResult result, KeyFilter filter) throws IOException {
+    writeResult(output, result, filter, Duration.ofNanos(Long.MAX_VALUE));
+  }
+
+  /**
+   * Also flushes a space after each {@code keepAliveInterval} if {@code filter} may skip groups. An
+   * event's data cannot contain a comment, and a client abandons a silent stream. The write also
+   * ends the scan for a client that has disconnected.
+   */
+  void writeResult(
+      OutputStream output, ServedResult result, KeyFilter filter, Duration keepAliveInterval)
+      throws IOException {
     Cursor cursor = new Cursor(result, filter);
+    long flushTimeNanos = System.nanoTime();
     try {
       while (!cursor.isAtEnd) {
         ByteBuffer chunk = cursor.copyChunk();
         output.write(chunk.array(), chunk.arrayOffset(), chunk.position());
         if (cursor.spanIndex == 0 && !cursor.isAtEnd) {
+          if (cursor.byteIndex == 0
+              && !filter.acceptsEveryKey()
+              && System.nanoTime() - flushTimeNanos >= keepAliveInterval.toNanos()) {
+            // A segment ends between two JSON tokens, whereas a chunk may end inside one.
+            output.write(' ');
+            output.flush();
+            flushTimeNanos = System.nanoTime();
+          }
           // Virtual threads are not preempted, and a fast client's writes never block.
           yieldThread();
         }

@@ -12,6 +12,7 @@ import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.ref.WeakReference;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultStreamerTest {
   private final MemoryPool pool = new MemoryPool(100 << 20);
@@ -84,10 +86,82 @@ class ResultStreamerTest {
     assertThatIOException().isThrownBy(() -> writeResult(output, result, Map.of()));
   }
 
+  @ParameterizedTest
+  @CsvSource({"20000,1,3", "3,10000,128", "3,2,1200000"})
+  void flushesWhitespaceWhileFilterSkipsGroups(int groupCount, int rowCount, int itemLength)
+      throws IOException {
+    SampleResult sample = new SampleResult(groupCount, rowCount, itemLength);
+    List<Integer> flushedSizes = new ArrayList<>();
+    OutputStream recordingOutput =
+        new FilterOutputStream(output) {
+          @Override
+          public void flush() {
+            flushedSizes.add(output.size());
+          }
+        };
+
+    writeWithKeepAlives(recordingOutput, sample.encodeResult(1), Map.of("key.shop", List.of("1")));
+
+    assertThat(flushedSizes).hasSizeGreaterThan(3).doesNotHaveDuplicates();
+    assertThat(JsonResponses.MAPPER.readTree(output.toByteArray()))
+        .isEqualTo(JsonResponses.MAPPER.readTree(sample.formatJson(1, IntStream.of(1))));
+  }
+
+  @Test
+  void addsNoWhitespaceWithoutFilter() throws IOException {
+    SampleResult sample = new SampleResult(20_000, 1, 3);
+
+    writeWithKeepAlives(output, sample.encodeResult(1), Map.of());
+
+    checkOutput(sample.formatJson(1, IntStream.range(0, 20_000)));
+  }
+
+  @Test
+  void stopsFilteredScanAfterClientDisconnects() {
+    ServedResult result = new SampleResult(20_000, 1, 3).encodeResult(1);
+    OutputStream disconnectedOutput =
+        new FilterOutputStream(output) {
+          @Override
+          public void flush() throws IOException {
+            throw new IOException("Broken pipe");
+          }
+        };
+
+    assertThatIOException()
+        .isThrownBy(
+            () ->
+                writeWithKeepAlives(disconnectedOutput, result, Map.of("key.shop", List.of("1"))));
+    assertThat(loadedRecords).hasSize(1);
+  }
+
+  /** A stream writes its next version after this one, so the record loads measure that wait. */
+  @Test
+  @ExpectedToFail(
+      value = "The key filter is applied after every group has been loaded and rendered",
+      withExceptions = AssertionError.class)
+  void skipsMostFragmentsOfLargeVersionWhenFilterSelectsOneGroup() throws IOException {
+    SampleResult sample = new SampleResult(20_000, 1, 1_000);
+    ServedResult result = sample.encodeResult(1);
+
+    writeResult(output, result, Map.of("key.shop", List.of("10000")));
+
+    checkOutput(sample.formatJson(1, IntStream.of(10_000)));
+    assertThat(loadedRecords.size())
+        .as("record loads for one group, with fragmentCount=%d", result.records().size())
+        .isLessThan(result.records().size() / 4);
+  }
+
   private void writeResult(OutputStream target, ServedResult result, Map<String, List<String>> keys)
       throws IOException {
     QueryParameters parameters = new QueryParameters(new TreeMap<>(keys));
     streamer.writeResult(target, result, new KeyFilter(result.query().getQuery(), parameters));
+  }
+
+  private void writeWithKeepAlives(
+      OutputStream target, ServedResult result, Map<String, List<String>> keys) throws IOException {
+    QueryParameters parameters = new QueryParameters(new TreeMap<>(keys));
+    streamer.writeResult(
+        target, result, new KeyFilter(result.query().getQuery(), parameters), Duration.ZERO);
   }
 
   private void checkOutput(String expectedJson) {
