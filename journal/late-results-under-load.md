@@ -39,6 +39,7 @@ The cap stays: it is a documented limit, and the delay is within the promised 15
   [is hedged](../docs/cluster.md#mergers). That multiplies the work where they share cores.
 - **A stream can miss 15 s there.** A gateway renders every group of a version even for a subscriber that selects one, and later versions wait behind it.
   On 4 cores, a stream showed the third window first after 32 to 40 s in three of five runs. A GET after 14 s returned it as `unavailable` in all three runs that sent one.
+  A later run showed that such a stream [timed out and reconnected](silent-filtered-stream.md), which is fixed.
 - **`duplicate`.** The 27 s came before any loss, while the VM waited for the host, and that window was `unavailable` after 13.1 s. The other two delays followed the second loss, and their cause was not isolated.
   Only the second run ended within its 340 s. It had three `NORMAL_DELAY` violations, and its fourth loss, which [once took 23 s](summaries.md), took 0.7 s.
 
