@@ -350,6 +350,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [Founders with new disks founded a second cluster](second-founding.md)
 - [`results` with many keys failed on the second page](second-page-request-too-long.md)
 - [A store acknowledged entries that a failed sync had left in the page cache](segment-after-failed-sync.md)
+- [A filtered stream was silent during a large version](silent-filtered-stream.md)
 - [After a restore, a sink skipped new results](sink-after-restore.md)
 - [Reusing a query's name deleted results that the sink had not written](sink-loses-results-of-reused-name.md)
 - [A cancelled job's sink overwrote the next job's results](sink-of-cancelled-job.md)
@@ -366,6 +367,7 @@ Older entries say *fold* both for aggregating rows and for applying a log.
 - [A Kafka source's derived text was not reserved](source-derived-text.md)
 - [A failover to a mirror of the source topic counted messages twice](source-mirror-counts-twice.md)
 - [A test of the Kafka source failed now and then](source-test-kills-before-commit.md)
+- [A sparse backfill's forecast blocked other backfills](sparse-forecast-blocks-backfills.md)
 - [With Kafka as the log, a backlog stopped for good if the partitions' rates differed](sparse-partition-pins-log.md)
 - [A delayed batch was counted in the next job of that name](stale-batch.md)
 - [A delayed cancel deleted the next job of that name](stale-cancel.md)
