@@ -70,6 +70,9 @@ class SourceTopicTest {
         assertThat(topic.fetchStartOffsets(1, JsonCodec.decodeValue(1, stored, KafkaStart.class)))
             .as("start: latest, a minute after its submission to an earlier release")
             .containsExactly(4L);
+        assertThat(topic.fetchStartOffsets(1, new KafkaStart(null, startMillis - 3)))
+            .as("submissionMillis after the earliest retained message")
+            .containsExactly(8L);
       }
     }
   }

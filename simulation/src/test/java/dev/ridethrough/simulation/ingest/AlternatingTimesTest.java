@@ -38,15 +38,50 @@ class AlternatingTimesTest {
 
   @Test
   @ExpectedToFail(
+      value = "no two consecutive batches agree on the current time",
+      withExceptions = AssertionError.class)
+  void closesCurrentWindowsIfNamedProducerAlternatesSingleRecords() {
+    assertCurrentWindowsClose(1, true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each old batch discards the jump to the current time",
+      withExceptions = AssertionError.class)
+  void closesCurrentWindowsIfAnonymousProducerAlternatesBatchesOfTwo() {
+    assertCurrentWindowsClose(2, false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each old batch discards the jump to the current time",
+      withExceptions = AssertionError.class)
+  void closesCurrentWindowsIfNamedProducerAlternatesBatchesOfTwo() {
+    assertCurrentWindowsClose(2, true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each old batch discards the jump to the current time",
+      withExceptions = AssertionError.class)
+  void closesCurrentWindowsIfAnonymousProducerAlternatesBatchesOfThree() {
+    assertCurrentWindowsClose(3, false);
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "the current record counts as an outlier",
       withExceptions = AssertionError.class)
   void turnsLiveIfEachBatchHasOneOldAndOneCurrentRecord() {
-    for (int step = 0; step < 80; step++) {
-      postTimes(false, getNowMillis() - SLOW_CLOCK_LAG_MILLIS, getNowMillis());
-      fixture.scheduler.runFor(400);
-    }
+    assertMixedBatchesTurnJobLive(false);
+  }
 
-    assertThat(fixture.getStatus(1).mode()).isEqualTo(IngestStatus.Mode.LIVE);
+  @Test
+  @ExpectedToFail(
+      value = "the current record counts as an outlier",
+      withExceptions = AssertionError.class)
+  void turnsLiveIfEachBatchOfNamedProducerHasOneOldAndOneCurrentRecord() {
+    assertMixedBatchesTurnJobLive(true);
   }
 
   @Test
@@ -120,6 +155,15 @@ class AlternatingTimesTest {
     assertThat(fixture.getStatus(1).mode()).isEqualTo(IngestStatus.Mode.LIVE);
     long endMillis = getNowMillis();
     assertThat(fixture.runAndGetSealed(12_000)).isGreaterThan(endMillis);
+  }
+
+  private void assertMixedBatchesTurnJobLive(boolean isNamed) {
+    for (int step = 0; step < 80; step++) {
+      postTimes(isNamed, getNowMillis() - SLOW_CLOCK_LAG_MILLIS, getNowMillis());
+      fixture.scheduler.runFor(400);
+    }
+
+    assertThat(fixture.getStatus(1).mode()).isEqualTo(IngestStatus.Mode.LIVE);
   }
 
   private long getNowMillis() {

@@ -6,13 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ridethrough.core.block.Rejection;
 import dev.ridethrough.core.gateway.ingest.IngestStatus;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Producers whose first answered sequence is not 0. */
 class RunStartTest {
+  private static final String BACKFILL_DELAY_REASON =
+      "a backfill's run starts after 10 s instead of 1 s";
+
   private final IngestFixture fixture = new IngestFixture();
+
+  /** A window start under a minute behind the clock, for which the start delay is 1 s. */
+  private final long recentMillis = fixture.scheduler.getEpochMillis() / 10_000 * 10_000 - 40_000;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 1_800_000_000_000L})
@@ -136,5 +145,93 @@ class RunStartTest {
     hourly.scheduler.runFor(10_500);
 
     assertThat(hourly.getStatus(0).mode()).isEqualTo(IngestStatus.Mode.LIVE);
+  }
+
+  @Test
+  void startsRunOfRecentRecordsAfterOneSecond() {
+    assertRunStartsAfterOneSecond(recentMillis);
+  }
+
+  @Test
+  @ExpectedToFail(value = BACKFILL_DELAY_REASON, withExceptions = AssertionError.class)
+  void startsRunOfBackfillAfterOneSecond() {
+    assertRunStartsAfterOneSecond(HISTORY_MILLIS);
+  }
+
+  @Test
+  void startsRunOfRecentRecordsOnceSlowUploadIsAnswered() {
+    assertRunStartsAfterSlowUpload(recentMillis);
+  }
+
+  @Test
+  @ExpectedToFail(value = BACKFILL_DELAY_REASON, withExceptions = AssertionError.class)
+  void startsRunOfBackfillOnceSlowUploadIsAnswered() {
+    assertRunStartsAfterSlowUpload(HISTORY_MILLIS);
+  }
+
+  @Test
+  void continuesRunOfRecentRecordsAfterSequenceThatIsThreeSecondsLate() {
+    assertRunContinuesAfterLateSequence(recentMillis);
+  }
+
+  @Test
+  @ExpectedToFail(value = BACKFILL_DELAY_REASON, withExceptions = AssertionError.class)
+  void continuesRunOfBackfillAfterSequenceThatIsThreeSecondsLate() {
+    assertRunContinuesAfterLateSequence(HISTORY_MILLIS);
+  }
+
+  @Test
+  void followsRestartOfRecentRecordsAfterTwoSeconds() {
+    assertRunRestartsAfterTwoSeconds(recentMillis);
+  }
+
+  @Test
+  @ExpectedToFail(value = BACKFILL_DELAY_REASON, withExceptions = AssertionError.class)
+  void followsRestartOfBackfillAfterTwoSeconds() {
+    assertRunRestartsAfterTwoSeconds(HISTORY_MILLIS);
+  }
+
+  private void assertRunStartsAfterOneSecond(long baseMillis) {
+    postRecords(8, baseMillis, 21, 22, 23, 24);
+    fixture.scheduler.runFor(800);
+    assertThat(postRecords(7, baseMillis, 1, 2)).isEmpty();
+    assertThat(fixture.runAndGetSealed(1_300)).isEqualTo(baseMillis + 20_000);
+  }
+
+  private void assertRunStartsAfterSlowUpload(long baseMillis) {
+    postRecords(8, baseMillis, 21, 22, 23, 24);
+    fixture.callGateway(
+        1,
+        (gateway, _) ->
+            gateway.service().registerRequest(IngestFixture.JOB_ID, createHeaders("a", 7), true));
+    assertThat(fixture.runAndGetSealed(8_000)).isZero();
+    assertThat(postRecords(7, baseMillis, 1, 2)).isEmpty();
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(baseMillis + 20_000);
+  }
+
+  private void assertRunContinuesAfterLateSequence(long baseMillis) {
+    postRecords(1, baseMillis, 21, 22, 23, 24);
+    postRecords(2, baseMillis, 25, 26);
+    fixture.scheduler.runFor(3_000);
+    assertThat(postRecords(0, baseMillis, 1)).containsExactly(Rejection.Reason.LATE);
+    postRecords(3, baseMillis, 31, 32);
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(baseMillis + 30_000);
+  }
+
+  private void assertRunRestartsAfterTwoSeconds(long baseMillis) {
+    for (int sequence = 1; sequence < 5; sequence++) {
+      postRecords(sequence, baseMillis, sequence, sequence);
+    }
+    fixture.scheduler.runFor(2_000);
+    postRecords(2, baseMillis, 21, 22);
+    assertThat(postRecords(1, baseMillis, 5, 6)).isEmpty();
+    assertThat(fixture.runAndGetSealed(200)).isEqualTo(baseMillis + 20_000);
+  }
+
+  private List<Rejection.Reason> postRecords(
+      long sequence, long baseMillis, long... offsetSeconds) {
+    return fixture.postRows(
+        createHeaders("a", sequence),
+        LongStream.of(offsetSeconds).map(seconds -> baseMillis + seconds * 1_000).toArray());
   }
 }

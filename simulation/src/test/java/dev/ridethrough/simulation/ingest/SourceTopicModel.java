@@ -171,11 +171,10 @@ final class SourceTopicModel {
 
   private void sendReports(SourceWatermark reader) {
     reportClockMillis += sendsPeriodicReports ? 1_000 : 0;
+    var reports = reader.takeReports(index -> partitions.get(index).isReadable, reportClockMillis);
     state.applyReports(
         topicId,
-        reader
-            .takeReports(index -> partitions.get(index).isReadable, reportClockMillis)
-            .orElse(List.of()),
+        sendsPeriodicReports ? reports.orElseThrow() : reports.orElse(List.of()),
         clockMillis - START_EPOCH_MILLIS);
     watermarkMillis = state.getWatermarkMillis();
     maxWatermarkMillis = Math.max(maxWatermarkMillis, watermarkMillis);
