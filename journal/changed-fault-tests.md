@@ -6,7 +6,7 @@ A checker who wrote none of the changes read their diffs. No test was run for th
 
 | test | change |
 | --- | --- |
-| `RunStartTest` | Four waits grew: 1.3 to 10.3 s, 0.2 to 2.2 s, 3 to 12 s and 2 to 11 s. A backfill now waits 10 s on purpose. |
+| `RunStartTest` | Four waits grew: 1.3 to 10.3 s, 0.2 to 2.2 s, 3 to 12 s and 2 to 11 s. A backfill now waits 10 s on purpose. The original waits [are back](#restored-cases) beside them. |
 | `LostCommitTest` | The expected failure asserted that the acknowledged row counts. Its replacements asserted only that the loss is detected, so it is back beside them. |
 | `SchemaRegistryTest` | The unknown ID that must be rejected is 200 instead of 2. The case of a nearby ID is an expected failure. |
 
@@ -30,3 +30,21 @@ A checker who wrote none of the changes read their diffs. No test was run for th
 | `DelayChecker`, `DelayCheckerTest`, `FaultsCommand` | The default limits are unchanged, and checks were added. Overlaps have their own random generator. |
 | `LatenessTest` | Cases were added, and a helper method was replaced by a shared one. |
 | `FaultsIT` | The first test keeps its faults, rate and meters. `--shared-machine` replaces `--ignore-delays`, and `--allow-exact-only` disables only a check that 37541fa lacked. The second test, with the higher load, requires an approximate version. |
+
+## Restored cases
+
+| test | cases |
+| --- | --- |
+| `RunStartTest` | The four cases run with their original waits, twice. With records under a minute old they pass. With their original records they are expected failures, which cannot pass while a backfill [waits for a delayed first batch](first-batch-overtaken.md). |
+| `AlternatingTimesTest` | The revert 2d9b4a15 dropped five combinations of batch size and producer kind. All five still fail, because the job stays a backfill. Each is its own expected failure, so a partial fix shows. |
+
+## Later changes of the Kafka source's tests
+
+A second checker, who wrote neither commit, read these diffs and ran all of their tests but `KafkaMirrorIT`.
+
+| commit | class | verdict |
+| --- | --- | --- |
+| a2119127 | `SourceTopicModel` | Slightly weaker. The earlier cases kept their timing, but an omitted periodic report no longer failed them. It does again, except after `stopPeriodicReports`. |
+| a2119127 | `KafkaMirrorIT` | As strict. The earlier case's setup moved unchanged into a method, and two cases were added. |
+| a2119127 | `SourceStateTest`, `SourceSessionTest`, `SourceBacklogTest` | As strict. Constructors gained arguments, an equality covers two more fields, and cases were added. `SourceCopyCheckTest` is new. |
+| 5cc16edf | `SourceTopicTest` | Stricter. Its added assertion expects the earliest retained offset, so a start at `earliest` would pass too. A further one now expects a later offset. |
