@@ -2,6 +2,7 @@ package dev.ridethrough.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -37,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loads input repeatedly into a server that deduplicates batches as a gateway does. */
 class RepeatedLoadTest {
@@ -310,6 +312,18 @@ class RepeatedLoadTest {
 
     assertThatThrownBy(() -> loadFiles(ARROW_FILE)).hasMessageContaining("counted twice");
     assertThat(batches).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the added column changes the body of the batch in flight, so the load is refused",
+      withExceptions = AssertionError.class)
+  void resumesArrowBatchInFlightWhoseRecordsGainColumn() {
+    scriptedReplies.add(new Reply(503, "{}", Duration.ZERO));
+    assertThatThrownBy(() -> loadFiles(ARROW_FILE)).isInstanceOf(ClientException.class);
+    plan = updatePlan("price: 'DECIMAL(18,4)'", 10_000);
+
+    assertThatCode(() -> loadFiles(ARROW_FILE)).doesNotThrowAnyException();
   }
 
   @Test

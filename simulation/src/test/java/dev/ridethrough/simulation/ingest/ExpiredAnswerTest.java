@@ -104,6 +104,30 @@ class ExpiredAnswerTest {
     assertThat(fixture.postBatch(0, batch)).isEqualTo(firstReply);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the rejections of a forgotten batch are counted again",
+      withExceptions = AssertionError.class)
+  void countsRejectionOfForgottenBatchOnce() {
+    closeFirstHour();
+    IngestFixture.Batch batch = fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS);
+    fixture.postBatch(0, batch);
+    IntStream.range(0, 4_096)
+        .mapToObj(sequence -> fixture.createBatch(createHeaders("other", sequence), -1))
+        .map(invalidBatch -> fixture.sendBatch(0, invalidBatch))
+        .toList()
+        .forEach(fixture::awaitResult);
+    expireAnswers();
+
+    fixture.postBatch(0, batch);
+
+    var rejections =
+        fixture.getGateway(0).getAgent().service().findRejections(IngestFixture.JOB_ID);
+    assertThat(rejections.orElseThrow().listTotals().getFirst().recordCount())
+        .as("late records")
+        .isOne();
+  }
+
   private void closeFirstHour() {
     fixture.awaitResult(fixture.closeWindows(0, HISTORY_MILLIS + 3_600_000));
   }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ridethrough.core.gateway.ingest.Admission;
 import dev.ridethrough.core.gateway.ingest.BatchExtent;
 import dev.ridethrough.core.gateway.ingest.BatchRequest;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -87,5 +88,22 @@ class KnownIngestBugsTest {
     fixture.postHistory(null, 5);
 
     assertThat(fixture.runAndGetSealed(60_000)).isGreaterThan(HISTORY_MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the repeat is refused, since no hash covers which rows were late or future",
+      withExceptions = AssertionError.class)
+  void repeatsAnswerAfterUpdateHasMadeFutureRecordInvalid() {
+    long futureMillis = fixture.scheduler.getEpochMillis() + 3_600_000;
+    var batch = fixture.createBatch(createHeaders("a", 0), HISTORY_MILLIS, futureMillis);
+    var firstReply = fixture.postBatch(0, batch);
+    var updatedParse =
+        new IngestFixture.Batch(batch.producer(), batch.firstKey(), List.of(HISTORY_MILLIS, -1L));
+
+    var repeat = fixture.sendBatch(0, updatedParse);
+    fixture.scheduler.runFor(1_000);
+
+    assertThat(repeat).isCompletedWithValue(firstReply);
   }
 }

@@ -4,6 +4,11 @@ import static dev.ridethrough.simulation.ingest.IngestFixture.HISTORY_MILLIS;
 import static dev.ridethrough.simulation.ingest.IngestFixture.JOB_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ridethrough.core.block.RowBatch;
+import dev.ridethrough.core.gateway.ingest.BatchRequest;
+import dev.ridethrough.core.gateway.ingest.RejectedPage;
+import dev.ridethrough.core.gateway.ingest.SourceAdvance;
+import dev.ridethrough.core.gateway.ingest.SourceCheckpoint;
 import dev.ridethrough.core.gateway.ingest.SourceIngest;
 import dev.ridethrough.core.gateway.ingest.SourceProgress;
 import dev.ridethrough.core.gateway.ingest.SourceReport;
@@ -80,6 +85,36 @@ class SourceIngestTest {
     assertThat(progress.isLogNearLimit()).isTrue();
     assertThat(progress.isPaused()).isFalse();
     assertThat(addLimitToLog().isPaused()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each reader lists its rejections before the commit that only one of them gets",
+      withExceptions = AssertionError.class)
+  void listsAnInvalidMessageOnceIfTwoGatewaysReadIt() {
+    openTopic("kafka: {topic: input}");
+    long previousVersion =
+        getSource().startCycle(null).partitions().getFirst().checkpoint().version();
+    for (int gatewayIndex = 0; gatewayIndex < 2; gatewayIndex++) {
+      var next = new SourceCheckpoint(previousVersion + 1 + gatewayIndex, 1, null, 0);
+      var steps = List.of(new SourceAdvance.Step(0, previousVersion, next));
+      var request = new BatchRequest(null, 0, null, new SourceAdvance("input", null, steps));
+      RowBatch rows = RowBatch.fromRows(fixture.plan, List.of(List.of(0L, -1L)));
+      var gateway = fixture.getGateway(gatewayIndex);
+      gateway.submitTask(
+          () ->
+              gateway
+                  .getAgent()
+                  .service()
+                  .ingestBatch(JOB_ID, request, rows, Callback.ignoreOutcome()));
+    }
+    fixture.scheduler.runFor(2_000);
+
+    RejectedPage page =
+        fixture.awaitResult(
+            fixture.callGateway(
+                0, (gateway, callback) -> gateway.service().readRejectedPage(JOB_ID, 0, callback)));
+    assertThat(page.records()).hasSize(1);
   }
 
   /** Appends 64 MiB, and returns the progress once the gateway has measured them. */

@@ -404,10 +404,10 @@ class SourceWatermarkTest {
   void countsEachMessageOnceAfterAFailoverToAMirror() {
     topic.startBackfill();
     topic.writeMessages(0, HISTORY_MILLIS, HISTORY_MILLIS + 100, 1);
-    topic.readTopic();
+    topic.runProducers(2_000);
     topic.recreateTopic();
     topic.writeMessages(0, HISTORY_MILLIS, HISTORY_MILLIS + 110, 1);
-    topic.readTopic();
+    topic.runProducers(2_000);
     assertThat(topic.getAcceptedCount()).isEqualTo(110);
   }
 
