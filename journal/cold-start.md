@@ -191,7 +191,7 @@ We expected a loss, but C2 had not caught up after 100 s. Longer runs and text f
 | A cluster with TLS keeps C2, and so its slow start | C1 has no AES intrinsics ([fleet](fleet.md)). |
 | G1 stays | One run does not justify the Serial collector, whose full collections grow with a worker's state. |
 
-Not tried in this round: compiler threads at a low priority, which would keep code in the interpreter for longer, and a temporary job that warms the brokers before
+Not tried here: compiler threads at a low priority, which would keep code in the interpreter for longer, and a temporary job that warms the brokers before
 `cluster start` returns.
 
 ## A warm-up job

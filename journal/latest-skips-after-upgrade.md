@@ -1,6 +1,6 @@
 # `start: latest` skipped messages across an upgrade
 
-**Found by** the lead developer, by reading the code. An earlier release confirmed a job while its Kafka was down. After the upgrade, 0 of 10 later messages counted.
+**Found by** a developer, by reading the code. An earlier release confirmed a job while its Kafka was down. After the upgrade, 0 of 10 later messages counted.
 
 **Cause.** That release stored the submission's time, to start at that Kafka timestamp. [The fix that delays the answer instead](latest-skips-after-slow-start.md) removed the field and its assertion.
 

@@ -20,7 +20,7 @@ An independent review of the history listed these changes. Someone who had writt
 
 ## Contradictions between documents
 
-Two of them are faults of the system, and have expected-failure tests:
+Two of them concerned the system:
 
-- A result expires even if its Kafka sink has not written it (`KafkaSinkIT`). No fix was tried.
+- A result expired even if its Kafka sink had not written it. That [is fixed](sink-outage-beyond-retention.md).
 - A `watermark_delay` near or above 2 s rules out a result within 2 s of the window's end (`ConflictingSettingsTest`). The window is still accepting records then, so no fix exists. The requirement counts the 2 s from the close, and the test now does too.
