@@ -8,9 +8,14 @@ import dev.ridethrough.core.block.RowBatch;
 import dev.ridethrough.core.control.JobState;
 import dev.ridethrough.core.expression.DerivedColumnEvaluator;
 import dev.ridethrough.core.gateway.GatewayNode;
+import dev.ridethrough.core.gateway.ingest.Admission;
+import dev.ridethrough.core.gateway.ingest.BatchExtent;
 import dev.ridethrough.core.gateway.ingest.BatchRequest;
+import dev.ridethrough.core.gateway.ingest.IngestRefusedException;
 import dev.ridethrough.core.gateway.ingest.IngestReply;
 import dev.ridethrough.core.gateway.ingest.IngestStatus;
+import dev.ridethrough.core.gateway.ingest.PreparedBatch;
+import dev.ridethrough.core.gateway.ingest.ProducerHeaders;
 import dev.ridethrough.core.gateway.serving.QueryHandle;
 import dev.ridethrough.core.gateway.serving.ServedResult;
 import dev.ridethrough.core.log.LogPartition;
@@ -30,6 +35,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -256,6 +262,83 @@ class JobUpdateTest extends GatewayFixture {
 
     assertThat(rows.listRejections()).isEmpty();
     assertThat(rows.listWarnings()).singleElement().asString().contains("100 / id");
+  }
+
+  @Test
+  void refusesRepeatAsRetryableWhenItWasParsedBeforeADiscard() {
+    JobPlan submittedPlan = submitJobWithQueries(formatRatioQuery(0));
+    closeWindows(first, 2_000);
+    JobPlan plan = awaitOutcome(updateJob(first, SOURCE_TEXT, Set.of("ratio0"))).getPlan();
+    // The first row is invalid for submittedPlan, and late for plan.
+    List<List<Long>> rows = List.of(List.of(0L, 1_000L), List.of(1L, 5_000L));
+    IngestReply reply = commitBatch(prepareBatch(plan, rows));
+
+    assertThatThrownBy(() -> commitBatch(prepareBatch(submittedPlan, rows)))
+        .cause()
+        .isInstanceOfSatisfying(
+            IngestRefusedException.class,
+            refusal ->
+                assertThat(refusal.getReason())
+                    .isEqualTo(IngestRefusedException.Reason.JOB_UPDATED));
+    assertThat(commitBatch(prepareBatch(plan, rows))).isEqualTo(reply);
+  }
+
+  @Test
+  void restoresAnswerWhenARefusedAttemptHasListedOtherInvalidRows() {
+    JobPlan submittedPlan = submitJobWithQueries(formatRatioQuery(0) + formatRatioQuery(1));
+    List<List<Long>> rows = List.of(List.of(0L, 5_000L), List.of(1L, 5_000L), List.of(2L, 5_000L));
+    JobPlan plan =
+        awaitOutcome(updateJob(first, SOURCE_TEXT + formatRatioQuery(1), Set.of("ratio0")))
+            .getPlan();
+    assertThatThrownBy(() -> commitBatch(prepareBatch(submittedPlan, rows)))
+        .hasMessageContaining("the job was updated");
+    IngestReply reply = commitBatch(prepareBatch(plan, rows));
+
+    JobPlan latestPlan = awaitOutcome(updateJob(first, SOURCE_TEXT, Set.of("ratio1"))).getPlan();
+
+    assertThat(reply.acceptedCount()).isEqualTo(2);
+    assertThat(commitBatch(prepareBatch(latestPlan, rows))).isEqualTo(reply);
+  }
+
+  /** Returns a query whose expression fails on the rows with {@code invalidId}. */
+  private static String formatRatioQuery(int invalidId) {
+    return SOURCE_TEXT
+        .substring(SOURCE_TEXT.indexOf("  totals:"))
+        .replace("totals", "ratio" + invalidId)
+        .replace("COUNT(*)", "SUM(100 / (id - %d))".formatted(invalidId));
+  }
+
+  private JobPlan submitJobWithQueries(String addedQueries) {
+    String text = SOURCE_TEXT + addedQueries;
+    JobPlan plan = JobPlanner.planJob(text, new ClusterSize(1, 1));
+    awaitOutcome(
+        this.<UUID>startCall(first, (node, callback) -> node.submitJob(text, plan, callback)));
+    return plan;
+  }
+
+  /** Returns an attempt that was parsed with {@code plan}. All attempts have the same batch ID. */
+  private PreparedBatch prepareBatch(JobPlan plan, List<List<Long>> values) {
+    UUID jobId = findJob(first).getId();
+    RowBatch rows = RowBatch.fromRows(plan, values);
+    new DerivedColumnEvaluator(plan).addDerivedColumns(rows);
+    BatchRequest request = new BatchRequest(new ProducerHeaders("producer", 0L, null), 0);
+    Admission admission =
+        awaitOutcome(
+            this.<Admission>startCall(
+                first,
+                (gateway, callback) ->
+                    gateway
+                        .getIngestService()
+                        .admitBatch(jobId, plan, request, BatchExtent.fromRows(rows), callback)));
+    return PreparedBatch.encodeBatch(admission, rows, null);
+  }
+
+  private IngestReply commitBatch(PreparedBatch batch) {
+    return awaitOutcome(
+            this.<Supplier<IngestReply>>startCall(
+                first,
+                (gateway, callback) -> gateway.getIngestService().commitBatch(batch, callback)))
+        .get();
   }
 
   private CompletableFuture<JobState> updateJob(

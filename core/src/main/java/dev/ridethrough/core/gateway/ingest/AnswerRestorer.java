@@ -40,14 +40,23 @@ final class AnswerRestorer {
   /** The entries of the attempt that is being read, in ascending order of their indexes. */
   private final List<RejectedRecord> listing = new ArrayList<>();
 
+  /** The same for a batch with an {@link AnswerClaim}. */
+  private NavigableMap<Integer, Rejection> attemptEntries = new TreeMap<>();
+
+  /** The entries of the first earlier attempt that has {@code expectedValidity}, if any. */
+  private Map<Integer, Rejection> verifiedEntries = Map.of();
+
+  private final boolean isPlanOutdated;
   private boolean hasTruncatedListing;
   private boolean hasEarlierEntry;
 
   /**
    * {@code unclaimedFromMillis} is at most the time of any commit without an {@link AnswerClaim}.
+   * {@code planVersion} is the ledger's.
    */
-  AnswerRestorer(PreparedBatch batch, long unclaimedFromMillis) {
+  AnswerRestorer(PreparedBatch batch, long unclaimedFromMillis, int planVersion) {
     this.batch = batch;
+    isPlanOutdated = batch.admission().plan().getVersion() < planVersion;
     rows = Objects.requireNonNull(batch.rows());
     producer = Objects.requireNonNull(batch.admission().request().producer());
     expectedValidity = Objects.requireNonNull(batch.admission().answer()).validity();
@@ -57,7 +66,10 @@ final class AnswerRestorer {
             : Instant.MIN;
   }
 
-  /** Reports the batch with its first answer, or fails with {@code ANSWER_UNAVAILABLE}. */
+  /**
+   * Reports the batch with its first answer, or fails with {@code ANSWER_UNAVAILABLE}. It fails
+   * with {@code JOB_UPDATED} instead if a retry would be parsed with a newer plan.
+   */
   void restoreAnswer(RejectedLog rejectedLog, TaskRunner tasks, Callback<PreparedBatch> callback) {
     rejectedLog.scanRecords(
         this::addEntry,
@@ -85,10 +97,26 @@ final class AnswerRestorer {
           endListing();
         }
         listing.add(entry);
+      } else {
+        addAttemptEntry(rejection);
       }
       if (entry.record().equals(rows.getRowText(entry.index()))) {
         matchingEntries.put(entry.index(), rejection);
       }
+    }
+  }
+
+  /** An attempt that was not committed may have listed other rows than the committed one. */
+  private void addAttemptEntry(Rejection rejection) {
+    if (!attemptEntries.isEmpty() && rejection.index() <= attemptEntries.lastKey()) {
+      if (RowValidity.fromRejections(rows.getRowCount(), attemptEntries.values())
+          .equals(expectedValidity)) {
+        verifiedEntries = attemptEntries;
+      }
+      attemptEntries = new TreeMap<>();
+    }
+    if (verifiedEntries.isEmpty()) {
+      attemptEntries.put(rejection.index(), rejection);
     }
   }
 
@@ -97,7 +125,8 @@ final class AnswerRestorer {
       return isTrimmed && !hasEarlierEntry ? Optional.empty() : findUnclaimedReply();
     }
     // The text of an Arrow row is made of its parsed values, so it can differ between parses.
-    return Stream.<Map<Integer, Rejection>>of(matchingEntries, sequenceEntries, Map.of())
+    return Stream.<Map<Integer, Rejection>>of(
+            matchingEntries, sequenceEntries, Map.of(), verifiedEntries, attemptEntries)
         .flatMap(entries -> buildReply(entries).stream())
         .filter(reply -> RowValidity.fromReply(reply).equals(expectedValidity))
         .findFirst();
@@ -157,6 +186,11 @@ final class AnswerRestorer {
   }
 
   private IngestRefusedException createUnavailableException() {
+    if (isPlanOutdated) {
+      return new IngestRefusedException(
+          IngestRefusedException.Reason.JOB_UPDATED,
+          "the job was updated while this repeat of a batch was in flight; send it again");
+    }
     return new IngestRefusedException(
         IngestRefusedException.Reason.ANSWER_UNAVAILABLE,
         ("this body was already answered for Producer-Id=%s and Producer-Sequence=%d, with another"

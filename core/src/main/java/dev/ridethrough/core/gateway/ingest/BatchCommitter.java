@@ -71,7 +71,10 @@ final class BatchCommitter {
       appendGroup.markArrived();
     }
     if (admission.needsRestoredAnswer(batch.validity())) {
-      new AnswerRestorer(batch, reader.getState().getUnclaimedFromMillis())
+      new AnswerRestorer(
+              batch,
+              reader.getState().getUnclaimedFromMillis(),
+              reader.getState().getPlan().getVersion())
           .restoreAnswer(
               rejectedLog,
               environment.tasks(),

@@ -13,13 +13,17 @@ import dev.ridethrough.core.codec.ByteWriter;
  */
 public record RowValidity(int rowCount, long invalidRowsHash) {
   static RowValidity fromReply(IngestReply reply) {
+    return fromRejections(reply.acceptedCount() + reply.rejections().size(), reply.rejections());
+  }
+
+  static RowValidity fromRejections(int rowCount, Iterable<Rejection> rejections) {
     long hash = 0;
-    for (Rejection rejection : reply.rejections()) {
+    for (Rejection rejection : rejections) {
       if (rejection.reason() == Rejection.Reason.INVALID) {
         hash = Hashing.xxh3_64().hashLongLongToLong(hash, rejection.index());
       }
     }
-    return new RowValidity(reply.acceptedCount() + reply.rejections().size(), hash);
+    return new RowValidity(rowCount, hash);
   }
 
   static RowValidity readFrom(ByteReader reader) {
