@@ -114,10 +114,7 @@ final class ResultRoutes implements HttpService {
         "application/json",
         output -> {
           writeText(output, "{\"results\":[");
-          for (int index = 0; index < page.results().size(); index++) {
-            writeText(output, index == 0 ? "" : ",");
-            streamer.writeResult(output, page.results().get(index), filter);
-          }
+          streamer.writeResults(output, page.results(), filter);
           writeText(output, "],\"next\":" + next + "}");
         });
   }

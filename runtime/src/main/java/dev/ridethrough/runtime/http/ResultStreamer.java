@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * of any size. An evicted segment is rendered again. See {@code journal/gateway-memory.md}.
  */
 final class ResultStreamer {
+  /** Well below the Java client's default request timeout, which counts from the last byte. */
+  private static final Duration READ_KEEP_ALIVE_INTERVAL = Duration.ofSeconds(1);
+
   private record SegmentKey(
       UUID jobId, int queryIndex, long windowEndMillis, long version, int segmentIndex) {}
 
@@ -39,7 +43,20 @@ final class ResultStreamer {
 
   /** After an IOException, which may also come from the log, the output is truncated. */
   void writeResult(OutputStream output, ServedResult result, KeyFilter filter) throws IOException {
-    writeResult(output, result, filter, Duration.ofNanos(Long.MAX_VALUE));
+    writeResult(output, result, filter, READ_KEEP_ALIVE_INTERVAL);
+  }
+
+  /** Writes {@code results} separated by commas, with one keep-alive interval across them. */
+  void writeResults(OutputStream output, List<ServedResult> results, KeyFilter filter)
+      throws IOException {
+    KeepAliveTimer timer = new KeepAliveTimer(READ_KEEP_ALIVE_INTERVAL);
+    for (int index = 0; index < results.size(); index++) {
+      if (index > 0) {
+        output.write(',');
+        timer.flushSpaceIfDue(output, filter);
+      }
+      writeSegments(output, results.get(index), filter, timer);
+    }
   }
 
   /**
@@ -50,20 +67,21 @@ final class ResultStreamer {
   void writeResult(
       OutputStream output, ServedResult result, KeyFilter filter, Duration keepAliveInterval)
       throws IOException {
+    writeSegments(output, result, filter, new KeepAliveTimer(keepAliveInterval));
+  }
+
+  private void writeSegments(
+      OutputStream output, ServedResult result, KeyFilter filter, KeepAliveTimer timer)
+      throws IOException {
     Cursor cursor = new Cursor(result, filter);
-    long flushTimeNanos = System.nanoTime();
     try {
       while (!cursor.isAtEnd) {
         ByteBuffer chunk = cursor.copyChunk();
         output.write(chunk.array(), chunk.arrayOffset(), chunk.position());
         if (cursor.spanIndex == 0 && !cursor.isAtEnd) {
-          if (cursor.byteIndex == 0
-              && !filter.acceptsEveryKey()
-              && System.nanoTime() - flushTimeNanos >= keepAliveInterval.toNanos()) {
+          if (cursor.byteIndex == 0) {
             // A segment ends between two JSON tokens, whereas a chunk may end inside one.
-            output.write(' ');
-            output.flush();
-            flushTimeNanos = System.nanoTime();
+            timer.flushSpaceIfDue(output, filter);
           }
           // Virtual threads are not preempted, and a fast client's writes never block.
           yieldThread();
@@ -77,6 +95,24 @@ final class ResultStreamer {
   @SuppressWarnings("ThreadPriorityCheck")
   private static void yieldThread() {
     Thread.yield();
+  }
+
+  private static final class KeepAliveTimer {
+    private final long intervalNanos;
+    private long flushTimeNanos = System.nanoTime();
+
+    KeepAliveTimer(Duration interval) {
+      intervalNanos = interval.toNanos();
+    }
+
+    /** {@code output} must be between two JSON tokens. */
+    void flushSpaceIfDue(OutputStream output, KeyFilter filter) throws IOException {
+      if (!filter.acceptsEveryKey() && System.nanoTime() - flushTimeNanos >= intervalNanos) {
+        output.write(' ');
+        output.flush();
+        flushTimeNanos = System.nanoTime();
+      }
+    }
   }
 
   /** One reader's position in one version. */

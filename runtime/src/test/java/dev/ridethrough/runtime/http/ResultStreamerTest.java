@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +109,37 @@ class ResultStreamerTest {
   }
 
   @Test
+  void flushesWhitespaceDuringSlowFilteredRead() throws IOException {
+    SampleResult sample = new SampleResult(20_000, 1, 3);
+    SlowOutput slowOutput = new SlowOutput(output);
+
+    writeResult(slowOutput, sample.encodeResult(1), Map.of("key.shop", List.of("1")));
+
+    assertThat(slowOutput.flushCount).isPositive();
+    assertThat(JsonResponses.MAPPER.readTree(output.toByteArray()))
+        .isEqualTo(JsonResponses.MAPPER.readTree(sample.formatJson(1, IntStream.of(1))));
+  }
+
+  @Test
+  void flushesWhitespaceBetweenSmallResultsOfSlowFilteredPage() throws IOException {
+    SampleResult sample = new SampleResult(3, 1, 3);
+    List<ServedResult> results = List.of(sample.encodeResult(1), sample.encodeResult(2));
+    var parameters = new QueryParameters(new TreeMap<>(Map.of("key.shop", List.of("1"))));
+    SlowOutput slowOutput = new SlowOutput(output);
+
+    streamer.writeResults(
+        slowOutput, results, new KeyFilter(results.getFirst().query().getQuery(), parameters));
+
+    String expectedJson =
+        "[%s,%s]"
+            .formatted(
+                sample.formatJson(1, IntStream.of(1)), sample.formatJson(2, IntStream.of(1)));
+    assertThat(slowOutput.flushCount).isPositive();
+    assertThat(JsonResponses.MAPPER.readTree("[" + output.toString(UTF_8) + "]"))
+        .isEqualTo(JsonResponses.MAPPER.readTree(expectedJson));
+  }
+
+  @Test
   void addsNoWhitespaceWithoutFilter() throws IOException {
     SampleResult sample = new SampleResult(20_000, 1, 3);
 
@@ -162,6 +194,31 @@ class ResultStreamerTest {
     QueryParameters parameters = new QueryParameters(new TreeMap<>(keys));
     streamer.writeResult(
         target, result, new KeyFilter(result.query().getQuery(), parameters), Duration.ZERO);
+  }
+
+  /** Its first write takes longer than the keep-alive interval of a read. */
+  private static final class SlowOutput extends FilterOutputStream {
+    private boolean hasDelayed;
+    private int flushCount;
+
+    SlowOutput(OutputStream output) {
+      super(output);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      long endNanos = System.nanoTime() + Duration.ofMillis(1_100).toNanos();
+      while (!hasDelayed && System.nanoTime() - endNanos < 0) {
+        LockSupport.parkNanos(endNanos - System.nanoTime());
+      }
+      hasDelayed = true;
+      out.write(bytes, offset, length);
+    }
+
+    @Override
+    public void flush() {
+      flushCount++;
+    }
   }
 
   private void checkOutput(String expectedJson) {
